@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"sync"
 	"testing"
@@ -20,6 +21,8 @@ import (
 )
 
 var errInstanceKilled = fmt.Errorf("%w: the instance was killed", objectstore.ErrRejected)
+
+var virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
 
 // virtualCluster is a store and its instances inside one synctest bubble.
 type virtualCluster struct {
@@ -183,6 +186,10 @@ func forwardRequest[Reply any](v *virtualConnection, send func() (Reply, error))
 		return reply, faultstore.ErrNoReply
 	}
 	defer v.cluster.waitForTick()
+	if *virtualNetworkDelay > 0 {
+		time.Sleep(*virtualNetworkDelay / 2)
+		defer time.Sleep(*virtualNetworkDelay / 2)
+	}
 	return send()
 }
 
