@@ -41,6 +41,7 @@ const (
 	conflictMemory      = 96
 	combineConflicts    = 3
 	maxSampleCount      = 32
+	wideSampleCount     = 16
 	maxSampleKeySize    = 128
 	claimTimeout        = uint64(2 * microsPerSecond)
 	maxClaimDoublings   = 4
@@ -84,7 +85,18 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 	load.MeanInterval = max((load.MeanInterval*(intervalSmoothing-1)+interval)/intervalSmoothing, 1)
 	load.UpdatedAt = environment.WallTime
-	load.addSample(r.Span, environment)
+	if !r.Owner.IsWide() {
+		load.addSample(r.Span, environment)
+		return
+	}
+	// A wide attempt spans many partitions anyway, and waits for the one on which
+	// it loses most races. So its keys may be separated, and soon.
+	if load.Countdown == 0 || load.Countdown > wideSampleCount+1 {
+		load.Countdown = min(wideSampleCount, environment.Settings.SplitRequestCount) + 1
+	}
+	for index := range r.Writes {
+		load.addSample(keyrange.ForKey(r.Writes[index].GetRoutingKey()), environment)
+	}
 }
 
 // isSerialUpdate reports whether r reads and rewrites the head's newest version.
@@ -118,11 +130,14 @@ func (l *Load) addSample(span keyrange.Range, environment *Environment) {
 	l.Samples = append(l.Samples, span)
 }
 
+// RecordLostRace makes the head count as contended.
+func (l *Load) RecordLostRace() { l.ConflictScore = conflictMemory }
+
 // RecordPut updates the hints for a PUT whose requests lost conflictCount races.
 // It moves the head into or out of a combiner group.
 func (l *Load) RecordPut(settings *config.Config, wallTime uint64, conflictCount int) {
 	if conflictCount > 0 || l.Group != 0 {
-		l.ConflictScore = conflictMemory
+		l.RecordLostRace()
 	} else if l.ConflictScore > 0 {
 		l.ConflictScore--
 	}

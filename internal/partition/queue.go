@@ -175,6 +175,9 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 		// A flush or a rejection that loses races says nothing about what combining would gain.
 		if t.request.Edit == nil && next.FindOutcome(t.request).Rejection.Reason == head.ReasonNone {
 			conflictCount = max(conflictCount, t.conflictCount-ignoredCount)
+			if t.conflictCount > 0 {
+				next.Load.RecordLostRace()
+			}
 		}
 	}
 	if len(applied) == 0 && !isOverloaded {
