@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -22,7 +23,30 @@ import (
 
 var errInstanceKilled = fmt.Errorf("%w: the instance was killed", objectstore.ErrRejected)
 
-var virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
+var (
+	virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
+	virtualCapacity     = flag.Float64("capacity", 0, "limit each prefix to this multiple of 5,500 requests/s and 225 MB/s, times -scale; 0 means no limit")
+	virtualExemptsPuts  = flag.Bool("exempt-puts", false, "with -capacity, delay and refuse only GETs and LISTs")
+)
+
+// The capacity of one prefix at scale 1: the GET rate that S3 documents, and
+// the bytes that three storage machines of the stand-in send.
+const prefixRequestRate, prefixByteRate = 5500, 225e6
+
+// newCapacityModel returns the capacity of each prefix for a run at scale. The load
+// of a combiner group does not depend on the scale, so its capacity does not either.
+func newCapacityModel(factor, scale float64, exemptsPuts bool) func(prefix string) faultstore.Capacity {
+	return func(prefix string) faultstore.Capacity {
+		share := factor
+		if !strings.Contains(prefix, "/outboxes/") && !strings.Contains(prefix, "/leases/") {
+			share *= scale
+		}
+		return faultstore.Capacity{
+			RequestRate: share * prefixRequestRate, ByteRate: share * prefixByteRate,
+			Burst: 100 * time.Millisecond, MaxQueueDelay: 100 * time.Millisecond, ExemptsPuts: exemptsPuts,
+		}
+	}
+}
 
 // virtualCluster is a store and its instances inside one synctest bubble.
 type virtualCluster struct {
@@ -31,6 +55,8 @@ type virtualCluster struct {
 	// tick, if set, delays each reply to the next multiple of it. Instances then
 	// wake together and compute on several cores.
 	tick time.Duration
+	// getCapacity, if set, limits the store while the standard profile is on.
+	getCapacity func(prefix string) faultstore.Capacity
 	// wrapOperation, if set, replaces the operations that instances receive.
 	wrapOperation func(operation) operation
 	// isCutOff, if set, reports whether a machine cannot reach the store now.
@@ -77,6 +103,9 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newVirtualCluster(t, options.Seed)
+		if *virtualCapacity > 0 {
+			cluster.getCapacity = newCapacityModel(*virtualCapacity, options.Scale, *virtualExemptsPuts)
+		}
 		if configure != nil {
 			configure(cluster)
 		}
@@ -120,8 +149,10 @@ func (c *virtualCluster) runMachines(ctx context.Context, options Options, repor
 func (c *virtualCluster) SetProfile(_ context.Context, profile storecluster.Profile) error {
 	switch profile {
 	case storecluster.ProfileNone:
+		c.SetCapacity(nil)
 		return c.Store.SetProfile(faultstore.Profile{})
 	case storecluster.ProfileStandard:
+		c.SetCapacity(c.getCapacity)
 		return c.Store.SetProfile(faultstore.GetStandardProfile())
 	default:
 		return errors.New("virtual time supports only the profiles none and standard")

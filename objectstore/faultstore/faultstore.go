@@ -31,6 +31,8 @@ type Counts struct {
 	GetBytes, PutBytes int64
 	// FaultCount is the number of requests with an injected fault.
 	FaultCount int64
+	// RefusedCount is the number of requests that exceeded a Capacity.
+	RefusedCount int64
 }
 
 // Store is an objectstore.Store that injects the faults of a Profile.
@@ -40,11 +42,13 @@ type Store struct {
 	// calls counts the running calls and the PUTs that outlive theirs.
 	calls sync.WaitGroup
 
-	mutex    sync.Mutex // Guards the fields below.
-	profile  Profile
-	random   *rand.Rand
-	counts   Counts
-	isClosed bool
+	mutex       sync.Mutex // Guards the fields below.
+	profile     Profile
+	random      *rand.Rand
+	counts      Counts
+	isClosed    bool
+	getCapacity func(prefix string) Capacity
+	backlogs    map[string]*backlog
 }
 
 var _ objectstore.Store = (*Store)(nil)
@@ -91,32 +95,35 @@ func (s *Store) Close() {
 
 // GetObject implements objectstore.Store.
 func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
-	object, err := sendRequest(ctx, s, Counts{GetCount: 1}, func(ctx context.Context) (objectstore.Object, error) {
+	object, err := sendRequest(ctx, s, name, Counts{GetCount: 1}, func(ctx context.Context) (objectstore.Object, error) {
 		return s.inner.GetObject(ctx, name, cachedETag)
 	})
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counts.GetBytes += int64(len(object.Body))
+	if queue := s.backlogs[getPrefix(name)]; queue != nil && (err == nil || errors.Is(err, objectstore.ErrNotModified)) {
+		queue.replySize = int64(len(object.Body))
+	}
 	return object, err
 }
 
 // PutObject implements objectstore.Store.
 func (s *Store) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	return sendRequest(ctx, s, Counts{PutCount: 1, PutBytes: int64(len(body))}, func(ctx context.Context) (objectstore.ETag, error) {
+	return sendRequest(ctx, s, name, Counts{PutCount: 1, PutBytes: int64(len(body))}, func(ctx context.Context) (objectstore.ETag, error) {
 		return s.inner.PutObject(ctx, name, body, expectedETag)
 	})
 }
 
 // ListObjects implements objectstore.Store.
 func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
-	return sendRequest(ctx, s, Counts{ListCount: 1}, func(ctx context.Context) (objectstore.ListPage, error) {
+	return sendRequest(ctx, s, prefix, Counts{ListCount: 1}, func(ctx context.Context) (objectstore.ListPage, error) {
 		return s.inner.ListObjects(ctx, prefix, token)
 	})
 }
 
 // startRequest adds request to the counts and draws its schedule. On success the
 // caller must call s.calls.Done.
-func (s *Store) startRequest(request Counts) (schedule, error) {
+func (s *Store) startRequest(name string, request Counts) (schedule, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -128,6 +135,13 @@ func (s *Store) startRequest(request Counts) (schedule, error) {
 	s.counts.PutCount += request.PutCount
 	s.counts.ListCount += request.ListCount
 	s.counts.PutBytes += request.PutBytes
+	delay, isAdmitted := s.admitRequestLocked(name, request)
+	if !isAdmitted {
+		s.counts.RefusedCount++
+		return schedule{fault: faultThrottle, returnDelay: s.profile.MinLatency}, nil
+	}
+	result.effectDelay += delay
+	result.returnDelay += delay
 	if result.fault != faultNone {
 		s.counts.FaultCount++
 	}
@@ -135,12 +149,12 @@ func (s *Store) startRequest(request Counts) (schedule, error) {
 }
 
 // sendRequest runs evaluate, at most once, as a newly drawn schedule prescribes.
-func sendRequest[Reply any](ctx context.Context, s *Store, request Counts, evaluate func(context.Context) (Reply, error)) (Reply, error) {
+func sendRequest[Reply any](ctx context.Context, s *Store, name string, request Counts, evaluate func(context.Context) (Reply, error)) (Reply, error) {
 	var reply, noReply Reply
 	if err := ctx.Err(); err != nil {
 		return noReply, err
 	}
-	schedule, err := s.startRequest(request)
+	schedule, err := s.startRequest(name, request)
 	if err != nil {
 		return noReply, err
 	}
