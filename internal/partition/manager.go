@@ -64,17 +64,9 @@ type Manager struct {
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
-	fetches     map[string]*fetch
+	fetches     map[string]*headFetches
 	queues      map[string]*queue
 	queuedCount int
-}
-
-// fetch is the latest outstanding GET of a head.
-type fetch struct {
-	sequence    uint64
-	requestedAt time.Time
-	done        chan struct{}
-	view        *View // nil if the GET failed.
 }
 
 // NewManager returns a Manager for an open directory.
@@ -82,7 +74,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	headBudget := client.Settings.CacheSize / 3
 	m := &Manager{
 		Client: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
-		views: newCache[string, *View](headBudget), fetches: map[string]*fetch{}, queues: map[string]*queue{},
+		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
 	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
@@ -114,49 +106,12 @@ func (m *Manager) getCachedView(start string) *View {
 	return view
 }
 
-// loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
-func (m *Manager) loadView(ctx context.Context, start string, freshness Freshness) (*View, error) {
-	m.mutex.Lock()
-	cached, _ := m.views.getValue(start)
-	outstanding := m.fetches[start]
-	if cached != nil && freshness.accepts(cached.Sequence, cached.RequestedAt) {
-		m.mutex.Unlock()
-		m.Telemetry.CountEvent(telemetry.CacheHeadHit)
-		return cached, nil
-	}
-	if outstanding != nil && freshness.accepts(outstanding.sequence, outstanding.requestedAt) {
-		m.mutex.Unlock()
-		select {
-		case <-outstanding.done:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if outstanding.view != nil {
-			return outstanding.view, nil
-		}
-		return m.loadView(ctx, start, freshness)
-	}
-	own := &fetch{sequence: m.GetSequence(), requestedAt: time.Now(), done: make(chan struct{})}
-	m.fetches[start] = own
-	m.mutex.Unlock()
-
-	view, err := m.fetchView(ctx, start, cached, own)
-	m.mutex.Lock()
-	if m.fetches[start] == own {
-		delete(m.fetches, start)
-	}
-	m.mutex.Unlock()
-	own.view = view
-	close(own.done)
-	return view, err
-}
-
-func (m *Manager) fetchView(ctx context.Context, start string, cached *View, own *fetch) (*View, error) {
+func (m *Manager) fetchView(ctx context.Context, name, start string, cached *View, own *fetch) (*View, error) {
 	cachedETag := objectstore.NoETag
 	if cached != nil {
 		cachedETag = cached.ETag
 	}
-	object, err := m.GetObject(ctx, m.GetHeadName(start), cachedETag)
+	object, err := m.GetObject(ctx, name, cachedETag)
 	var view *View
 	switch {
 	case cached != nil && (errors.Is(err, objectstore.ErrNotModified) || err == nil && object.ETag == cachedETag):

@@ -20,6 +20,9 @@ const (
 	initialBackoff = 10 * time.Millisecond
 	maxBackoff     = time.Second
 	maxHedgeDelay  = 2 * time.Second
+	// overloadDelayCount is the count of hedge delays without a reply that counts as
+	// an overload signal. A congested object gets no hedge sooner.
+	overloadDelayCount = 4
 	// requestTimeout bounds one request, and so the hedges outstanding at once.
 	requestTimeout = 20 * time.Second
 )
@@ -34,6 +37,7 @@ type Client struct {
 	startedAt                           time.Time
 	getLatency, putLatency, listLatency latencyTracker
 	hedges                              hedgeBudget
+	congestion                          congestionTable
 }
 
 // NewClient returns a Client. The caller must call Close.
@@ -42,7 +46,10 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	return &Client{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder, store: store, startedAt: time.Now()}, nil
+	return &Client{
+		Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder, store: store, startedAt: time.Now(),
+		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}},
+	}, nil
 }
 
 // GetUptime returns the time since NewClient, by the monotonic clock.
@@ -80,13 +87,16 @@ type exchange struct {
 	backoff          time.Duration
 	lastError        error
 	sentAt           time.Time
+	// overloadAt is when the lack of any reply becomes an overload signal.
+	overloadAt    time.Time
+	overloadDelay time.Duration
 }
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
-		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff,
+		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff, overloadDelay: overloadDelayCount * hedgeDelay,
 	}
 }
 
@@ -114,8 +124,10 @@ func (x *exchange) finish() {
 }
 
 func (x *exchange) send(counter telemetry.Counter, tracker *latencyTracker, call func(context.Context) reply) {
-	x.outstandingCount++
 	x.sentAt = time.Now()
+	if x.outstandingCount++; x.outstandingCount == 1 {
+		x.overloadAt = x.sentAt.Add(x.overloadDelay)
+	}
 	x.client.Telemetry.CountEvent(counter)
 	x.client.Tasks.Start(func(context.Context) {
 		ctx, cancel := context.WithTimeout(x.requestContext, requestTimeout)
@@ -125,6 +137,9 @@ func (x *exchange) send(counter telemetry.Counter, tracker *latencyTracker, call
 		if isDefinite(result.err) {
 			tracker.addSample(time.Since(sentAt))
 			x.client.hedges.addReply()
+			x.client.congestion.recordReply(x.name)
+		} else if errors.Is(result.err, objectstore.ErrThrottled) {
+			x.client.congestion.recordOverload(x.name, sentAt)
 		}
 		select {
 		case x.replies <- result:
@@ -152,11 +167,11 @@ func (x *exchange) receive(ctx context.Context, interrupt <-chan time.Time) (res
 			}
 			x.client.Telemetry.CountEvent(telemetry.StoreError)
 			x.lastError = result.err
-			x.scheduleRetry()
+			x.scheduleRetry(result.isPut)
 		case <-x.timer.C:
 			x.timer.Reset(x.hedgeDelay)
 			x.hedgeDelay = min(2*x.hedgeDelay, max(maxHedgeDelay, x.hedgeDelay))
-			if x.outstandingCount == 0 || x.client.hedges.takeToken() || time.Since(x.sentAt) >= maxHedgeDelay {
+			if x.outstandingCount == 0 || x.shouldHedge() {
 				x.client.Telemetry.CountEvent(telemetry.StoreHedge)
 				return result, true, nil
 			}
@@ -172,8 +187,22 @@ func (x *exchange) receive(ctx context.Context, interrupt <-chan time.Time) (res
 
 var errInterrupted = errors.New("wait was interrupted")
 
-func (x *exchange) scheduleRetry() {
-	x.timer.Reset(x.client.Settings.AddJitter(x.backoff))
+// shouldHedge reports whether to send another request beside those that have no reply yet.
+func (x *exchange) shouldHedge() bool {
+	isOverdue := !time.Now().Before(x.overloadAt)
+	if isOverdue {
+		x.client.congestion.recordOverload(x.name, x.sentAt)
+	}
+	return (isOverdue || !x.client.IsCongested(x.name)) && x.client.hedges.takeToken() || time.Since(x.sentAt) >= maxHedgeDelay
+}
+
+// scheduleRetry paces only GETs by the object's congestion: a PUT may be the flush or split that ends it.
+func (x *exchange) scheduleRetry(isPut bool) {
+	delay := x.client.Settings.AddJitter(x.backoff)
+	if !isPut {
+		delay = max(delay, x.client.congestion.getDelay(x.name))
+	}
+	x.timer.Reset(delay)
 	x.backoff = min(2*x.backoff, maxBackoff)
 }
 
@@ -186,6 +215,7 @@ func (x *exchange) explainTimeout(cause error) error {
 }
 
 func (x *exchange) sendGet(cachedETag objectstore.ETag) {
+	x.client.congestion.recordGet(x.name)
 	x.send(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
 		object, err := x.client.store.GetObject(ctx, x.name, cachedETag)
 		return reply{object: object, err: err}
@@ -213,8 +243,11 @@ func (x *exchange) repeatUntilReply(ctx context.Context, send func()) reply {
 // GetObject returns the object, objectstore.ErrNotFound or, if it still has
 // cachedETag, objectstore.ErrNotModified. It retries until ctx ends.
 func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	if err := c.WaitUntilGetIsDue(ctx, name); err != nil {
+		return objectstore.Object{}, &failure.ObjectError{Name: name, Err: err}
+	}
 	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0))
-	isDuplicated := c.shouldDuplicate(ctx)
+	isDuplicated := c.shouldDuplicate(ctx) && !c.IsCongested(name)
 	result := x.repeatUntilReply(ctx, func() {
 		if isDuplicated {
 			isDuplicated = false
@@ -297,7 +330,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)))
 	defer x.finish()
 	var probe <-chan time.Time
-	if swap.ProbeDelay > 0 {
+	if swap.ProbeDelay > 0 && !c.IsCongested(swap.Name) {
 		timer := time.NewTimer(swap.ProbeDelay)
 		defer timer.Stop()
 		probe = timer.C
@@ -309,7 +342,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case err != nil:
 			return current, false, err
 		case isDue:
-			x.sendGet(swap.ExpectedETag)
+			if isRefused || !c.IsCongested(swap.Name) {
+				x.sendGet(swap.ExpectedETag)
+			}
 			if !isRefused {
 				x.sendPut(swap.Body, swap.ExpectedETag)
 			}

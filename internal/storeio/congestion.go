@@ -1,0 +1,106 @@
+package storeio
+
+import (
+	"context"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/background"
+)
+
+const (
+	// The GETs per second of a congested object halve with each overload signal and
+	// rise by getRateIncrement with each reply. An additive increase makes the rates of
+	// all instances converge; with a multiplicative one, some stay at minGetRate.
+	minGetRate, initialGetRate, getRateIncrement = 1, 16, 2
+	// An object is no longer congested at maxGetRate, or congestionExpiry after its last GET was due.
+	maxGetRate       = 24
+	congestionExpiry = 2 * time.Second
+	// maxCongestedCount bounds the memory of congestionTable.
+	maxCongestedCount = 4096
+)
+
+// congestionTable paces the GETs of the objects for which the store has answered
+// with HTTP 503, or not at all. All operations of an instance share it.
+type congestionTable struct {
+	addJitter func(mean time.Duration) time.Duration
+
+	mutex   sync.Mutex
+	objects map[string]*congestion
+}
+
+type congestion struct {
+	getRate             float64
+	slowedAt, nextGetAt time.Time
+}
+
+func (c *congestion) isExpired() bool { return time.Since(c.nextGetAt) > congestionExpiry }
+
+// update calls change if name is congested, and reports whether it was.
+func (t *congestionTable) update(name string, change func(*congestion)) (isCongested bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.objects[name]
+	if state == nil {
+		return false
+	}
+	if isCongested = !state.isExpired(); isCongested {
+		change(state)
+	}
+	if !isCongested || state.getRate >= maxGetRate {
+		delete(t.objects, name)
+	}
+	return isCongested
+}
+
+// recordOverload slows the GETs of name, unless the request at sentAt preceded the last slowdown.
+func (t *congestionTable) recordOverload(name string, sentAt time.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state := t.objects[name]
+	if state == nil || state.isExpired() {
+		if len(t.objects) >= maxCongestedCount {
+			maps.DeleteFunc(t.objects, func(_ string, other *congestion) bool { return other.isExpired() })
+		}
+		if len(t.objects) >= maxCongestedCount {
+			return // Each operation still backs off by itself.
+		}
+		state = &congestion{getRate: 2 * initialGetRate}
+		t.objects[name] = state
+	}
+	if !sentAt.Before(state.slowedAt) {
+		state.getRate, state.slowedAt = max(state.getRate/2, minGetRate), time.Now()
+		t.scheduleGet(state)
+	}
+}
+
+func (t *congestionTable) scheduleGet(state *congestion) {
+	state.nextGetAt = time.Now().Add(t.addJitter(time.Duration(float64(time.Second) / state.getRate)))
+}
+
+func (t *congestionTable) recordGet(name string) { t.update(name, t.scheduleGet) }
+
+func (t *congestionTable) recordReply(name string) {
+	t.update(name, func(state *congestion) { state.getRate += getRateIncrement })
+}
+
+// getDelay returns the time until the next GET of name is due.
+func (t *congestionTable) getDelay(name string) (delay time.Duration) {
+	t.update(name, func(state *congestion) { delay = max(time.Until(state.nextGetAt), 0) })
+	return delay
+}
+
+// IsCongested reports whether the store has recently refused requests for name, or left them unanswered.
+func (c *Client) IsCongested(name string) bool {
+	return c.congestion.update(name, func(*congestion) {})
+}
+
+// WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A
+// caller that shares one GET among its readers calls it first, so that more can join.
+func (c *Client) WaitUntilGetIsDue(ctx context.Context, name string) error {
+	if delay := c.congestion.getDelay(name); delay > 0 {
+		return background.SleepUnless(ctx, delay, c.Tasks.GetContext().Done())
+	}
+	return nil
+}
