@@ -145,18 +145,8 @@ func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.Data
 // createDescriptor returns the stored descriptor, which is another instance's if that came first.
 func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string) (listing, error) {
 	pages := slices.Collect(slices.Chunk(starts, max(client.Settings.DirectoryPageSize/2, 1)))
-	descriptor := listing{databaseID: id}
-	for _, page := range pages {
-		descriptor.starts = append(descriptor.starts, page[0])
-	}
-	err := background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error {
-		page := listing{databaseID: id, starts: pages[index]}
-		if index+1 < len(pages) {
-			page.end = pages[index+1][0]
-		}
-		return client.CreateObject(ctx, storeio.NewNames(id).GetPageName(head.GetID(page.starts[0])), encodeListing(codec.KindDirectoryPage, page))
-	})
-	if err != nil {
+	descriptor := listing{databaseID: id, starts: getFirstStarts(pages)}
+	if err := createPages(ctx, client, storeio.NewNames(id), pages, ""); err != nil {
 		return listing{}, err
 	}
 	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, descriptor)})

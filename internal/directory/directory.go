@@ -7,8 +7,12 @@ package directory
 
 import (
 	"context"
+	"iter"
+	"math"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/codec"
@@ -31,19 +35,31 @@ type Directory struct {
 
 	mutex      sync.RWMutex
 	descriptor listing
-	// starts has the start keys of heads that are known to exist.
-	starts      []string
-	loadedPages map[string]bool
-	// unpublished has start keys that the stored pages may lack.
+	// pages has one element for each of descriptor.starts.
+	pages       []*page
+	loadedCount int
+	// unpublished has start keys from this instance's splits that the stored pages may lack.
 	unpublished                 []string
 	isPublishing, isPrefetching bool
 }
 
+// page is what the instance knows of one page's range. Directory.mutex guards it.
+type page struct {
+	// starts has the start keys of heads that are known to exist. It is replaced, never modified.
+	starts []string
+	// loadedAt is zero until the page, or the one that it was split from, has been read.
+	loadedAt time.Time
+	// firstLoad is closed when the outstanding first read ends.
+	firstLoad                 chan struct{}
+	isRefreshing, isRepairing bool
+}
+
 func newDirectory(client *storeio.Client, descriptor listing) *Directory {
-	return &Directory{
-		Names: storeio.NewNames(descriptor.databaseID), client: client,
-		descriptor: descriptor, starts: descriptor.starts, loadedPages: map[string]bool{},
+	d := &Directory{Names: storeio.NewNames(descriptor.databaseID), client: client, descriptor: descriptor}
+	for _, start := range descriptor.starts {
+		d.pages = append(d.pages, &page{starts: []string{start}})
 	}
+	return d
 }
 
 // Position is a point in the key space: Key or, if IsBefore is set, just below Key.
@@ -71,17 +87,26 @@ func findFloor(starts []string, p Position) int {
 	return max(index-1, 0)
 }
 
+func (d *Directory) findPageLocked(p Position) *page {
+	return d.pages[findFloor(d.descriptor.starts, p)]
+}
+
+// selectPagesLocked returns the pages whose ranges overlap keys.
+func (d *Directory) selectPagesLocked(keys keyrange.Range) []*page {
+	return d.pages[findFloor(d.descriptor.starts, Position{Key: keys.Start}):][:len(selectStarts(d.descriptor.starts, keys))]
+}
+
 // FindStart returns the start key of the closest known head at or before p.
 func (d *Directory) FindStart(ctx context.Context, p Position) (string, error) {
 	for {
 		d.mutex.RLock()
-		page := d.descriptor.starts[findFloor(d.descriptor.starts, p)]
-		isLoaded, start := d.loadedPages[page], d.starts[findFloor(d.starts, p)]
+		owner := d.findPageLocked(p)
+		starts, isLoaded := owner.starts, !owner.loadedAt.IsZero()
 		d.mutex.RUnlock()
 		if isLoaded {
-			return start, nil
+			return starts[findFloor(starts, p)], nil
 		}
-		if _, err := d.loadPage(ctx, page); err != nil {
+		if err := d.loadPageOnce(ctx, owner); err != nil {
 			return "", err
 		}
 	}
@@ -92,23 +117,36 @@ func (d *Directory) ListStarts(ctx context.Context, keys keyrange.Range) ([]stri
 	if err := d.loadPages(ctx, d.getUnloadedPages(keys)); err != nil {
 		return nil, err
 	}
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return append([]string{keys.Start}, selectStarts(d.starts, keys)[1:]...), nil
+	starts := d.listKnownStarts(keys, false, math.MaxInt)
+	starts[0] = keys.Start
+	return starts, nil
 }
 
 // ListNextStarts returns, without I/O, the start keys of up to count known heads
 // that overlap keys, in scan order, except the first.
 func (d *Directory) ListNextStarts(keys keyrange.Range, reverse bool, count int) []string {
+	return d.listKnownStarts(keys, reverse, count+1)[1:]
+}
+
+// listKnownStarts returns the start keys of 1 to count known heads that overlap keys, in scan order.
+func (d *Directory) listKnownStarts(keys keyrange.Range, reverse bool, count int) (starts []string) {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	starts := selectStarts(d.starts, keys)
-	if !reverse {
-		return starts[1:min(count+1, len(starts))]
+	for _, overlapping := range iterateInOrder(d.selectPagesLocked(keys), reverse) {
+		for _, start := range iterateInOrder(selectStarts(overlapping.starts, keys), reverse) {
+			if starts = append(starts, start); len(starts) == count {
+				return starts
+			}
+		}
 	}
-	starts = slices.Clone(starts[max(len(starts)-1-count, 0) : len(starts)-1])
-	slices.Reverse(starts)
 	return starts
+}
+
+func iterateInOrder[T any](elements []T, reverse bool) iter.Seq2[int, T] {
+	if reverse {
+		return slices.Backward(elements)
+	}
+	return slices.All(elements)
 }
 
 // ReadAllStarts reads every page. It returns the start keys that are known then, and
@@ -117,12 +155,10 @@ func (d *Directory) ReadAllStarts(ctx context.Context) (starts []string, pageErr
 	pages := d.getUnloadedPages(keyrange.Range{})
 	pageErrors = make([]error, len(pages))
 	_ = background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error {
-		_, pageErrors[index] = d.loadPage(ctx, pages[index])
+		pageErrors[index] = d.loadPageOnce(ctx, pages[index])
 		return nil
 	})
-	d.mutex.RLock()
-	defer d.mutex.RUnlock()
-	return d.starts, slices.DeleteFunc(pageErrors, func(err error) bool { return err == nil })
+	return d.listKnownStarts(keyrange.Range{}, false, math.MaxInt), slices.DeleteFunc(pageErrors, func(err error) bool { return err == nil })
 }
 
 // selectStarts returns the start keys whose ranges overlap keys.
@@ -134,17 +170,48 @@ func selectStarts(starts []string, keys keyrange.Range) []string {
 	return starts
 }
 
-func (d *Directory) getUnloadedPages(keys keyrange.Range) []string {
+func (d *Directory) getUnloadedPages(keys keyrange.Range) []*page {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
-	return slices.DeleteFunc(slices.Clone(selectStarts(d.descriptor.starts, keys)), func(page string) bool { return d.loadedPages[page] })
+	return slices.DeleteFunc(slices.Clone(d.selectPagesLocked(keys)), func(p *page) bool { return !p.loadedAt.IsZero() })
 }
 
-func (d *Directory) loadPages(ctx context.Context, pages []string) error {
-	return background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error {
-		_, err := d.loadPage(ctx, pages[index])
-		return err
-	})
+func (d *Directory) loadPages(ctx context.Context, pages []*page) error {
+	return background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error { return d.loadPageOnce(ctx, pages[index]) })
+}
+
+// loadPageOnce reads p unless it has been read. Concurrent calls share a GET.
+func (d *Directory) loadPageOnce(ctx context.Context, p *page) error {
+	for {
+		d.mutex.Lock()
+		start, isLoaded, outstanding := p.starts[0], !p.loadedAt.IsZero(), p.firstLoad
+		if !isLoaded && outstanding == nil {
+			p.firstLoad = make(chan struct{})
+		}
+		d.mutex.Unlock()
+		if isLoaded {
+			return nil
+		}
+		if outstanding == nil {
+			_, err := d.loadPage(ctx, start)
+			d.update(func() {
+				close(p.firstLoad)
+				p.firstLoad = nil
+			})
+			return err
+		}
+		select {
+		case <-outstanding:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (d *Directory) update(change func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	change()
 }
 
 // loadPage reads a page, and the descriptor too if the page has been split.
@@ -154,11 +221,11 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 	if err != nil {
 		return listing{}, err
 	}
-	page, err := decodeListing(codec.KindDirectoryPage, name, start, object)
+	stored, err := decodeListing(codec.KindDirectoryPage, name, start, object)
 	if err != nil {
 		return listing{}, err
 	}
-	if page.end != "" && d.getPageRange(start).EndsAfter(page.end) {
+	if stored.end != "" && d.getPageRange(start).EndsAfter(stored.end) {
 		descriptor, err := readDescriptor(ctx, d.client)
 		if err != nil {
 			return listing{}, err
@@ -167,18 +234,31 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.addStartsLocked(page.starts)
-	d.loadedPages[start] = true
-	if len(d.loadedPages) >= prefetchThreshold && !d.isPrefetching {
+	d.addStartsLocked(stored.starts)
+	loaded := d.findPageLocked(Position{Key: start})
+	if loaded.loadedAt.IsZero() {
+		d.loadedCount++
+	}
+	loaded.loadedAt = time.Now()
+	if d.loadedCount >= prefetchThreshold && !d.isPrefetching {
 		d.isPrefetching = true
 		d.client.Tasks.Start(d.prefetchPages)
 	}
-	return page, nil
+	return stored, nil
 }
 
+// addStartsLocked adds ascending start keys to their pages.
 func (d *Directory) addStartsLocked(starts []string) {
-	if slices.ContainsFunc(starts, func(start string) bool { _, found := slices.BinarySearch(d.starts, start); return !found }) {
-		d.starts = mergeStarts(d.starts, starts)
+	for len(starts) > 0 {
+		owner := d.findPageLocked(Position{Key: starts[0]})
+		count := len(selectStarts(starts, d.getPageRangeLocked(starts[0])))
+		if unknown := excludeStarts(starts[:count], owner.starts); len(unknown) > 0 {
+			for index, start := range unknown {
+				unknown[index] = strings.Clone(start) // Not a part of a head's or page's payload.
+			}
+			owner.starts = mergeStarts(owner.starts, unknown)
+		}
+		starts = starts[count:]
 	}
 }
 
@@ -195,6 +275,10 @@ func (d *Directory) prefetchPages(ctx context.Context) {
 func (d *Directory) getPageRange(key string) keyrange.Range {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
+	return d.getPageRangeLocked(key)
+}
+
+func (d *Directory) getPageRangeLocked(key string) keyrange.Range {
 	index := findFloor(d.descriptor.starts, Position{Key: key})
 	keys := keyrange.Range{Start: d.descriptor.starts[index]}
 	if index+1 < len(d.descriptor.starts) {
@@ -206,8 +290,17 @@ func (d *Directory) getPageRange(key string) keyrange.Range {
 func (d *Directory) setDescriptor(descriptor listing) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if descriptor.databaseID == d.Names.ID && descriptor.revision > d.descriptor.revision {
-		d.descriptor = descriptor
-		d.addStartsLocked(descriptor.starts)
+	if descriptor.databaseID != d.Names.ID || descriptor.revision <= d.descriptor.revision {
+		return
 	}
+	for _, start := range excludeStarts(descriptor.starts, d.descriptor.starts) {
+		index := findFloor(d.descriptor.starts, Position{Key: start})
+		lower := d.pages[index]
+		count, _ := slices.BinarySearch(lower.starts, start)
+		upper := &page{starts: mergeStarts(lower.starts[count:], []string{start}), loadedAt: lower.loadedAt}
+		lower.starts = lower.starts[:count]
+		d.pages = slices.Insert(d.pages, index+1, upper)
+		d.descriptor.starts = mergeStarts(d.descriptor.starts, []string{start})
+	}
+	d.descriptor.revision, d.descriptor.eTag = descriptor.revision, descriptor.eTag
 }

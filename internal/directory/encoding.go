@@ -57,3 +57,13 @@ func mergeStarts(first, second []string) []string {
 	}
 	return append(merged, first...)
 }
+
+// excludeStarts returns the elements of starts that the ascending list excluded lacks.
+func excludeStarts(starts, excluded []string) (rest []string) {
+	for _, start := range starts {
+		if _, found := slices.BinarySearch(excluded, start); !found {
+			rest = append(rest, start)
+		}
+	}
+	return rest
+}

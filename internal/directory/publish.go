@@ -2,8 +2,8 @@ package directory
 
 import (
 	"context"
+	"math"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
@@ -19,16 +19,12 @@ const (
 	maxUnpublishedCount = 4096
 )
 
-// AddStarts records that the heads with the ascending keys starts exist. In the
-// background it reloads their pages and adds them there if necessary. That is
-// best effort: whoever next follows a split link to one of them tries again.
-func (d *Directory) AddStarts(starts ...string) {
+// PublishStarts records that this instance has created the heads with the ascending
+// keys starts, and adds them to the stored pages in the background. That is best
+// effort: an instance that learns of them from a split link tries again.
+func (d *Directory) PublishStarts(starts []string) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	starts = slices.Clone(starts)
-	for index, start := range starts {
-		starts[index] = strings.Clone(start) // Not a part of a head's payload.
-	}
 	d.addStartsLocked(starts)
 	if len(d.unpublished) < maxUnpublishedCount {
 		d.unpublished = mergeStarts(d.unpublished, starts)
@@ -53,31 +49,36 @@ func (d *Directory) publishStarts(ctx context.Context) {
 			count := len(selectStarts(starts, d.getPageRange(starts[0])))
 			groups, starts = append(groups, starts[:count]), starts[count:]
 		}
-		err := background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error { return d.publishGroup(ctx, groups[index]) })
-		if err != nil {
-			d.client.Settings.Logger.DebugContext(ctx, "ledger: directory update failed", "error", err)
-		}
+		d.logFailure(ctx, background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error { return d.publishGroup(ctx, groups[index]) }))
 	}
 }
 
-// publishGroup adds starts, which were in one page, to their pages.
+// publishGroup adds starts, which were in one page, to their pages. One page takes
+// about ten PUTs per second, so each PUT also carries every other known start key.
 func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 	for tryCount := 0; len(starts) > 0 && tryCount < maxPublishTries; {
-		page, err := d.loadPage(ctx, d.getPageRange(starts[0]).Start)
+		stored, err := d.loadPage(ctx, d.getPageRange(starts[0]).Start)
 		if err != nil {
 			return err
 		}
-		keys := d.getPageRange(page.starts[0])
+		keys := d.getPageRange(stored.starts[0])
 		if !keys.ContainsKey(starts[0]) {
 			continue // loadPage found that the page was split.
 		}
 		count := len(selectStarts(starts, keys))
-		next := listing{d.Names.ID, page.revision + 1, keys.End, selectStarts(page.starts, keys), page.eTag}
-		storedCount := len(next.starts)
-		next.starts = mergeStarts(next.starts, starts[:count])
-		isStored := len(next.starts) == storedCount
-		if !isStored {
-			if isStored, err = d.writePage(ctx, next); err != nil {
+		stored.end, stored.starts = keys.End, selectStarts(stored.starts, keys)
+		isStored := len(excludeStarts(starts[:count], stored.starts)) == 0
+		if !isStored && !d.isOverfull(stored) {
+			stored.starts = d.listKnownStarts(keys, false, math.MaxInt)
+			if stored, isStored, err = d.writePage(ctx, stored); err != nil {
+				return err
+			}
+			if !isStored {
+				stored = listing{} // The winner splits the page if it has to.
+			}
+		}
+		if d.isOverfull(stored) {
+			if err := d.splitPage(ctx, stored); err != nil {
 				return err
 			}
 		}
@@ -93,34 +94,65 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 	return nil
 }
 
-// writePage replaces a page. It first moves the upper half of a full page to a
-// new page and lists that in the descriptor, so the keys are always in some page.
-func (d *Directory) writePage(ctx context.Context, page listing) (isStored bool, err error) {
-	if middle := len(page.starts) / 2; len(page.starts) > d.client.Settings.DirectoryPageSize {
-		upper := listing{databaseID: d.Names.ID, end: page.end, starts: page.starts[middle:]}
-		page.end, page.starts = upper.starts[0], page.starts[:middle]
-		if err := d.client.CreateObject(ctx, d.Names.GetPageName(head.GetID(page.end)), encodeListing(codec.KindDirectoryPage, upper)); err != nil {
-			return false, err
-		}
-		if err := d.addPage(ctx, page.end); err != nil {
-			return false, err
-		}
-	}
-	_, isStored, err = d.client.SwapObject(ctx, storeio.Swap{
-		Name: d.Names.GetPageName(head.GetID(page.starts[0])), Body: encodeListing(codec.KindDirectoryPage, page), ExpectedETag: page.eTag,
-	})
-	return isStored, err
+func (d *Directory) isOverfull(stored listing) bool {
+	return len(stored.starts) > d.client.Settings.DirectoryPageSize
 }
 
-func (d *Directory) addPage(ctx context.Context, start string) error {
+// writePage stores next in place of the revision whose number and ETag it has.
+func (d *Directory) writePage(ctx context.Context, next listing) (stored listing, isStored bool, err error) {
+	next.revision++
+	object, isStored, err := d.client.SwapObject(ctx, storeio.Swap{
+		Name: d.Names.GetPageName(head.GetID(next.starts[0])), Body: encodeListing(codec.KindDirectoryPage, next), ExpectedETag: next.eTag,
+	})
+	next.eTag = object.ETag
+	return next, isStored, err
+}
+
+// splitPage divides a stored page into pages that are about half full. Nobody adds to
+// an overfull page, so instances that race for the split choose the same boundaries.
+// The descriptor lists the new pages before the old one shrinks, so the keys are always in some page.
+func (d *Directory) splitPage(ctx context.Context, stored listing) error {
+	pieceCount := len(stored.starts) / max(d.client.Settings.DirectoryPageSize/2, 1)
+	pieces := slices.Collect(slices.Chunk(stored.starts, (len(stored.starts)+pieceCount-1)/pieceCount))
+	if err := createPages(ctx, d.client, d.Names, pieces[1:], stored.end); err != nil {
+		return err
+	}
+	if err := d.addPages(ctx, getFirstStarts(pieces[1:])); err != nil {
+		return err
+	}
+	stored.end, stored.starts = pieces[1][0], pieces[0]
+	_, _, err := d.writePage(ctx, stored)
+	return err
+}
+
+// createPages creates one page for each of the adjacent pieces, of which the last ends at end.
+func createPages(ctx context.Context, client *storeio.Client, names storeio.Names, pieces [][]string, end string) error {
+	return background.RunParallel(ctx, len(pieces), func(ctx context.Context, index int) error {
+		content := listing{databaseID: names.ID, end: end, starts: pieces[index]}
+		if index+1 < len(pieces) {
+			content.end = pieces[index+1][0]
+		}
+		return client.CreateObject(ctx, names.GetPageName(head.GetID(content.starts[0])), encodeListing(codec.KindDirectoryPage, content))
+	})
+}
+
+func getFirstStarts(pieces [][]string) (starts []string) {
+	for _, piece := range pieces {
+		starts = append(starts, piece[0])
+	}
+	return starts
+}
+
+// addPages lists the pages with the ascending keys starts in the descriptor.
+func (d *Directory) addPages(ctx context.Context, starts []string) error {
 	for ctx.Err() == nil {
 		d.mutex.RLock()
 		next := d.descriptor
 		d.mutex.RUnlock()
-		if _, found := slices.BinarySearch(next.starts, start); found {
+		if len(excludeStarts(starts, next.starts)) == 0 {
 			return nil
 		}
-		next.revision, next.starts = next.revision+1, mergeStarts(next.starts, []string{start})
+		next.revision, next.starts = next.revision+1, mergeStarts(next.starts, starts)
 		object, _, err := d.client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, next), ExpectedETag: next.eTag})
 		if err != nil {
 			return err

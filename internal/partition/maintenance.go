@@ -192,7 +192,7 @@ func (m *Manager) finishSplit(ctx context.Context, view *View) error {
 	if err != nil {
 		return err
 	}
-	m.Directory.AddStarts(starts...)
+	m.Directory.PublishStarts(starts)
 	return m.CleanUpHead(ctx, view, head.Edit{CreatedLinks: starts})
 }
 

@@ -124,6 +124,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		if view, err = m.decodeView(start, object, cached); err != nil {
 			return nil, err
 		}
+		m.learnLinks(view)
 	}
 	view.Sequence, view.RequestedAt = own.sequence, own.requestedAt
 	view = m.storeView(view)
@@ -175,6 +176,17 @@ func selectLaterView(first, second *View) *View {
 	later := *second
 	later.Sequence, later.RequestedAt = first.Sequence, first.RequestedAt
 	return &later
+}
+
+// learnLinks tells the directory of the heads that view's links show to exist.
+func (m *Manager) learnLinks(view *View) {
+	var starts []string
+	for _, link := range view.Links {
+		if link.InitialState == "" {
+			starts = append(starts, link.Start)
+		}
+	}
+	m.Directory.AddStarts(starts...)
 }
 
 // createLinkedHead creates the head of a split from the state that its parent holds.
