@@ -342,7 +342,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case err != nil:
 			return current, false, err
 		case isDue:
-			if isRefused || !c.IsCongested(swap.Name) {
+			if isRefused || c.congestion.getDelay(swap.Name) == 0 {
 				x.sendGet(swap.ExpectedETag)
 			}
 			if !isRefused {
