@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -31,26 +32,25 @@ func newBenchCommand() *cobra.Command {
 			"target does not change it.\n\nWorkloads: " + strings.Join(bench.GetWorkloadNames(), ", "),
 		Example: `  ledger bench fleet --scale 0.02 --duration 20s
   ledger bench fleet --scale 0.1 --json > fleet.json
+  ledger bench fleet --phase 30s --phase 10s,load=2 --phase 20s,name=recovery
   ledger bench hot-counter --kill-combiner-every 5s`,
 		Args:      requireOperands("WORKLOAD"),
 		ValidArgs: bench.GetWorkloadNames(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Workload, options.StoreURL = arguments[0], getStoreURL(command)
+			if len(options.Phases) > 0 && command.Flags().Changed("duration") {
+				return newUsageError("--phase replaces --duration; give only one of them")
+			}
 			result, err := runBenchmark(command, options, command.ErrOrStderr(), benchProgressInterval)
 			if err != nil {
 				return err
 			}
-			if isJSON {
-				err = json.NewEncoder(command.OutOrStdout()).Encode(result)
-			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), result.FormatText())
-			}
-			return errors.Join(err, getViolationError(result))
+			return printBenchReport(command, result, isJSON)
 		},
 	}
 	options.RegisterFlags(command.Flags())
 	command.Flags().BoolVar(&isJSON, "json", false, "print the report as one JSON object")
-	command.AddCommand(newBenchPlotCommand(), &cobra.Command{
+	command.AddCommand(newBenchPlotCommand(), newBenchMergeCommand(), &cobra.Command{
 		Use:    bench.InstanceCommand,
 		Short:  "Run one instance for the parent process",
 		Hidden: true,
@@ -60,6 +60,35 @@ func newBenchCommand() *cobra.Command {
 		},
 	})
 	return command
+}
+
+func newBenchMergeCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:     "merge FILE...",
+		Short:   "Print the report of the files that the machines of one run wrote with --result-directory",
+		Example: "  ledger bench merge --json results/run-1-*.result > fleet.json",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			result, err := bench.MergeResultFiles(paths)
+			if err != nil {
+				return err
+			}
+			return printBenchReport(command, result, isJSON)
+		},
+	}
+	command.Flags().BoolVar(&isJSON, "json", false, "print the report as one JSON object")
+	return command
+}
+
+// printBenchReport prints result, and returns an error if it has a violation.
+func printBenchReport(command *cobra.Command, result *report.Report, isJSON bool) (err error) {
+	if isJSON {
+		err = json.NewEncoder(command.OutOrStdout()).Encode(result)
+	} else {
+		_, err = fmt.Fprint(command.OutOrStdout(), result.FormatText())
+	}
+	return errors.Join(err, getViolationError(result))
 }
 
 // runBenchmark runs a benchmark and writes every interval-th second to progress.
@@ -94,14 +123,14 @@ type benchReporter struct {
 	operationNames []string
 }
 
-func (r *benchReporter) ReportPhase(description string) {
+func (r *benchReporter) ReportStep(description string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	fmt.Fprintln(r.output, description)
+	fmt.Fprintln(r.output, time.Now().Format(time.TimeOnly), description)
 }
 
 func (r *benchReporter) ReportProgress(point report.TimelinePoint, violationCount int) {
 	if (point.Second+1)%r.interval == 0 {
-		r.ReportPhase(fmt.Sprintf("%s | %d violations", point.FormatProgress(r.operationNames), violationCount))
+		r.ReportStep(fmt.Sprintf("%s | %d violations", point.FormatProgress(r.operationNames), violationCount))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -12,11 +13,13 @@ import (
 
 func newBenchPlotCommand() *cobra.Command {
 	var operationName string
+	var phaseNames []string
 	command := &cobra.Command{
 		Use:   "plot REPORT...",
-		Short: "Print an SVG plot of one report's timeline, or of several reports' latency against load",
+		Short: "Print an SVG plot of one report's timeline, or of latency against load in several reports or phases",
 		Example: `  ledger bench plot fleet.json > timeline.svg
-  ledger bench plot --operation poll load-*.json > load.svg`,
+  ledger bench plot --operation poll load-*.json > load.svg
+  ledger bench plot --phases half,full,double fleet.json > load.svg`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports := make([]report.Report, len(paths))
@@ -32,14 +35,34 @@ func newBenchPlotCommand() *cobra.Command {
 					return newUsageError("%s has no operation %q; choose one with --operation", path, operationName)
 				}
 			}
-			plot := report.PlotLoad
-			if len(reports) == 1 {
-				plot = func(reports []report.Report, name string) string { return report.PlotTimeline(&reports[0], name) }
+			plot := report.PlotTimeline(&reports[0], operationName)
+			if len(reports) > 1 || len(phaseNames) > 0 {
+				periods, err := selectPeriods(reports, phaseNames)
+				if err != nil {
+					return err
+				}
+				plot = report.PlotLoad(&reports[0], periods, operationName)
 			}
-			_, err := fmt.Fprint(command.OutOrStdout(), plot(reports, operationName))
+			_, err := fmt.Fprint(command.OutOrStdout(), plot)
 			return err
 		},
 	}
 	command.Flags().StringVar(&operationName, "operation", "publish", "`NAME` of the operation to plot")
+	command.Flags().StringSliceVar(&phaseNames, "phases", nil, "plot latency against load, with a point for each of these phase `NAMES`")
 	return command
+}
+
+// selectPeriods returns the periods of reports that have one of phaseNames, or all without phaseNames.
+func selectPeriods(reports []report.Report, phaseNames []string) (periods []report.PhaseReport, _ error) {
+	for index := range reports {
+		periods = append(periods, reports[index].GetPeriods()...)
+	}
+	for _, name := range phaseNames {
+		if !slices.ContainsFunc(periods, func(period report.PhaseReport) bool { return period.Name == name }) {
+			return nil, newUsageError("no report has the phase %q", name)
+		}
+	}
+	return slices.DeleteFunc(periods, func(period report.PhaseReport) bool {
+		return len(phaseNames) > 0 && !slices.Contains(phaseNames, period.Name)
+	}), nil
 }

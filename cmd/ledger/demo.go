@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger/internal/bench"
+	"github.com/nuvola-fleet/ledger/internal/bench/report"
 )
 
 const demoIntroduction = `Stateless instances publish and read configs, and share nothing but an object store.
@@ -53,6 +54,6 @@ func runDemo(command *cobra.Command, _ []string) error {
 		_, _ = fmt.Fprint(output, "\nFAILED. ", result.FormatViolations())
 		return err
 	}
-	_, err = fmt.Fprintf(output, demoVerdict, result.Totals[bench.SumCheckedTransactions])
+	_, err = fmt.Fprintf(output, demoVerdict, result.Totals[report.SumCheckedTransactions])
 	return err
 }

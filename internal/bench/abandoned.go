@@ -139,7 +139,7 @@ func recordBacklog(ctx context.Context, d *driver) {
 	defer cancel()
 	for next := d.startTime; sleepFor(ctx, time.Until(next)); {
 		offset := time.Since(d.startTime)
-		next = time.Now().Add(min(backlogInterval, d.options.Duration/4))
+		next = time.Now().Add(min(backlogInterval, d.options.getWindowDuration()/4))
 		// A failed inspection leaves a gap in the timeline.
 		if inspection, err := admin.InspectDatabase(ctx, d.db); err == nil {
 			d.recorder.AddTimelineValue(offset, valueIntentCount, float64(len(inspection.Intents)))

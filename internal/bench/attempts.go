@@ -3,27 +3,11 @@ package bench
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/bench/dataset"
-	"github.com/nuvola-fleet/ledger/internal/storecluster"
 )
-
-const (
-	checkTimeout   = time.Hour
-	checkCacheSize = 512 << 20
-	// groupConcurrency groups are checked at a time, each with up to
-	// readConcurrency reads in flight.
-	groupConcurrency, readConcurrency = 32, 32
-	// maxInspectionCount bounds the inspections of one group.
-	maxInspectionCount = 3
-)
-
-// SumCheckedTransactions is the total that counts the attempts of the final check.
-const SumCheckedTransactions = "checked_transactions"
 
 // outcome is what a client knows of its transaction.
 type outcome uint8
@@ -56,6 +40,8 @@ type attempt struct {
 	ReadTimestamp uint64
 	// WasRead means that a read returned one of the attempt's writes.
 	WasRead bool
+	// SlugTimestamp is not 0 if confirmSlugs found that the attempt owns Slug.
+	SlugTimestamp uint64
 }
 
 // attemptLog holds the attempts of one machine. It outlives killed instances.
@@ -138,8 +124,8 @@ func (f *findings) addError(err error) (isNil bool) {
 }
 
 // compareAttempts checks that each attempt is present whole and once, or absent,
-// as its outcome requires, and that nothing else is present.
-func (f *findings) compareAttempts(attempts []*attempt) {
+// as its outcome requires. If hasAllAttempts, nothing else may be present.
+func (f *findings) compareAttempts(attempts []*attempt, hasAllAttempts bool) {
 	for _, a := range attempts {
 		parts := f.partsByID[a.ID]
 		delete(f.partsByID, a.ID)
@@ -166,106 +152,12 @@ func (f *findings) compareAttempts(attempts []*attempt) {
 			f.addViolation("transaction %s with timestamp %d has parts with other timestamps: %v", a.ID, a.Timestamp, parts)
 		}
 	}
+	if !hasAllAttempts {
+		return
+	}
 	for id, parts := range f.partsByID {
 		f.addViolation("no client requested %s, which left %v", id, parts)
 	}
-}
-
-// runFinalCheck compares the database with the attempts of all machines. Each
-// machine checks the groups that equal its index modulo the number of machines.
-func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
-	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
-	defer cancel()
-	if err := d.setProfile(ctx, storecluster.ProfileNone); err != nil {
-		return err
-	}
-	attempts, err := d.redistributeAttempts(ctx)
-	if err != nil {
-		return err
-	}
-	d.reportPhase("Checking %d transactions against the database", len(attempts))
-	d.recorder.AddSum(SumCheckedTransactions, float64(len(attempts)))
-	if verifyIndexes := w.getShape(d.options).verifyIndexes; verifyIndexes != nil && d.options.MachineIndex == 0 {
-		result, err := verifyIndexes(ctx, d.db)
-		if err != nil {
-			return err
-		}
-		for _, fault := range result.Faults {
-			d.recorder.RecordViolation("final check: %s", fault)
-		}
-	}
-	attemptsByGroup := map[int][]*attempt{}
-	for _, a := range attempts {
-		attemptsByGroup[a.Group] = append(attemptsByGroup[a.Group], a)
-	}
-	groups := slices.Sorted(maps.Keys(attemptsByGroup))
-	return runInParallel(ctx, len(groups), groupConcurrency, func(ctx context.Context, index int) error {
-		violations, err := d.checkGroup(ctx, w, groups[index], attemptsByGroup[groups[index]])
-		for _, violation := range violations {
-			d.recorder.RecordViolation("final check of group %d: %s", groups[index], violation)
-		}
-		return err
-	})
-}
-
-// redistributeAttempts returns the attempts of this machine's groups.
-func (d *driver) redistributeAttempts(ctx context.Context) ([]*attempt, error) {
-	shares := make([][]*attempt, d.options.MachineCount)
-	for _, a := range d.attempts.byID {
-		shares[a.Group%len(shares)] = append(shares[a.Group%len(shares)], a)
-	}
-	err := runInParallel(ctx, len(shares), exchangeConcurrency, func(ctx context.Context, receiver int) error {
-		if receiver == d.options.MachineIndex {
-			return nil
-		}
-		return sendMessage(ctx, d, fmt.Sprint("attempts-", receiver), shares[receiver])
-	})
-	if err != nil {
-		return nil, err
-	}
-	received, err := receiveMessages(ctx, d, fmt.Sprint("attempts-", d.options.MachineIndex), shares[d.options.MachineIndex])
-	return slices.Concat(received...), err
-}
-
-// checkGroup returns the violations of one group.
-//
-// An inspection is many reads. The transaction of a lost instance can commit
-// between two of them and then looks partial, so such a group is inspected again.
-// A transaction that really is lost, partial or doubled stays so.
-func (d *driver) checkGroup(ctx context.Context, w workload, group int, attempts []*attempt) ([]string, error) {
-	err := runInParallel(ctx, len(attempts), readConcurrency, func(ctx context.Context, index int) error {
-		return d.resolveOutcome(ctx, attempts[index])
-	})
-	if err != nil {
-		return nil, err
-	}
-	mayChange := slices.ContainsFunc(attempts, func(a *attempt) bool { return a.Outcome == outcomeUnknown })
-	for inspectionCount := 1; ; inspectionCount++ {
-		found := &findings{}
-		if err := w.inspectGroup(ctx, d, group, attempts, found); err != nil {
-			if classifyError(err) != classViolation {
-				return nil, err
-			}
-			return []string{err.Error()}, nil
-		}
-		found.compareAttempts(attempts)
-		if len(found.violations) == 0 || !mayChange || inspectionCount == maxInspectionCount {
-			return found.violations, nil
-		}
-	}
-}
-
-// resolveOutcome makes the outcome of an attempt with a token definite.
-func (d *driver) resolveOutcome(ctx context.Context, a *attempt) error {
-	if a.Token == "" {
-		return nil
-	}
-	commit, isCommitted, err := d.db.ResolveToken(ctx, a.Token)
-	a.Outcome = outcomeNotApplied
-	if isCommitted {
-		a.Outcome, a.Timestamp = outcomeCommitted, uint64(commit.Timestamp)
-	}
-	return err
 }
 
 // hasResponse reports whether the instance acknowledged the commit, and so

@@ -22,7 +22,7 @@ import (
 
 // Reporter receives the progress of a run, from several goroutines.
 type Reporter interface {
-	ReportPhase(description string)
+	ReportStep(description string)
 	// ReportProgress describes one second on this machine, shortly after its end.
 	ReportProgress(point report.TimelinePoint, violationCount int)
 }
@@ -47,7 +47,8 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 	options.RunID = cmp.Or(options.RunID, rand.Text()[:8])
 	shape := w.getShape(options)
 	d := &driver{
-		options: options, platform: p, reporter: reporter, recorder: report.NewRecorder(options.WarmUp, options.Duration),
+		options: options, platform: p, reporter: reporter, recorder: report.NewRecorder(options.getBoundaries()...),
+		peers:         options.getAllMachines(),
 		popularity:    dataset.NewZipf(shape.dataset.OrgCount, options.Zipf),
 		instanceCount: cmp.Or(options.InstanceCount, max(shape.instanceCount, 2*options.MachineCount)),
 	}
@@ -56,16 +57,20 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 		return nil, err
 	}
 	defer func() {
-		err = errors.Join(err, d.setProfile(context.WithoutCancel(ctx), storecluster.Profile(options.Profile)))
+		if err := d.setProfile(context.WithoutCancel(ctx), storecluster.Profile(options.Profile)); err != nil {
+			d.reportStep("Cannot restore the store's profile: %v", err)
+		}
 	}()
-	if err := d.prepareDatabase(ctx, shape.dataset); err != nil {
+	loadCtx, cancel := context.WithTimeout(ctx, loadTimeout)
+	defer cancel()
+	if err := d.prepareDatabase(loadCtx, shape.dataset); err != nil {
 		return nil, err
 	}
 	if d.db, err = ledger.OpenDatabase(ctx, d.store, ledger.WithoutCreate(), ledger.WithoutCombinerRole(), ledger.WithCacheSize(checkCacheSize)); err != nil {
 		return nil, err
 	}
 	defer closeDatabase(ctx, d.db)
-	if err := w.prepareData(ctx, d); err != nil {
+	if err := d.prepareWorkload(loadCtx, w); err != nil {
 		return nil, fmt.Errorf("prepare the workload: %w", err)
 	}
 	if err := d.runLoad(ctx, w); err != nil {
@@ -75,50 +80,65 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 		return nil, ctx.Err()
 	} else if err != nil {
 		// The measurements are still of use, and the other machines wait for them.
-		d.recorder.RecordViolation("the final check did not finish: %v", err)
+		d.recorder.RecordViolation("the final check did not finish on machine %d: %v", options.MachineIndex, err)
 	}
-	return d.mergeReport(ctx, shape)
+	d.reportStep("Merging the results")
+	d.sendResult(ctx, topicChecked)
+	return d.collectReport(ctx)
 }
 
-// runLoad starts the instances, runs the warm-up and the window, and stops them.
-func (d *driver) runLoad(ctx context.Context, w workload) error {
+// prepareWorkload returns when all machines are prepared and the store's profile is on.
+func (d *driver) prepareWorkload(ctx context.Context, w workload) error {
+	if err := w.prepareData(ctx, d); err != nil {
+		return err
+	}
 	if err := d.waitForMachines(ctx, "prepared"); err != nil {
 		return err
 	}
 	if err := d.setProfile(ctx, storecluster.Profile(d.options.Profile)); err != nil {
 		return err
 	}
-	if err := d.waitForMachines(ctx, "profile"); err != nil {
-		return err
-	}
+	return d.waitForMachines(ctx, "profile")
+}
+
+// runLoad starts the instances, runs the warm-up and the window, and stops them.
+func (d *driver) runLoad(ctx context.Context, w workload) error {
 	d.pool = &pool{recorder: d.recorder, startInstance: d.startInstance, getFirstKey: func() string {
 		return dataset.GetPointerKey(mathrand.IntN(max(1, d.data.OrgCount)), 0)
 	}}
 	defer d.pool.stopSlots()
 	slotCount := d.getMachineShare(d.instanceCount)
-	d.reportPhase("Starting %d instances", slotCount)
+	d.reportStep("Starting %d instances", slotCount)
 	if err := d.pool.startSlots(ctx, slotCount, d.platform.startConcurrency); err != nil {
 		return err
 	}
-	if err := d.waitForMachines(ctx, "started"); err != nil {
+	startTime, err := d.agreeOnStartTime(ctx)
+	if err != nil {
 		return err
 	}
-	sleepFor(ctx, time.Until(time.Unix(d.options.StartAt, 0)))
-	d.startTime = time.Now()
-	d.endTime = d.startTime.Add(d.options.WarmUp + d.options.Duration)
-	d.reportPhase("Running %s from %s: %s of warm-up, then %s measured",
-		d.options.Workload, d.startTime.Format(time.TimeOnly), d.options.WarmUp, d.options.Duration)
+	// This form has a monotonic reading, which a step of the machine's clock does not affect.
+	d.startTime = time.Now().Add(time.Until(startTime))
+	d.endTime = d.startTime.Add(d.options.WarmUp + d.options.getWindowDuration())
+	d.reportStep("Running %s from %s (Unix time %d): %s of warm-up, then %s measured",
+		d.options.Workload, d.startTime.Format(time.TimeOnly), d.startTime.Unix(), d.options.WarmUp, d.options.getWindowDuration())
+	sleepFor(ctx, time.Until(d.startTime))
 	w.startLoad(ctx, d)
 	d.startFaults(ctx)
 	d.startMonitors(ctx)
 	d.tasks.Wait()
-	return cmp.Or(ctx.Err(), d.waitForMachines(ctx, "finished"))
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	d.sendResult(ctx, topicMeasured)
+	// Until then, an instance may be the combiner of another machine's operations.
+	exchangeValues(ctx, d, "finished", func(int) bool { return true })
+	return nil
 }
 
-func (d *driver) startInstance(ctx context.Context) (instance, error) {
+func (d *driver) startInstance(ctx context.Context, clockOffset time.Duration) (instance, error) {
 	return d.platform.startInstance(ctx, InstanceSettings{
 		Prefix: d.store.prefix, Dataset: d.data.Parameters, Overrides: d.options.getOverrides(),
-		ClockOffset: mathrand.N(2*d.options.ClockSkew+1) - d.options.ClockSkew,
+		ClockOffset: clockOffset,
 	})
 }
 
@@ -130,44 +150,8 @@ func (d *driver) setProfile(ctx context.Context, profile storecluster.Profile) e
 	return d.platform.control.SetProfile(ctx, profile)
 }
 
-func (d *driver) reportPhase(format string, arguments ...any) {
-	d.reporter.ReportPhase(fmt.Sprintf(format, arguments...))
-}
-
-// mergeReport returns the report of all machines.
-func (d *driver) mergeReport(ctx context.Context, shape workloadShape) (*report.Report, error) {
-	merged := d.recorder.GetMeasurements()
-	if d.options.MachineIndex != 0 {
-		if err := sendMessage(ctx, d, "measurements", merged); err != nil {
-			return nil, err
-		}
-		return receiveMessage[*report.Report](ctx, d, "report", 0)
-	}
-	all, err := receiveMessages(ctx, d, "measurements", merged)
-	if err != nil {
-		return nil, err
-	}
-	for _, measurements := range all[1:] {
-		merged.AddMeasurements(measurements)
-	}
-	o := d.options
-	settings := report.Settings{
-		Workload: o.Workload, Scale: o.Scale, LoadFactor: o.LoadFactor, ReadFactor: o.ReadFactor, Zipf: o.Zipf, Seed: o.Seed,
-		MachineCount: o.MachineCount, InstanceCount: d.instanceCount, OrgCount: d.data.OrgCount, RecordCount: d.data.GetRecordCount(),
-		StatusPlacement: o.getStatusPlacement(), Profile: o.Profile, Overrides: o.Overrides, BillSource: "store",
-		StartTime: d.startTime, WarmUpSeconds: o.WarmUp.Seconds(), DurationSeconds: o.Duration.Seconds(),
-	}
-	if d.platform.control == nil {
-		settings.Profile, settings.BillSource = "external", "instances"
-	}
-	result := report.SummarizeMeasurements(settings, merged, shape.targets)
-	for _, name := range shape.mainOperations {
-		if result.Operations[name].SuccessRatio == 0 {
-			result.Violations++
-			result.ViolationSamples = append(result.ViolationSamples, "no "+name+" succeeded in the window, so the checks prove nothing")
-		}
-	}
-	return result, sendMessage(ctx, d, "report", result)
+func (d *driver) reportStep(format string, arguments ...any) {
+	d.reporter.ReportStep(fmt.Sprintf(format, arguments...))
 }
 
 // closeDatabase closes db, also if ctx has ended.

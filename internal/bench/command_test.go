@@ -34,7 +34,7 @@ func registerVirtualFlags() *Options {
 // printingReporter prints progress as it happens, which t.Log does not without -v.
 type printingReporter struct{ operationNames []string }
 
-func (printingReporter) ReportPhase(description string) { fmt.Println(description) }
+func (printingReporter) ReportStep(description string) { fmt.Println(description) }
 
 func (r printingReporter) ReportProgress(point report.TimelinePoint, violationCount int) {
 	fmt.Printf("%s | %d violations\n", point.FormatProgress(r.operationNames), violationCount)

@@ -47,6 +47,13 @@ type driver struct {
 	tasks       sync.WaitGroup
 	streamCount atomic.Uint64
 	attempts    attemptLog
+	saveMutex   sync.Mutex
+
+	// peers are the machines that have not missed an exchange, this one included, ascending.
+	peers                           []int
+	exchangeDeadline, checkDeadline time.Time
+	// hasAllAttempts means that every machine has sent its attempts for the final check.
+	hasAllAttempts bool
 }
 
 // call is one operation of a client.
@@ -96,26 +103,30 @@ func (d *driver) newID(a arrival, org, channel int) dataset.ID {
 }
 
 // startArrivals calls handle in a new goroutine for each arrival of an open-loop
-// Poisson process. totalRate covers all machines, before Options.LoadFactor.
-// The rate rises from 0 during the first half of the warm-up.
+// Poisson process. totalRate covers all machines, before the load factors.
+// The rate rises from 0 to that of the first phase during the first half of the warm-up.
 func (d *driver) startArrivals(ctx context.Context, totalRate float64, handle func(context.Context, arrival)) {
 	rate := totalRate * d.options.LoadFactor * float64(len(d.pool.slots)) / float64(d.instanceCount)
 	random := d.newRandom()
 	d.tasks.Go(func() {
-		end := d.endTime.Sub(d.startTime).Seconds()
-		for offset := random.ExpFloat64() / rate; offset < end; offset += random.ExpFloat64() / rate {
-			if random.Float64()*d.options.WarmUp.Seconds()/2 > offset {
-				continue
+		start, boundaries := 0.0, d.options.getBoundaries()
+		for index, phase := range d.options.getPhases() {
+			rate, end := rate*phase.LoadFactor, boundaries[index+1].Seconds()
+			for offset := start + random.ExpFloat64()/rate; offset < end; offset += random.ExpFloat64() / rate {
+				if random.Float64()*d.options.WarmUp.Seconds()/2 > offset {
+					continue
+				}
+				next := arrival{
+					time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
+					slotIndex: random.IntN(len(d.pool.slots)),
+					random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+				}
+				if !sleepFor(ctx, time.Until(next.time)) {
+					return
+				}
+				d.tasks.Go(func() { handle(ctx, next) })
 			}
-			next := arrival{
-				time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
-				slotIndex: random.IntN(len(d.pool.slots)),
-				random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
-			}
-			if !sleepFor(ctx, time.Until(next.time)) {
-				return
-			}
-			d.tasks.Go(func() { handle(ctx, next) })
+			start = end
 		}
 	})
 }

@@ -6,19 +6,23 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
-	// exchangeTimeout bounds the wait for the other machines, their load included.
-	exchangeTimeout      = time.Hour
+	// loadTimeout bounds the wait for the other machines while they load the data.
+	loadTimeout          = time.Hour
 	exchangePollInterval = 100 * time.Millisecond
-	exchangeConcurrency  = 32
+	// startDelay is the time in which the start time reaches the other machines.
+	startDelay = 500 * time.Millisecond
 	// initialRequestTimeout is short, because a lost poll delays one machine's start.
 	initialRequestTimeout = 300 * time.Millisecond
 )
+
+var errMachineMissing = errors.New("a machine is missing")
 
 // retryRequest repeats send until it succeeds, fails definitely, or ctx ends.
 // The timeout doubles up to a minute, so that large objects get through.
@@ -79,49 +83,84 @@ func sendMessage[Value any](ctx context.Context, d *driver, topic string, value 
 	return createObject(ctx, d.platform.store, d.getMessageName(topic, d.options.MachineIndex), body.Bytes())
 }
 
-// receiveMessage waits for the value that a machine has sent for topic.
-func receiveMessage[Value any](ctx context.Context, d *driver, topic string, sender int) (Value, error) {
-	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
-	defer cancel()
+// readMessage returns the value that a machine has sent for topic, or ErrNotFound.
+func readMessage[Value any](ctx context.Context, d *driver, topic string, sender int) (Value, error) {
 	var received message[Value]
 	body, err := readObject(ctx, d.platform.store, d.getMessageName(topic, sender))
-	for errors.Is(err, objectstore.ErrNotFound) && sleepFor(ctx, exchangePollInterval) {
-		body, err = readObject(ctx, d.platform.store, d.getMessageName(topic, sender))
-	}
 	if err == nil {
 		err = gob.NewDecoder(bytes.NewReader(body)).Decode(&received)
-	}
-	if err != nil {
-		err = fmt.Errorf("receive %q from machine %d: %w", topic, sender, errors.Join(ctx.Err(), err))
 	}
 	return received.Value, err
 }
 
-// receiveMessages returns the values of all machines for topic, by machine
-// index. ownValue stands for this machine's.
-func receiveMessages[Value any](ctx context.Context, d *driver, topic string, ownValue Value) ([]Value, error) {
-	values := make([]Value, d.options.MachineCount)
-	values[d.options.MachineIndex] = ownValue
-	return values, runInParallel(ctx, len(values), exchangeConcurrency, func(ctx context.Context, sender int) (err error) {
-		if sender != d.options.MachineIndex {
-			values[sender], err = receiveMessage[Value](ctx, d, topic, sender)
+// receiveMessage waits for the value that a machine sends for topic.
+func receiveMessage[Value any](ctx context.Context, d *driver, topic string, sender int) (Value, error) {
+	value, err := readMessage[Value](ctx, d, topic, sender)
+	for errors.Is(err, objectstore.ErrNotFound) && sleepFor(ctx, exchangePollInterval) {
+		value, err = readMessage[Value](ctx, d, topic, sender)
+	}
+	if err != nil {
+		err = fmt.Errorf("receive %q from machine %d: %w", topic, sender, errors.Join(ctx.Err(), err))
+	}
+	return value, err
+}
+
+// receiveMessages returns the values that senders other than this machine send
+// for topic before ctx ends, by machine index.
+func receiveMessages[Value any](ctx context.Context, d *driver, topic string, senders []int) map[int]Value {
+	values := map[int]Value{}
+	var mutex sync.Mutex
+	var group sync.WaitGroup
+	for _, sender := range senders {
+		if sender == d.options.MachineIndex {
+			continue
 		}
-		return err
-	})
+		group.Go(func() {
+			if value, err := receiveMessage[Value](ctx, d, topic, sender); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				values[sender] = value
+			}
+		})
+	}
+	group.Wait()
+	return values
 }
 
 // waitForMachines returns when all machines have called it with topic. Machine 0
 // collects the arrivals, so that each of the others polls one object.
 func (d *driver) waitForMachines(ctx context.Context, topic string) error {
 	if d.options.MachineIndex == 0 {
-		if _, err := receiveMessages(ctx, d, topic, time.Time{}); err != nil {
-			return err
+		if count := 1 + len(receiveMessages[bool](ctx, d, topic, d.peers)); count < d.options.MachineCount {
+			return fmt.Errorf("only %d of %d machines sent %q: %w", count, d.options.MachineCount, topic, errors.Join(ctx.Err(), errMachineMissing))
 		}
-		return sendMessage(ctx, d, topic, time.Now())
+		return sendMessage(ctx, d, topic, true)
 	}
-	if err := sendMessage(ctx, d, topic, time.Now()); err != nil {
+	if err := sendMessage(ctx, d, topic, true); err != nil {
 		return err
 	}
-	_, err := receiveMessage[time.Time](ctx, d, topic, 0)
+	_, err := receiveMessage[bool](ctx, d, topic, 0)
 	return err
+}
+
+// agreeOnStartTime returns the start of the warm-up. Machine 0 decides it when
+// all machines have called this, or after Options.MachineTimeout.
+func (d *driver) agreeOnStartTime(ctx context.Context) (time.Time, error) {
+	const topic = "started"
+	if d.options.MachineIndex != 0 {
+		ctx, cancel := context.WithTimeout(ctx, loadTimeout)
+		defer cancel()
+		if err := sendMessage(ctx, d, topic, time.Time{}); err != nil {
+			return time.Time{}, err
+		}
+		return receiveMessage[time.Time](ctx, d, topic, 0)
+	}
+	waitCtx, cancel := context.WithTimeout(ctx, d.options.MachineTimeout)
+	defer cancel()
+	startTime := time.Unix(d.options.StartAt, 0)
+	if len(receiveMessages[time.Time](waitCtx, d, topic, d.peers)) > 0 {
+		startTime = getLaterTime(startTime, time.Now().Add(startDelay))
+	}
+	startTime = getLaterTime(startTime, time.Now())
+	return startTime, sendMessage(ctx, d, topic, startTime)
 }

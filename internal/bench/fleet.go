@@ -66,7 +66,7 @@ func (w *fleetWorkload) getTargets(o *Options) []report.Target {
 	switch {
 	case w.publishRead != readNothing:
 		return []report.Target{limit("publish", report.MetricP99, 900), publishSuccess}
-	case o.Zipf >= 0.99 || o.KillPercentPerMinute > 0:
+	case o.Zipf >= 0.99 || o.hasKills():
 		return []report.Target{limit("publish", report.MetricP99, 500), publishSuccess}
 	}
 	targets := []report.Target{
@@ -126,7 +126,7 @@ func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
 		d.startTicker(ctx, o.KillCommitAt, 0, func(ctx context.Context, a arrival) {
 			d.pool.killSlot(a.slotIndex, func(m *member) bool {
 				m.isExitExpected.Store(true)
-				d.reportPhase("Killing instance %d between the prewrites and the commit point of a publish", a.slotIndex)
+				d.reportStep("Killing instance %d between the prewrites and the commit point of a publish", a.slotIndex)
 				w.runPublish(ctx, d, a, publishOperation{Slug: d.drawUnique(a), ShouldCrash: true})
 				return true
 			})

@@ -20,35 +20,13 @@ func (w *fleetWorkload) inspectGroup(ctx context.Context, d *driver, org int, at
 	_, configErr := d.findDocuments(ctx, dataset.GetConfigPrefix(org), dataset.ConfigSize, found)
 	return errors.Join(
 		configErr,
-		runInParallel(ctx, len(attempts), readConcurrency, func(ctx context.Context, index int) error {
-			return findSlug(ctx, d, attempts[index], found)
-		}),
+		d.findSlugs(ctx, attempts, found),
 		runInParallel(ctx, len(channels), readConcurrency, func(ctx context.Context, index int) error {
 			return w.findPointerVersions(ctx, d, org, channels[index], attemptsByChannel[channels[index]], found)
 		}),
-		d.findEvents(ctx, org, len(attempts)+1, found),
+		d.findEvents(ctx, org, d.getScanLimit(attempts), found),
 		w.checkGlobalReads(ctx, d, attempts, found),
 	)
-}
-
-// findSlug adds the slug of a if a owns it. If two publishes claimed one slug,
-// the one that does not own it now lacks this part.
-func findSlug(ctx context.Context, d *driver, a *attempt, found *findings) error {
-	entry, err := d.db.GetEntry(ctx, dataset.GetSlugKey(a.Slug))
-	switch {
-	case ignoreNotFound(err) != nil:
-		return err
-	case string(entry.Value) == a.ID.String():
-		found.addPart(a.ID, "slug", uint64(entry.Timestamp))
-		if d.data.IsLoadedSlug(a.Slug) {
-			found.addViolation("publish %s replaced the owner of the loaded slug %q", a.ID, entry.Key)
-		}
-	case entry.Exists && a.Outcome == outcomeCommitted:
-		found.addViolation("slug %q has two owners: %s and %q", entry.Key, a.ID, entry.Value)
-	case !entry.Exists && a.Outcome == outcomeRejected:
-		found.addViolation("publish %s was rejected, but slug %016x has no owner", a.ID, a.Slug)
-	}
-	return nil
 }
 
 // findPointerVersions adds the versions of a pointer that this run wrote. A
@@ -57,7 +35,7 @@ func (w *fleetWorkload) findPointerVersions(ctx context.Context, d *driver, org,
 	key := dataset.GetPointerKey(org, channel)
 	predecessors := map[dataset.ID]uint64{}
 	var newer dataset.ID
-	for entry, err := range d.db.ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: len(attempts) + 1}) {
+	for entry, err := range d.db.ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: d.getScanLimit(attempts)}) {
 		if err != nil {
 			return err
 		}

@@ -127,5 +127,5 @@ func (w *listingWorkload) startScans(ctx context.Context, d *driver) {
 }
 
 func (*listingWorkload) inspectGroup(ctx context.Context, d *driver, _ int, attempts []*attempt, found *findings) error {
-	return d.findEvents(ctx, dataset.EventOrg, len(attempts)+1, found)
+	return d.findEvents(ctx, dataset.EventOrg, d.getScanLimit(attempts), found)
 }

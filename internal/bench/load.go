@@ -70,7 +70,7 @@ func (d *driver) prepareDatabase(ctx context.Context, parameters dataset.Paramet
 }
 
 func (d *driver) decideSetup(ctx context.Context, parameters dataset.Parameters) (setup, error) {
-	parameters.EndTime = uint64(time.Now().Add(-loadedTimeMargin - d.options.ClockSkew).UnixMicro())
+	parameters.EndTime = uint64(time.Now().Add(-loadedTimeMargin - d.options.getMaxClockSkew()).UnixMicro())
 	decided := setup{Epoch: uint64(time.Now().UnixMicro()), Dataset: parameters}
 	manifest, err := readObject(ctx, d.platform.store, d.getManifestName())
 	if err == nil {
@@ -123,7 +123,7 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 		return err
 	}
 	partitions := d.data.GetPartitions()
-	d.reportPhase("Loading %d records into %d partitions", d.data.GetRecordCount(), len(partitions))
+	d.reportStep("Loading %d records into %d partitions", d.data.GetRecordCount(), len(partitions))
 	err := runInParallel(ctx, d.getMachineShare(len(partitions)), loadConcurrency, func(ctx context.Context, position int) error {
 		index := position*d.options.MachineCount + d.options.MachineIndex
 		return plan.LoadPartition(ctx, d.store, index, partitions[index].Records)
@@ -134,6 +134,7 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 	if err != nil || d.options.MachineIndex != 0 {
 		return err
 	}
+	d.reportStep("Creating the database")
 	return plan.CreateDatabase(ctx, d.store)
 }
 

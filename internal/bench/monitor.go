@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
@@ -18,61 +19,83 @@ type snapshot struct {
 	// sums is keyed by the names of package report; counters are the library's.
 	sums, counters map[string]float64
 	usage          storecluster.Usage
+	peakRSSBytes   int64
 }
 
-// takeSnapshot reads the counters. Machine 0 reads those of the store. If the
-// store has none, the requests are those that the instances counted.
-func (d *driver) takeSnapshot(ctx context.Context) snapshot {
+// takeSnapshot reads the counters at offset. Machine 0 also reads those of the
+// store, and omits them if it does not answer.
+func (d *driver) takeSnapshot(ctx context.Context, offset time.Duration) snapshot {
+	sleepFor(ctx, time.Until(d.startTime.Add(offset)))
+	result := snapshot{sums: map[string]float64{report.SumKilledInstances: float64(d.pool.killedCount.Load())}}
 	var totals poolTotals
 	var group sync.WaitGroup
 	group.Go(func() { totals = d.pool.collectTotals(ctx) })
-	var statistics storecluster.Statistics
-	driverRequests := d.store.getCounts()
 	if d.platform.control != nil && d.options.MachineIndex == 0 {
-		var err error
-		if statistics, err = d.platform.control.GetStatistics(ctx); err != nil {
-			group.Wait()
-			return snapshot{}
+		if statistics, err := d.platform.control.GetStatistics(ctx); err == nil {
+			result.usage = statistics.Usage
+			maps.Copy(result.sums, map[string]float64{
+				report.SumStorePuts:       float64(statistics.Requests.PutCount),
+				report.SumStoreLists:      float64(statistics.Requests.ListCount),
+				report.SumStoreGets:       float64(statistics.Requests.GetCount),
+				report.SumStoreBytesIn:    float64(statistics.Requests.BytesIn),
+				report.SumStoreBytesOut:   float64(statistics.Requests.BytesOut),
+				report.SumStoreCPUSeconds: statistics.CPUSeconds,
+			})
 		}
 	}
 	group.Wait()
-	if d.platform.control == nil {
-		statistics.Requests = totals.requests.AddCounts(driverRequests)
-	}
 	driverCPUSeconds, _ := processHost{}.getResourceUsage()
-	return snapshot{counters: totals.counters, usage: statistics.Usage, sums: map[string]float64{
-		report.SumStorePuts:          float64(statistics.Requests.PutCount),
-		report.SumStoreLists:         float64(statistics.Requests.ListCount),
-		report.SumStoreGets:          float64(statistics.Requests.GetCount),
-		report.SumStoreBytesIn:       float64(statistics.Requests.BytesIn),
-		report.SumStoreBytesOut:      float64(statistics.Requests.BytesOut),
-		report.SumMonitorGets:        float64(driverRequests.GetCount),
-		report.SumStoreCPUSeconds:    statistics.CPUSeconds,
+	result.counters, result.peakRSSBytes = totals.counters, totals.peakRSSBytes
+	maps.Copy(result.sums, map[string]float64{
+		report.SumInstancePuts:       float64(totals.requests.PutCount),
+		report.SumInstanceLists:      float64(totals.requests.ListCount),
+		report.SumInstanceGets:       float64(totals.requests.GetCount),
+		report.SumMonitorGets:        float64(d.store.getCounts().GetCount),
 		report.SumInstanceCPUSeconds: totals.cpuSeconds,
 		report.SumDriverCPUSeconds:   driverCPUSeconds,
-	}}
+	})
+	return result
 }
 
-// waitForSnapshot takes a snapshot at offset, or as soon afterwards as the
-// store answers. A late end of the window makes the bill too high, not too low.
-func (d *driver) waitForSnapshot(ctx context.Context, offset time.Duration) snapshot {
-	for delay := time.Until(d.startTime.Add(offset)); sleepFor(ctx, delay); delay = restartDelay {
-		if result := d.takeSnapshot(ctx); result.sums != nil {
-			return result
+// subtractSnapshot returns the sums and the counters that grew from earlier to s.
+func (s snapshot) subtractSnapshot(earlier snapshot) (sums, counters map[string]float64) {
+	sums, counters = map[string]float64{}, map[string]float64{}
+	for name, value := range s.sums {
+		if earlierValue, exists := earlier.sums[name]; exists && value != earlierValue {
+			sums[name] = value - earlierValue
 		}
 	}
-	return snapshot{}
+	for name, value := range s.counters {
+		if value != earlier.counters[name] {
+			counters[name] = value - earlier.counters[name]
+		}
+	}
+	return sums, counters
 }
 
-// startMonitors records the counters of the window and of each second, and
+// startMonitors records the counters of each phase and of each second, and
 // reports progress.
 func (d *driver) startMonitors(ctx context.Context) {
+	// Each boundary has a goroutine, so that a slow snapshot does not delay the next.
+	boundaries := d.options.getBoundaries()
+	snapshots := make([]chan snapshot, len(boundaries))
+	for index, offset := range boundaries {
+		snapshots[index] = make(chan snapshot, 1)
+		d.tasks.Go(func() { snapshots[index] <- d.takeSnapshot(ctx, offset) })
+	}
 	d.tasks.Go(func() {
-		first := d.waitForSnapshot(ctx, d.options.WarmUp)
-		last := d.waitForSnapshot(ctx, d.options.WarmUp+d.options.Duration)
-		recordDifferences(first.sums, last.sums, d.recorder.AddSum)
-		recordDifferences(first.counters, last.counters, d.recorder.AddCounter)
+		first := <-snapshots[0]
+		for index, next := range snapshots[1:] {
+			last := <-next
+			sums, counters := last.subtractSnapshot(first)
+			d.recorder.RecordPhaseTotals(index, sums, counters, last.peakRSSBytes)
+			first = last
+		}
 	})
+	for _, end := range boundaries[1:] {
+		d.startTicker(ctx, end, 0, func(context.Context, arrival) { d.recorder.EndPhase() })
+		d.startTicker(ctx, end+defaultTimeout+responseGracePeriod, 0, func(context.Context, arrival) { d.saveResult() })
+	}
 	d.tasks.Go(func() { d.recordTimeline(ctx) })
 	d.startTicker(ctx, time.Second+progressDelay, time.Second, func(_ context.Context, a arrival) {
 		d.reporter.ReportProgress(d.recorder.GetProgress(int((a.time.Sub(d.startTime)-progressDelay)/time.Second) - 1))
@@ -82,16 +105,16 @@ func (d *driver) startMonitors(ctx context.Context) {
 // recordTimeline adds the rate of each counter to the timeline. While a node is
 // unreachable, a snapshot takes several seconds, which then share one mean.
 func (d *driver) recordTimeline(ctx context.Context) {
-	previous := d.waitForSnapshot(ctx, 0)
+	previous := d.takeSnapshot(ctx, 0)
 	for start := time.Duration(0); start+time.Second <= d.endTime.Sub(d.startTime) && ctx.Err() == nil; {
 		end := max(start, time.Since(d.startTime).Truncate(time.Second)) + time.Second
-		current := d.waitForSnapshot(ctx, end)
+		current := d.takeSnapshot(ctx, end)
+		differences, counters := current.subtractSnapshot(previous)
+		maps.Copy(differences, counters)
 		for offset := start; offset < min(end, d.endTime.Sub(d.startTime)); offset += time.Second {
-			addRate := func(name string, value float64) {
-				d.recorder.AddTimelineValue(offset, name, value/(end-start).Seconds())
+			for name, difference := range differences {
+				d.recorder.AddTimelineValue(offset, name, difference/(end-start).Seconds())
 			}
-			recordDifferences(previous.sums, current.sums, addRate)
-			recordDifferences(previous.counters, current.counters, addRate)
 			if current.usage.ObjectCount > 0 {
 				d.recorder.AddTimelineValue(offset, valueLiveObjects, float64(current.usage.ObjectCount))
 				d.recorder.AddTimelineValue(offset, valueStoredBytes, float64(current.usage.ObjectBytes+current.usage.MarkerBytes))
@@ -103,32 +126,3 @@ func (d *driver) recordTimeline(ctx context.Context) {
 
 // Timeline values that describe the whole store.
 const valueLiveObjects, valueStoredBytes = "live_objects", "stored_bytes"
-
-func recordDifferences(earlier, later map[string]float64, record func(name string, difference float64)) {
-	for name, value := range later {
-		if value != earlier[name] {
-			record(name, value-earlier[name])
-		}
-	}
-}
-
-// startFaults kills instances as the options prescribe.
-func (d *driver) startFaults(ctx context.Context) {
-	acceptAll := func(*member) bool { return true }
-	if d.options.KillPercentPerMinute > 0 {
-		// The machines take turns, so that the kills are evenly spaced in the fleet.
-		interval := time.Duration(float64(time.Minute) * 100 / d.options.KillPercentPerMinute / float64(d.instanceCount))
-		first := d.options.WarmUp + interval/2 + interval*time.Duration(d.options.MachineIndex)
-		d.startTicker(ctx, first, interval*time.Duration(d.options.MachineCount), func(_ context.Context, a arrival) {
-			d.pool.killSlot(a.slotIndex, acceptAll)
-		})
-	}
-	if d.options.RestartAllAt > 0 {
-		d.startTicker(ctx, d.options.WarmUp+d.options.RestartAllAt, 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
-	}
-	if interval := d.options.KillCombinerEvery; interval > 0 {
-		d.startTicker(ctx, d.options.WarmUp+interval/2, interval, func(ctx context.Context, _ arrival) {
-			d.pool.killSlots(func(m *member) bool { return m.refreshStatus(ctx).IsCombiner })
-		})
-	}
-}

@@ -28,12 +28,14 @@ const (
 	maxScale                 = 10
 )
 
+const minLoadFactor, maxLoadFactor = 0.001, 100
+
 const statusColocated, statusDedicated = "colocated", "dedicated"
 
 // ErrInvalidOptions means that Options are malformed or contradict each other.
 var ErrInvalidOptions = errors.New("invalid options")
 
-var namePattern = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9_-]{0,63})?$`)
+var namePattern = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9._-]{0,63})?$`)
 
 // Options configures a run. RegisterFlags describes the fields.
 type Options struct {
@@ -51,15 +53,18 @@ type Options struct {
 	NodeCount, InstanceCPUCount int
 	ProfileDirectory            string
 
-	KillPercentPerMinute                       float64
-	ClockSkew, RestartAllAt, KillCombinerEvery time.Duration
+	// Phases, if there are any, replace Duration.
+	Phases            Phases
+	KillCombinerEvery time.Duration
 	// KillCommitAt, if set, kills one instance between the prewrites and the commit
 	// point of a publish, at this offset from the start of the warm-up. It has no flag.
 	KillCommitAt time.Duration
 
-	MachineIndex, MachineCount int
-	RunID                      string
-	StartAt                    int64
+	MachineIndex, MachineCount   int
+	RunID                        string
+	StartAt                      int64
+	MachineTimeout, CheckTimeout time.Duration
+	ResultDirectory              string
 }
 
 // NewOptions returns the defaults.
@@ -67,6 +72,7 @@ func NewOptions() *Options {
 	return &Options{
 		Scale: 0.1, LoadFactor: 1, ReadFactor: 1, Zipf: 0.8, Duration: time.Minute, WarmUp: 10 * time.Second, Seed: 1,
 		Profile: string(storecluster.ProfileStandard), NodeCount: 3, InstanceCPUCount: 2, MachineCount: 1,
+		MachineTimeout: 10 * time.Minute, CheckTimeout: time.Hour,
 	}
 }
 
@@ -92,42 +98,43 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceCPUCount, "instance-cpus", o.InstanceCPUCount, "GOMAXPROCS of each instance")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU profile into `DIRECTORY`")
 
-	flags.Float64Var(&o.KillPercentPerMinute, "kill-percent-per-minute", o.KillPercentPerMinute, "kill and replace this percentage of the instances per minute")
-	flags.DurationVar(&o.ClockSkew, "clock-skew", o.ClockSkew, "offset each instance's wall clock by up to this much in either direction")
-	flags.DurationVar(&o.RestartAllAt, "restart-all-at", o.RestartAllAt, "kill and replace all instances at this offset into the window")
+	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart]`")
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
 	flags.IntVar(&o.MachineIndex, "machine-index", o.MachineIndex, "index of this machine, from 0")
 	flags.IntVar(&o.MachineCount, "machine-count", o.MachineCount, "number of machines that run this command")
 	flags.StringVar(&o.RunID, "run-id", o.RunID, "new `NAME` that all machines of one run share")
 	flags.Int64Var(&o.StartAt, "start-at", o.StartAt, "start the warm-up no earlier than this Unix time, in `SECONDS`")
+	flags.DurationVar(&o.MachineTimeout, "machine-timeout", o.MachineTimeout, "once the data is loaded, continue without a machine that is this late")
+	flags.DurationVar(&o.CheckTimeout, "check-timeout", o.CheckTimeout, "give up the final check after this time")
+	flags.StringVar(&o.ResultDirectory, "result-directory", o.ResultDirectory, "keep this machine's measurements in a file in `DIRECTORY`, for bench merge")
 }
 
 func newOptionsError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %w", ErrInvalidOptions, fmt.Errorf(format, arguments...))
 }
 
+func isInRange(value, minimum, maximum float64) bool { return minimum <= value && value <= maximum }
+
 func (o *Options) validateFields() error {
-	isInRange := func(value, minimum, maximum float64) bool { return minimum <= value && value <= maximum }
 	for _, rule := range []struct {
 		isValid bool
 		message string
 	}{
 		{isInRange(o.Scale, 0.001, maxScale), "--scale must be from 0.001 to 10"},
-		{isInRange(o.LoadFactor, 0.001, 100), "--load-factor must be from 0.001 to 100"},
+		{isInRange(o.LoadFactor, minLoadFactor, maxLoadFactor), "--load-factor must be from 0.001 to 100"},
 		{isInRange(o.ReadFactor, 0, 100), "--read-factor must be from 0 to 100"},
 		{isInRange(o.Zipf, 0, 2), "--zipf must be from 0 to 2"},
-		{isInRange(o.KillPercentPerMinute, 0, 6000), "--kill-percent-per-minute must be from 0 to 6000"},
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
-		{min(o.WarmUp, o.ClockSkew, o.RestartAllAt, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
-		{o.RestartAllAt < o.Duration, "--restart-all-at must be below --duration"},
+		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
+		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},
 		{min(o.RecordCount, o.SlugPartitionCount, o.InstanceCount) >= 0, "a count must not be negative"},
 		{min(o.NodeCount, o.InstanceCPUCount) >= 1, "--nodes and --instance-cpus must be at least 1"},
 		{cmp.Or(o.StatusPlacement, statusColocated) == statusColocated || o.StatusPlacement == statusDedicated, "--status must be colocated or dedicated"},
 		{0 <= o.MachineIndex && o.MachineIndex < o.MachineCount, "--machine-index must be from 0 to --machine-count minus 1"},
 		{o.MachineCount == 1 || o.StoreURL != "" && o.RunID != "", "--machine-count requires --store and --run-id"},
 		{o.DatasetName == "" || o.StoreURL != "", "--dataset requires --store"},
-		{namePattern.MatchString(o.RunID) && namePattern.MatchString(o.DatasetName), "--run-id and --dataset take up to 64 letters, digits, '-' and '_'"},
+		{namePattern.MatchString(o.RunID) && namePattern.MatchString(o.DatasetName), "--run-id and --dataset take up to 64 letters, digits, '.', '-' and '_'"},
 	} {
 		if !rule.isValid {
 			return newOptionsError("%s", rule.message)

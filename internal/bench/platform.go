@@ -46,7 +46,7 @@ func openPlatform(ctx context.Context, options *Options, reporter Reporter) (_ p
 		return result, func() error { return nil }, nil
 	}
 
-	reporter.ReportPhase(fmt.Sprintf("Starting %d storage nodes", options.NodeCount))
+	reporter.ReportStep(fmt.Sprintf("Starting %d storage nodes", options.NodeCount))
 	directory, err := os.MkdirTemp("", "ledger-bench-")
 	if err != nil {
 		return platform{}, nil, err

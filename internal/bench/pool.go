@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,13 +55,15 @@ type pool struct {
 	slots    []*slot
 	recorder *report.Recorder
 	// startInstance returns an instance that has opened the database.
-	startInstance func(ctx context.Context) (instance, error)
+	startInstance func(ctx context.Context, clockOffset time.Duration) (instance, error)
 	getFirstKey   func() string
 
 	cancel      context.CancelFunc
 	supervisors sync.WaitGroup
 	mutex       sync.Mutex
 	members     []*member
+	// clockSkew is a time.Duration that bounds the offsets of the instances' clocks.
+	clockSkew, killedCount atomic.Int64
 }
 
 // startSlots fills slotCount slots, concurrency at a time. The caller must call
@@ -90,7 +93,7 @@ func (p *pool) startMember(ctx context.Context) (*member, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	startTime := time.Now()
-	started, err := p.startInstance(ctx)
+	started, err := p.startInstance(ctx, p.drawClockOffset())
 	if err != nil {
 		return nil, err
 	}
@@ -185,7 +188,7 @@ func (p *pool) killSlot(slotIndex int, shouldKill func(*member) bool) {
 		target.isExitExpected.Store(true)
 		p.slots[slotIndex].removeMember(target)
 		target.killInstance()
-		p.recorder.AddSum(report.SumKilledInstances, 1)
+		p.killedCount.Add(1)
 	}
 }
 
@@ -194,6 +197,26 @@ func (p *pool) killSlots(shouldKill func(*member) bool) {
 	var group sync.WaitGroup
 	for index := range p.slots {
 		group.Go(func() { p.killSlot(index, shouldKill) })
+	}
+	group.Wait()
+}
+
+func (p *pool) drawClockOffset() time.Duration {
+	skew := p.clockSkew.Load()
+	return time.Duration(rand.Int64N(2*skew+1) - skew)
+}
+
+// setClockSkew steps each instance's wall clock to a random offset of at most skew.
+func (p *pool) setClockSkew(ctx context.Context, skew time.Duration) {
+	if p.clockSkew.Swap(int64(skew)) == int64(skew) {
+		return
+	}
+	var group sync.WaitGroup
+	for index := range p.slots {
+		// This waits for an instance that is starting. If it is lost, its replacement has the new skew.
+		group.Go(func() {
+			p.sendOperation(ctx, index, clockOperation{p.drawClockOffset()}, time.Now().Add(defaultTimeout))
+		})
 	}
 	group.Wait()
 }
@@ -213,6 +236,8 @@ type poolTotals struct {
 	counters   map[string]float64
 	requests   storecluster.RequestCounts
 	cpuSeconds float64
+	// peakRSSBytes is a maximum.
+	peakRSSBytes int64
 }
 
 func (p *pool) collectTotals(ctx context.Context) poolTotals {
@@ -233,7 +258,7 @@ func (p *pool) collectTotals(ctx context.Context) poolTotals {
 		}
 		totals.requests = totals.requests.AddCounts(status.Requests)
 		totals.cpuSeconds += status.CPUSeconds
-		p.recorder.RecordPeakRSS(status.PeakRSSBytes)
+		totals.peakRSSBytes = max(totals.peakRSSBytes, status.PeakRSSBytes)
 	}
 	return totals
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -48,7 +49,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -117,6 +118,8 @@ type server struct {
 	data     *dataset.Dataset
 	settings InstanceSettings
 	host     host
+	// clockOffset is the time.Duration that is added to the wall clock.
+	clockOffset atomic.Int64
 }
 
 // beforeFlipKey is the context key of a func() error that runs between a
@@ -125,6 +128,7 @@ type beforeFlipKey struct{}
 
 func openServer(ctx context.Context, store objectstore.Store, data *dataset.Dataset, settings InstanceSettings, host host) (*server, error) {
 	s := &server{store: &meteredStore{inner: store, prefix: settings.Prefix}, data: data, settings: settings, host: host}
+	s.clockOffset.Store(int64(settings.ClockOffset))
 	var err error
 	s.db, err = s.openDatabase(ctx)
 	return s, err
@@ -134,7 +138,7 @@ func openServer(ctx context.Context, store objectstore.Store, data *dataset.Data
 func (s *server) openDatabase(ctx context.Context, options ...ledger.Option) (*ledger.DB, error) {
 	configure := func(settings *config.Config) {
 		_ = applyOverrides(settings, s.settings.Overrides) // Options.validateFields has accepted them.
-		settings.GetWallTime = func() time.Time { return time.Now().Add(s.settings.ClockOffset) }
+		settings.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
 		settings.BeforeFlip = func(ctx context.Context) error {
 			if interrupt, exists := ctx.Value(beforeFlipKey{}).(func() error); exists {
 				return interrupt()
@@ -208,6 +212,14 @@ func (statusOperation) executeOperation(_ context.Context, s *server, response *
 	stats := s.db.GetStats()
 	response.Status = &instanceStatus{IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts()}
 	response.Status.CPUSeconds, response.Status.PeakRSSBytes = s.host.getResourceUsage()
+	return nil
+}
+
+// clockOperation steps the instance's wall clock to an offset from the machine's.
+type clockOperation struct{ Offset time.Duration }
+
+func (o clockOperation) executeOperation(_ context.Context, s *server, _ *Response) error {
+	s.clockOffset.Store(int64(o.Offset))
 	return nil
 }
 

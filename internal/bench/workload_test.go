@@ -14,7 +14,7 @@ import (
 
 type silentReporter struct{}
 
-func (silentReporter) ReportPhase(string)                       {}
+func (silentReporter) ReportStep(string)                        {}
 func (silentReporter) ReportProgress(report.TimelinePoint, int) {}
 
 // newTestOptions returns a run of 40 orgs and 6 publishes per second.
@@ -30,7 +30,7 @@ func newTestOptions(workload string) Options {
 
 func checkNoViolations(t *testing.T, result *report.Report) {
 	t.Helper()
-	if result.Violations != 0 || result.Totals[SumCheckedTransactions] == 0 && result.Operations["read"].Count == 0 {
+	if result.Violations != 0 || result.Totals[report.SumCheckedTransactions] == 0 && result.Operations["read"].Count == 0 {
 		t.Errorf("expected checked operations and no violations:\n%s", result.FormatText())
 	}
 }
@@ -55,7 +55,7 @@ func TestFleetSurvivesFaultsOnSeveralMachines(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions("fleet")
 	options.MachineCount, options.RunID, options.InstanceCount, options.LoadFactor = 3, "run", 7, 3
-	options.KillPercentPerMinute, options.RestartAllAt, options.KillCommitAt, options.ClockSkew = 600, 3*time.Second, 2*time.Second, time.Hour
+	options.Phases, options.KillCommitAt = parsePhases(t, "3s,kill=600,skew=1h", "1s,kill=600,skew=1h,restart"), 2*time.Second
 	result := runVirtual(t, options, silentReporter{}, nil)
 	checkNoViolations(t, result)
 	if killedCount := result.Totals[report.SumKilledInstances]; killedCount < 8 {
@@ -71,7 +71,7 @@ func TestFleetSurvivesAMachineThatIsCutOff(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions("fleet")
 	options.MachineCount, options.RunID, options.InstanceCount, options.LoadFactor = 3, "run", 6, 3
-	options.ReadFactor, options.RestartAllAt = 0.1, 3*time.Second
+	options.ReadFactor, options.Phases = 0.1, parsePhases(t, "3s", "1s,restart")
 	result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
 		startTime := time.Now()
 		c.isCutOff = func(machineIndex int) bool {

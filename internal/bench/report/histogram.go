@@ -1,10 +1,13 @@
 package report
 
 import (
+	"encoding/binary"
+	"errors"
+	"maps"
 	"math"
+	"math/bits"
+	"slices"
 	"time"
-
-	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
 )
 
 // InfiniteMilliseconds stands for the latency of a failure, because JSON has no infinity.
@@ -12,9 +15,9 @@ const InfiniteMilliseconds = 1e9
 
 const (
 	latencyUnit = 10 * time.Microsecond
-	maxLatency  = 10 * time.Minute
-	// Significant decimal digits of a run's and of a second's histogram.
-	totalPrecision, timelinePrecision = 3, 2
+	// Significant bits of a phase's and of a second's histogram. A latency is
+	// rounded up, by at most 0.1% and 0.8%.
+	phasePrecision, timelinePrecision = 11, 8
 )
 
 // Latencies is a distribution in which a failure is infinitely slow.
@@ -23,54 +26,59 @@ type Latencies struct {
 	FailureCount int64
 }
 
-// Histogram is an HDR histogram of durations that gob can encode.
-type Histogram struct{ values *hdrhistogram.Histogram }
+// Histogram maps the upper bound of a bucket, in multiples of latencyUnit, to its
+// count. It is sparse, because a run has one for each machine, second and operation.
+type Histogram map[uint64]int64
 
-func newLatencies(precision int) *Latencies {
-	return &Latencies{Successes: Histogram{hdrhistogram.New(1, int64(maxLatency/latencyUnit), precision)}}
-}
-
-// GobEncode implements gob.GobEncoder.
-func (h Histogram) GobEncode() ([]byte, error) {
-	return h.values.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+// GobEncode implements gob.GobEncoder. Ascending differences compress well.
+func (h Histogram) GobEncode() (encoded []byte, _ error) {
+	var previous uint64
+	for _, bound := range slices.Sorted(maps.Keys(h)) {
+		encoded, previous = binary.AppendUvarint(binary.AppendUvarint(encoded, bound-previous), uint64(h[bound])), bound
+	}
+	return encoded, nil
 }
 
 // GobDecode implements gob.GobDecoder.
-func (h *Histogram) GobDecode(encoded []byte) (err error) {
-	h.values, err = hdrhistogram.Decode(encoded)
-	return err
+func (h *Histogram) GobDecode(encoded []byte) error {
+	*h = Histogram{}
+	for bound := uint64(0); len(encoded) > 0; {
+		difference, differenceSize := binary.Uvarint(encoded)
+		count, countSize := binary.Uvarint(encoded[max(0, differenceSize):])
+		if differenceSize <= 0 || countSize <= 0 {
+			return errors.New("the histogram has an invalid varint")
+		}
+		bound, encoded = bound+difference, encoded[differenceSize+countSize:]
+		(*h)[bound] = int64(count)
+	}
+	return nil
 }
 
-func (l *Latencies) addSample(latency time.Duration, isFailure bool) {
+func (l *Latencies) addSample(latency time.Duration, isFailure bool, precision int) {
 	if isFailure {
 		l.FailureCount++
 		return
 	}
-	_ = l.Successes.values.RecordValue(int64(min(max(latency, 0), maxLatency) / latencyUnit)) // The value is in range.
+	if l.Successes == nil {
+		l.Successes = Histogram{}
+	}
+	value := uint64(max(latency, 0) / latencyUnit)
+	l.Successes[value|(1<<max(0, bits.Len64(value)-precision)-1)]++
 }
 
 func (l *Latencies) addLatencies(other *Latencies) {
-	l.Successes.values.Merge(other.Successes.values)
+	l.Successes = addValues(l.Successes, other.Successes)
 	l.FailureCount += other.FailureCount
 }
 
-func (l *Latencies) getSuccessCount() int64 { return l.Successes.values.TotalCount() }
-
-// getQuantile returns a quantile over successes and failures, in milliseconds.
-func (l *Latencies) getQuantile(quantile float64) float64 {
-	const roundingTolerance = 1e-9
-	successCount := float64(l.getSuccessCount())
-	rank := math.Ceil(quantile*(successCount+float64(l.FailureCount)) - roundingTolerance)
-	switch {
-	case rank > successCount:
-		return InfiniteMilliseconds
-	case successCount == 0:
-		return 0
+func (l *Latencies) getSuccessCount() (total int64) {
+	for _, count := range l.Successes {
+		total += count
 	}
-	return float64(l.Successes.values.ValueAtPercentile(100*rank/successCount)) / float64(time.Millisecond/latencyUnit)
+	return total
 }
 
-// Quantiles summarizes Latencies.
+// Quantiles summarizes Latencies, over successes and failures, in milliseconds.
 type Quantiles struct {
 	P50  float64 `json:"p50_ms"`
 	P99  float64 `json:"p99_ms"`
@@ -79,5 +87,19 @@ type Quantiles struct {
 }
 
 func (l *Latencies) getQuantiles() Quantiles {
-	return Quantiles{P50: l.getQuantile(0.5), P99: l.getQuantile(0.99), P999: l.getQuantile(0.999), Max: l.getQuantile(1)}
+	count, bounds := l.getSuccessCount()+l.FailureCount, slices.Sorted(maps.Keys(l.Successes))
+	if count == 0 {
+		return Quantiles{}
+	}
+	getQuantile := func(quantile float64) float64 {
+		const roundingTolerance = 1e-9
+		rank := int64(math.Ceil(quantile*float64(count) - roundingTolerance))
+		for _, bound := range bounds {
+			if rank -= l.Successes[bound]; rank <= 0 {
+				return float64(bound) / float64(time.Millisecond/latencyUnit)
+			}
+		}
+		return InfiniteMilliseconds
+	}
+	return Quantiles{P50: getQuantile(0.5), P99: getQuantile(0.99), P999: getQuantile(0.999), Max: getQuantile(1)}
 }

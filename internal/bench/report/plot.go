@@ -27,6 +27,8 @@ type panel struct {
 	xValues       []float64
 	// rows[i][j] is the value of series j at xValues[i].
 	rows [][]float64
+	// phases are marked at their start, in seconds on the x axis.
+	phases []PhaseReport
 }
 
 func (p *panel) addRow(x float64, values ...float64) {
@@ -51,20 +53,21 @@ func PlotTimeline(r *Report, name string) string {
 			rate.addRow(float64(point.Second), float64(operation.RatePerS), float64(operation.ErrorCount))
 		}
 	}
+	latency.phases, rate.phases = r.Phases, r.Phases
 	return renderPanels(latency, rate)
 }
 
 // PlotLoad returns an SVG image of an operation's latency and throughput against
-// its offered rate, with one point per report.
-func PlotLoad(reports []Report, name string) string {
-	getOfferedRate := func(r Report) float64 { return computeRatio(float64(r.Operations[name].Count), r.DurationSeconds) }
+// its offered rate, with one point for each of periods. r provides the title.
+func PlotLoad(r *Report, periods []PhaseReport, name string) string {
+	getOfferedRate := func(p PhaseReport) float64 { return computeRatio(float64(p.Operations[name].Count), p.DurationSeconds) }
 	xLabel := "offered " + name + " per second"
-	latency := newLatencyPanel(&reports[0], name, xLabel, "p50", "p99", "p99.9")
+	latency := newLatencyPanel(r, name, xLabel, "p50", "p99", "p99.9")
 	rate := panel{title: name + " per second", xLabel: xLabel, seriesNames: []string{"answered"}}
-	for _, r := range slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(getOfferedRate(a), getOfferedRate(b)) }) {
-		operation := r.Operations[name]
-		latency.addRow(getOfferedRate(r), clipLatency(operation.P50), clipLatency(operation.P99), clipLatency(operation.P999))
-		rate.addRow(getOfferedRate(r), operation.RatePerS)
+	for _, p := range slices.SortedFunc(slices.Values(periods), func(a, b PhaseReport) int { return cmp.Compare(getOfferedRate(a), getOfferedRate(b)) }) {
+		operation := p.Operations[name]
+		latency.addRow(getOfferedRate(p), clipLatency(operation.P50), clipLatency(operation.P99), clipLatency(operation.P999))
+		rate.addRow(getOfferedRate(p), operation.RatePerS)
 	}
 	return renderPanels(latency, rate)
 }
@@ -110,6 +113,12 @@ func (p *panel) renderPanel(svg *strings.Builder) {
 	for _, tick := range yTicks {
 		fmt.Fprintf(svg, `<path d="M%d %.1fH%d" stroke="#ddd"/>`+"\n", left, getY(tick), right)
 		writeText(left-8, getY(tick)+4, "end", "#555", fmt.Sprintf("%.6g", tick))
+	}
+	for _, phase := range p.phases {
+		// The rotated label fits beside the line of a short phase.
+		fmt.Fprintf(svg, `<path d="M%.1f %dV%d" stroke="#999" stroke-dasharray="3"/>`+"\n", getX(phase.StartSeconds), top, bottom)
+		fmt.Fprintf(svg, `<text transform="translate(%.1f %d) rotate(90)" font-size="10" fill="#555">%s</text>`+"\n",
+			getX(phase.StartSeconds)+2, top+2, html.EscapeString(phase.Name))
 	}
 	for series, name := range p.seriesNames {
 		fmt.Fprintf(svg, `<polyline fill="none" stroke="%s" stroke-width="1.5" points="`, seriesColors[series])

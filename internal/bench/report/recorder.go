@@ -3,28 +3,9 @@
 package report
 
 import (
-	"cmp"
 	"fmt"
 	"sync"
 	"time"
-)
-
-const maxViolationSampleCount = 20
-
-// Names of the entries of Measurements.Sums that SummarizeMeasurements uses.
-const (
-	// SumStorePuts, SumStoreLists and SumStoreGets count all requests in the window.
-	SumStorePuts, SumStoreLists, SumStoreGets = "store_puts", "store_lists", "store_gets"
-	SumStoreBytesIn, SumStoreBytesOut         = "store_bytes_in", "store_bytes_out"
-	// SumMonitorGets counts the GETs with which the benchmark observes the database.
-	SumMonitorGets        = "monitor_gets"
-	SumInstanceCPUSeconds = "instance_cpu_seconds"
-	SumStoreCPUSeconds    = "store_cpu_seconds"
-	SumDriverCPUSeconds   = "driver_cpu_seconds"
-	SumKilledInstances    = "killed_instances"
-	sumCommits            = "commits"
-	sumReads              = "reads"
-	sumReadGets           = "read_gets"
 )
 
 // Sample is the result of one operation.
@@ -42,91 +23,70 @@ type Sample struct {
 	RetryCount, EntryCount   int64
 }
 
-// OperationTotals sums the Samples of one name that arrived in the window.
-type OperationTotals struct {
-	Latencies                                        *Latencies
-	GetCount, RoundTripCount, RetryCount, EntryCount int64
-	BusyTime                                         time.Duration
-	ErrorCounts                                      map[string]int64
-}
-
-// Second holds the operations that arrived in one second, and named values.
-type Second struct {
-	Operations map[string]*Latencies
-	Values     map[string]float64
-}
-
-// Measurements is the mergeable result of one or more machines.
-type Measurements struct {
-	Operations     map[string]*OperationTotals
-	Timeline       []Second
-	Lag, FirstRead *Latencies
-	// Sums and Counters, which are the library's, cover the window.
-	Sums, Counters map[string]float64
-	PeakRSSBytes   int64
-	// ErrorSamples holds one message per operation and error class.
-	ErrorSamples     map[string]string
-	ViolationCount   int
-	ViolationSamples []string
-}
-
-// Recorder collects Measurements. It is safe for concurrent use.
+// Recorder collects the Measurements of one machine. It is safe for concurrent use.
 type Recorder struct {
-	windowStart, windowEnd time.Duration
+	// Phase i lasts from boundaries[i] to boundaries[i+1].
+	boundaries []time.Duration
 
 	mutex sync.Mutex
 	data  Measurements
+	// endedCount is the number of phases for which EndPhase has been called.
+	endedCount int
 }
 
-// NewRecorder returns a Recorder whose window follows the warm-up.
-func NewRecorder(warmUp, duration time.Duration) *Recorder {
-	return &Recorder{windowStart: warmUp, windowEnd: warmUp + duration, data: Measurements{
-		Operations: map[string]*OperationTotals{}, ErrorSamples: map[string]string{},
-		Lag: newLatencies(totalPrecision), FirstRead: newLatencies(totalPrecision),
-		Sums: map[string]float64{}, Counters: map[string]float64{},
-	}}
+// NewRecorder returns a Recorder for the phases between consecutive boundaries,
+// which are offsets from the start of the warm-up.
+func NewRecorder(boundaries ...time.Duration) *Recorder {
+	r := &Recorder{boundaries: boundaries, data: Measurements{ErrorSamples: map[string]string{}}}
+	for range len(boundaries) - 1 {
+		r.data.Phases = append(r.data.Phases, Period{Sums: map[string]float64{}})
+	}
+	return r
 }
 
-func (r *Recorder) isInWindow(offset time.Duration) bool {
-	return r.windowStart <= offset && offset < r.windowEnd
-}
-
-// getWindowShare returns the fraction of an interval that is inside the window.
-func (r *Recorder) getWindowShare(start, length time.Duration) float64 {
-	return float64(max(0, min(start+length, r.windowEnd)-max(start, r.windowStart))) / float64(length)
-}
-
-// RecordSample adds sample to the timeline and, if it arrived in the window, to
-// the totals. For the bill, a commit counts if it ended in the window, and a read
-// counts in proportion to its time in the window.
+// RecordSample adds sample to the timeline and to the phase in which it arrived.
+// For the bill, a commit counts in the phase in which it ended, and a read counts
+// in proportion to its time in each phase.
 func (r *Recorder) RecordSample(sample Sample) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	isFailure := sample.ErrorClass != ""
-	r.data.getSecond(int(sample.Arrival/time.Second)).getLatencies(sample.Name).addSample(sample.Latency, isFailure)
+	second := r.data.getSecond(int(sample.Arrival / time.Second))
+	getOrCreate(&second.Operations, sample.Name).addSample(sample.Latency, isFailure, timelinePrecision)
 	if isFailure {
 		r.data.ErrorSamples[sample.Name+"/"+sample.ErrorClass] = sample.ErrorText
 	}
-	if sample.IsRead {
-		share := r.getWindowShare(sample.Arrival, max(sample.Latency, 1))
-		r.data.Sums[sumReads] += share
-		r.data.Sums[sumReadGets] += share * float64(sample.GetCount)
-	} else if sample.IsCommit && r.isInWindow(sample.Arrival+sample.Latency) {
-		r.data.Sums[sumCommits]++
+	sampleEnd := sample.Arrival + max(sample.Latency, 1)
+	for index := range r.data.Phases {
+		phase, start, end := &r.data.Phases[index], r.boundaries[index], r.boundaries[index+1]
+		overlap := min(sampleEnd, end) - max(sample.Arrival, start)
+		if overlap <= 0 {
+			continue
+		}
+		if sample.IsRead {
+			share := float64(overlap) / float64(sampleEnd-sample.Arrival)
+			phase.Sums[sumReads] += share
+			phase.Sums[sumReadGets] += share * float64(sample.GetCount)
+		} else if sample.IsCommit && sampleEnd <= end {
+			phase.Sums[sumCommits]++
+		}
+		if sample.Arrival >= start {
+			phase.addSample(&sample)
+		}
 	}
-	if !r.isInWindow(sample.Arrival) {
-		return
-	}
-	r.data.Lag.addSample(sample.Lag, false)
-	totals := r.data.getTotals(sample.Name)
-	totals.Latencies.addSample(sample.Latency, isFailure)
+}
+
+func (p *Period) addSample(sample *Sample) {
+	p.Lag.addSample(sample.Lag, false, phasePrecision)
+	totals := getOrCreate(&p.Operations, sample.Name)
+	totals.Latencies.addSample(sample.Latency, sample.ErrorClass != "", phasePrecision)
 	totals.GetCount += sample.GetCount
 	totals.RoundTripCount += sample.RoundTripCount
 	totals.RetryCount += sample.RetryCount
 	totals.EntryCount += sample.EntryCount
 	totals.BusyTime += sample.Latency
-	if isFailure {
-		totals.ErrorCounts[sample.ErrorClass]++
+	if sample.ErrorClass != "" {
+		totals.ErrorCounts = addValues(totals.ErrorCounts, map[string]int64{sample.ErrorClass: 1})
 	}
 }
 
@@ -141,28 +101,34 @@ func (r *Recorder) RecordViolation(format string, arguments ...any) {
 func (r *Recorder) RecordFirstRead(latency time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data.FirstRead.addSample(latency, false)
+	for index := r.endedCount; index < len(r.data.Phases); index++ {
+		r.data.Phases[index].FirstRead.addSample(latency, false, phasePrecision)
+	}
 }
 
-// RecordPeakRSS raises the largest resident set of an instance.
-func (r *Recorder) RecordPeakRSS(byteCount int64) {
+// EndPhase notes that the next phase has reached its end time.
+func (r *Recorder) EndPhase() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data.PeakRSSBytes = max(r.data.PeakRSSBytes, byteCount)
+	r.endedCount++
 }
 
-// AddSum adds value to an entry of Measurements.Sums.
-func (r *Recorder) AddSum(name string, value float64) {
+// RecordPhaseTotals adds what the instances and the store counted during a phase.
+func (r *Recorder) RecordPhaseTotals(phaseIndex int, sums, counters map[string]float64, peakRSSBytes int64) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data.Sums[name] += value
+	r.data.Phases[phaseIndex].addPeriod(&Period{MachineCount: 1, Sums: sums, Counters: counters, PeakRSSBytes: peakRSSBytes})
 }
 
-// AddCounter adds value to an entry of Measurements.Counters.
-func (r *Recorder) AddCounter(name string, value float64) {
+// RecordFinalCheck notes that this machine has checked transactionCount
+// transactions, and whether those were all of its share.
+func (r *Recorder) RecordFinalCheck(transactionCount int, isComplete bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data.Counters[name] += value
+	r.data.CheckedCount = transactionCount
+	if isComplete {
+		r.data.CheckedMachineCount = 1
+	}
 }
 
 // AddTimelineValue adds value to a named value of the second that contains offset.
@@ -180,68 +146,11 @@ func (r *Recorder) GetProgress(second int) (TimelinePoint, int) {
 	return r.data.getSecond(second).summarizeSecond(second), r.data.ViolationCount
 }
 
-// GetMeasurements returns the result. The Recorder must not be used afterwards.
-func (r *Recorder) GetMeasurements() *Measurements { return &r.data }
-
-// AddMeasurements merges the result of another machine into m.
-func (m *Measurements) AddMeasurements(other *Measurements) {
-	for name, source := range other.Operations {
-		totals := m.getTotals(name)
-		totals.Latencies.addLatencies(source.Latencies)
-		totals.GetCount += source.GetCount
-		totals.RoundTripCount += source.RoundTripCount
-		totals.RetryCount += source.RetryCount
-		totals.EntryCount += source.EntryCount
-		totals.BusyTime += source.BusyTime
-		addValues(totals.ErrorCounts, source.ErrorCounts)
-	}
-	for index, source := range other.Timeline {
-		second := m.getSecond(index)
-		for name, latencies := range source.Operations {
-			second.getLatencies(name).addLatencies(latencies)
-		}
-		addValues(second.Values, source.Values)
-	}
-	m.Lag.addLatencies(other.Lag)
-	m.FirstRead.addLatencies(other.FirstRead)
-	addValues(m.Sums, other.Sums)
-	addValues(m.Counters, other.Counters)
-	m.PeakRSSBytes = max(m.PeakRSSBytes, other.PeakRSSBytes)
-	for name, text := range other.ErrorSamples {
-		m.ErrorSamples[name] = cmp.Or(m.ErrorSamples[name], text)
-	}
-	m.addViolations(other.ViolationCount, other.ViolationSamples...)
-}
-
-func addValues[Number int64 | float64](sums, values map[string]Number) {
-	for name, value := range values {
-		sums[name] += value
-	}
-}
-
-func (m *Measurements) addViolations(count int, samples ...string) {
-	m.ViolationCount += count
-	m.ViolationSamples = append(m.ViolationSamples, samples...)
-	m.ViolationSamples = m.ViolationSamples[:min(len(m.ViolationSamples), maxViolationSampleCount)]
-}
-
-func (m *Measurements) getTotals(name string) *OperationTotals {
-	if m.Operations[name] == nil {
-		m.Operations[name] = &OperationTotals{Latencies: newLatencies(totalPrecision), ErrorCounts: map[string]int64{}}
-	}
-	return m.Operations[name]
-}
-
-func (m *Measurements) getSecond(index int) Second {
-	for len(m.Timeline) <= index {
-		m.Timeline = append(m.Timeline, Second{Operations: map[string]*Latencies{}, Values: map[string]float64{}})
-	}
-	return m.Timeline[index]
-}
-
-func (s Second) getLatencies(name string) *Latencies {
-	if s.Operations[name] == nil {
-		s.Operations[name] = newLatencies(timelinePrecision)
-	}
-	return s.Operations[name]
+// GetMeasurements returns a copy of the measurements so far.
+func (r *Recorder) GetMeasurements() *Measurements {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	result := &Measurements{}
+	result.AddMeasurements(&r.data)
+	return result
 }

@@ -1,8 +1,10 @@
 package report
 
 import (
+	"fmt"
 	"maps"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -30,7 +32,6 @@ type Settings struct {
 	StatusPlacement string    `json:"status"`
 	Profile         string    `json:"profile"`
 	Overrides       []string  `json:"overrides,omitempty"`
-	BillSource      string    `json:"bill_source"`
 	StartTime       time.Time `json:"start_time"`
 	WarmUpSeconds   float64   `json:"warm_up_s"`
 	DurationSeconds float64   `json:"duration_s"`
@@ -42,7 +43,7 @@ type Operation struct {
 	RatePerS     float64 `json:"rate_per_s"`
 	SuccessRatio float64 `json:"success_ratio"`
 	Quantiles
-	// LongestWait is the maximum latency over the warm-up and the window.
+	// LongestWait is the maximum latency over the warm-up and the window, or over a phase.
 	LongestWait            float64          `json:"longest_wait_ms"`
 	GetsPerOperation       float64          `json:"gets_per_operation"`
 	RoundTripsPerOperation float64          `json:"round_trips_per_operation"`
@@ -63,6 +64,7 @@ type TimelineOperation struct {
 	ErrorCount int64   `json:"errors"`
 	P50        float64 `json:"p50_ms"`
 	P99        float64 `json:"p99_ms"`
+	maxLatency float64
 }
 
 // TimelinePoint is one second, counted from the start of the warm-up.
@@ -72,14 +74,13 @@ type TimelinePoint struct {
 	Values     map[string]float64           `json:"values,omitempty"`
 }
 
-// Report is the result of a run. docs/benchmarks.md describes its JSON form.
-type Report struct {
-	Settings
-	Violations           int                  `json:"violations"`
-	ViolationSamples     []string             `json:"violation_samples,omitempty"`
+// Figures summarizes the window, or one phase of it.
+type Figures struct {
 	USDPerMillionCommits float64              `json:"usd_per_million_commits"`
 	USDPerMillionReads   float64              `json:"usd_per_million_reads"`
 	RequestsPerCommit    Requests             `json:"requests_per_commit"`
+	BillSource           BillSource           `json:"bill_source"`
+	MeasuredMachineCount int                  `json:"measured_machines"`
 	Operations           map[string]Operation `json:"operations"`
 	Targets              []TargetResult       `json:"targets"`
 	GeneratorLag         Quantiles            `json:"generator_lag"`
@@ -88,51 +89,87 @@ type Report struct {
 	CPUMicroseconds      float64              `json:"instance_cpu_us_per_operation"`
 	Totals               map[string]float64   `json:"totals"`
 	Counters             map[string]float64   `json:"counters"`
-	ErrorSamples         map[string]string    `json:"error_samples,omitempty"`
-	Timeline             []TimelinePoint      `json:"timeline"`
 }
 
-// SummarizeMeasurements computes the report of a run and compares it with targets.
+// BillSource names who counted the requests of a bill.
+type BillSource string
+
+// The store's counts are used if it has any and if every machine measured its commits.
+const BillSourceStore, BillSourceInstances BillSource = "store", "instances"
+
+// Report is the result of a run. docs/benchmarks.md describes its JSON form.
+type Report struct {
+	Settings
+	IsCheckComplete  bool     `json:"is_check_complete"`
+	ViolationSamples []string `json:"violation_samples,omitempty"`
+	Violations       int      `json:"violations"`
+	Figures
+	Phases       []PhaseReport     `json:"phases,omitempty"`
+	ErrorSamples map[string]string `json:"error_samples,omitempty"`
+	Timeline     []TimelinePoint   `json:"timeline"`
+}
+
+// SummarizeMeasurements computes the report of a run and compares its window
+// with targets. An incomplete final check counts as a violation.
 func SummarizeMeasurements(settings Settings, m *Measurements, targets []Target) *Report {
-	commitCount := m.Sums[sumCommits]
-	commitGetCount := max(0, m.Sums[SumStoreGets]-m.Sums[sumReadGets]-m.Sums[SumMonitorGets])
-	requests := Requests{
-		Put:  computeRatio(m.Sums[SumStorePuts], commitCount),
-		List: computeRatio(m.Sums[SumStoreLists], commitCount),
-		Get:  computeRatio(commitGetCount, commitCount),
-	}
 	r := &Report{
-		Settings: settings, Violations: m.ViolationCount, ViolationSamples: m.ViolationSamples,
-		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice),
-		USDPerMillionReads:   computeRatio(m.Sums[sumReadGets]*getPrice, m.Sums[sumReads]),
-		RequestsPerCommit:    requests,
-		Operations:           map[string]Operation{},
-		GeneratorLag:         m.Lag.getQuantiles(), FirstRead: m.FirstRead.getQuantiles(),
-		PeakRSSMiB: computeRatio(float64(m.PeakRSSBytes), 1<<20),
-		Totals:     m.Sums, Counters: m.Counters, ErrorSamples: m.ErrorSamples,
+		Settings: settings, IsCheckComplete: m.CheckedMachineCount == settings.MachineCount,
+		Violations: m.ViolationCount, ViolationSamples: slices.Clone(m.ViolationSamples), ErrorSamples: m.ErrorSamples,
 	}
-	longestWaits := map[string]float64{}
-	for index, second := range m.Timeline {
-		r.Timeline = append(r.Timeline, second.summarizeSecond(index))
-		for name, latencies := range second.Operations {
-			longestWaits[name] = max(longestWaits[name], latencies.getQuantile(1))
-		}
+	if !r.IsCheckComplete {
+		r.AddViolation(fmt.Sprintf("the final check is incomplete: %d of %d machines checked their whole share",
+			m.CheckedMachineCount, settings.MachineCount))
+	}
+	for index := range m.Timeline {
+		r.Timeline = append(r.Timeline, m.Timeline[index].summarizeSecond(index))
+	}
+	r.summarizePeriod(m.getWindow(), targets)
+	return r
+}
+
+// AddViolation adds a reason for which the run fails.
+func (r *Report) AddViolation(description string) {
+	r.Violations++
+	r.ViolationSamples = append(r.ViolationSamples, description)
+}
+
+// summarizePeriod sets r.Figures, for the period that r.Settings and r.Timeline describe.
+func (r *Report) summarizePeriod(p *Period, targets []Target) {
+	source, putCount, listCount, getCount := BillSourceStore, p.Sums[SumStorePuts], p.Sums[SumStoreLists], p.Sums[SumStoreGets]-p.Sums[SumMonitorGets]
+	if p.Sums[SumStoreGets] <= 0 || p.MachineCount < r.MachineCount {
+		source, putCount, listCount, getCount = BillSourceInstances, p.Sums[SumInstancePuts], p.Sums[SumInstanceLists], p.Sums[SumInstanceGets]
+	}
+	commitCount := p.Sums[sumCommits]
+	requests := Requests{
+		Put:  computeRatio(putCount, commitCount),
+		List: computeRatio(listCount, commitCount),
+		Get:  computeRatio(max(0, getCount-p.Sums[sumReadGets]), commitCount),
+	}
+	r.Figures = Figures{
+		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice),
+		USDPerMillionReads:   computeRatio(p.Sums[sumReadGets]*getPrice, p.Sums[sumReads]),
+		RequestsPerCommit:    requests, BillSource: source, MeasuredMachineCount: p.MachineCount,
+		Operations:   map[string]Operation{},
+		GeneratorLag: p.Lag.getQuantiles(), FirstRead: p.FirstRead.getQuantiles(),
+		PeakRSSMiB: computeRatio(float64(p.PeakRSSBytes), 1<<20),
+		Totals:     p.Sums, Counters: addValues(nil, p.Counters),
 	}
 	var operationCount int64
-	for name, totals := range m.Operations {
-		operation := totals.summarizeOperation(settings.DurationSeconds)
-		operation.LongestWait = longestWaits[name]
+	for name, totals := range p.Operations {
+		operation := totals.summarizeOperation(r.DurationSeconds)
+		for _, point := range r.Timeline {
+			operation.LongestWait = max(operation.LongestWait, point.Operations[name].maxLatency)
+		}
 		if name == ScanOperation {
 			operation.RatePerS = computeRatio(float64(totals.EntryCount), totals.BusyTime.Seconds())
 		}
 		r.Operations[name] = operation
 		operationCount += operation.Count
 	}
-	r.CPUMicroseconds = computeRatio(m.Sums[SumInstanceCPUSeconds]*1e6, float64(operationCount))
+	r.CPUMicroseconds = computeRatio(p.Sums[SumInstanceCPUSeconds]*1e6, float64(operationCount))
 	for _, target := range targets {
 		r.Targets = append(r.Targets, target.evaluateTarget(r))
 	}
-	return r
 }
 
 func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation {
@@ -146,16 +183,17 @@ func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation 
 		GetsPerOperation:       computeRatio(float64(t.GetCount), float64(count)),
 		RoundTripsPerOperation: computeRatio(float64(t.RoundTripCount), float64(count)),
 		RetryCount:             t.RetryCount,
-		Errors:                 t.ErrorCounts,
+		Errors:                 addValues(nil, t.ErrorCounts),
 	}
 }
 
-func (s Second) summarizeSecond(index int) TimelinePoint {
+func (s *Second) summarizeSecond(index int) TimelinePoint {
 	point := TimelinePoint{Second: index, Operations: map[string]TimelineOperation{}, Values: maps.Clone(s.Values)}
 	for name, latencies := range s.Operations {
+		quantiles := latencies.getQuantiles()
 		point.Operations[name] = TimelineOperation{
 			RatePerS: latencies.getSuccessCount(), ErrorCount: latencies.FailureCount,
-			P50: latencies.getQuantile(0.5), P99: latencies.getQuantile(0.99),
+			P50: quantiles.P50, P99: quantiles.P99, maxLatency: quantiles.Max,
 		}
 	}
 	return point

@@ -5,6 +5,9 @@ type Target struct {
 	Name      string
 	Limit     float64
 	IsMinimum bool
+	// operation and metric are set by NewOperationTarget.
+	operation string
+	metric    Metric
 	// GetValue returns the figure, or false if the run did not measure it.
 	GetValue func(*Report) (float64, bool)
 }
@@ -38,6 +41,7 @@ const (
 func NewOperationTarget(name string, metric Metric, limit float64) Target {
 	return Target{
 		Name: name + " " + string(metric), Limit: limit, IsMinimum: metric == MetricRate || metric == MetricSuccessRatio,
+		operation: name, metric: metric,
 		GetValue: func(r *Report) (float64, bool) {
 			operation, exists := r.Operations[name]
 			return map[Metric]float64{

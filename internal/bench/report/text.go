@@ -10,19 +10,19 @@ import (
 )
 
 // FormatOperations returns the latency table and the bill.
-func (r *Report) FormatOperations() string {
+func (f *Figures) FormatOperations() string {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprintln(table, "operation\trate/s\tsuccess\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tGETs\tround trips\tretries\t")
-	for _, name := range slices.Sorted(maps.Keys(r.Operations)) {
-		o := r.Operations[name]
+	for _, name := range slices.Sorted(maps.Keys(f.Operations)) {
+		o := f.Operations[name]
 		fmt.Fprintf(table, "%s\t%.1f\t%.3f%%\t%s\t%s\t%s\t%s\t%.2f\t%.2f\t%d\t\n", name, o.RatePerS, 100*o.SuccessRatio,
 			formatLatency(o.P50), formatLatency(o.P99), formatLatency(o.P999), formatLatency(o.Max),
 			o.GetsPerOperation, o.RoundTripsPerOperation, o.RetryCount)
 	}
 	table.Flush()
 	fmt.Fprintf(&text, "\nBill: $%.2f per million commits (%.2f PUTs, %.2f LISTs, %.2f GETs each), $%.2f per million reads\n",
-		r.USDPerMillionCommits, r.RequestsPerCommit.Put, r.RequestsPerCommit.List, r.RequestsPerCommit.Get, r.USDPerMillionReads)
+		f.USDPerMillionCommits, f.RequestsPerCommit.Put, f.RequestsPerCommit.List, f.RequestsPerCommit.Get, f.USDPerMillionReads)
 	return text.String()
 }
 
@@ -36,18 +36,35 @@ func (r *Report) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s: %d instances, %d orgs, %d records, %s status, profile %s, %g s after a warm-up of %g s\n\n",
 		r.Workload, r.InstanceCount, r.OrgCount, r.RecordCount, r.StatusPlacement, r.Profile, r.DurationSeconds, r.WarmUpSeconds)
-	text.WriteString(r.FormatOperations())
-	fmt.Fprintf(&text, "Instances: peak RSS %.0f MiB, %.0f µs of CPU per operation, first read p50 %.0f ms, max %.0f ms\n",
-		r.PeakRSSMiB, r.CPUMicroseconds, r.FirstRead.P50, r.FirstRead.Max)
-	fmt.Fprintf(&text, "Generator lag: p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", r.GeneratorLag.P50, r.GeneratorLag.P99, r.GeneratorLag.Max)
-	fmt.Fprintf(&text, "Totals: %s\nCounters: %s\n", formatValues(r.Totals), formatValues(r.Counters))
+	text.WriteString(r.formatFigures())
 	for _, key := range slices.Sorted(maps.Keys(r.ErrorSamples)) {
 		name, class, _ := strings.Cut(key, "/")
 		fmt.Fprintf(&text, "Error %s, %d in the window: %q\n", key, r.Operations[name].Errors[class], r.ErrorSamples[key])
 	}
+	for _, phase := range r.Phases {
+		fmt.Fprintf(&text, "\nPhase %q: %g s from second %g, load factor %g, %d of %d machines\n\n%s",
+			phase.Name, phase.DurationSeconds, phase.StartSeconds, phase.LoadFactor, phase.MeasuredMachineCount, r.MachineCount, phase.formatFigures())
+		for _, recovery := range phase.Recoveries {
+			verdict := "not at the end of the phase"
+			if recovery.Seconds != nil {
+				verdict = fmt.Sprintf("after %d s", *recovery.Seconds)
+			}
+			fmt.Fprintf(&text, "The %s p99 of each second is within %g ms: %s\n", recovery.Operation, recovery.Limit, verdict)
+		}
+	}
+	return text.String() + "\n" + r.FormatViolations()
+}
+
+func (f *Figures) formatFigures() string {
+	var text strings.Builder
+	text.WriteString(f.FormatOperations())
+	fmt.Fprintf(&text, "Instances: peak RSS %.0f MiB, %.0f µs of CPU per operation, first read p50 %.0f ms, max %.0f ms\n",
+		f.PeakRSSMiB, f.CPUMicroseconds, f.FirstRead.P50, f.FirstRead.Max)
+	fmt.Fprintf(&text, "Generator lag: p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", f.GeneratorLag.P50, f.GeneratorLag.P99, f.GeneratorLag.Max)
+	fmt.Fprintf(&text, "Totals: %s\nCounters: %s\n", formatValues(f.Totals), formatValues(f.Counters))
 	text.WriteString("\n")
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	for _, target := range r.Targets {
+	for _, target := range f.Targets {
 		relation, verdict := "<=", "MISSED"
 		if target.IsMinimum {
 			relation = ">="
@@ -58,7 +75,7 @@ func (r *Report) FormatText() string {
 		fmt.Fprintf(table, "%s\t%.6g\t%s %g\t%s\n", target.Name, target.Value, relation, target.Limit, verdict)
 	}
 	table.Flush()
-	return text.String() + "\n" + r.FormatViolations()
+	return text.String()
 }
 
 // FormatProgress returns one line about the named operations of a second.

@@ -1,0 +1,38 @@
+package bench
+
+import (
+	"context"
+	"time"
+)
+
+// startFaults kills instances and steps their clocks as the options prescribe.
+func (d *driver) startFaults(ctx context.Context) {
+	acceptAll := func(*member) bool { return true }
+	boundaries := d.options.getBoundaries()
+	for index, phase := range d.options.Phases {
+		start, end := boundaries[index], boundaries[index+1]
+		d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
+			d.reportStep("Phase %s", phase.Name)
+			d.pool.setClockSkew(ctx, phase.ClockSkew)
+			if phase.HasRestart {
+				d.pool.killSlots(acceptAll)
+			}
+		})
+		if phase.KillPercentPerMinute == 0 {
+			continue
+		}
+		// The machines take turns, so that the kills are evenly spaced in the fleet.
+		interval := time.Duration(float64(time.Minute) * 100 / phase.KillPercentPerMinute / float64(d.instanceCount))
+		first := start + interval/2 + interval*time.Duration(d.options.MachineIndex)
+		d.startTicker(ctx, first, interval*time.Duration(d.options.MachineCount), func(_ context.Context, a arrival) {
+			if a.time.Sub(d.startTime) < end {
+				d.pool.killSlot(a.slotIndex, acceptAll)
+			}
+		})
+	}
+	if interval := d.options.KillCombinerEvery; interval > 0 {
+		d.startTicker(ctx, d.options.WarmUp+interval/2, interval, func(ctx context.Context, _ arrival) {
+			d.pool.killSlots(func(m *member) bool { return m.refreshStatus(ctx).IsCombiner })
+		})
+	}
+}

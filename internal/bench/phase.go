@@ -1,0 +1,109 @@
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const maxKillPercentPerMinute = 6000
+
+// Phase is a part of the window that has its own load, faults and figures.
+type Phase struct {
+	Name     string
+	Duration time.Duration
+	// LoadFactor multiplies Options.LoadFactor.
+	LoadFactor           float64
+	KillPercentPerMinute float64
+	// ClockSkew bounds the random offset of each instance's wall clock.
+	ClockSkew time.Duration
+	// HasRestart kills and replaces all instances at the start of the phase.
+	HasRestart bool
+}
+
+// Phases is the value of the repeatable flag --phase.
+type Phases []Phase
+
+// Type implements pflag.Value.
+func (*Phases) Type() string { return "phase" }
+
+// String implements pflag.Value.
+func (*Phases) String() string { return "" }
+
+// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart].
+func (p *Phases) Set(text string) (err error) {
+	phase, fields := Phase{Name: strconv.Itoa(len(*p) + 1), LoadFactor: 1}, strings.Split(text, ",")
+	phase.Duration, err = time.ParseDuration(strings.TrimSpace(fields[0]))
+	for _, field := range fields[1:] {
+		err = cmp.Or(err, phase.setField(strings.TrimSpace(field)))
+	}
+	switch {
+	case err != nil:
+		return err
+	case phase.Duration < time.Second || phase.Duration%time.Second != 0:
+		return errors.New("the duration must be a positive whole number of seconds")
+	case phase.Name == "" || !namePattern.MatchString(phase.Name):
+		return errors.New("name takes 1 to 64 letters, digits, '.', '-' and '_'")
+	case slices.ContainsFunc(*p, func(other Phase) bool { return other.Name == phase.Name }):
+		return fmt.Errorf("another phase has the name %q", phase.Name)
+	case !isInRange(phase.LoadFactor, minLoadFactor, maxLoadFactor):
+		return errors.New("load must be from 0.001 to 100")
+	case phase.KillPercentPerMinute != 0 && !isInRange(phase.KillPercentPerMinute, 0.001, maxKillPercentPerMinute):
+		return errors.New("kill must be 0, or from 0.001 to 6000")
+	case phase.ClockSkew < 0:
+		return errors.New("skew must not be negative")
+	}
+	*p = append(*p, phase)
+	return nil
+}
+
+func (p *Phase) setField(field string) (err error) {
+	switch key, value, _ := strings.Cut(field, "="); {
+	case key == "name":
+		p.Name = value
+	case key == "load":
+		p.LoadFactor, err = strconv.ParseFloat(value, 64)
+	case key == "kill":
+		p.KillPercentPerMinute, err = strconv.ParseFloat(value, 64)
+	case key == "skew":
+		p.ClockSkew, err = time.ParseDuration(value)
+	case field == "restart":
+		p.HasRestart = true
+	default:
+		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D or restart", field)
+	}
+	return err
+}
+
+// getPhases returns o.Phases, or one phase of o.Duration if there are none.
+func (o *Options) getPhases() []Phase {
+	if len(o.Phases) == 0 {
+		return []Phase{{Duration: o.Duration, LoadFactor: 1}}
+	}
+	return o.Phases
+}
+
+// getBoundaries returns the start of each phase and the end of the last, as
+// offsets from the start of the warm-up.
+func (o *Options) getBoundaries() []time.Duration {
+	boundaries := []time.Duration{o.WarmUp}
+	for index, phase := range o.getPhases() {
+		boundaries = append(boundaries, boundaries[index]+phase.Duration)
+	}
+	return boundaries
+}
+
+// getWindowDuration returns the length of all phases together.
+func (o *Options) getWindowDuration() time.Duration { return slices.Max(o.getBoundaries()) - o.WarmUp }
+
+func (o *Options) hasKills() bool {
+	return slices.ContainsFunc(o.Phases, func(phase Phase) bool { return phase.KillPercentPerMinute > 0 })
+}
+
+func (o *Options) getMaxClockSkew() time.Duration {
+	return slices.MaxFunc(o.getPhases(), func(a, b Phase) int { return cmp.Compare(a.ClockSkew, b.ClockSkew) }).ClockSkew
+}
