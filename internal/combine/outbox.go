@@ -62,6 +62,7 @@ func (p *Posting) Withdraw() {
 func (s *Service) PostRequests(number uint64, requests []*head.Request) []*Posting {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.hasPosted.Store(true)
 	g, postings := s.getGroupLocked(number), make([]*Posting, len(requests))
 	for index, request := range requests {
 		s.Telemetry.CountEvent(telemetry.CombinePosted)
@@ -83,6 +84,14 @@ func (s *Service) PrepareOutbox(number uint64) {
 	defer s.mutex.Unlock()
 	if g := s.getGroupLocked(number); !g.outbox.hasSlot && g.role == nil {
 		g.startWritingLocked()
+	}
+}
+
+// NoticeGroup is PrepareOutbox for a group that the instance has only seen in a
+// head. It does nothing until the instance has posted, since that may never write.
+func (s *Service) NoticeGroup(number uint64) {
+	if s.hasPosted.Load() {
+		s.PrepareOutbox(number)
 	}
 }
 
@@ -111,7 +120,8 @@ func (g *group) writeOutbox(ctx context.Context) {
 
 func (g *group) writeOutboxOnce(ctx context.Context) error {
 	box := &g.outbox
-	if box.name == "" {
+	isNew := box.name == ""
+	if isNew {
 		if err := g.findSlot(ctx); err != nil {
 			return err
 		}
@@ -123,7 +133,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		}
 		box.isDirty = false
 	})
-	if len(entries) == 0 {
+	if len(entries) == 0 && !isNew { // An empty outbox keeps others from choosing the slot.
 		return nil
 	}
 	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)

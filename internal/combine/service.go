@@ -12,6 +12,7 @@ package combine
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/head"
@@ -28,7 +29,8 @@ type Service struct {
 	instanceID uint64
 	sink       Sink
 	// onChange is called when a group's Route may have changed.
-	onChange func()
+	onChange  func()
+	hasPosted atomic.Bool
 
 	mutex  sync.Mutex
 	groups map[uint64]*group

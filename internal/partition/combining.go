@@ -96,8 +96,7 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	var unposted []*ticket
 	var requests []*head.Request
 	for _, t := range tickets {
-		if t.posting == nil || t.posting.GetGroup() != view.Load.Group && time.Since(t.posting.PostedAt) > q.ScaleDelay(slowPollDelay) ||
-			time.Since(t.posting.PostedAt) > q.ScaleDelay(repostDelay) {
+		if t.posting == nil || t.posting.GetGroup() != view.Load.Group || time.Since(t.posting.PostedAt) > q.ScaleDelay(repostDelay) {
 			t.withdrawPosting()
 			t.mayApply, t.wasSent = true, true
 			unposted, requests = append(unposted, t), append(requests, t.request)

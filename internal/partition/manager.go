@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/combine"
 	"github.com/nuvola-fleet/ledger/internal/directory"
 	"github.com/nuvola-fleet/ledger/internal/failure"
@@ -61,6 +63,7 @@ type Manager struct {
 
 	sequence atomic.Uint64
 	combiner *combine.Service
+	hints    *lru.Cache[string, CombinedHead]
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
@@ -76,6 +79,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Client: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
+	m.hints = newHintCache()
 	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
 }
@@ -155,6 +159,7 @@ func (m *Manager) storeView(view *View) *View {
 	cached, _ := m.views.getValue(view.Keys.Start)
 	view = selectLaterView(cached, view)
 	m.views.setValue(strings.Clone(view.Keys.Start), view)
+	m.updateHint(view)
 	if q := m.queues[view.Keys.Start]; q != nil {
 		q.offerViewLocked(view)
 	}

@@ -25,6 +25,8 @@ const (
 	recheckInterval = 100 * time.Millisecond
 	// probeRate is the request rate from which a contended head is read again during a PUT.
 	probeRate = 1
+	// On a quiet head, a rival's PUT has usually landed before the own one is sent, so the probe can be earlier.
+	urgentProbeDivisor = 5
 	// After backoffConflictCount lost races, a writer backs off from conflictBackoff.
 	backoffConflictCount = 4
 	conflictBackoff      = 25 * time.Millisecond
@@ -196,6 +198,8 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	swap := storeio.Swap{Name: q.GetHeadName(q.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
 	if isWide || next.Load.ConflictScore > 0 && view.Load.Group == 0 && next.Load.GetRate() >= probeRate {
 		swap.ProbeDelay = q.Settings.ProbeDelay
+	} else if slices.ContainsFunc(applied, func(t *ticket) bool { return t.isUrgent }) {
+		swap.ProbeDelay = q.Settings.ProbeDelay / urgentProbeDivisor
 	}
 	sequence, requestedAt := q.GetSequence(), time.Now()
 	object, isOwn, err := q.SwapObject(ctx, swap)

@@ -35,6 +35,7 @@ type Submission struct {
 	ticket    *ticket
 	mayApply  bool
 	posting   *combine.Posting
+	isUrgent  bool
 }
 
 // ticket is one stay of a request in one queue. The queue's goroutine owns the
@@ -48,6 +49,7 @@ type ticket struct {
 	// PUT without a known fate, so only a stored result settles the request.
 	mayApply      bool
 	wasSent       bool
+	isUrgent      bool
 	enqueuedAt    time.Time
 	conflictCount int
 	// nodes keeps what the request has needed, whatever the cache evicts.
@@ -92,11 +94,14 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 	return &Submission{manager: m, request: request, freshness: freshness}
 }
 
+// MarkUrgent spends a GET on each PUT, so that a lost race costs one round trip instead of two.
+func (s *Submission) MarkUrgent() { s.isUrgent = true }
+
 // Send queues the request for view's head. Requests to one head apply in the
 // order of their Send calls, unless one is blocked.
 func (s *Submission) Send(view *View) {
 	s.ticket = newTicket(s.request)
-	s.ticket.freshness, s.ticket.mayApply = s.freshness, s.mayApply
+	s.ticket.freshness, s.ticket.mayApply, s.ticket.isUrgent = s.freshness, s.mayApply, s.isUrgent
 	if s.posting != nil {
 		s.ticket.posting, s.ticket.wasSent, s.posting = s.posting, true, nil
 		s.ticket.enqueuedAt = s.ticket.enqueuedAt.Add(-earlyLead)

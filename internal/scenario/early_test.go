@@ -90,12 +90,12 @@ func TestEarlyCommitIsAboveParticipantClock(t *testing.T) {
 // The sender never learns that its Prewrite succeeded, and the combiner commits the transaction.
 func TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome(t *testing.T) {
 	runWithEarlyCommit(t, prepareNothing, func(c *cluster, writer *instance) {
-		matchReadBack := c.matchHead(scenario.MethodGet, "b")
-		prewrite := writer.HoldReplies(c.matchHead(scenario.MethodPut, "b"))
+		matchPrewrite := c.matchHead(scenario.MethodPut, "b")
+		readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
+		prewrite := writer.HoldReplies(matchPrewrite)
 		time.Sleep(time.Second / 2) // The writer extrapolates its base revision past the head's.
 		increment := writer.startTransaction(incrementValues("a", "b"))
 		c.waitForMatch(prewrite)
-		readBacks := writer.HoldRequests(matchReadBack)
 		time.Sleep(time.Second)
 		token := increment.cancelForToken()
 		prewrite.ReleaseRequests()
@@ -104,6 +104,22 @@ func TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome(t *testing.T) {
 		_, isCommitted := c.openInstance().resolveToken(token)
 		requireEqual(c.t, "isCommitted", isCommitted, true)
 		c.requireValues("a=1", "b=1")
+	})
+}
+
+// A hint outlives the head's cache entry, and is checked against the head before the Prewrite is sent.
+func TestEarlyCommitFromOutdatedHintIsDroppedAndCommitsOnce(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance(withCombining, withEarlyCommit, withLongExpiry)
+		c.electCombiner()
+		writer.commitValues("a/warm-up=1")
+		time.Sleep(10 * time.Second)
+		c.operator.commitValues("a/cold=1") // The idle head leaves its group.
+		writer.startTransaction(incrementValues("a", "b")).requireCommit()
+		writer.requireEvent("combining:outdated")
+		time.Sleep(2 * time.Second)
+		c.requireHistory("a", "1")
+		c.requireHistory("b", "1")
 	})
 }
 

@@ -61,6 +61,15 @@ func MatchFirst(match Matcher) Matcher {
 	}
 }
 
+// MatchAfter selects the requests that match selects, once trigger has selected one.
+func MatchAfter(trigger, match Matcher) Matcher {
+	isTriggered := false // Connection.mutex guards it.
+	return func(request Request) bool {
+		isTriggered = isTriggered || trigger(request)
+		return isTriggered && match(request)
+	}
+}
+
 // Connection is one instance's access to a shared store.
 type Connection struct {
 	store objectstore.Store

@@ -60,6 +60,7 @@ const (
 	CombineBypassed
 	CombineMoved
 	CombineEarly
+	CombineOutdated
 	counterCount
 )
 
@@ -80,6 +81,7 @@ var counterNames = [counterCount]string{
 	MaintenanceStaleRoute: "maintenance:stale_route",
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
+	CombineOutdated: "combining:outdated",
 }
 
 const scope = "github.com/nuvola-fleet/ledger"

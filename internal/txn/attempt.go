@@ -181,7 +181,11 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 	a.mutex.Lock()
 	a.prewritten = append(a.prewritten, p)
 	a.mutex.Unlock()
-	result, err := a.submitRequest(ctx, a.NewSubmission(request, a.conditionFreshness), p.view, func() {})
+	submission := a.NewSubmission(request, a.conditionFreshness)
+	if a.statusView.Load.Group != 0 {
+		submission.MarkUrgent() // Combined commits are the slowest.
+	}
+	result, err := a.submitRequest(ctx, submission, p.view, func() {})
 	if err == nil {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()

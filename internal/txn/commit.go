@@ -103,13 +103,13 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	if a.repair != nil {
 		return a.commitRepair(ctx, t, all)
 	}
-	hot, rest := a.postEarlyCommit(ctx, all)
-	parts, err := a.planWithStatus(ctx, rest)
+	planParts := a.planWithStatus
+	if a.postEarlyCommit(ctx, all); a.early != nil {
+		ctx, planParts = storeio.MarkUrgent(ctx), a.planEarlyCommit
+	}
+	parts, err := planParts(ctx, all)
 	if err != nil {
 		return err
-	}
-	if hot != nil {
-		parts = append(parts, hot)
 	}
 	if a.statusView == nil {
 		primary := selectPrimary(parts)

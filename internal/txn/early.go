@@ -3,10 +3,14 @@ package txn
 import (
 	"context"
 	"slices"
+	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/combine"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/telemetry"
 )
 
 // earlyCommit is a Commit that was posted before the attempt's only Prewrite. A
@@ -15,49 +19,78 @@ import (
 type earlyCommit struct {
 	posting    *combine.Posting
 	prewriteID uint64
+	// hot is the part in the Commit, and rest the items of the Prewrite.
+	hot  *part
+	rest items
 	// mayApply is set from when that Prewrite is sent, unless it is rejected.
 	mayApply bool
 }
 
+// maxEarlyViewAge is the age of a cached hot head up to which an early Commit does not read it again.
+const maxEarlyViewAge = 5 * time.Second
+
 // postEarlyCommit posts the Commit of a small transaction that writes one hot
-// head and, by the directory, one other. It returns the hot part and the other items.
-func (a *attempt) postEarlyCommit(ctx context.Context, all items) (primary *part, rest items) {
+// head and, by the directory, one other. It sends no GET first.
+func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
 	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.hasHold || a.prewritesPrimary || len(all.writes) > maxUrgentWriteCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
-		return nil, all
+		return
 	}
-	primary = &part{}
-	var baseRevision uint64
-	for index := 0; index < len(all.writes) && primary.view == nil; index++ {
-		primary.view, baseRevision = a.FindCombinedHead(ctx, all.writes[index].GetRoutingKey())
+	var hint partition.CombinedHead
+	isCombined := func(key string) (found bool) {
+		hint, found = a.FindCombinedHead(ctx, key)
+		return found
 	}
-	if primary.view == nil {
-		return nil, all
+	if !slices.ContainsFunc(all.writes, func(write head.Write) bool { return isCombined(write.GetRoutingKey()) }) {
+		return
 	}
-	other := &part{}
+	hot, other := &part{}, &part{}
 	for index, keys := range all.getRanges() {
-		if primary.view.Keys.ContainsRange(keys) {
-			primary.addItem(all, index, keys)
+		if hint.Keys.ContainsRange(keys) {
+			hot.addItem(all, index, keys)
 		} else {
 			other.addItem(all, index, keys)
 		}
 	}
-	if len(other.writes) == 0 || other.span.Overlaps(primary.view.Keys) || len(a.Directory.ListNextStarts(other.span, false, 1)) > 0 {
-		return nil, all
+	if len(other.writes) == 0 || other.span.Overlaps(hint.Keys) || len(a.Directory.ListNextStarts(other.span, false, 1)) > 0 {
+		return
 	}
 	if view := a.FindCachedHead(ctx, other.span.Start); view != nil && view.Load.Group != 0 || slices.ContainsFunc(other.writes, isAppend) {
-		return nil, all
+		return
 	}
-	a.setPrimary(primary.writes[0].GetRoutingKey(), primary.view)
-	a.owner.BaseRevision = baseRevision
-	a.early = &earlyCommit{prewriteID: a.NewRequestID()}
-	a.early.posting = a.PostEarlyCommit(primary.view, &head.Request{
-		Kind: head.KindCommit, BaseRevision: baseRevision, RoutingKey: a.owner.PrimaryKey, Span: primary.span,
-		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.fences,
+	a.owner.PrimaryKey, a.owner.BaseRevision = hot.writes[0].GetRoutingKey(), hint.EstimateRevision()
+	a.early = &earlyCommit{hot: hot, rest: other.items, prewriteID: a.NewRequestID()}
+	a.early.posting = a.PostEarlyCommit(hint.Group, &head.Request{
+		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: hot.span,
+		Owner: a.owner, Reads: hot.reads, Writes: hot.writes, Fences: a.fences,
 		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp, MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.early.prewriteID},
 	})
-	return primary, other.items
+}
+
+// planEarlyCommit is planWithStatus after postEarlyCommit. If the hint was
+// outdated, it drops the early Commit, which cannot apply without its Prewrite.
+func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part, err error) {
+	hot := a.early.hot
+	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			parts, err = a.planParts(ctx, a.early.rest, a.getPlanFreshness())
+		} else {
+			hot.view, err = a.LoadHead(ctx, a.owner.PrimaryKey, partition.Freshness{MaxAge: maxEarlyViewAge})
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	if view := hot.view; view.Load.Group != a.early.posting.GetGroup() || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
+		a.Telemetry.CountEvent(telemetry.CombineOutdated)
+		a.early.posting.Withdraw()
+		a.early = nil
+		return a.planWithStatus(ctx, all)
+	}
+	a.statusView = hot.view
+	return append(parts, hot), nil
 }
 
 // prewriteForEarlyCommit sends the Prewrite that the early Commit waits for. It
