@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 	"sync"
 	"time"
@@ -56,7 +55,7 @@ func newBenchCommand() *cobra.Command {
 		Hidden: true,
 		Args:   requireOperands(),
 		RunE: func(command *cobra.Command, _ []string) error {
-			return bench.ServeInstance(command.Context(), os.Stdin, os.Stdout)
+			return bench.ServeInstance(command.Context())
 		},
 	})
 	return command

@@ -97,11 +97,7 @@ func (p *pool) startMember(ctx context.Context) (*member, error) {
 	if err != nil {
 		return nil, err
 	}
-	response, err := started.sendRequest(ctx, Request{Operation: firstReadOperation{p.getFirstKey()}, Timeout: startTimeout})
-	if err == nil && response.ErrorClass != "" {
-		err = errors.New(response.ErrorText)
-	}
-	if err != nil {
+	if err := sendSetupRequest(ctx, started, firstReadOperation{p.getFirstKey()}); err != nil {
 		started.killInstance()
 		return nil, err
 	}
@@ -112,6 +108,15 @@ func (p *pool) startMember(ctx context.Context) (*member, error) {
 	defer p.mutex.Unlock()
 	p.members = append(p.members, result)
 	return result, nil
+}
+
+// sendSetupRequest executes an operation that is part of an instance's start.
+func sendSetupRequest(ctx context.Context, target instance, o operation) error {
+	response, err := target.sendRequest(ctx, Request{Operation: o, Timeout: startTimeout})
+	if err == nil && response.ErrorClass != "" {
+		return errors.New(response.ErrorText)
+	}
+	return err
 }
 
 // superviseSlot replaces the slot's instance whenever it exits, until ctx ends.
@@ -225,7 +230,7 @@ func (p *pool) setClockSkew(ctx context.Context, skew time.Duration) {
 func (m *member) refreshStatus(ctx context.Context) *instanceStatus {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	if response, err := m.sendRequest(ctx, Request{Operation: statusOperation{}, Timeout: statusTimeout}); err == nil {
+	if response, err := m.sendRequest(ctx, Request{Operation: statusOperation{}, Timeout: statusTimeout}); err == nil && response.Status != nil {
 		m.status.Store(response.Status)
 	}
 	return m.status.Load()

@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net/rpc"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -16,6 +14,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/bench/dataset"
+	"github.com/nuvola-fleet/ledger/internal/rawio"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 
@@ -25,22 +24,17 @@ const InstanceCommand = "instance"
 // closeTimeout bounds the background work that an instance finishes at its end.
 const closeTimeout = 2 * time.Second
 
-// pipePair is a connection over two pipes.
-type pipePair struct {
-	io.Reader
-	io.WriteCloser
-}
-
-// processInstance is a child process that serves net/rpc on its standard input
+// processInstance is a child process that serves requests on its standard input
 // and output. It exits when its input closes, however the parent ends.
 type processInstance struct {
+	*pipeClient
 	command *exec.Cmd
-	client  *rpc.Client
+	input   *os.File
 	exited  chan struct{}
 }
 
-// OpenRequest is the first message to an instance process.
-type OpenRequest struct {
+// openOperation opens the database. It is the first request to an instance process.
+type openOperation struct {
 	StoreURL, ProfileDirectory string
 	Settings                   InstanceSettings
 }
@@ -58,39 +52,33 @@ func (l *processLauncher) startInstance(ctx context.Context, settings InstanceSe
 	command.Stderr = os.Stderr
 	// In its own process group, the instance does not receive the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	input, inputErr := command.StdinPipe()
-	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr); err != nil {
+	childInput, input, inputErr := os.Pipe()
+	output, childOutput, outputErr := os.Pipe()
+	// Close accepts a nil file, and fails only on a repeated call.
+	closePipes := func() { _, _ = input.Close(), output.Close() }
+	command.Stdin, command.Stdout = childInput, childOutput
+	err := errors.Join(inputErr, outputErr)
+	if err == nil {
+		err = command.Start()
+	}
+	if err = errors.Join(err, childInput.Close(), childOutput.Close()); err != nil {
+		closePipes()
 		return nil, err
 	}
-	if err := command.Start(); err != nil {
-		return nil, err
+	process := &processInstance{
+		pipeClient: startPipeClient(rawio.NewStream(output), rawio.NewStream(input), closePipes),
+		command:    command, input: input, exited: make(chan struct{}),
 	}
-	process := &processInstance{command: command, client: rpc.NewClient(pipePair{output, input}), exited: make(chan struct{})}
 	go func() {
 		defer close(process.exited)
 		_ = command.Wait() // The instance has printed the cause of a failure.
 	}()
-	request := OpenRequest{StoreURL: l.storeURL, ProfileDirectory: l.options.ProfileDirectory, Settings: settings}
-	if _, err := process.callMethod(ctx, "Instance.OpenServer", request); err != nil {
+	open := openOperation{StoreURL: l.storeURL, ProfileDirectory: l.options.ProfileDirectory, Settings: settings}
+	if err := sendSetupRequest(ctx, process, open); err != nil {
 		process.killInstance()
 		return nil, err
 	}
 	return process, nil
-}
-
-func (p *processInstance) callMethod(ctx context.Context, method string, argument any) (Response, error) {
-	response := &Response{}
-	select {
-	case call := <-p.client.Go(method, argument, response, make(chan *rpc.Call, 1)).Done:
-		return *response, call.Error
-	case <-ctx.Done():
-		return Response{}, ctx.Err()
-	}
-}
-
-func (p *processInstance) sendRequest(ctx context.Context, request Request) (Response, error) {
-	return p.callMethod(ctx, "Instance.HandleRequest", request)
 }
 
 func (p *processInstance) getExitChannel() <-chan struct{} { return p.exited }
@@ -101,7 +89,7 @@ func (p *processInstance) killInstance() {
 }
 
 func (p *processInstance) stopInstance() {
-	p.client.Close()
+	_ = p.input.Close() // It fails only if the process has exited.
 	select {
 	case <-p.exited:
 	case <-time.After(5 * closeTimeout):
@@ -109,68 +97,37 @@ func (p *processInstance) stopInstance() {
 	}
 }
 
-// instanceService is the net/rpc receiver in an instance process.
-type instanceService struct {
-	ctx    context.Context
-	server *server
-}
-
-// ServeInstance runs one instance of a benchmark until input ends.
-func ServeInstance(ctx context.Context, input io.Reader, output io.WriteCloser) error {
+// ServeInstance runs one instance of a benchmark until the standard input ends.
+func ServeInstance(ctx context.Context) error {
+	// A blocking read would hold a thread, and cost a hand-over between threads for each request.
+	if err := errors.Join(syscall.SetNonblock(syscall.Stdin, true), syscall.SetNonblock(syscall.Stdout, true)); err != nil {
+		return err
+	}
+	input, output := os.NewFile(uintptr(syscall.Stdin), "requests"), os.NewFile(uintptr(syscall.Stdout), "responses")
 	registerOperations()
-	requestCtx, cancelRequests := context.WithCancel(ctx)
-	defer cancelRequests()
-	service := &instanceService{ctx: requestCtx}
-	rpcServer := rpc.NewServer()
-	if err := rpcServer.RegisterName("Instance", service); err != nil {
-		return err
-	}
-	rpcServer.ServeConn(pipePair{cancellingReader{input, cancelRequests}, output})
+	s := &server{host: processHost{}}
+	err := serveRequests(ctx, rawio.NewStream(input), rawio.NewStream(output), s.handleRequest)
 	pprof.StopCPUProfile()
-	if service.server != nil {
-		ctx, cancel := context.WithTimeout(ctx, closeTimeout)
-		defer cancel()
-		_ = service.server.db.Close(ctx) // Other instances finish what the timeout interrupts.
+	if s.db != nil {
+		closeDatabase(ctx, s.db)
 	}
-	return nil
-}
-
-// cancellingReader calls cancel at the end of its input.
-type cancellingReader struct {
-	input  io.Reader
-	cancel func()
-}
-
-func (r cancellingReader) Read(buffer []byte) (int, error) {
-	count, err := r.input.Read(buffer)
-	if err != nil {
-		r.cancel()
-	}
-	return count, err
-}
-
-// OpenServer opens the database. It precedes every HandleRequest.
-func (s *instanceService) OpenServer(request OpenRequest, _ *Response) error {
-	if request.ProfileDirectory != "" {
-		if err := startCPUProfile(request.ProfileDirectory); err != nil {
-			return err
-		}
-	}
-	store, err := storeurl.OpenStore(s.ctx, request.StoreURL)
-	if err != nil {
-		return err
-	}
-	opened, err := openServer(s.ctx, store, dataset.NewDataset(request.Settings.Dataset), request.Settings, processHost{})
-	if err == nil {
-		s.server = opened
+	if errors.Is(err, syscall.EPIPE) {
+		return nil // The driver has exited.
 	}
 	return err
 }
 
-// HandleRequest executes one operation.
-func (s *instanceService) HandleRequest(request Request, response *Response) error {
-	*response = s.server.handleRequest(s.ctx, request)
-	return nil
+func (o openOperation) executeOperation(ctx context.Context, s *server, _ *Response) error {
+	if o.ProfileDirectory != "" {
+		if err := startCPUProfile(o.ProfileDirectory); err != nil {
+			return err
+		}
+	}
+	store, err := storeurl.OpenStore(ctx, o.StoreURL)
+	if err != nil {
+		return err
+	}
+	return s.connectServer(ctx, store, dataset.NewDataset(o.Settings.Dataset), o.Settings)
 }
 
 func startCPUProfile(directory string) error {

@@ -49,7 +49,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{}, clockOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -127,11 +127,16 @@ type server struct {
 type beforeFlipKey struct{}
 
 func openServer(ctx context.Context, store objectstore.Store, data *dataset.Dataset, settings InstanceSettings, host host) (*server, error) {
-	s := &server{store: &meteredStore{inner: store, prefix: settings.Prefix}, data: data, settings: settings, host: host}
+	s := &server{host: host}
+	return s, s.connectServer(ctx, store, data, settings)
+}
+
+// connectServer opens the database. It precedes every other use of s.
+func (s *server) connectServer(ctx context.Context, store objectstore.Store, data *dataset.Dataset, settings InstanceSettings) (err error) {
+	s.store, s.data, s.settings = &meteredStore{inner: store, prefix: settings.Prefix}, data, settings
 	s.clockOffset.Store(int64(settings.ClockOffset))
-	var err error
 	s.db, err = s.openDatabase(ctx)
-	return s, err
+	return err
 }
 
 // openDatabase returns a new handle with empty caches.

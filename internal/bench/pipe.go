@@ -1,0 +1,155 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"sync"
+	"time"
+)
+
+// maxPendingRequestCount bounds the memory and the goroutines of an overloaded
+// instance. It exceeds 5 s of operations at five times an instance's rate in fleet.
+const maxPendingRequestCount = 4096
+
+var errPipeClosed = errors.New("the pipe to the instance is closed")
+
+// requestMessage is a Request on a pipe.
+type requestMessage struct {
+	Sequence  uint64
+	Operation operation
+	// Deadline is in nanoseconds since the Unix epoch, so that the time in the pipe counts.
+	Deadline int64
+}
+
+// responseMessage is a Response on a pipe.
+type responseMessage struct {
+	Sequence uint64
+	Response Response
+}
+
+// writeMessages encodes messages until stop is closed or output fails. Messages
+// that wait together share one write.
+func writeMessages[Message any](output io.Writer, messages <-chan *Message, stop <-chan struct{}) error {
+	buffered := bufio.NewWriter(output)
+	encoder := gob.NewEncoder(buffered)
+	for {
+		select {
+		case <-stop:
+			return nil
+		case message := <-messages:
+			err := encoder.Encode(message)
+			if err == nil && len(messages) == 0 {
+				err = buffered.Flush()
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// pipeClient sends requests to serveRequests. It never blocks on the pipe, so a
+// stalled instance cannot delay the driver.
+type pipeClient struct {
+	requests chan *requestMessage
+	// closed is closed when the responses have ended.
+	closed chan struct{}
+
+	mutex        sync.Mutex
+	lastSequence uint64
+	pending      map[uint64]chan *Response
+}
+
+// startPipeClient returns a client that works until input ends. It closes both pipes then.
+func startPipeClient(input io.Reader, output io.Writer, closePipes func()) *pipeClient {
+	c := &pipeClient{
+		requests: make(chan *requestMessage, maxPendingRequestCount), closed: make(chan struct{}), pending: map[uint64]chan *Response{},
+	}
+	go func() {
+		defer closePipes()
+		_ = writeMessages(output, c.requests, c.closed) // The instance has exited, or does so at the end of its input.
+	}()
+	go func() {
+		defer close(c.closed)
+		for decoder := gob.NewDecoder(input); ; {
+			var message responseMessage
+			if decoder.Decode(&message) != nil {
+				return
+			}
+			if responses := c.removeRequest(message.Sequence); responses != nil {
+				responses <- &message.Response
+			}
+		}
+	}()
+	return c
+}
+
+func (c *pipeClient) sendRequest(ctx context.Context, request Request) (Response, error) {
+	message := &requestMessage{Operation: request.Operation, Deadline: time.Now().Add(request.Timeout).UnixNano()}
+	responses := c.addRequest(message)
+	if responses == nil {
+		return Response{ErrorClass: classNoInstance, ErrorText: "the instance has too many pending requests"}, nil
+	}
+	select {
+	case response := <-responses:
+		return *response, nil
+	case <-ctx.Done():
+		c.removeRequest(message.Sequence)
+		return Response{}, ctx.Err()
+	case <-c.closed:
+		if len(responses) > 0 {
+			return *<-responses, nil
+		}
+		return Response{}, errPipeClosed
+	}
+}
+
+// addRequest queues message and returns the channel of its response, or nil at the limit.
+func (c *pipeClient) addRequest(message *requestMessage) chan *Response {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if max(len(c.pending), len(c.requests)) == maxPendingRequestCount {
+		return nil
+	}
+	c.lastSequence++
+	message.Sequence, c.pending[c.lastSequence] = c.lastSequence, make(chan *Response, 1)
+	c.requests <- message
+	return c.pending[c.lastSequence]
+}
+
+func (c *pipeClient) removeRequest(sequence uint64) chan *Response {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	defer delete(c.pending, sequence)
+	return c.pending[sequence]
+}
+
+// serveRequests calls handle for each request, concurrently, until input ends or
+// output fails. It then cancels the calls and waits for them.
+func serveRequests(ctx context.Context, input io.Reader, output io.Writer, handle func(context.Context, Request) Response) error {
+	var handlers sync.WaitGroup
+	defer handlers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	responses, results := make(chan *responseMessage, maxPendingRequestCount), make(chan error, 1)
+	go func() { results <- writeMessages(output, responses, ctx.Done()) }()
+	for decoder := gob.NewDecoder(input); len(results) == 0; {
+		var message requestMessage
+		if err := decoder.Decode(&message); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		handlers.Go(func() {
+			request := Request{Operation: message.Operation, Timeout: time.Until(time.Unix(0, message.Deadline))}
+			select {
+			case responses <- &responseMessage{message.Sequence, handle(ctx, request)}:
+			case <-ctx.Done():
+			}
+		})
+	}
+	return <-results
+}

@@ -1,0 +1,19 @@
+//go:build unix && (!linux || race)
+
+package rawio
+
+import "syscall"
+
+// Only Linux has a stable interface of system calls, and the race detector needs
+// the annotations of syscall.Read and syscall.Write.
+
+// ReadDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
+func ReadDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	count, err := syscall.Read(int(descriptor), buffer)
+	return max(count, 0), err
+}
+
+func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+	count, err := syscall.Write(int(descriptor), buffer)
+	return max(count, 0), err
+}

@@ -1,0 +1,8 @@
+//go:build !unix
+
+package rawio
+
+import "net"
+
+// WrapConnection returns socket.
+func WrapConnection(socket *net.TCPConn) net.Conn { return socket }
