@@ -111,7 +111,7 @@ func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection,
 			if err != nil {
 				return nil, err
 			}
-			wallTime := manager.Settings.GetWallMicros()
+			wallTime := manager.GetHintMicros()
 			mutex.Lock()
 			defer mutex.Unlock()
 			inspection.Partitions = append(inspection.Partitions, describePartition(stored, wallTime))

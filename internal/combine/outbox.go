@@ -180,7 +180,7 @@ func (g *group) findSlot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		expiredAt := g.Settings.GetWallMicros() - min(g.Settings.GetWallMicros(), uint64(slotExpiry.Microseconds()))
+		expiredAt := g.GetHintMicros() - min(g.GetHintMicros(), uint64(slotExpiry.Microseconds()))
 		if index := slices.IndexFunc(slots, func(s slot) bool { return s.wallTime <= expiredAt }); index >= 0 {
 			seen = slots[index : index+1]
 			break

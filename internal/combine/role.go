@@ -187,7 +187,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	r.update(func() {
 		// An outbox from before the role is mostly settled requests, or those of a dead
 		// instance. If its clock is only wrong, its owner posts again.
-		if isUnprompted && head.GetDistance(r.Settings.GetWallMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
+		if isUnprompted && head.GetDistance(r.GetHintMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
 			box.entries = nil
 		}
 		if state.addETag(object.ETag); state.owner != box.owner {

@@ -113,9 +113,9 @@ func (r *Resolver) PollStatus(ctx context.Context, attempt head.Attempt) (status
 
 func toDuration(micros uint64) time.Duration { return time.Duration(micros) * time.Microsecond }
 
-// getAge returns the age of owner's intents by this instance's wall clock. It may be negative.
+// getAge returns the age of owner's intents by this instance's hint clock. It may be negative.
 func (r *Resolver) getAge(owner *head.Owner) time.Duration {
-	return toDuration(r.Settings.GetWallMicros() - owner.CreatedAt)
+	return toDuration(r.GetHintMicros() - owner.CreatedAt)
 }
 
 // noticeExpiredIntents starts the cleanup of intents that look abandoned. Many

@@ -149,6 +149,7 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 		return nil, failure.NewCorruptionError(m.GetHeadName(start),
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
+	m.ObserveHintMicros(decoded.GetLatestHintTime())
 	return &View{Head: decoded, ETag: object.ETag, memorySize: memorySize}, nil
 }
 

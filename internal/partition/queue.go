@@ -166,7 +166,7 @@ func (q *queue) settleTickets(view *View, tickets []*ticket) []*ticket {
 // the outcomes from the revision that results, whoever wrote it, so a lost reply,
 // a lost race and a success all take the same path.
 func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) error {
-	wallTime := q.Settings.GetWallMicros()
+	wallTime := q.GetHintMicros()
 	next, applied, isOverloaded := q.applyTickets(ctx, view, tickets, wallTime)
 	conflictCount, ignoredCount := 0, 0
 	isWide := view.Load.Group == 0 && (view.HasWideLocks() || next.HasWideLocks())

@@ -38,6 +38,7 @@ type Client struct {
 	getLatency, putLatency, listLatency latencyTracker
 	hedges                              hedgeBudget
 	congestion                          congestionTable
+	hintClock                           hintClock
 }
 
 // NewClient returns a Client. The caller must call Close.

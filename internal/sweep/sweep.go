@@ -113,7 +113,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 // reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
 	settings, garbage := p.manager.Settings, p.view.Garbage
-	if head.GetDistance(settings.GetWallMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
+	if head.GetDistance(p.manager.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
 		if err := background.Sleep(ctx, settings.ReclaimDelay); err != nil {
 			return nil, err
 		}

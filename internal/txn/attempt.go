@@ -71,7 +71,7 @@ func (a *attempt) setPrimary(key string, view *partition.View) {
 }
 
 func (a *attempt) setParticipants(parts []*part) {
-	a.owner.CreatedAt, a.owner.Participants = a.Settings.GetWallMicros(), nil
+	a.owner.CreatedAt, a.owner.Participants = a.GetHintMicros(), nil
 	if len(parts) > maxListedParticipants/2 || a.repair != nil {
 		// The slowest of many prewrites takes several round trips.
 		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))

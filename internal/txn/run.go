@@ -70,7 +70,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run 
 		return Commit{}, fmt.Errorf("%w: more than %d transactions are running in this instance", failure.ErrRetryable, maxRunningCount)
 	}
 	c := &call{
-		Runner: r, idempotencyKey: idempotencyKey, startedAt: time.Now(), priority: r.Settings.GetWallMicros(),
+		Runner: r, idempotencyKey: idempotencyKey, startedAt: time.Now(), priority: r.GetHintMicros(),
 		expiry: r.Settings.IntentExpiry, freshness: r.RequireFresh(),
 	}
 	defer c.leaveChain()
