@@ -41,7 +41,6 @@ const (
 	conflictMemory      = 96
 	combineConflicts    = 3
 	maxSampleCount      = 32
-	wideSampleCount     = 16
 	maxSampleKeySize    = 128
 	claimTimeout        = uint64(2 * microsPerSecond)
 	maxClaimDoublings   = 4
@@ -93,18 +92,7 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 	load.MeanInterval = max((load.MeanInterval*(intervalSmoothing-1)+interval)/intervalSmoothing, 1)
 	load.UpdatedAt = environment.WallTime
-	if !r.Owner.IsWide() {
-		load.addSample(r.Span, environment)
-		return
-	}
-	// A wide attempt spans many partitions anyway, and waits for the one on which
-	// it loses most races. So its keys may be separated, and soon.
-	if load.Countdown == 0 || load.Countdown > wideSampleCount+1 {
-		load.Countdown = min(wideSampleCount, environment.Settings.SplitRequestCount) + 1
-	}
-	for index := range r.Writes {
-		load.addSample(keyrange.ForKey(r.Writes[index].GetRoutingKey()), environment)
-	}
+	load.addSample(r.Span, environment)
 }
 
 // isSerialUpdate reports whether r reads and rewrites the head's newest version.

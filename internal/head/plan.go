@@ -97,6 +97,9 @@ type sample struct {
 // requests share PUTs anyway, and only into pieces that hold enough entries,
 // because partitions never merge.
 func (h *Head) PlanSplit(settings *config.Config) []string {
+	if separators := h.planWideSplit(settings); len(separators) > 0 {
+		return separators
+	}
 	load := &h.Load
 	if load.Countdown != 1 || load.ConflictScore == 0 {
 		return nil
