@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/storenode"
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/storenode/shard"
 )
 
 func newStoreNodeCommand() *cobra.Command {
@@ -51,6 +52,8 @@ have started. A node with an empty or outdated directory catches up from its pee
 	flags.IntVar(&options.NodeIndex, "index", 0, "position of this node in --peers, from 0")
 	flags.StringSliceVar(&options.Addresses, "peers", nil, "`HOST:PORT` of every node, this one included, separated by commas")
 	flags.StringVar(&options.ListenAddress, "listen", "", "`HOST:PORT` to listen on (default: this node's entry in --peers)")
+	flags.Float64Var(&options.ObjectBandwidth, "object-bandwidth", shard.DefaultObjectBandwidth,
+		"`bytes` per second that this node sends of one object, beyond which GETs get 503")
 	flags.BoolVar(&exitsOnStdinClose, "exit-on-stdin-close", false, "exit when standard input closes, as it does when the parent process ends")
 	addStandInFlags(command, &options.Directory, &options.Profile, &options.Seed)
 	cobra.CheckErr(errors.Join(command.MarkFlagRequired("index"), command.MarkFlagRequired("peers")))

@@ -23,6 +23,9 @@ import (
 // shard's replicas when one disk is lost.
 const minNodeCountForWipe = 3
 
+// loopbackObjectBandwidth is in bytes per second. The default is meant for a network.
+const loopbackObjectBandwidth = "1e9"
+
 // Options configures StartCluster.
 type Options struct {
 	// BinaryPath is the ledger executable. Each node is `BinaryPath store node`.
@@ -218,6 +221,22 @@ func (c *Cluster) ResumeNode(ctx context.Context, nodeIndex int) error {
 	})
 }
 
+// ThrottleNode stops a running node for 70 ms of every 100 ms, until ctx ends.
+func (c *Cluster) ThrottleNode(ctx context.Context, nodeIndex int) error {
+	var throttled *os.Process
+	err := c.changeNode(nodeIndex, func(process *nodeProcess) error {
+		if process == nil {
+			return errNotRunning
+		}
+		throttled = process.command.Process
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return ThrottleProcess(ctx, throttled)
+}
+
 // GetNodeDirectory returns the data directory of a node.
 func (c *Cluster) GetNodeDirectory(nodeIndex int) string {
 	return filepath.Join(c.options.Directory, "node-"+strconv.Itoa(nodeIndex))
@@ -259,6 +278,7 @@ func (c *Cluster) startNodeLocked(ctx context.Context, nodeIndex int) error {
 		"--listen", c.addresses[nodeIndex],
 		"--dir", c.GetNodeDirectory(nodeIndex),
 		"--profile", string(c.options.Profile),
+		"--object-bandwidth", loopbackObjectBandwidth,
 		"--seed", strconv.FormatUint(c.options.Seed, 10),
 	}
 	process, err := startProcess(c.options.BinaryPath, arguments, c.GetEnvironment(), c.options.Stderr,

@@ -2,6 +2,7 @@ package storecluster
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 const (
@@ -22,6 +24,8 @@ const (
 	// it shares with other nodes and with clients.
 	maxThreadCount = 8
 )
+
+var errNotRunning = errors.New("process is not running")
 
 // nodeProcess is one run of `ledger store node`.
 type nodeProcess struct {
@@ -85,10 +89,23 @@ func (p *nodeProcess) killProcess() {
 
 func (p *nodeProcess) sendSignal(signal syscall.Signal) error {
 	if p == nil {
-		return errors.New("process is not running")
+		return errNotRunning
 	}
 	p.isPaused = signal == syscall.SIGSTOP
 	return p.command.Process.Signal(signal)
+}
+
+// ThrottleProcess stops process for 70 ms of every 100 ms, until ctx ends.
+func ThrottleProcess(ctx context.Context, process *os.Process) error {
+	const stoppedTime, runningTime = 70 * time.Millisecond, 30 * time.Millisecond
+	for ; ctx.Err() == nil; time.Sleep(runningTime) {
+		stopErr := process.Signal(syscall.SIGSTOP)
+		time.Sleep(stoppedTime)
+		if err := errors.Join(stopErr, process.Signal(syscall.SIGCONT)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // logTail keeps the last maxLogTailSize bytes written to it.

@@ -183,10 +183,16 @@ type nodeFault struct {
 
 func listFaults(t *testing.T, cluster *testCluster) []nodeFault {
 	copyDirectory := t.TempDir()
+	var stopThrottling func() error
 	return []nodeFault{
 		{"kill", cluster.KillNode, cluster.RestartNode},
 		{"pause", cluster.PauseNode, cluster.ResumeNode},
 		{"partition", cluster.PartitionNode, func(ctx context.Context, _ int) error { return cluster.HealPartitions(ctx) }},
+		{"slow", func(_ context.Context, nodeIndex int) error {
+			stopThrottling = cluster.startThrottling(nodeIndex)
+			cluster.waitUntilLeadershipLeaves(nodeIndex)
+			return nil
+		}, func(context.Context, int) error { return stopThrottling() }},
 		{"wipe", cluster.KillNode, cluster.WipeNode},
 		{"kill all", func(ctx context.Context, _ int) error { return cluster.restartAllNodes(ctx) }, func(context.Context, int) error { return nil }},
 		{"restore copy", func(ctx context.Context, nodeIndex int) error {

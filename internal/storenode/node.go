@@ -17,8 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/net/netutil"
-
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
@@ -55,6 +53,8 @@ func findInvalidOption(options Options) error {
 		return fmt.Errorf("a cluster has 1 to %d nodes, not %d", shard.MaxNodeCount, nodeCount)
 	case options.NodeIndex < 0 || options.NodeIndex >= nodeCount:
 		return fmt.Errorf("node index %d is outside 0..%d", options.NodeIndex, nodeCount-1)
+	case !(options.ObjectBandwidth > 0):
+		return fmt.Errorf("the object bandwidth is %v bytes/s, expected a positive number", options.ObjectBandwidth)
 	case options.Directory == "":
 		return errors.New("the data directory is empty")
 	}
@@ -113,21 +113,15 @@ func RunNode(ctx context.Context, options Options, onListening func()) error {
 	if err != nil {
 		return err
 	}
-	server := &http.Server{
-		Handler: &node{
-			store:     store,
-			verifier:  &signatureVerifier{credentials: options.Credentials},
-			injector:  newFaultInjector(options.Profile, options.Seed, options.NodeIndex, len(options.Addresses)),
-			bodyBytes: semaphore.NewWeighted(maxBufferedBytes),
-			processID: rand.Text(),
-		},
-		ReadTimeout:    time.Minute,
-		WriteTimeout:   2 * time.Minute,
-		IdleTimeout:    2 * time.Minute,
-		MaxHeaderBytes: 16 << 10,
+	server := &node{
+		store:     store,
+		verifier:  &signatureVerifier{credentials: options.Credentials},
+		injector:  newFaultInjector(options.Profile, options.Seed, options.NodeIndex, len(options.Addresses)),
+		bodyBytes: semaphore.NewWeighted(maxBufferedBytes),
+		processID: rand.Text(),
 	}
 	failures := make(chan error, 2)
-	go func() { failures <- server.Serve(netutil.LimitListener(listener, maxConnectionCount)) }()
+	go func() { failures <- serveHTTP(listener, server.handleRequest) }()
 	go func() { failures <- store.RunStore(ctx) }()
 	onListening()
 	if err := <-failures; ctx.Err() == nil {
@@ -136,45 +130,50 @@ func RunNode(ctx context.Context, options Options, onListening func()) error {
 	return nil
 }
 
-// ServeHTTP authenticates a request and routes it.
-func (n *node) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+// handleRequest authenticates a request and routes it.
+func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 	arrivalTime := time.Now()
 	if failure := n.verifier.verifyRequest(request, arrivalTime); failure != nil {
-		newErrorReply(failure).writeReply(writer)
-		return
+		return newErrorReply(failure)
 	}
-	switch request.Method + " " + request.URL.Path {
-	case "GET " + control.PeerPath:
-		n.store.GetPeerHandler().ServeHTTP(writer, request)
-	case "GET " + control.StatusPath:
-		_ = json.NewEncoder(writer).Encode(n.getStatus()) // It fails only if the client has left.
-	case "PUT " + control.ProfilePath:
-		serveSetting(writer, request, n.injector.setProfile)
-	case "PUT " + control.IsolationPath:
-		serveSetting(writer, request, func(isIsolated bool) error {
+	switch method, path := request.Method, request.URL.Path; {
+	case method == http.MethodGet && path == control.PeerPath:
+		if err := errors.Join(stream.SetDeadline(time.Time{}), n.store.ServePeer(stream, request.Header)); err != nil {
+			return newErrorReply(&s3Error{http.StatusConflict, "OperationAborted", err.Error()})
+		}
+		return reply{status: statusNoReply}
+	case method == http.MethodGet && path == control.StatusPath:
+		body, _ := json.Marshal(n.getStatus()) // This type always marshals.
+		return reply{status: http.StatusOK, contentType: "application/json", body: body}
+	case method == http.MethodPut && path == control.ProfilePath:
+		return serveSetting(request, n.injector.setProfile)
+	case method == http.MethodPut && path == control.IsolationPath:
+		return serveSetting(request, func(isIsolated bool) error {
 			n.store.SetIsolated(isIsolated)
 			return nil
 		})
 	default:
-		n.serveS3(writer, request, arrivalTime)
+		result := n.serveS3(request, arrivalTime)
+		result.penalties = n.store.ListPenalties()
+		return result
 	}
 }
 
 // serveSetting passes the JSON body of request to applySetting.
-func serveSetting[Setting bool | control.Profile](writer http.ResponseWriter, request *http.Request, applySetting func(Setting) error) {
+func serveSetting[Setting bool | control.Profile](request *http.Request, applySetting func(Setting) error) reply {
 	const maxSettingSize = 1024
 	var setting Setting
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxSettingSize))
 	if failure := verifyPayload(request, body); failure != nil {
-		newErrorReply(failure).writeReply(writer)
-		return
+		return newErrorReply(failure)
 	}
 	if err = errors.Join(err, json.Unmarshal(body, &setting)); err == nil {
 		err = applySetting(setting)
 	}
 	if err != nil {
-		http.Error(writer, err.Error(), http.StatusBadRequest)
+		return newErrorReply(newInvalidArgumentError(err.Error()))
 	}
+	return reply{status: http.StatusOK}
 }
 
 func (n *node) getStatus() control.NodeStatus {
@@ -201,6 +200,3 @@ func (n *node) countReply(bodySize int, addedLatency time.Duration) {
 	n.requests.BytesOut += int64(bodySize)
 	n.addedLatency[min(int(addedLatency.Milliseconds()), len(n.addedLatency)-1)]++
 }
-
-// maxConnectionCount leaves file descriptors for the database under a limit of 20,000. Further clients wait to be accepted.
-const maxConnectionCount = 14000

@@ -2,6 +2,7 @@ package s3store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,6 +12,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -55,7 +57,12 @@ type request struct {
 	// conditionHeader, if set, is sent with conditionValue.
 	conditionHeader, conditionValue string
 	body                            []byte
+	// spread, if set, is sent as spreadHeader.
+	spread int
 }
+
+// getRoutingKey returns the key, or the prefix of a LIST.
+func (r *request) getRoutingKey() string { return cmp.Or(r.key, r.query.Get("prefix")) }
 
 // newBucketClient evaluates the SDK's endpoint rules once. Their result does not
 // depend on the key.
@@ -95,7 +102,8 @@ func newBucketClient(ctx context.Context, options s3.Options, bucket string) (*b
 	return client, nil
 }
 
-// sendRequest transmits input once. A status other than 2xx is a *responseError.
+// sendRequest transmits input once. A status other than 2xx is a *responseError,
+// which comes with the response.
 func (c *bucketClient) sendRequest(ctx context.Context, input *request) (response, error) {
 	httpRequest, err := c.newSignedRequest(ctx, input)
 	if err != nil {
@@ -109,7 +117,7 @@ func (c *bucketClient) sendRequest(ctx context.Context, input *request) (respons
 	if output.statusCode >= http.StatusMultipleChoices || input.operation == operationPut && bytes.Contains(output.body, []byte("<Error>")) {
 		failure := newResponseError(output.statusCode, output.body)
 		c.correctClock(failure, output.header, httpRequest.Header)
-		return response{}, failure
+		return output, failure
 	}
 	return output, nil
 }
@@ -124,6 +132,9 @@ func (c *bucketClient) newSignedRequest(ctx context.Context, input *request) (*h
 	httpRequest := (&http.Request{Method: http.MethodGet, URL: &target, Header: make(http.Header, 8)}).WithContext(ctx)
 	if input.conditionHeader != "" {
 		httpRequest.Header[input.conditionHeader] = []string{input.conditionValue}
+	}
+	if input.spread > 0 {
+		httpRequest.Header[spreadHeader] = []string{strconv.Itoa(input.spread)}
 	}
 	payloadHash := emptyPayloadHash
 	if input.operation == operationPut {

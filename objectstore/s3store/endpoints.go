@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -24,8 +24,6 @@ const (
 	probeInterval = time.Second
 	// replicaCount is how many consecutive endpoints share the reads of a directory.
 	replicaCount = 3
-	// busyRequestCount is how many outstanding requests end the preference for an endpoint.
-	busyRequestCount = minEndpointConnections * 3 / 4
 )
 
 // endpoint is the client and the health of one server. A 5xx status does not
@@ -37,7 +35,11 @@ type endpoint struct {
 	firstUnansweredTime time.Time // When the first of those was sent.
 	hasDialFailure      bool      // A dial failed since the last response.
 	lastRequestTime     time.Time
-	outstandingCount    int
+	// outstandingKeys has one element per outstanding request.
+	outstandingKeys []string
+	// failedKey is the key of the last request, if that failed.
+	failedKey string
+	penalty   hint
 }
 
 func (e *endpoint) isAvailable(now time.Time) bool {
@@ -45,109 +47,161 @@ func (e *endpoint) isAvailable(now time.Time) bool {
 	return !isStalled && !e.hasDialFailure
 }
 
+// mayReceive reports whether e is available or is due for a probe. A PUT is never
+// a probe, because a stalled PUT has an unknown outcome.
+func (e *endpoint) mayReceive(input *request, now time.Time) bool {
+	return e.isAvailable(now) || input.operation != operationPut && now.Sub(e.lastRequestTime) >= probeInterval
+}
+
+// wasAsked reports whether a request for key would repeat one that is outstanding or has failed.
+func (e *endpoint) wasAsked(key string) bool {
+	return e.failedKey == key && key != "" || slices.Contains(e.outstandingKeys, key)
+}
+
 // endpointSet distributes requests over the available servers of one
 // store. Health affects latency only: any server may receive any request.
 type endpointSet struct {
-	mutex     sync.Mutex // Guards nextIndex and the health of endpoints.
+	// busyRequestCount is how many outstanding requests end the preference for an endpoint.
+	busyRequestCount int
+
+	mutex     sync.Mutex // Guards the fields below, apart from endpoint.client.
 	endpoints []endpoint
 	nextIndex int
-	readCount atomic.Uint64 // Rotates reads over the replicas.
+	readCount int // Rotates reads over the replicas.
+	spreads   map[string]hint
 }
 
 func newEndpointSet(clients []*bucketClient) *endpointSet {
-	// A random start spreads the first requests of many processes.
-	set := &endpointSet{endpoints: make([]endpoint, len(clients)), nextIndex: rand.IntN(len(clients))}
-	set.readCount.Store(rand.Uint64N(replicaCount))
+	set := &endpointSet{
+		busyRequestCount: computeConnectionLimit(len(clients)) * 3 / 4,
+		endpoints:        make([]endpoint, len(clients)), spreads: map[string]hint{},
+		// A random start spreads the first requests of many processes.
+		nextIndex: rand.IntN(len(clients)), readCount: rand.IntN(1 << 16),
+	}
 	for index, client := range clients {
 		set.endpoints[index].client = client
 	}
 	return set
 }
 
-// sendRequest calls send with the client of one endpoint. It calls send again,
-// for another endpoint, only after a dial failure, which transmits nothing.
-func (s *endpointSet) sendRequest(ctx context.Context, operation operation, key string, send func(*bucketClient) error) error {
+// sendRequest sends input to one endpoint. It sends it again, to another endpoint,
+// only after a dial failure, which transmits nothing.
+func (s *endpointSet) sendRequest(ctx context.Context, input *request) (response, error) {
 	if len(s.endpoints) == 1 {
-		return send(s.endpoints[0].client)
+		return s.endpoints[0].client.sendRequest(ctx, input)
 	}
-	var excluded map[*endpoint]bool
+	var excluded []*endpoint
 	for {
-		// A PUT is never a probe, because a stalled PUT has an unknown outcome.
-		selected := s.selectEndpoint(time.Now(), s.findPreferredEndpoint(operation, key), operation != operationPut, excluded)
-		err := send(selected.client)
-		s.recordResult(selected, err)
+		selected := s.selectEndpoint(input, excluded, time.Now())
+		output, err := selected.client.sendRequest(ctx, input)
+		s.recordResult(selected, input, output.header, err)
 		if !isDialError(err) || ctx.Err() != nil || len(excluded)+1 == len(s.endpoints) {
-			return err
+			return output, err
 		}
-		if excluded == nil {
-			excluded = make(map[*endpoint]bool)
-		}
-		excluded[selected] = true
+		excluded = append(excluded, selected)
 	}
 }
 
-// findPreferredEndpoint returns an endpoint that holds key's directory if the
-// servers are the nodes of Ledger's stand-in, in order, which saves forwarding the
-// body: the preferred leader for a PUT, and each replica in turn for reads. It
-// returns nil for an empty key.
-func (s *endpointSet) findPreferredEndpoint(operation operation, key string) *endpoint {
-	if key == "" {
-		return nil
-	}
-	index := xxhash.Sum64String(key[:strings.LastIndexByte(key, '/')+1]) % uint64(len(s.endpoints))
-	if operation != operationPut {
-		index += s.readCount.Add(1) % replicaCount
-	}
-	return &s.endpoints[index%uint64(len(s.endpoints))]
-}
-
-// selectEndpoint returns preferred if it is available and not busy. Otherwise
-// it returns the next endpoint outside excluded that is available or, if mayProbe
-// is set, due for a probe. If there is none, it returns the least recently used
-// one. At least one endpoint must be outside excluded.
-func (s *endpointSet) selectEndpoint(now time.Time, preferred *endpoint, mayProbe bool, excluded map[*endpoint]bool) *endpoint {
+// selectEndpoint sets input.spread, and returns an endpoint outside excluded, which
+// must not hold all of them. The caller must call recordResult.
+func (s *endpointSet) selectEndpoint(input *request, excluded []*endpoint, now time.Time) *endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	var selected *endpoint
-	if preferred != nil && !excluded[preferred] && preferred.isAvailable(now) && preferred.outstandingCount < busyRequestCount {
-		return preferred.recordRequest(now)
+	if input.operation == operationGet {
+		input.spread = s.spreads[input.key].getValue(now)
 	}
+	selected := s.findPreferredEndpointLocked(input, excluded, now)
+	if selected == nil {
+		selected = s.findFallbackEndpointLocked(input, excluded, now)
+	}
+	if selected.unansweredCount == 0 {
+		selected.firstUnansweredTime = now
+	}
+	selected.unansweredCount++
+	selected.outstandingKeys, selected.lastRequestTime = append(selected.outstandingKeys, input.getRoutingKey()), now
+	return selected
+}
+
+// listCandidatesLocked returns, in order of preference, the endpoints that hold the
+// directory of input if the servers are the nodes of Ledger's stand-in, in order. That
+// saves forwarding the body. A PUT prefers the leader, which is the first replica with
+// the lowest penalty. Reads rotate, and leave out the slowest replica only: the load of
+// two would overwhelm the third. The GETs of a hot object also go to the following nodes.
+func (s *endpointSet) listCandidatesLocked(input *request, now time.Time) []*endpoint {
+	key := input.getRoutingKey()
+	firstIndex := int(xxhash.Sum64String(key[:strings.LastIndexByte(key, '/')+1]) % uint64(len(s.endpoints)))
+	candidates := make([]*endpoint, min(max(input.spread, replicaCount), len(s.endpoints)))
+	for offset := range candidates {
+		candidates[offset] = &s.endpoints[(firstIndex+offset)%len(s.endpoints)]
+	}
+	comparePenalties := func(left, right *endpoint) int { return left.penalty.getValue(now) - right.penalty.getValue(now) }
+	if input.operation == operationPut {
+		slices.SortStableFunc(candidates, comparePenalties)
+		return candidates
+	}
+	for range max(len(candidates)/replicaCount, 1) {
+		if slowest := slices.MaxFunc(candidates, comparePenalties); slowest.penalty.getValue(now) > 0 {
+			candidates = slices.DeleteFunc(candidates, func(candidate *endpoint) bool { return candidate == slowest })
+		}
+	}
+	s.readCount++
+	start := s.readCount % len(candidates)
+	return slices.Concat(candidates[start:], candidates[:start])
+}
+
+// findPreferredEndpointLocked returns a candidate that is not busy, or nil. A hedge or
+// a retry gets another one than the earlier request, if there is one.
+func (s *endpointSet) findPreferredEndpointLocked(input *request, excluded []*endpoint, now time.Time) (selected *endpoint) {
+	for _, candidate := range s.listCandidatesLocked(input, now) {
+		if slices.Contains(excluded, candidate) || !candidate.mayReceive(input, now) || len(candidate.outstandingKeys) >= s.busyRequestCount {
+			continue
+		}
+		isRepetition := candidate.wasAsked(input.getRoutingKey())
+		// A slow node is no alternative to the leader.
+		if !isRepetition && (selected == nil || candidate.penalty.getValue(now) <= selected.penalty.getValue(now)) {
+			return candidate
+		}
+		if selected == nil {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+// findFallbackEndpointLocked returns the next endpoint in turn that may receive input
+// and has no penalty. If there is none, it returns the least recently used one.
+func (s *endpointSet) findFallbackEndpointLocked(input *request, excluded []*endpoint, now time.Time) (selected *endpoint) {
 	for range s.endpoints {
 		candidate := &s.endpoints[s.nextIndex]
 		s.nextIndex = (s.nextIndex + 1) % len(s.endpoints)
-		if excluded[candidate] {
+		if slices.Contains(excluded, candidate) {
 			continue
 		}
-		if candidate.isAvailable(now) || mayProbe && now.Sub(candidate.lastRequestTime) >= probeInterval {
-			selected = candidate
-			break
+		if candidate.mayReceive(input, now) && candidate.penalty.getValue(now) == 0 {
+			return candidate
 		}
 		if selected == nil || candidate.lastRequestTime.Before(selected.lastRequestTime) {
 			selected = candidate
 		}
 	}
-	return selected.recordRequest(now)
+	return selected
 }
 
-func (e *endpoint) recordRequest(now time.Time) *endpoint {
-	if e.unansweredCount == 0 {
-		e.firstUnansweredTime = now
-	}
-	e.unansweredCount++
-	e.outstandingCount++
-	e.lastRequestTime = now
-	return e
-}
-
-func (s *endpointSet) recordResult(target *endpoint, err error) {
-	statusCode := getStatusCode(err)
-	hasResponse := err == nil || statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError
+// recordResult ends a request. header is nil if there was no response.
+func (s *endpointSet) recordResult(target *endpoint, input *request, header http.Header, err error) {
+	statusCode, key := getStatusCode(err), input.getRoutingKey()
+	// A server that throttles one hot object is healthy.
+	hasResponse := err == nil || header[spreadHeader] != nil ||
+		statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if target.outstandingCount--; hasResponse {
-		target.unansweredCount, target.hasDialFailure = 0, false
-	} else if isDialError(err) {
-		target.hasDialFailure = true
+	s.recordHintsLocked(key, header, time.Now())
+	index := slices.Index(target.outstandingKeys, key)
+	target.outstandingKeys = slices.Delete(target.outstandingKeys, index, index+1)
+	if hasResponse {
+		target.unansweredCount, target.hasDialFailure, target.failedKey = 0, false, ""
+	} else if !errors.Is(err, context.Canceled) {
+		target.hasDialFailure, target.failedKey = target.hasDialFailure || isDialError(err), key
 	}
 }
 

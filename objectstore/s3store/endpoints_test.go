@@ -2,12 +2,17 @@ package s3store
 
 import (
 	"context"
+	"crypto/rand"
 	"net"
 	"net/http"
+	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 func TestRefusedConnectionFailsOverToNextEndpoint(t *testing.T) {
@@ -29,27 +34,35 @@ func TestRefusedConnectionFailsOverToNextEndpoint(t *testing.T) {
 // simulatedCluster has three endpoints, of which the first fails with failure.
 type simulatedCluster struct {
 	endpoints *endpointSet
-	clients   []*bucketClient
 	failure   error
 }
 
 func newSimulatedCluster(failure error) *simulatedCluster {
-	clients := []*bucketClient{{}, {}, {}}
-	return &simulatedCluster{endpoints: newEndpointSet(clients), clients: clients, failure: failure}
+	return &simulatedCluster{endpoints: newEndpointSet(make([]*bucketClient, replicaCount)), failure: failure}
 }
 
-// sendRequests sends 100 requests per second for duration, and returns how many
-// went to the first endpoint.
-func (c *simulatedCluster) sendRequests(ctx context.Context, operation operation, duration time.Duration) (firstEndpointCount int) {
+// findKey returns a key whose first replica is the endpoint firstIndex of endpointCount.
+func findKey(firstIndex, endpointCount int) string {
+	for number := 0; ; number++ {
+		if directory := strconv.Itoa(number) + "/"; xxhash.Sum64String(directory)%uint64(endpointCount) == uint64(firstIndex) {
+			return directory + "object"
+		}
+	}
+}
+
+// sendRequests sends 100 requests per second for duration, for new keys of each
+// endpoint in turn, and returns how many went to the first endpoint.
+func (c *simulatedCluster) sendRequests(operation operation, duration time.Duration) (firstEndpointCount int) {
 	const interval = 10 * time.Millisecond
-	for range duration / interval {
-		_ = c.endpoints.sendRequest(ctx, operation, "", func(client *bucketClient) error {
-			if client != c.clients[0] {
-				return nil
-			}
+	for index := range int(duration / interval) {
+		input := &request{operation: operation, key: findKey(index%replicaCount, replicaCount) + rand.Text()}
+		var err error
+		selected := c.endpoints.selectEndpoint(input, nil, time.Now())
+		if selected == &c.endpoints.endpoints[0] {
 			firstEndpointCount++
-			return c.failure
-		})
+			err = c.failure
+		}
+		c.endpoints.recordResult(selected, input, nil, err)
 		time.Sleep(interval)
 	}
 	return firstEndpointCount
@@ -63,17 +76,17 @@ func TestFailedEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				ctx, cluster := t.Context(), newSimulatedCluster(failure)
-				cluster.sendRequests(ctx, operationGet, 2*stallTimeout)
-				if putCount := cluster.sendRequests(ctx, operationPut, 10*probeInterval); putCount != 0 {
+				cluster := newSimulatedCluster(failure)
+				cluster.sendRequests(operationGet, probeInterval)
+				if putCount := cluster.sendRequests(operationPut, 10*probeInterval); putCount != 0 {
 					t.Errorf("the failed endpoint got %d PUTs, expected 0", putCount)
 				}
-				if probeCount := cluster.sendRequests(ctx, operationGet, 10*probeInterval); probeCount != 10 {
-					t.Errorf("the failed endpoint got %d GETs in 10 probe intervals, expected 10", probeCount)
+				if probeCount := cluster.sendRequests(operationGet, 10*probeInterval); probeCount < 9 || probeCount > 10 {
+					t.Errorf("the failed endpoint got %d GETs in 10 probe intervals, expected 9 or 10", probeCount)
 				}
 				cluster.failure = nil
-				cluster.sendRequests(ctx, operationGet, 2*probeInterval)
-				if putCount := cluster.sendRequests(ctx, operationPut, 3*time.Second); putCount != 100 {
+				cluster.sendRequests(operationGet, 3*probeInterval)
+				if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
 					t.Errorf("the recovered endpoint got %d of 300 PUTs, expected 100", putCount)
 				}
 			})
@@ -84,31 +97,89 @@ func TestFailedEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 func TestEndpointWithFailedConditionsStaysAvailable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := newSimulatedCluster(newResponseError(http.StatusPreconditionFailed, nil))
-		if putCount := cluster.sendRequests(t.Context(), operationPut, 3*time.Second); putCount != 100 {
+		if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
 			t.Errorf("the endpoint got %d of 300 PUTs, expected 100", putCount)
 		}
 	})
 }
 
-func TestBusyOrUnavailableEndpointIsNotPreferred(t *testing.T) {
-	now, set := time.Now(), newSimulatedCluster(nil).endpoints
-	preferred := set.findPreferredEndpoint(operationPut, "directory/object")
-	countSelections := func(requestCount int) (preferredCount int) {
-		for range requestCount {
-			if set.selectEndpoint(now, preferred, false, nil) == preferred {
-				preferredCount++
+// startRequests returns the indexes of the endpoints of count requests that stay outstanding.
+func startRequests(set *endpointSet, input request, count int) (indexes []int) {
+	for range count {
+		selected := set.selectEndpoint(&input, nil, time.Now())
+		for index := range set.endpoints {
+			if selected == &set.endpoints[index] {
+				indexes = append(indexes, index)
 			}
 		}
-		return preferredCount
 	}
-	if count := countSelections(busyRequestCount); count != busyRequestCount {
-		t.Errorf("the idle endpoint got %d of %d requests, expected all", count, busyRequestCount)
+	return indexes
+}
+
+// completeRequests returns the distinct endpoints of 100 sequential requests, whose responses have header.
+func completeRequests(set *endpointSet, input request, header http.Header) (indexes []int) {
+	for range 100 {
+		index := startRequests(set, input, 1)[0]
+		set.recordResult(&set.endpoints[index], &input, header, nil)
+		indexes = append(indexes, index)
 	}
-	if count := countSelections(30); count != 10 {
-		t.Errorf("the busy endpoint got %d of 30 requests, expected 10", count)
+	return slices.Compact(slices.Sorted(slices.Values(indexes)))
+}
+
+func requireIndexes(t *testing.T, description string, indexes []int, expected ...int) {
+	t.Helper()
+	if !slices.Equal(indexes, expected) {
+		t.Errorf("%s went to endpoints %v, expected %v", description, indexes, expected)
 	}
-	preferred.outstandingCount, preferred.hasDialFailure = 0, true
-	if count := countSelections(30); count != 0 {
-		t.Errorf("the unavailable endpoint got %d of 30 requests, expected 0", count)
+}
+
+const testEndpointCount = 8
+
+func newTestEndpointSet() (set *endpointSet, get, put request) {
+	key := findKey(0, testEndpointCount)
+	return newEndpointSet(make([]*bucketClient, testEndpointCount)), request{operation: operationGet, key: key}, request{operation: operationPut, key: key}
+}
+
+func TestHedgeAndRetryGoToAnotherReplica(t *testing.T) {
+	set, _, put := newTestEndpointSet()
+	requireIndexes(t, "a PUT and its hedges", startRequests(set, put, 4), 0, 1, 2, 0)
+
+	set, get, _ := newTestEndpointSet()
+	failedIndex := startRequests(set, get, 1)[0]
+	set.recordResult(&set.endpoints[failedIndex], &get, nil, newResponseError(http.StatusInternalServerError, nil))
+	if indexes := completeRequests(set, get, nil); slices.Contains(indexes, failedIndex) {
+		t.Errorf("retries went to endpoints %v, expected none to %d", indexes, failedIndex)
 	}
+}
+
+func TestBusyReplicasAreNotPreferred(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, get, _ := newTestEndpointSet()
+		indexes := startRequests(set, get, replicaCount*set.busyRequestCount)
+		requireIndexes(t, "the first GETs", slices.Compact(slices.Sorted(slices.Values(indexes))), 0, 1, 2)
+		requireIndexes(t, "further GETs", completeRequests(set, get, nil), 0, 1, 2, 3, 4, 5, 6, 7)
+	})
+}
+
+func TestSlowNodeHintSteersRequestsUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, get, put := newTestEndpointSet()
+		completeRequests(set, get, http.Header{slowNodesHeader: {"0=80,1=20,8=5,-1=5,2=-9,x,2="}})
+		requireIndexes(t, "GETs", completeRequests(set, get, nil), 1, 2)
+		requireIndexes(t, "PUTs", completeRequests(set, put, nil), 2)
+		time.Sleep(penaltyLifetime)
+		requireIndexes(t, "later GETs", completeRequests(set, get, nil), 0, 1, 2)
+		requireIndexes(t, "later PUTs", completeRequests(set, put, nil), 0)
+	})
+}
+
+func TestSpreadHintWidensGetsOfOneKeyUntilItExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		set, get, put := newTestEndpointSet()
+		requireIndexes(t, "GETs", completeRequests(set, get, http.Header{spreadHeader: {"5"}}), 0, 1, 2, 3, 4)
+		requireIndexes(t, "PUTs", completeRequests(set, put, nil), 0)
+		requireIndexes(t, "GETs of another key", completeRequests(set, request{operation: operationGet, key: get.key + "2"}, nil), 0, 1, 2)
+		time.Sleep(spreadLifetime)
+		requireIndexes(t, "later GETs", completeRequests(set, get, nil), 0, 1, 2)
+	})
 }

@@ -51,10 +51,14 @@ type acquisition struct {
 	err        error
 }
 
+func computeConnectionLimit(endpointCount int) int {
+	return max(minEndpointConnections, maxStoreConnections/endpointCount)
+}
+
 // newConnectionPool returns the pool for one of the endpointCount endpoints of a Store.
 func newConnectionPool(endpoint *url.URL, tlsConfig *tls.Config, endpointCount int) *connectionPool {
 	pool := &connectionPool{
-		connectionLimit: max(minEndpointConnections, maxStoreConnections/endpointCount),
+		connectionLimit: computeConnectionLimit(endpointCount),
 		idleTimeout:     idleConnectionTimeout, drainTimeout: drainTimeout,
 	}
 	defaultPort := "80"

@@ -35,18 +35,14 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	if cachedETag != objectstore.NoETag {
 		input.conditionHeader, input.conditionValue = "If-None-Match", string(cachedETag)
 	}
-	var object objectstore.Object
-	err := s.endpoints.sendRequest(ctx, operationGet, input.key, func(client *bucketClient) error {
-		output, err := client.sendRequest(ctx, &input)
-		if err != nil {
-			return err
-		}
-		object = objectstore.Object{Body: output.body, ETag: normalizeETag(output.header.Get("Etag"))}
-		if object.ETag == objectstore.NoETag {
-			return errMissingETag
-		}
-		return verifyETag(output.header, object)
-	})
+	output, err := s.endpoints.sendRequest(ctx, &input)
+	object := objectstore.Object{Body: output.body, ETag: normalizeETag(output.header.Get("Etag"))}
+	if err == nil && object.ETag == objectstore.NoETag {
+		err = errMissingETag
+	}
+	if err == nil {
+		err = verifyETag(output.header, object)
+	}
 	if err != nil {
 		return objectstore.Object{}, s.translateError(operationGet, input.key, err)
 	}
@@ -62,17 +58,11 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	if expectedETag == objectstore.NoETag {
 		input.conditionHeader, input.conditionValue = "If-None-Match", "*"
 	}
-	var etag objectstore.ETag
-	err := s.endpoints.sendRequest(ctx, operationPut, input.key, func(client *bucketClient) error {
-		output, err := client.sendRequest(ctx, &input)
-		if err != nil {
-			return err
-		}
-		if etag = normalizeETag(output.header.Get("Etag")); etag == objectstore.NoETag {
-			return errMissingETag
-		}
-		return nil
-	})
+	output, err := s.endpoints.sendRequest(ctx, &input)
+	etag := normalizeETag(output.header.Get("Etag"))
+	if err == nil && etag == objectstore.NoETag {
+		err = errMissingETag
+	}
 	if err != nil {
 		return objectstore.NoETag, s.translateError(operationPut, input.key, err)
 	}
@@ -90,13 +80,10 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 		input.query.Set("continuation-token", token)
 	}
 	var page objectstore.ListPage
-	err := s.endpoints.sendRequest(ctx, operationList, keyPrefix, func(client *bucketClient) error {
-		output, err := client.sendRequest(ctx, &input)
-		if err == nil {
-			page, err = decodeListing(output.body, s.keyPrefix)
-		}
-		return err
-	})
+	output, err := s.endpoints.sendRequest(ctx, &input)
+	if err == nil {
+		page, err = decodeListing(output.body, s.keyPrefix)
+	}
 	if err != nil {
 		return objectstore.ListPage{}, s.translateError(operationList, keyPrefix, err)
 	}

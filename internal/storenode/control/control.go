@@ -31,6 +31,15 @@ const (
 	PeerPath = "/_node/peer"
 )
 
+// Headers by which the nodes steer package s3store. They affect only latency.
+const (
+	// SlowNodesHeader lists NODE=PENALTY pairs, separated by commas, with penalties in milliseconds.
+	SlowNodesHeader = "Ledger-Slow-Nodes"
+	// SpreadHeader is the number of consecutive nodes that share the GETs of an object: in a
+	// request the number that the client uses, and in a response the number that it should use.
+	SpreadHeader = "Ledger-Spread"
+)
+
 // Profile names the latency and faults that a node injects.
 type Profile string
 
@@ -150,7 +159,9 @@ type NodeStatus struct {
 	// ProcessID is random for each start of a node. Counters start at zero.
 	ProcessID string `json:"process_id"`
 	// IsReady means that all replicas of the node are ready.
-	IsReady      bool            `json:"is_ready"`
+	IsReady bool `json:"is_ready"`
+	// Penalty is positive while the node sheds its load because it has been slow.
+	Penalty      time.Duration   `json:"penalty_ns"`
 	Profile      Profile         `json:"profile"`
 	Requests     RequestCounts   `json:"requests"`
 	AddedLatency AddedLatency    `json:"added_latency"`

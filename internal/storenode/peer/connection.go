@@ -7,18 +7,11 @@ import (
 	"errors"
 	"io"
 	"sync"
-	"sync/atomic"
-	"time"
 )
 
 const (
-	// Both ends send a frame every pingInterval, and close a connection that has
-	// been silent for maxSilentIntervals. Intervals are counted, not timed, so a
-	// pause of this process does not look like a failure of its peers.
-	pingInterval       = 200 * time.Millisecond
-	maxSilentIntervals = 5
-	sendQueueLength    = 16384
-	bufferSize         = 256 << 10
+	sendQueueLength = 16384
+	bufferSize      = 128 << 10
 	// A send queue accepts a payload while it holds less than maxConnectionQueuedBytes,
 	// and all queues of the node hold less than maxTransportQueuedBytes.
 	maxConnectionQueuedBytes = 32 << 20
@@ -37,17 +30,17 @@ type frame[Message any, Request, Response Payload] struct {
 }
 
 type connection[Message any, Request, Response Payload] struct {
-	transport       *Transport[Message, Request, Response]
-	stream          io.ReadWriteCloser
-	sendQueue       chan *frame[Message, Request, Response]
-	closed          chan struct{}
-	silentIntervals atomic.Int32
+	transport *Transport[Message, Request, Response]
+	stream    io.ReadWriteCloser
+	sendQueue chan *frame[Message, Request, Response]
+	closed    chan struct{}
 
 	mutex        sync.Mutex
 	isClosed     bool
 	queuedBytes  int
 	lastCallID   uint64
 	pendingCalls map[uint64]chan *Response
+	liveness
 }
 
 func newConnection[Message any, Request, Response Payload](
@@ -62,21 +55,11 @@ func newConnection[Message any, Request, Response Payload](
 	}
 }
 
-// Read reads from the stream and records that the peer is alive.
-func (c *connection[Message, Request, Response]) Read(buffer []byte) (int, error) {
-	size, err := c.stream.Read(buffer)
-	if !c.transport.isIsolated.Load() {
-		c.silentIntervals.Store(0)
-	}
-	return size, err
-}
-
 // serveFrames returns when the connection has failed.
 func (c *connection[Message, Request, Response]) serveFrames() {
 	defer c.closeQueue()
 	defer c.closeStream()
 	go c.writeFrames()
-	go c.exchangePings()
 	decoder := gob.NewDecoder(bufio.NewReaderSize(c, bufferSize))
 	for {
 		var received frame[Message, Request, Response]
@@ -125,18 +108,6 @@ func (c *connection[Message, Request, Response]) writeFrames() {
 	}
 }
 
-func (c *connection[Message, Request, Response]) exchangePings() {
-	defer c.closeStream()
-	for c.silentIntervals.Add(1) <= maxSilentIntervals {
-		_ = c.queueFrame(&frame[Message, Request, Response]{}) // Any queued frame also serves as a ping.
-		select {
-		case <-c.closed:
-			return
-		case <-time.After(pingInterval):
-		}
-	}
-}
-
 // closeStream makes serveFrames return. It may be called repeatedly.
 func (c *connection[Message, Request, Response]) closeStream() { _ = c.stream.Close() }
 
@@ -157,6 +128,7 @@ func (c *connection[Message, Request, Response]) queueFrame(queued *frame[Messag
 	select {
 	case c.sendQueue <- queued:
 		c.addQueuedBytesLocked(queued.payloadSize)
+		c.awaitInputLocked()
 		return nil
 	default:
 		return ErrNotSent

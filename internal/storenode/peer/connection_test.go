@@ -28,11 +28,12 @@ func (largeResponseHandler) HandleRequest(*sizedPayload) *sizedPayload {
 	return new(sizedPayload(testPayloadSize))
 }
 
-func newTestTransport() *testTransport { return NewTransport(1, largeResponseHandler{}) }
+func newTestTransport() *testTransport { return NewTransport(0, 1, largeResponseHandler{}) }
 
 // fillSendQueue answers more requests than a connection without a writer can hold.
 func fillSendQueue(transport *testTransport) *testConnection {
-	stalled := newConnection(transport, nil)
+	stream, _ := net.Pipe()
+	stalled := newConnection(transport, stream)
 	for callID := range uint64(2 * maxTransportQueuedBytes / testPayloadSize) {
 		stalled.answerRequest(callID, nil)
 	}

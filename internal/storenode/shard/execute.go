@@ -31,10 +31,9 @@ func (r *replica) executeRequest(input *request) (response, error) {
 	if input.Put != nil {
 		return r.executePut(input.Put, effectTime)
 	}
-	if !r.waitForBarrier(input.Delay) {
+	if !r.waitForBarrier(effectTime) {
 		return response{Status: statusRefused}, nil
 	}
-	time.Sleep(time.Until(effectTime))
 	if input.Get != nil {
 		object, err := r.objects.GetObject(input.Get.Name, input.Get.ClientDigest)
 		if object.Version.Digest == input.Get.ForwarderDigest {
@@ -63,7 +62,7 @@ func (r *replica) executePut(put *disk.Put, effectTime time.Time) (response, err
 	if err == nil && !put.IsAllowed(current) {
 		// A failed condition is only a read. Confirming it with a barrier keeps
 		// the body out of three logs.
-		if !r.waitForBarrier(0) {
+		if !r.waitForBarrier(effectTime) {
 			return response{Status: statusRefused}, nil
 		}
 		current, err = r.objects.GetVersion(put.Name)

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/nuvola-fleet/ledger/internal/storenode/disk"
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
 )
 
 // Raft assumes that a member never forgets a vote or an acknowledged entry. A
@@ -157,7 +157,7 @@ func (s *Store) findFounders(ctx context.Context, identity disk.Identity) []uint
 func (s *Store) describeNode(ctx context.Context, nodeIndex int, caller disk.Identity) *description {
 	ctx, cancel := context.WithTimeout(ctx, neighborTimeout)
 	defer cancel()
-	answer, err := s.transport.CallNode(ctx, nodeIndex, &request{Describe: &describeRequest{CallerID: caller.MemberID}})
+	answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneCalls, &request{Describe: &describeRequest{CallerID: caller.MemberID}})
 	if err != nil {
 		return nil
 	}
@@ -211,11 +211,15 @@ func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.
 }
 
 // reconcileMembersLocked makes the leader take the next step toward a group that
-// has each node's current member ID as a voter and its preferred node as leader.
+// has each node's current member ID as a voter and its healthiest node as leader.
 // Raft ignores a change while another is pending, and the next call repeats it.
 func (r *replica) reconcileMembersLocked() {
 	status := r.raft.Status()
-	for position, nodeIndex := range r.store.getReplicaNodes(r.shard) {
+	var successorIDs []uint64
+	for _, nodeIndex := range r.store.getReplicaNodes(r.shard) {
+		if nodeIndex == r.store.options.NodeIndex {
+			successorIDs = append(successorIDs, r.memberID)
+		}
 		currentID := r.store.neighbors[nodeIndex].memberID.Load()
 		if currentID == 0 {
 			continue
@@ -235,10 +239,11 @@ func (r *replica) reconcileMembersLocked() {
 		case hasCaughtUp && progress.IsLearner:
 			r.proposeMemberChangeLocked(raftpb.ConfChangeAddNode, currentID)
 			return
-		case hasCaughtUp && position == 0 && status.LeadTransferee == raft.None:
-			r.raft.TransferLeader(currentID)
+		case hasCaughtUp:
+			successorIDs = append(successorIDs, currentID)
 		}
 	}
+	r.transferLeadershipLocked(successorIDs)
 	r.commitIndexAtReconcile = status.GetCommit()
 }
 

@@ -38,7 +38,7 @@ func requireNoError(t *testing.T, err error) {
 
 func (r *replica) receiveMessage(senderID, term uint64, messageType raftpb.MessageType, input *raftpb.Message) {
 	input.From, input.To, input.Term, input.Type = &senderID, &r.memberID, &term, &messageType
-	r.stepMessage(input)
+	r.stepMessage(input, 0)
 }
 
 // finishQueuedAppends completes the queued appends in memory only.

@@ -14,7 +14,9 @@ type message struct {
 	Shard int
 	// SyncCount is the number of log syncs that the sender had completed.
 	SyncCount uint64
-	Raft      raftMessage
+	// ReadTerm is the sender's term if Raft is its own MsgReadIndex, which carries none.
+	ReadTerm uint64
+	Raft     raftMessage
 }
 
 // raftMessage makes gob use the Protocol Buffers encoding.
@@ -39,6 +41,7 @@ type request struct {
 	Put      *disk.Put
 	CatchUp  *catchUpRequest
 	Describe *describeRequest
+	Probe    *probe
 }
 
 // GetPayloadSize implements peer.Payload. It excludes catch-up, which has one page
@@ -108,6 +111,9 @@ type response struct {
 	Put               PutResult
 	AppliedIndex      uint64
 	Description       *description
+	Probe             *probe
+	// SlowNode is one more than the index of the shard's replica with the highest penalty, or zero.
+	SlowNode int
 }
 
 // GetPayloadSize implements peer.Payload. It is zero unless the request was a read.

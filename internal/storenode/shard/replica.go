@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
 	"github.com/nuvola-fleet/ledger/internal/storenode/disk"
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
 )
 
 const (
@@ -22,8 +23,7 @@ const (
 	// A follower campaigns after 500 to 1,000 ms without a leader.
 	electionTicks  = 10
 	reconcileTicks = 4
-	// maxInflightBytes bounds the entries that a heartbeat to a follower waits behind.
-	// They must be sent within barrierTicks.
+	// maxInflightBytes bounds the unacknowledged entries per follower.
 	maxInflightBytes = 4 << 20
 )
 
@@ -39,7 +39,7 @@ type replica struct {
 	objects    *disk.Shard
 	applyQueue *queue[*raftpb.Message]
 	leaderID   atomic.Uint64
-	// isCurrent means that the last read barrier under this leader succeeded.
+	// isCurrent means that the last read barrier passed.
 	isCurrent atomic.Bool
 	// hardState belongs to Store.appendLogs.
 	hardState *raftpb.HardState
@@ -58,10 +58,12 @@ type replica struct {
 	lastID    uint64
 	proposals map[uint64]proposal
 	// openBarrier still accepts reads. sentBarriers wait for Raft.
-	openBarrier            *readBarrier
-	sentBarriers           []*readBarrier
-	unsentSnapshots        []*raftpb.Message
-	tickCount              int
+	openBarrier     *readBarrier
+	sentBarriers    []*readBarrier
+	unsentSnapshots []*raftpb.Message
+	tickCount       int
+	// slowLeaderTicks counts the ticks for which shouldReplaceLeader has held.
+	slowLeaderTicks        int
 	commitIndexAtReconcile uint64
 }
 
@@ -114,8 +116,7 @@ func (r *replica) unlockAndDispatch() {
 		ready := r.raft.Ready()
 		r.confirmBarriersLocked(ready.ReadStates)
 		if ready.SoftState != nil && r.leaderID.Swap(ready.Lead) != ready.Lead {
-			r.isCurrent.Store(false)
-			r.finishBarriersLocked(false, func(barrier *readBarrier) bool { return barrier.index == 0 })
+			r.resendBarriersLocked(r.tickCount)
 		}
 		for _, output := range ready.Messages {
 			r.routeMessageLocked(output)
@@ -140,21 +141,35 @@ func (r *replica) routeMessageLocked(output *raftpb.Message) {
 		r.unsentSnapshots = append(r.unsentSnapshots, output)
 	case isAppendWithEntries(output) && !r.admitAppendLocked(output):
 	default:
-		envelope := &message{Shard: r.shard, SyncCount: r.store.syncCount.Load(), Raft: raftMessage{output}}
-		if !r.store.isVerified(receiverID) || !r.store.transport.SendMessage(getNodeIndex(receiverID), envelope) {
+		if !r.store.isVerified(receiverID) || !r.sendMessageLocked(output) {
 			r.raft.ReportUnreachable(receiverID)
 		}
 	}
 }
 
+func (r *replica) sendMessageLocked(output *raftpb.Message) bool {
+	envelope, lane := &message{Shard: r.shard, SyncCount: r.store.syncCount.Load(), Raft: raftMessage{output}}, peer.LaneControl
+	if output.GetType() == raftpb.MsgApp {
+		lane = peer.LaneLog
+	} else if output.GetType() == raftpb.MsgReadIndex && output.GetFrom() == r.memberID {
+		envelope.ReadTerm = r.raft.BasicStatus().GetTerm()
+	}
+	return r.store.transport.SendMessage(getNodeIndex(output.GetTo()), lane, envelope)
+}
+
 // stepMessage delivers a message from another node, unless it is addressed to
 // an earlier member ID of this node. Raft repeats a dropped MsgApp.
-func (r *replica) stepMessage(input *raftpb.Message) {
+func (r *replica) stepMessage(input *raftpb.Message, readTerm uint64) {
 	if input.GetTo() == r.memberID {
 		r.mutex.Lock()
 		defer r.unlockAndDispatch()
-		if !isAppendWithEntries(input) || !r.isApplyBehindLocked() {
+		if r.canConfirmReadLocked(input.GetFrom(), readTerm) {
+			r.routeMessageLocked(r.newReadConfirmationLocked(input))
+		} else if !isAppendWithEntries(input) || !r.isApplyBehindLocked() {
 			r.routeMessageLocked(input)
+		}
+		if input.GetType() == raftpb.MsgVote {
+			r.campaignAfterRefusedVoteLocked(input)
 		}
 	}
 }
@@ -165,7 +180,8 @@ func (r *replica) advanceClock(ctx context.Context) {
 	defer r.unlockAndDispatch()
 	r.raft.Tick()
 	r.tickCount++
-	r.finishBarriersLocked(false, func(barrier *readBarrier) bool { return r.tickCount > barrier.expiryTick })
+	r.finishBarriersLocked(false, func(barrier *readBarrier) bool { return r.tickCount > barrier.sendTick+barrierTicks })
+	r.resendBarriersLocked(r.tickCount - resendTicks)
 	for _, snapshot := range r.unsentSnapshots {
 		go r.sendSnapshot(ctx, snapshot)
 	}
@@ -180,7 +196,9 @@ func (r *replica) advanceClock(ctx context.Context) {
 	case !r.isCurrent.Load() && len(r.sentBarriers) == 0:
 		r.joinBarrierLocked(0)
 	}
-	if r.isLeader() && r.tickCount%reconcileTicks == 0 {
+	if !r.isLeader() {
+		r.deposeSlowLeaderLocked()
+	} else if r.tickCount%reconcileTicks == 0 {
 		r.reconcileMembersLocked()
 	}
 }
@@ -193,7 +211,7 @@ func (r *replica) getStatus() control.ReplicaStatus {
 		Shard:        r.shard,
 		AppliedIndex: r.log.applied.GetIndex(),
 		IsLeader:     r.isLeader(),
-		IsReady:      r.isCurrent.Load() && slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID),
+		IsReady:      r.isCurrent.Load() && r.leaderID.Load() != raft.None && slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID),
 		Usage:        usage,
 	}
 }

@@ -21,9 +21,11 @@ const (
 	// routeTimeout bounds the search for a replica that accepts a request.
 	routeTimeout = 3 * time.Second
 	// forwardingLead is how long before its effect time a repeated GET is forwarded.
-	forwardingLead   = 10 * time.Millisecond
+	forwardingLead = 10 * time.Millisecond
+	// Each waiting request retries on its own, so the interval must grow until the
+	// retries no longer add to the load that made the shard fail.
 	minRetryInterval = time.Millisecond
-	maxRetryInterval = 25 * time.Millisecond
+	maxRetryInterval = 200 * time.Millisecond
 )
 
 // Errors of a Store's requests.
@@ -35,6 +37,16 @@ var (
 	// ErrUnknownOutcome means that a PUT may have been applied, or may be later.
 	ErrUnknownOutcome = errors.New("the shard's leader did not report the outcome")
 )
+
+// AdmitGet reports whether the node has the capacity for a client's GET of an object.
+// The client spreads the object's GETs over clientSpread nodes. spread is the number
+// that it should use, or zero if the replicas suffice.
+func (s *Store) AdmitGet(name string, clientSpread int) (spread int, isAdmitted bool) {
+	if spread, isAdmitted = s.demand.admitGet(name, min(clientSpread, len(s.replicas)), time.Now()); spread <= maxReplicaCount {
+		return 0, isAdmitted
+	}
+	return spread, isAdmitted
+}
 
 // GetObject reads an object, not before effectTime. The body may be left out if
 // its digest is cachedDigest.
@@ -61,6 +73,10 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedDigest disk.Di
 	} else if object.Body != nil && s.replicas[input.Shard].Load() == nil {
 		s.forwardedObjects.Set(name, object)
 	}
+	if object.Version.Digest == cachedDigest {
+		object.Body = nil
+	}
+	s.demand.recordResponse(name, len(object.Body), time.Now())
 	return object, nil
 }
 
@@ -158,15 +174,32 @@ func (s *Store) markAncestors(ctx context.Context, directory string) error {
 
 // selectFirstNode returns the node that is asked first to execute input.
 func (s *Store) selectFirstNode(input request) int {
-	if local := s.replicas[input.Shard].Load(); local != nil && input.Put == nil && local.isCurrent.Load() {
-		return s.options.NodeIndex
+	if local := s.replicas[input.Shard].Load(); local != nil {
+		if input.Put == nil && local.isCurrent.Load() {
+			return s.options.NodeIndex
+		}
+		if leaderNode := getNodeIndex(local.leaderID.Load()); leaderNode >= 0 {
+			return leaderNode
+		}
 	}
 	if input.Get != nil && input.Get.ForwarderDigest != (disk.Digest{}) {
 		// The reads of one hot object exceed one machine's network.
-		nodes := s.getReplicaNodes(input.Shard)
+		slowNode := int(s.slowNodeHints[input.Shard].Load()) - 1
+		nodes := slices.DeleteFunc(s.getReplicaNodes(input.Shard), func(nodeIndex int) bool { return nodeIndex == slowNode })
 		return nodes[rand.IntN(len(nodes))]
 	}
 	return int(s.leaderHints[input.Shard].Load())
+}
+
+// findSlowestReplica returns the node of shard with the highest penalty, or -1.
+func (s *Store) findSlowestReplica(shard int) int {
+	slowest := NodePenalty{NodeIndex: -1}
+	for _, entry := range s.health.listPenalties() {
+		if entry.Penalty > slowest.Penalty && slices.Contains(s.getReplicaNodes(shard), entry.NodeIndex) {
+			slowest = entry
+		}
+	}
+	return slowest.NodeIndex
 }
 
 // routeRequest tries the shard's replicas until one executes input. It never
@@ -191,10 +224,11 @@ func (s *Store) routeRequest(ctx context.Context, input request, effectTime time
 			return nil, ErrOverloaded
 		case answer.Status == statusUnknown && input.Put != nil:
 			return nil, ErrUnknownOutcome
-		case len(s.replicas) > 1 && s.countConnectedPeers() == 0, time.Now().After(deadline):
+		case len(s.replicas) > 1 && s.countConnections(peer.LaneControl) == 0, time.Now().After(deadline):
 			return nil, ErrUnavailable
 		}
-		if leaderNode >= 0 && leaderNode != nodeIndex {
+		// A leader refuses PUTs while it hands the shard over, and so do the others.
+		if leaderNode >= 0 && (leaderNode != nodeIndex || input.Put != nil && retryInterval < maxRetryInterval) {
 			nodeIndex = leaderNode
 		} else {
 			nodes := s.getReplicaNodes(input.Shard)
@@ -209,11 +243,11 @@ func (s *Store) routeRequest(ctx context.Context, input request, effectTime time
 func (s *Store) callReplica(ctx context.Context, nodeIndex int, input request, effectTime time.Time) *response {
 	input.Delay = time.Until(effectTime)
 	if nodeIndex == s.options.NodeIndex {
-		return peerHandler{s}.HandleRequest(&input)
+		return s.executeLocally(&input)
 	}
 	ctx, cancel := context.WithTimeout(ctx, max(input.Delay, 0)+proposalTimeout)
 	defer cancel()
-	answer, err := s.transport.CallNode(ctx, nodeIndex, &input)
+	answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneCalls, &input)
 	switch {
 	case errors.Is(err, peer.ErrOverloaded):
 		return &response{Status: statusOverloaded}
@@ -222,6 +256,7 @@ func (s *Store) callReplica(ctx context.Context, nodeIndex int, input request, e
 	case err != nil:
 		return &response{Status: statusUnknown}
 	default:
+		s.slowNodeHints[input.Shard].Store(int32(answer.SlowNode))
 		return answer
 	}
 }

@@ -21,7 +21,10 @@ const routingNodeCount = 7
 
 // newRoutingStore returns a Store that has no replicas, and only computes routes.
 func newRoutingStore() *Store {
-	return &Store{replicas: make([]atomic.Pointer[replica], routingNodeCount), leaderHints: make([]atomic.Int32, routingNodeCount)}
+	return &Store{
+		replicas:    make([]atomic.Pointer[replica], routingNodeCount),
+		leaderHints: make([]atomic.Int32, routingNodeCount), slowNodeHints: make([]atomic.Int32, routingNodeCount),
+	}
 }
 
 // The adapter cannot import this package, so it has its own copy of the placement rule.

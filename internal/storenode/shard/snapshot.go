@@ -7,6 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
 )
 
 const (
@@ -34,7 +36,7 @@ func (r *replica) streamSnapshot(ctx context.Context, snapshot *raftpb.Message) 
 		ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		defer cancel()
 		step.SenderID, step.MemberID = r.memberID, snapshot.GetTo()
-		answer, err := r.store.transport.CallNode(ctx, getNodeIndex(step.MemberID), &request{Shard: r.shard, CatchUp: &step})
+		answer, err := r.store.transport.CallNode(ctx, getNodeIndex(step.MemberID), peer.LaneCalls, &request{Shard: r.shard, CatchUp: &step})
 		if err != nil {
 			return 0, false
 		}

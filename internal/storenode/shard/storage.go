@@ -103,7 +103,7 @@ func (s *Store) writeTasks(tasks []appendTask) error {
 	s.syncCounts[tasks[0].replica.memberID] = s.syncCount.Load() + 1
 	counts := maps.Clone(s.syncCounts)
 	s.mutex.Unlock()
-	if err := s.disk.SyncLogs(counts); err != nil {
+	if err := s.health.measureWrite(func() error { return s.disk.SyncLogs(counts) }); err != nil {
 		return err
 	}
 	s.syncCount.Add(1)

@@ -9,6 +9,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"sync"
@@ -39,6 +40,8 @@ type Options struct {
 	NodeIndex   int
 	Directory   string
 	Credentials control.Credentials
+	// ObjectBandwidth bounds the bytes per second that the node sends of one object.
+	ObjectBandwidth float64
 }
 
 // Store is one node's view of the replicated objects. It is crash-only: there is
@@ -52,6 +55,10 @@ type Store struct {
 	replicas []atomic.Pointer[replica]
 	// leaderHints holds, for each shard, the node that is asked first.
 	leaderHints []atomic.Int32
+	// slowNodeHints holds, for each shard, the last response.SlowNode.
+	slowNodeHints []atomic.Int32
+	health        *healthMonitor
+	demand        demandTracker
 	// neighbors is indexed by node. Only nodes that share a shard are filled in.
 	neighbors         []neighbor
 	markedDirectories *otter.Cache[string, struct{}]
@@ -88,6 +95,8 @@ func OpenStore(options Options) (*Store, error) {
 		disk:              database,
 		replicas:          make([]atomic.Pointer[replica], nodeCount),
 		leaderHints:       make([]atomic.Int32, nodeCount),
+		slowNodeHints:     make([]atomic.Int32, nodeCount),
+		demand:            demandTracker{bandwidth: options.ObjectBandwidth},
 		neighbors:         make([]neighbor, nodeCount),
 		markedDirectories: otter.Must(&otter.Options[string, struct{}]{MaximumSize: maxMarkedDirectoryCount}),
 		forwardedObjects:  disk.NewObjectCache(forwardedObjectsSize),
@@ -96,7 +105,8 @@ func OpenStore(options Options) (*Store, error) {
 		executingBytes:    semaphore.NewWeighted(maxExecutingBytes),
 		failures:          make(chan error, 1),
 	}
-	store.transport = peer.NewTransport(nodeCount, peerHandler{store})
+	store.health = newHealthMonitor(options.NodeIndex, store.getNeighborNodes())
+	store.transport = peer.NewTransport(options.NodeIndex, nodeCount, peerHandler{store})
 	for shard := range store.leaderHints {
 		store.leaderHints[shard].Store(int32(shard))
 		store.routedBytes[shard] = semaphore.NewWeighted(computeRoutedBytesPerNode(nodeCount))
@@ -108,8 +118,13 @@ func OpenStore(options Options) (*Store, error) {
 func (s *Store) RunStore(ctx context.Context) error {
 	for nodeIndex, address := range s.options.Addresses {
 		if nodeIndex != s.options.NodeIndex {
-			go s.transport.MaintainConnection(ctx, nodeIndex, address, s.options.Credentials)
+			go s.transport.MaintainConnection(ctx, nodeIndex, peer.LaneCalls, address, s.options.Credentials)
 		}
+	}
+	for _, nodeIndex := range s.getNeighborNodes() {
+		go s.transport.MaintainConnection(ctx, nodeIndex, peer.LaneControl, s.options.Addresses[nodeIndex], s.options.Credentials)
+		go s.transport.MaintainConnection(ctx, nodeIndex, peer.LaneLog, s.options.Addresses[nodeIndex], s.options.Credentials)
+		go s.probeNeighbor(ctx, nodeIndex)
 	}
 	identity, err := s.joinCluster(ctx)
 	if err != nil {
@@ -133,6 +148,7 @@ func (s *Store) RunStore(ctx context.Context) error {
 		case err := <-s.failures:
 			return err
 		case <-time.After(tickInterval):
+			s.health.updatePenalties(time.Now(), func(nodeIndex int) bool { return s.transport.IsConnected(nodeIndex, peer.LaneControl) })
 			for _, replica := range s.getLocalReplicas() {
 				replica.advanceClock(ctx)
 			}
@@ -148,8 +164,14 @@ func (s *Store) reportFailure(err error) {
 	}
 }
 
-// GetPeerHandler returns the handler of authenticated requests to control.PeerPath.
-func (s *Store) GetPeerHandler() http.Handler { return s.transport }
+// ServePeer serves an authenticated request to control.PeerPath; see peer.Transport.ServeUpgrade.
+func (s *Store) ServePeer(stream io.ReadWriteCloser, header http.Header) error {
+	return s.transport.ServeUpgrade(stream, header)
+}
+
+// ListPenalties returns the nonzero penalties of this node and its neighbors. The
+// caller must not modify the result.
+func (s *Store) ListPenalties() []NodePenalty { return s.health.listPenalties() }
 
 // SetIsolated cuts the node off from all other nodes, or ends that.
 func (s *Store) SetIsolated(isIsolated bool) { s.transport.SetIsolated(isIsolated) }
@@ -158,7 +180,8 @@ func (s *Store) SetIsolated(isIsolated bool) { s.transport.SetIsolated(isIsolate
 func (s *Store) GetStatus() control.NodeStatus {
 	replicas := s.getLocalReplicas()
 	status := control.NodeStatus{
-		IsReady:   len(replicas) == len(s.getReplicaNodes(0)) && s.countConnectedPeers() == len(s.replicas)-1,
+		IsReady:   len(replicas) == len(s.getReplicaNodes(0)) && s.countConnections(peer.LaneCalls) == len(s.replicas)-1,
+		Penalty:   findPenalty(s.ListPenalties(), s.options.NodeIndex),
 		DiskBytes: s.disk.GetSize(),
 	}
 	for _, replica := range replicas {
@@ -169,10 +192,10 @@ func (s *Store) GetStatus() control.NodeStatus {
 	return status
 }
 
-func (s *Store) countConnectedPeers() int {
+func (s *Store) countConnections(lane peer.Lane) int {
 	peerCount := 0
 	for nodeIndex := range s.options.Addresses {
-		if s.transport.IsConnected(nodeIndex) {
+		if s.transport.IsConnected(nodeIndex, lane) {
 			peerCount++
 		}
 	}
@@ -198,15 +221,15 @@ func (s *Store) getReplicaNodes(shard int) []int {
 	return nodes
 }
 
-// peerHandler serves other nodes.
-type peerHandler struct{ *Store }
-
-func (h peerHandler) getReplica(shard int) *replica {
-	if shard >= len(h.replicas) {
+func (s *Store) getReplica(shard int) *replica {
+	if shard >= len(s.replicas) {
 		return nil // The sender was started with a longer list of peers.
 	}
-	return h.replicas[shard].Load()
+	return s.replicas[shard].Load()
 }
+
+// peerHandler serves other nodes.
+type peerHandler struct{ *Store }
 
 // HandleMessage implements peer.Handler.
 func (h peerHandler) HandleMessage(received *message) {
@@ -218,7 +241,7 @@ func (h peerHandler) HandleMessage(received *message) {
 	h.mutex.Lock()
 	h.syncCounts[senderID] = max(h.syncCounts[senderID], received.SyncCount)
 	h.mutex.Unlock()
-	replica.stepMessage(received.Raft.content)
+	replica.stepMessage(received.Raft.content, received.ReadTerm)
 }
 
 // HandleRequest implements peer.Handler.
@@ -230,13 +253,27 @@ func (h peerHandler) HandleRequest(received *request) *response {
 			Identity: h.identity, CallerSyncCount: h.syncCounts[received.Describe.CallerID],
 		}}
 	}
-	replica := h.getReplica(received.Shard)
+	if received.Probe != nil {
+		return &response{Status: statusDone, Probe: h.health.answerProbe(received.Probe)}
+	}
+	result := h.executeLocally(received)
+	if received.Get != nil && result.Status == statusDone {
+		if size := len(result.Objects[0].Body); size > 0 && !h.demand.admitBody(received.Get.Name, size, time.Now()) {
+			result.Status, result.Objects = statusOverloaded, nil
+		}
+	}
+	result.SlowNode = h.findSlowestReplica(received.Shard) + 1
+	return result
+}
+
+func (s *Store) executeLocally(input *request) *response {
+	replica := s.getReplica(input.Shard)
 	if replica == nil {
 		return &response{Status: statusRefused}
 	}
-	result, err := replica.executeRequest(received)
+	result, err := replica.executeRequest(input)
 	if err != nil {
-		h.reportFailure(fmt.Errorf("shard %d: %w", received.Shard, err))
+		s.reportFailure(fmt.Errorf("shard %d: %w", input.Shard, err))
 		result = response{Status: statusUnknown}
 	}
 	result.LeaderID = replica.leaderID.Load()

@@ -1,0 +1,247 @@
+package shard
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
+)
+
+// A slow node cannot measure itself, because its own clock readings are late too.
+// So its neighbors probe it, and tell it by how much it is slower than their fastest
+// neighbor. When two of them agree, the node takes a penalty and publishes it. The
+// penalty decays slowly, because a node without load looks healthy. Penalties move
+// leaders and clients. They have no effect on any answer.
+const (
+	// A neighbor's delay is the sample that slowSampleCount of the last sampleCount reach.
+	// There is one sample per tick.
+	sampleCount     = 20
+	slowSampleCount = 7
+	// A penalty starts at minPenalty, halves in about 10 s, and ends below endPenalty.
+	minPenalty          = 12 * time.Millisecond
+	endPenalty          = 4 * time.Millisecond
+	maxPenalty          = 250 * time.Millisecond
+	penaltyDecayPerTick = 0.9965
+	// From severeDelay on, a node does not wait for its neighbor to publish the penalty.
+	severeDelay = 50 * time.Millisecond
+	// A neighbor has silentPenalty while a probe has been unanswered for silenceTimeout.
+	silenceTimeout = 300 * time.Millisecond
+	silentPenalty  = time.Second
+)
+
+// probe is exchanged by neighbors about once per tick, as a request and as its response.
+type probe struct {
+	SenderNode int
+	// Penalties is the sender's listPenalties.
+	Penalties []NodePenalty
+	// ExcessDelay is the sender's measurement of the receiver.
+	ExcessDelay time.Duration
+	// DiskDelay is the duration of the sender's current or last log write.
+	DiskDelay time.Duration
+}
+
+// NodePenalty tells how much slower than its neighbors a node has lately been.
+type NodePenalty struct {
+	NodeIndex int
+	Penalty   time.Duration
+}
+
+type neighborHealth struct {
+	// unansweredSince is zero unless a probe is outstanding or the last one failed.
+	unansweredSince time.Time
+	// disconnectTime is the last tick without a connection.
+	disconnectTime time.Time
+	lastRoundTrip  time.Duration
+	received       probe
+	samples        [sampleCount]time.Duration
+	excessDelay    time.Duration
+	isSilent       bool
+}
+
+// healthMonitor holds the penalties of a node and of its neighbors.
+type healthMonitor struct {
+	nodeIndex int
+
+	// mutex guards the fields below.
+	mutex     sync.Mutex
+	neighbors map[int]*neighborHealth
+	tickCount int
+	penalty   time.Duration
+	// penalties lists the nonzero penalties. It is replaced, never modified.
+	penalties []NodePenalty
+	// writeStartTime is zero between log writes.
+	writeStartTime time.Time
+	diskDelay      time.Duration
+}
+
+func newHealthMonitor(nodeIndex int, neighborNodes []int) *healthMonitor {
+	monitor := &healthMonitor{nodeIndex: nodeIndex, neighbors: map[int]*neighborHealth{}}
+	for _, neighborNode := range neighborNodes {
+		monitor.neighbors[neighborNode] = &neighborHealth{}
+	}
+	return monitor
+}
+
+// probeNeighbor measures the round trips to a neighbor until ctx ends.
+func (s *Store) probeNeighbor(ctx context.Context, nodeIndex int) {
+	// The jitter keeps the probes out of phase with a periodic stall.
+	for ; ctx.Err() == nil; time.Sleep(tickInterval/2 + rand.N(tickInterval)) {
+		sendTime := time.Now()
+		input := &request{Probe: s.health.startProbe(nodeIndex, sendTime)}
+		if answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneControl, input); err == nil {
+			s.health.finishProbe(nodeIndex, answer.Probe, time.Since(sendTime))
+		}
+	}
+}
+
+func (m *healthMonitor) startProbe(nodeIndex int, now time.Time) *probe {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if neighbor := m.neighbors[nodeIndex]; neighbor.unansweredSince.IsZero() {
+		neighbor.unansweredSince = now
+	}
+	return m.newProbeLocked(nodeIndex)
+}
+
+func (m *healthMonitor) finishProbe(nodeIndex int, answer *probe, roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	neighbor := m.neighbors[nodeIndex]
+	neighbor.unansweredSince, neighbor.lastRoundTrip, neighbor.received = time.Time{}, roundTrip, *answer
+}
+
+func (m *healthMonitor) answerProbe(input *probe) *probe {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if neighbor := m.neighbors[input.SenderNode]; neighbor != nil {
+		neighbor.received = *input
+	}
+	return m.newProbeLocked(input.SenderNode)
+}
+
+func (m *healthMonitor) newProbeLocked(receiverNode int) *probe {
+	output := &probe{SenderNode: m.nodeIndex, Penalties: m.penalties, DiskDelay: m.diskDelay}
+	if !m.writeStartTime.IsZero() {
+		output.DiskDelay = max(m.diskDelay, time.Since(m.writeStartTime))
+	}
+	if neighbor := m.neighbors[receiverNode]; neighbor != nil {
+		output.ExcessDelay = neighbor.excessDelay
+	}
+	return output
+}
+
+// measureWrite calls write, and records its duration.
+func (m *healthMonitor) measureWrite(write func() error) error {
+	m.mutex.Lock()
+	m.writeStartTime = time.Now()
+	m.mutex.Unlock()
+	err := write()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.writeStartTime, m.diskDelay = time.Time{}, time.Since(m.writeStartTime)
+	return err
+}
+
+// updatePenalties is called every tickInterval. isConnected tells whether a
+// neighbor's probes can be sent.
+func (m *healthMonitor) updatePenalties(now time.Time, isConnected func(nodeIndex int) bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.tickCount++
+	m.diskDelay /= 2 // A write that no other follows must not count for ever.
+	m.measureNeighborsLocked(now, isConnected)
+	m.updateOwnPenaltyLocked()
+	m.penalties = nil
+	if m.penalty > 0 {
+		m.penalties = append(m.penalties, NodePenalty{m.nodeIndex, m.penalty})
+	}
+	for nodeIndex, neighbor := range m.neighbors {
+		penalty := findPenalty(neighbor.received.Penalties, nodeIndex)
+		if neighbor.isSilent {
+			penalty = silentPenalty
+		} else if neighbor.excessDelay >= severeDelay {
+			penalty = max(penalty, min(neighbor.excessDelay, maxPenalty))
+		}
+		if penalty > 0 {
+			m.penalties = append(m.penalties, NodePenalty{nodeIndex, penalty})
+		}
+	}
+}
+
+// isPenaltyConfirmed reports whether the neighbor witnessNode answers probes, and
+// has a penalty for slowNode.
+func (m *healthMonitor) isPenaltyConfirmed(slowNode, witnessNode int) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	witness := m.neighbors[witnessNode]
+	return !witness.isSilent && findPenalty(witness.received.Penalties, slowNode) > 0
+}
+
+func (m *healthMonitor) measureNeighborsLocked(now time.Time, isConnected func(nodeIndex int) bool) {
+	delays, minDelay, minWait := map[int]time.Duration{}, time.Hour, time.Hour
+	for nodeIndex, neighbor := range m.neighbors {
+		wait := neighbor.getWait(now)
+		minWait = min(minWait, wait)
+		if !isConnected(nodeIndex) {
+			// A restarted node starts without a penalty.
+			*neighbor = neighborHealth{unansweredSince: neighbor.unansweredSince, disconnectTime: now}
+			continue
+		}
+		roundTrip := max(min(wait, now.Sub(neighbor.disconnectTime)), neighbor.lastRoundTrip)
+		neighbor.samples[m.tickCount%sampleCount] = roundTrip + neighbor.received.DiskDelay
+		sorted := neighbor.samples
+		slices.Sort(sorted[:])
+		delays[nodeIndex] = sorted[sampleCount-slowSampleCount]
+		minDelay = min(minDelay, delays[nodeIndex])
+	}
+	for nodeIndex, neighbor := range m.neighbors {
+		// If all neighbors are slow or silent, the cause is this node.
+		neighbor.excessDelay = max(delays[nodeIndex]-2*minDelay, 0)
+		neighbor.isSilent = neighbor.getWait(now) >= silenceTimeout+2*minWait
+	}
+}
+
+func (n *neighborHealth) getWait(now time.Time) time.Duration {
+	if n.unansweredSince.IsZero() {
+		return 0
+	}
+	return now.Sub(n.unansweredSince)
+}
+
+func (m *healthMonitor) updateOwnPenaltyLocked() {
+	var highest, secondHighest time.Duration
+	for _, neighbor := range m.neighbors {
+		reported := neighbor.received.ExcessDelay
+		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
+	}
+	previous := m.penalty
+	if m.penalty = time.Duration(float64(m.penalty) * penaltyDecayPerTick); m.penalty < endPenalty {
+		m.penalty = 0
+	}
+	if secondHighest >= minPenalty {
+		m.penalty = max(m.penalty, min(secondHighest, maxPenalty))
+	}
+	if previous == 0 && m.penalty > 0 {
+		slog.Warn("this node is slow, and sheds its load", "excess_delay", secondHighest)
+	}
+}
+
+func (m *healthMonitor) listPenalties() []NodePenalty {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.penalties
+}
+
+// findPenalty returns zero for a node that is healthy or is not a neighbor.
+func findPenalty(penalties []NodePenalty, nodeIndex int) time.Duration {
+	for _, entry := range penalties {
+		if entry.NodeIndex == nodeIndex {
+			return entry.Penalty
+		}
+	}
+	return 0
+}
