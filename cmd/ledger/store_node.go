@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
 	"github.com/nuvola-fleet/ledger/internal/storenode/shard"
 )
+
+// nodeMemoryLimit makes the collector run early when full queues would double the heap.
+const nodeMemoryLimit = 4 << 30
 
 func newStoreNodeCommand() *cobra.Command {
 	var options storenode.Options
@@ -30,6 +34,9 @@ have started. A node with an empty or outdated directory catches up from its pee
 			options.Credentials = getStandInCredentials()
 			if options.NodeIndex >= 0 && options.NodeIndex < len(options.Addresses) {
 				options.ListenAddress = cmp.Or(options.ListenAddress, options.Addresses[options.NodeIndex])
+			}
+			if os.Getenv("GOMEMLIMIT") == "" {
+				debug.SetMemoryLimit(nodeMemoryLimit)
 			}
 			ctx, cancel := context.WithCancel(command.Context())
 			defer cancel()

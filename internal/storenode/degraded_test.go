@@ -26,11 +26,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-var (
-	degradedNodeCount = flag.Int("degraded-nodes", 8, "BenchmarkDegraded: nodes of the cluster")
-	degradedRate      = flag.Float64("degraded-rate", 6000, "BenchmarkDegraded: operations per second, of which 10% are PUTs")
-	degradedDuration  = flag.Duration("degraded-duration", 10*time.Second, "BenchmarkDegraded: duration of the measurement")
-)
+var degradedDuration = flag.Duration("degraded-duration", 10*time.Second, "BenchmarkDegraded: duration of the measurement")
 
 const (
 	degradedClientCount = 20
@@ -45,23 +41,31 @@ const (
 
 // scenario is a condition of node 0, which is the preferred leader of the hot object.
 type scenario struct {
-	name string
+	name      string
+	nodeCount int
+	// rate counts the operations per second on other objects, of which 10% are PUTs.
+	rate float64
 	// linkBandwidth is in bytes per second. Zero means that node 0 has no sharedLink.
 	linkBandwidth float64
 	// isThrottled stops the process for 70% of the time.
-	isThrottled bool
-	hotGetRate  float64
+	isThrottled   bool
+	hotGetRate    float64
+	nodeArguments []string
 }
 
 // BenchmarkDegraded measures open-loop operations of many clients, with hedges and
 // retries, while one node is slow or one object is hot.
 func BenchmarkDegraded(b *testing.B) {
 	for _, tested := range []scenario{
-		{name: "healthy"},
-		{name: "slow-cpu", isThrottled: true},
-		{name: "slow-link", linkBandwidth: 8e6},
-		{name: "hot", linkBandwidth: 75e6, hotGetRate: 3000},
-		{name: "flood", linkBandwidth: 75e6, hotGetRate: 60_000},
+		{name: "cpu", nodeCount: 3, rate: 6300},
+		{name: "healthy", nodeCount: 8, rate: 4000},
+		{name: "slow-cpu", nodeCount: 8, rate: 4000, isThrottled: true},
+		{name: "slow-link", nodeCount: 8, rate: 4000, linkBandwidth: 5e6},
+		{name: "hot", nodeCount: 8, rate: 1000, linkBandwidth: 75e6, hotGetRate: 3000},
+		{name: "flood", nodeCount: 4, rate: 500, linkBandwidth: 75e6, hotGetRate: 6500},
+		// One machine cannot send 20 times the default limit. This limit is 250 GETs/s.
+		{name: "flood-2x", nodeCount: 4, rate: 500, hotGetRate: 500, nodeArguments: []string{"--object-bandwidth=3e6"}},
+		{name: "flood-20x", nodeCount: 4, rate: 500, hotGetRate: 5000, nodeArguments: []string{"--object-bandwidth=3e6"}},
 	} {
 		b.Run(tested.name, func(b *testing.B) {
 			for b.Loop() {
@@ -73,15 +77,15 @@ func BenchmarkDegraded(b *testing.B) {
 
 func runScenario(b *testing.B, tested scenario) {
 	link := &sharedLink{bytesPerSecond: 1e9}
-	client, firstProcess := startLinkedCluster(b, link, tested.linkBandwidth > 0)
+	client, firstProcess := startLinkedCluster(b, link, tested)
 	load := newOperationLoad(b, client.GetEndpoints())
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 	var group sync.WaitGroup
 	load.startTime = time.Now().Add(2 * settlingTime)
 	load.endTime = load.startTime.Add(*degradedDuration)
-	group.Go(func() { load.sendArrivals(*degradedRate*0.9, "get", load.getRandomObject) })
-	group.Go(func() { load.sendArrivals(*degradedRate*0.1, "put", load.putRandomObject) })
+	group.Go(func() { load.sendArrivals(tested.rate*0.9, "get", load.getRandomObject) })
+	group.Go(func() { load.sendArrivals(tested.rate*0.1, "put", load.putRandomObject) })
 	time.Sleep(settlingTime)
 	link.setBandwidth(tested.linkBandwidth)
 	if tested.isThrottled {
@@ -106,10 +110,10 @@ func runScenario(b *testing.B, tested scenario) {
 	load.reportMetrics(b)
 }
 
-// startLinkedCluster starts a cluster in which, if usesLink is set, all traffic of
+// startLinkedCluster starts a cluster in which, if tested has a link, all traffic of
 // node 0 passes through link.
-func startLinkedCluster(b *testing.B, link *sharedLink, usesLink bool) (client *storecluster.Client, firstProcess *os.Process) {
-	addresses := make([]string, *degradedNodeCount)
+func startLinkedCluster(b *testing.B, link *sharedLink, tested scenario) (client *storecluster.Client, firstProcess *os.Process) {
+	addresses := make([]string, tested.nodeCount)
 	for nodeIndex := range addresses {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.1.%d:0", nodeIndex+1))
 		requireNoError(b, err)
@@ -117,7 +121,7 @@ func startLinkedCluster(b *testing.B, link *sharedLink, usesLink bool) (client *
 		listener.Close()
 	}
 	peersOfFirst, peersOfOthers := slices.Clone(addresses), slices.Clone(addresses)
-	if usesLink {
+	if tested.linkBandwidth > 0 {
 		for nodeIndex, address := range addresses {
 			peersOfFirst[nodeIndex] = link.startProxy(b, address)
 		}
@@ -127,6 +131,7 @@ func startLinkedCluster(b *testing.B, link *sharedLink, usesLink bool) (client *
 	for nodeIndex, peers := range append([][]string{peersOfFirst}, slices.Repeat([][]string{peersOfOthers}, len(addresses)-1)...) {
 		command := exec.Command(binaryPath, "store", "node", "--exit-on-stdin-close", "--index", strconv.Itoa(nodeIndex),
 			"--peers", strings.Join(peers, ","), "--listen", addresses[nodeIndex], "--dir", b.TempDir())
+		command.Args = append(command.Args, tested.nodeArguments...)
 		command.Env = slices.Concat([]string{"GOMAXPROCS=2"}, os.Environ(),
 			[]string{"AWS_ACCESS_KEY_ID=" + key.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + key.SecretAccessKey})
 		_, err := command.StdinPipe()

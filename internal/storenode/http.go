@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
 	"github.com/nuvola-fleet/ledger/internal/storenode/shard"
 )
 
@@ -64,14 +65,14 @@ func serveHTTP(listener net.Listener, handleRequest requestHandler) error {
 			continue
 		}
 		go func() {
-			serveConnection(stream, handleRequest)
+			serveConnection(peer.NewStream(stream.(*net.TCPConn)), handleRequest)
 			_ = stream.Close()
 			<-slots
 		}()
 	}
 }
 
-func serveConnection(stream net.Conn, handleRequest requestHandler) {
+func serveConnection(stream peer.Stream, handleRequest requestHandler) {
 	limited := &io.LimitedReader{R: stream}
 	reader := bufio.NewReader(limited)
 	var header []byte
@@ -100,15 +101,14 @@ func serveConnection(stream net.Conn, handleRequest requestHandler) {
 			return
 		}
 		header = result.appendHeader(header[:0], isLast)
-		buffers := net.Buffers{header, result.body}
 		if request != nil && request.Method == http.MethodHead {
-			buffers = buffers[:1]
+			result.body = nil
 		}
-		if _, err := buffers.WriteTo(stream); err != nil {
+		if stream.WritePair(header, result.body) != nil {
 			return
 		}
 		if isLast {
-			if socket, isTCP := stream.(*net.TCPConn); isTCP && socket.CloseWrite() == nil {
+			if stream.CloseWrite() == nil {
 				discardInput(stream, lingerTimeout)
 			}
 			return

@@ -128,7 +128,7 @@ func (t *Transport[Message, Request, Response]) MaintainConnection(
 		return
 	}
 	client := &http.Client{Transport: &http.Transport{
-		DialContext:           (&net.Dialer{Timeout: dialTimeout, Control: ConfigureSocket}).DialContext,
+		DialContext:           dialStream,
 		ResponseHeaderTimeout: dialTimeout,
 	}}
 	hasLoggedRefusal := false
@@ -155,6 +155,14 @@ func (t *Transport[Message, Request, Response]) serveOutbound(nodeIndex int, lan
 	}
 	opened.serveFrames()
 	outbound.CompareAndSwap(opened, nil)
+}
+
+func dialStream(ctx context.Context, network, address string) (net.Conn, error) {
+	opened, err := (&net.Dialer{Timeout: dialTimeout, Control: ConfigureSocket}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	return NewStream(opened.(*net.TCPConn)), nil
 }
 
 var errForbidden = errors.New("the peer has other credentials, or its clock differs by more than 15 minutes")

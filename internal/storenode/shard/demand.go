@@ -63,25 +63,27 @@ func (t *demandTracker) getDemandLocked(name string, now time.Time) *objectDeman
 }
 
 // admitGet counts a GET whose client spreads this object over clientSpread nodes,
-// so that it stands for that many GETs in the cluster.
+// so that it stands for that many GETs in the cluster. A client that sends no spread
+// is assumed to use the replicas.
 func (t *demandTracker) admitGet(name string, clientSpread int, now time.Time) (spread int, isAdmitted bool) {
 	weight := float64(min(max(clientSpread, 1), maxSpread))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	demand := t.getDemandLocked(name, now)
 	demand.getRate *= math.Exp2(-float64(now.Sub(demand.lastTime)) / float64(demandHalfLife))
-	demand.getRate += weight * math.Ln2 / demandHalfLife.Seconds()
+	demand.getRate += max(weight, maxReplicaCount) * math.Ln2 / demandHalfLife.Seconds()
 	demand.lastTime = now
 	sendSeconds := float64(responseOverhead+demand.meanSize) / t.bandwidth
 	spread = int(min(math.Ceil(demand.getRate*sendSeconds*spreadHeadroom), maxSpread))
-	return spread, demand.chargeSeconds(max(sendSeconds, weight/maxObjectGetRate), now)
+	return spread, demand.chargeSeconds(max(sendSeconds, weight/maxObjectGetRate), maxObjectBurst, now)
 }
 
-// admitBody counts a body that a replica sends to a forwarding node.
+// admitBody counts a body that a replica sends to a forwarding node. It takes precedence
+// over the replica's own clients, because that node serves many GETs with it.
 func (t *demandTracker) admitBody(name string, size int, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.getDemandLocked(name, now).chargeSeconds(float64(min(size, maxChargedSize))/t.bandwidth, now)
+	return t.getDemandLocked(name, now).chargeSeconds(float64(min(size, maxChargedSize))/t.bandwidth, 2*maxObjectBurst, now)
 }
 
 // recordResponse records the size of the body that a client received.
@@ -93,9 +95,9 @@ func (t *demandTracker) recordResponse(name string, size int, now time.Time) {
 	demand.meanSize += (min(size, maxChargedSize) - demand.meanSize) / newSampleShare
 }
 
-func (d *objectDemand) chargeSeconds(seconds float64, now time.Time) bool {
+func (d *objectDemand) chargeSeconds(seconds float64, maxDebt time.Duration, now time.Time) bool {
 	debt := max(d.paidTime.Sub(now), 0)
-	if debt > maxObjectBurst {
+	if debt > maxDebt {
 		return false
 	}
 	d.paidTime = now.Add(debt + time.Duration(seconds*float64(time.Second)))

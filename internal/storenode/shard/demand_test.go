@@ -11,14 +11,18 @@ const hotObjectSize = 40_000
 // It returns the admitted rate of the whole cluster.
 func sendGets(tracker *demandTracker, totalRate float64, maxClientSpread int) (admittedRate float64, spread int) {
 	const duration = 10 * time.Second
-	start, clientSpread := time.Now(), 1
+	start, clientSpread := time.Now(), min(maxReplicaCount, maxClientSpread)
 	for now := start; now.Sub(start) < duration; now = now.Add(time.Duration(float64(clientSpread) / totalRate * float64(time.Second))) {
 		var isAdmitted bool
-		if spread, isAdmitted = tracker.admitGet("hot", clientSpread, now); isAdmitted {
+		sentSpread := 0
+		if clientSpread > maxReplicaCount {
+			sentSpread = clientSpread
+		}
+		if spread, isAdmitted = tracker.admitGet("hot", sentSpread, now); isAdmitted {
 			admittedRate += float64(clientSpread) / duration.Seconds()
 			tracker.recordResponse("hot", hotObjectSize, now)
 		}
-		clientSpread = min(spread, maxClientSpread)
+		clientSpread = min(max(spread, maxReplicaCount), maxClientSpread)
 	}
 	return admittedRate, spread
 }
@@ -30,6 +34,7 @@ func TestHotObjectIsSpreadAndThenThrottled(t *testing.T) {
 		maxClientSpread, expectedSpread int
 	}{
 		"cold":            {100, 100, maxSpread, 1},
+		"warm":            {1000, 1000, maxSpread, 5},
 		"hot":             {3000, 3000, maxSpread, 15},
 		"flood":           {60_000, maxObjectGetRate, maxSpread, maxSpread},
 		"flood of a node": {60_000, nodeRate, 1, maxSpread},

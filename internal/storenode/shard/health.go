@@ -134,16 +134,20 @@ func (m *healthMonitor) newProbeLocked(receiverNode int) *probe {
 	return output
 }
 
-// measureWrite calls write, and records its duration.
-func (m *healthMonitor) measureWrite(write func() error) error {
-	m.mutex.Lock()
-	m.writeStartTime = time.Now()
-	m.mutex.Unlock()
-	err := write()
+// startWrite begins a write to the log. finishWrite ends it.
+func (m *healthMonitor) startWrite() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.writeStartTime, m.diskDelay = time.Time{}, time.Since(m.writeStartTime)
-	return err
+	m.writeStartTime = time.Now()
+}
+
+func (m *healthMonitor) finishWrite(hasSynced bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if hasSynced {
+		m.diskDelay = time.Since(m.writeStartTime)
+	}
+	m.writeStartTime = time.Time{}
 }
 
 // updatePenalties is called every tickInterval. isConnected tells whether a

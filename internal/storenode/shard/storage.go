@@ -83,6 +83,8 @@ func (s *Store) appendLogs() {
 
 func (s *Store) writeTasks(tasks []appendTask) error {
 	needsSync := false
+	s.health.startWrite()
+	defer func() { s.health.finishWrite(needsSync) }()
 	for _, task := range tasks {
 		replica, input, previous := task.replica, task.message, task.replica.hardState
 		if input.Term != nil {
@@ -103,7 +105,7 @@ func (s *Store) writeTasks(tasks []appendTask) error {
 	s.syncCounts[tasks[0].replica.memberID] = s.syncCount.Load() + 1
 	counts := maps.Clone(s.syncCounts)
 	s.mutex.Unlock()
-	if err := s.health.measureWrite(func() error { return s.disk.SyncLogs(counts) }); err != nil {
+	if err := s.disk.SyncLogs(counts); err != nil {
 		return err
 	}
 	s.syncCount.Add(1)
