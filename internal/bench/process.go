@@ -49,6 +49,9 @@ type processLauncher struct {
 func (l *processLauncher) startInstance(ctx context.Context, settings InstanceSettings) (instance, error) {
 	command := exec.Command(l.binaryPath, "bench", InstanceCommand)
 	command.Env = append(os.Environ(), "GOMAXPROCS="+strconv.Itoa(l.options.InstanceCPUCount))
+	if limit := l.options.InstanceMemoryMiB; limit > 0 {
+		command.Env = append(command.Env, fmt.Sprintf("GOMEMLIMIT=%dMiB", limit))
+	}
 	command.Stderr = os.Stderr
 	// In its own process group, the instance does not receive the terminal's Ctrl-C.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}

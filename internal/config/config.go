@@ -8,6 +8,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"time"
 
 	"go.opentelemetry.io/otel"
@@ -53,6 +54,8 @@ type Config struct {
 	DeclineCombinerRole bool
 	// CacheSize is the byte budget of the head and node caches together.
 	CacheSize int
+	// MaxConcurrentCalls is the number of bounded calls at which further ones wait.
+	MaxConcurrentCalls int
 	// OperationTimeout applies to calls whose context has no deadline.
 	OperationTimeout time.Duration
 	// PollInterval is the interval between GETs of a watched head.
@@ -121,10 +124,11 @@ func NewConfig() *Config {
 		TracerProvider: otel.GetTracerProvider(),
 		MergeFunctions: map[MergeID]MergeFunction{},
 
-		CreateIfMissing:  true,
-		CacheSize:        48 << 20,
-		OperationTimeout: 30 * time.Second,
-		PollInterval:     250 * time.Millisecond,
+		CreateIfMissing:    true,
+		CacheSize:          48 << 20,
+		MaxConcurrentCalls: 128 * runtime.GOMAXPROCS(0),
+		OperationTimeout:   30 * time.Second,
+		PollInterval:       250 * time.Millisecond,
 
 		IntentExpiry:          time.Second,
 		RepairPartitionCount:  8,

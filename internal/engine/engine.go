@@ -29,6 +29,8 @@ import (
 type Engine struct {
 	resolver *conflict.Resolver
 	runner   *txn.Runner
+	// leases has one element for each call that admitCall counts.
+	leases chan struct{}
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 }
@@ -50,7 +52,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	resolver.SweepObjects = sweep.NewSweeper(resolver.Manager, sweep.InstanceCheckCount).SweepEpochs
-	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver)}, nil
+	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), leases: make(chan struct{}, settings.MaxConcurrentCalls)}, nil
 }
 
 // GetResolver returns the layers below transactions: statuses, partitions and the store.
@@ -83,13 +85,18 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 	if !tasks.BeginTask() {
 		return failure.ErrClosed
 	}
-	ctx, cancel := applyDefaultTimeout(storeio.MarkStart(ctx), e.resolver.Settings)
+	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)
 	defer cancel()
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
-		return markRetryable(ctx, run(ctx))
+		release, err := e.admitCall(ctx)
+		if err != nil {
+			return err
+		}
+		defer release()
+		return markRetryable(ctx, run(storeio.MarkStart(ctx)))
 	})
 }
 

@@ -29,6 +29,8 @@ const (
 	StoreHedge
 	StoreError
 	StoreConflict
+	AdmissionDelayed
+	AdmissionRefused
 	CacheHeadHit
 	CacheHeadMiss
 	CacheNodeHit
@@ -68,6 +70,7 @@ const (
 var counterNames = [counterCount]string{
 	StoreGet: "store.requests:get", StorePut: "store.requests:put", StoreList: "store.requests:list",
 	StoreHedge: "store.events:hedge", StoreError: "store.events:error", StoreConflict: "store.events:conflict",
+	AdmissionDelayed: "admission:delayed", AdmissionRefused: "admission:refused",
 	CacheHeadHit: "cache.lookups:head_hit", CacheHeadMiss: "cache.lookups:head_miss",
 	CacheNodeHit: "cache.lookups:node_hit", CacheNodeMiss: "cache.lookups:node_miss",
 	RetryStaleRead: "retries:stale_read", RetryAborted: "retries:aborted", RetrySplit: "retries:split",
