@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -47,6 +48,9 @@ func (r *Resolver) RememberStatus(status head.Status) head.Status {
 	}
 	return status
 }
+
+// IsKnownFinal reports whether the final status of attempt is cached.
+func (r *Resolver) IsKnownFinal(attempt head.Attempt) bool { return r.finalStatuses.Contains(attempt) }
 
 // readStatus returns the status of attempt in view, which owns its primary key, or in a later view.
 func (r *Resolver) readStatus(ctx context.Context, view *partition.View, attempt head.Attempt) (status head.Status, source *partition.View, err error) {
@@ -170,6 +174,22 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 			return // Whoever finds the intent later resolves it.
 		}
 		keys.Start = result.View.Keys.End
+		if view, err := r.LoadHead(ctx, keys.Start, r.RequireFresh()); err == nil {
+			r.StartResolving(view, keys, status)
+		}
+	})
+}
+
+// resolveDelay is the time in which the waiters of an attempt notice its commit, read and prewrite.
+const resolveDelay = 200 * time.Millisecond
+
+// StartResolvingLater is StartResolving for an attempt with many heads, whose waiters
+// would lose races against all those PUTs. It reloads the head, which they may have resolved.
+func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
+	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		if background.SleepUnless(ctx, r.ScaleDelay(resolveDelay), r.Tasks.GetDraining()) != nil {
+			return
+		}
 		if view, err := r.LoadHead(ctx, keys.Start, r.RequireFresh()); err == nil {
 			r.StartResolving(view, keys, status)
 		}

@@ -15,25 +15,26 @@ import (
 
 const (
 	// woundDelay lets a younger blocker finish, which is cheaper than its retry.
-	woundDelay = 120 * time.Millisecond
-	// wideWoundAge is the age by which a wide attempt that is not blocked has usually committed.
-	wideWoundAge       = 400 * time.Millisecond
-	minStatusInterval  = 5 * time.Millisecond
-	maxStatusInterval  = 40 * time.Millisecond
+	woundDelay         = 120 * time.Millisecond
 	cleanupTimeout     = 30 * time.Second
 	maxSuspectCount    = 64
 	suspicionRampRatio = 4
 )
 
-// ClearBlocker waits until the attempt that blocks waiter in result's head is
-// final, aborting it if it is younger (wound-wait) or has expired. It then
-// queues the resolution of the blocking intent.
-func (r *Resolver) ClearBlocker(ctx context.Context, waiter *head.Owner, result partition.Result) error {
-	status, err := r.waitForAttempt(ctx, &result.Blocker, waiter.HasPriorityOver(&result.Blocker))
-	if err == nil {
-		r.StartResolving(result.View, keyrange.ForKey(result.View.Keys.Start), status)
-	}
-	return err
+// WaitForBlocker returns the final status of blocker, whose intent conflicts with
+// waiter. It aborts blocker if that has expired or is younger (wound-wait).
+//
+// Most wide blockers are about to commit and are costly to repeat, so one is wounded
+// only once it has a hold. It records that when it waits for an older attempt, as
+// the youngest member of every deadlock does.
+func (r *Resolver) WaitForBlocker(ctx context.Context, waiter, blocker *head.Owner) (head.Status, error) {
+	woundAt := time.Now().Add(r.ScaleDelay(woundDelay))
+	return r.waitForAttempt(ctx, blocker, getPollInterval(waiter.IsWide()), func(pending head.Status) bool {
+		if blocker.IsWide() {
+			return waiter.HasPriorityOver(blocker) && pending.IsHold()
+		}
+		return waiter.HasPriorityOver(blocker) && !time.Now().Before(woundAt)
+	})
 }
 
 // WaitForWriters waits until the attempts that are about to write keys, and that isAwaited
@@ -62,7 +63,7 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 		if err != nil || status.State != head.StatePending {
 			return err
 		}
-		_, err = r.waitForAttempt(ctx, &writer.Owner, false)
+		_, err = r.waitForAttempt(ctx, &writer.Owner, getPollInterval(len(keys) >= head.WideParticipantCount), func(head.Status) bool { return false })
 		mutex.Lock()
 		defer mutex.Unlock()
 		hasWaited = true
@@ -71,42 +72,23 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 	return hasWaited, err
 }
 
-// waitForAttempt returns the final status of blocker, which it aborts once that has expired or, if mayWound is set, sooner.
-func (r *Resolver) waitForAttempt(ctx context.Context, blocker *head.Owner, mayWound bool) (head.Status, error) {
+// waitForAttempt returns the final status of blocker, which it aborts once that has expired or shouldWound is true.
+func (r *Resolver) waitForAttempt(ctx context.Context, blocker *head.Owner, interval time.Duration, shouldWound func(pending head.Status) bool) (head.Status, error) {
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
 	// The blocker's age comes from another clock, so it can only shorten the wait to a quarter.
 	expiry := toDuration(blocker.Expiry)
-	timeout := min(max(expiry-r.getAge(blocker), expiry/4), expiry)
-	delay := r.ScaleDelay(woundDelay)
-	if wideDelay := r.ScaleDelay(wideWoundAge); blocker.IsWide() {
-		delay = min(max(delay, wideDelay-r.getAge(blocker)), wideDelay)
+	expiresAt := time.Now().Add(min(max(expiry-r.getAge(blocker), expiry/4), expiry))
+	isExpired := false
+	status, err := r.pollStatus(ctx, blocker.Attempt, interval, func(pending head.Status) bool {
+		isExpired = !time.Now().Before(expiresAt)
+		return isExpired || shouldWound(pending)
+	})
+	if err != nil || status.State != head.StatePending {
+		return status, err
 	}
-	isExpiring := !mayWound || timeout < delay
-	if !isExpiring {
-		timeout = delay
-	}
-	deadline := time.Now().Add(timeout)
-	status, _, err := r.loadStatus(ctx, blocker.Attempt, r.RequireFresh())
-	for interval := minStatusInterval; err == nil && status.State == head.StatePending; interval = min(2*interval, maxStatusInterval) {
-		if !time.Now().Before(deadline) {
-			var wasPending bool
-			if status, wasPending, err = r.AbortAttempt(ctx, blocker.Attempt); wasPending && isExpiring {
-				r.startResolvingParticipants(blocker, status)
-			}
-		} else if err = background.Sleep(ctx, min(interval, time.Until(deadline))); err == nil {
-			// The waiters of one process share their GETs.
-			status, _, err = r.loadStatus(ctx, blocker.Attempt, partition.Freshness{MaxAge: interval})
-		}
-	}
-	return status, err
-}
-
-// PollStatus returns the status of attempt once that is final.
-func (r *Resolver) PollStatus(ctx context.Context, attempt head.Attempt) (status head.Status, err error) {
-	for err == nil && status.State == head.StatePending {
-		if err = background.Sleep(ctx, minStatusInterval); err == nil {
-			status, _, err = r.loadStatus(ctx, attempt, partition.Freshness{MaxAge: maxStatusInterval})
-		}
+	status, wasPending, err := r.AbortAttempt(ctx, blocker.Attempt)
+	if wasPending && isExpired {
+		r.startResolvingParticipants(blocker, status)
 	}
 	return status, err
 }

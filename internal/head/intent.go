@@ -38,11 +38,11 @@ func (o *Owner) HasPriorityOver(other *Owner) bool {
 	return slices.Compare(o.ID[:], other.ID[:]) < 0
 }
 
-// wideParticipantCount is the count of participants from which an attempt is wide.
-const wideParticipantCount = 8
+// WideParticipantCount is the count of participants from which an attempt is wide.
+const WideParticipantCount = 8
 
 // IsWide reports whether o has so many participants that its prewrites take several round trips.
-func (o *Owner) IsWide() bool { return len(o.Participants) >= wideParticipantCount }
+func (o *Owner) IsWide() bool { return len(o.Participants) >= WideParticipantCount }
 
 // Intent is all tentative writes and locks of one attempt in one partition. Its
 // slices are never modified in place.
@@ -120,6 +120,12 @@ func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []t
 		}
 	}
 	return entries
+}
+
+// Invalidates reports whether read can never be validated again, given that in is
+// an intent at revision and its attempt has committed at timestamp.
+func (in *Intent) Invalidates(read Read, revision, timestamp uint64) bool {
+	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && len(in.GetEntries(read.Keys, timestamp)) > 0
 }
 
 // FindIntent returns the intent of an attempt, or nil.

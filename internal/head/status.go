@@ -30,6 +30,9 @@ type Status struct {
 	Rejection Rejection
 }
 
+// IsHold reports whether s is pending and stored.
+func (s *Status) IsHold() bool { return s.State == StatePending && s.Timestamp != 0 }
+
 // Reason is why a request was rejected.
 type Reason byte
 

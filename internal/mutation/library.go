@@ -148,6 +148,12 @@ var libraryMutations = []Mutation{
 	{"repair-accepts-unlocked-read", scenarios, "TestRerunWithOtherReadsStartsNewAttempt", []Edit{
 		{"internal/txn/repair.go", `!isLocked || read.Revision < revision`, `isLocked && read.Revision < revision`},
 	}},
+	{"blocked-prewrite-is-given-up", scenarios, "TestPrewriteBehindCommittedReadIsNotRepaired", []Edit{
+		{"internal/head/intent.go", `len(in.GetEntries(read.Keys, timestamp)) > 0`, `true`},
+	}},
+	{"observed-blocker-invalidates-read", scenarios, "TestPrewriteBehindObservedWriteIsNotRepaired", []Edit{
+		{"internal/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},
+	}},
 	{"slow-get-replaces-cached-head", scenarios, "TestSlowGetReplyDoesNotReplaceNewerCachedHead", []Edit{
 		{"internal/partition/manager.go", `view = selectLaterView(cached, view)`, `_ = cached`},
 	}},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/config"
+	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/scenario"
 )
 
@@ -91,5 +92,66 @@ func TestAbortedAttemptIsNotRepaired(t *testing.T) {
 		started.requireCommit()
 		c.requireHistory("a", "0", "y", "y1")
 		c.requireHistory("b", "0", "x", "x1")
+	})
+}
+
+// commitBehindBlocker rewrites a and b. Its prewrite on b is blocked by a transaction
+// that runs blockingRun, commits, and leaves its intent.
+func (c *cluster) commitBehindBlocker(writer *instance, blockingRun closure) {
+	c.t.Helper()
+	prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+	started := writer.startTransaction(joinClosures(appendSuffix("a", "1"), appendSuffix("b", "1")))
+	c.waitForMatch(prewrite)
+	blocker := c.openInstance(withLongExpiry, withClockOffset(-time.Second)) // Older, so that it is not wounded.
+	paused := blocker.pauseBeforeFlip(joinClosures(blockingRun, putValues("c=x", "c1=x")))
+	prewrite.ReleaseRequests()
+	time.Sleep(4 * scenario.RoundTrip)
+	blocker.holdResolves()
+	paused.resumeFlip().requireCommit()
+	started.requireCommit()
+}
+
+func TestPrewriteBehindCommittedWriteIsRepairedWithoutRejection(t *testing.T) {
+	runWithRepair(t, func(c *cluster, writer *instance) {
+		c.commitBehindBlocker(writer, putValues("b=x"))
+		requireEqual(c.t, "repair count", writer.getCounter("attempts:repaired"), 1)
+		for _, result := range c.loadHead("b").Results {
+			requireEqual(c.t, "reason of a stored result", result.Rejection.Reason, head.ReasonNone)
+		}
+		c.requireHistory("a", "0", "01")
+		c.requireHistory("b", "0", "x", "x1")
+	})
+}
+
+// If the blocked prewrite were given up, a late copy of it could apply beside the repair's.
+func TestPrewriteBehindCommittedReadIsNotRepaired(t *testing.T) {
+	runWithRepair(t, func(c *cluster, writer *instance) {
+		c.commitBehindBlocker(writer, copyValue("b", "b1"))
+		requireEqual(c.t, "repair count", writer.getCounter("attempts:repaired"), 0)
+		c.requireHistory("b", "0", "01")
+	})
+}
+
+func TestPrewriteBehindObservedWriteIsNotRepaired(t *testing.T) {
+	runWithRepair(t, func(c *cluster, writer *instance) {
+		c.commitWithoutResolving(putValues("b=x", "c=x", "c1=x"), withLongExpiry)
+		writer.commitTransaction(joinClosures(appendSuffix("a", "1"), appendSuffix("b", "1")))
+		requireEqual(c.t, "repair count", writer.getCounter("attempts:repaired"), 0)
+		c.requireHistory("b", "0", "x", "x1")
+	})
+}
+
+func TestRepairableAttemptResolvesAfterDelayOrOnClose(t *testing.T) {
+	runWithRepair(t, func(c *cluster, writer *instance) {
+		run := joinClosures(appendSuffix("a", "1"), appendSuffix("b", "1"))
+		writer.startTransaction(run).requireCommit()
+		writer.ClearRequests()
+		time.Sleep(100 * time.Millisecond)
+		requireEqual(c.t, "PUT count after the commit", len(writer.GetRequests(matchPut)), 0)
+		time.Sleep(time.Second)
+		requireEqual(c.t, "intent count after the delay", c.countIntents(), 0)
+		writer.startTransaction(run).requireCommit()
+		requireNoError(c.t, writer.Close(c.t.Context()))
+		requireEqual(c.t, "intent count after Close", c.countIntents(), 0)
 	})
 }

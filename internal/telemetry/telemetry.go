@@ -47,6 +47,7 @@ const (
 	IntentAbandoned
 	CommitLocked
 	CommitRepaired
+	CommitWaiting
 	CommitChained
 	CommitUnlockedRead
 	CommitOverloaded
@@ -77,7 +78,7 @@ var counterNames = [counterCount]string{
 	RetrySecondPass: "retries:second_pass", RetrySnapshot: "retries:snapshot",
 	IntentLookedUp: "intents:looked_up", IntentBlocked: "intents:blocked", IntentAborted: "intents:aborted",
 	IntentPushed: "intents:pushed", IntentAbandoned: "intents:abandoned",
-	CommitLocked: "attempts:locked", CommitRepaired: "attempts:repaired", CommitChained: "attempts:chained",
+	CommitLocked: "attempts:locked", CommitRepaired: "attempts:repaired", CommitWaiting: "attempts:waiting", CommitChained: "attempts:chained",
 	CommitUnlockedRead: "attempts:unlocked_read", CommitOverloaded: "attempts:overloaded",
 	MaintenanceFlush: "maintenance:flush", MaintenanceSplit: "maintenance:split", MaintenanceLost: "maintenance:lost",
 	MaintenanceNodeWritten: "maintenance:node_written", MaintenanceReclaimed: "maintenance:reclaimed",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
@@ -39,7 +40,9 @@ type attempt struct {
 	// statusView owns the primary key. It is nil until that is chosen.
 	statusView *partition.View
 	hasHold    bool
-	early      *earlyCommit
+	// hasWaitHold means that waitForBlocker has sent a Hold.
+	hasWaitHold atomic.Bool
+	early       *earlyCommit
 	// repair is nil if a stale read ends the attempt.
 	repair *repair
 	// conditionFreshness accepts the heads on which a condition may fail: those
@@ -117,22 +120,6 @@ func (a *attempt) getInlineLimit(writes []head.Write, write *head.Write) int {
 	return limit
 }
 
-// submitRequest sends submission, clearing each intent that blocks it. onQueued
-// runs after the first Send.
-func (a *attempt) submitRequest(ctx context.Context, submission *partition.Submission, view *partition.View, onQueued func()) (partition.Result, error) {
-	submission.Send(view)
-	for onQueued(); ; submission.Send(view) {
-		result, err := submission.Wait(ctx)
-		if err != nil || result.Code != head.CodeBlocked {
-			return result, err
-		}
-		if err := a.ClearBlocker(ctx, &a.owner, result); err != nil {
-			return result, err
-		}
-		view = result.View
-	}
-}
-
 // prewriteParts places the intents of parts, in parallel. stackable is the part
 // that the flip will apply, or nil.
 func (a *attempt) prewriteParts(ctx context.Context, parts []*part, stackable *part) error {
@@ -157,7 +144,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part, isStackable bool) e
 	}
 	if result.Code == head.CodeWrongRange && !isStackable {
 		// The request spans a split and can never apply, so new requests are safe.
-		parts, err := a.planParts(ctx, p.items, a.RequireFresh())
+		parts, err := a.planParts(ctx, p.items, partition.Freshness{Sequence: result.View.Sequence})
 		if err != nil {
 			return err
 		}
@@ -169,10 +156,8 @@ func (a *attempt) prewritePart(ctx context.Context, p *part, isStackable bool) e
 	if err := a.explainOutcome(result.Outcome); err != nil {
 		return err
 	}
-	for _, result.Blocker = range result.View.GetWritersAhead(a.owner.ID, p.locks) {
-		if err := a.ClearBlocker(ctx, &a.owner, result); err != nil {
-			return err
-		}
+	if err := a.waitForWritersAhead(ctx, result.View, p); err != nil {
+		return err
 	}
 	return a.checkAbsence(ctx, result.View, inserted)
 }
@@ -185,7 +170,11 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 	if a.statusView.Load.Group != 0 {
 		submission.MarkUrgent() // Combined commits are the slowest.
 	}
-	result, err := a.submitRequest(ctx, submission, p.view, func() {})
+	var repairableReads []head.Read
+	if a.repair != nil {
+		repairableReads = p.reads
+	}
+	result, err := a.submitRequest(ctx, submission, p.view, repairableReads, func() {})
 	if err == nil {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -259,7 +248,7 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	if a.early != nil && a.early.mayApply {
 		submission.AdoptPosting(a.early.posting)
 	}
-	result, err := a.submitRequest(ctx, submission, a.statusView, onQueued)
+	result, err := a.submitRequest(ctx, submission, a.statusView, nil, onQueued)
 	if err != nil {
 		a.isInDoubt = submission.MayApply()
 		return err
@@ -280,8 +269,8 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	return a.explainOutcome(result.Outcome)
 }
 
-// finishAttempt resolves the attempt's intents in the background. They are
-// queued before it returns, so they precede the requests of the next attempt.
+// finishAttempt resolves the attempt's intents in the background. After an abort,
+// they are queued before it returns, so they precede the requests of the next attempt.
 func (a *attempt) finishAttempt() {
 	if a.early != nil {
 		a.early.posting.Withdraw()
@@ -300,14 +289,20 @@ func (a *attempt) finishAttempt() {
 	status := a.status
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
-		if a.hasHold || a.owner.IsWide() { // Others may be polling the status.
-			abort := &head.Request{Kind: head.KindAbort, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
-			submission := a.NewSubmission(abort, partition.Freshness{})
-			submission.Send(a.statusView)
-			a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.Wait(ctx) }) // A hold also expires.
+		if a.hasHold || a.hasWaitHold.Load() || a.owner.IsWide() { // Others may be polling the status.
+			a.startStatusRequest(head.KindAbort)
 		}
 	}
 	a.resolveParts(status)
+}
+
+// startStatusRequest queues the attempt's Hold or Abort. If that fails, the attempt's intents and hold still expire.
+func (a *attempt) startStatusRequest(kind head.RequestKind) {
+	request := &head.Request{Kind: kind, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
+	submission := a.NewSubmission(request, partition.Freshness{})
+	submission.MarkUrgent()
+	submission.Send(a.statusView)
+	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.Wait(ctx) })
 }
 
 func (a *attempt) resolveParts(status head.Status) {
@@ -317,7 +312,11 @@ func (a *attempt) resolveParts(status head.Status) {
 	for _, p := range a.prewritten {
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
-		a.StartResolving(p.view, keys, status)
+		if a.repair != nil && status.State == head.StateCommitted {
+			a.StartResolvingLater(keys, status)
+		} else {
+			a.StartResolving(p.view, keys, status)
+		}
 	}
 	if status.State == head.StateAborted && len(a.uploads) > 0 {
 		// Nobody reads the values of an aborted attempt. A sweep finds those that are missed here.

@@ -102,7 +102,7 @@ func (a *attempt) commitRepair(ctx context.Context, t *Transaction, all items) e
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
 	a.repair.count, a.repair.rejected = a.repair.count+1, nil
-	parts, err := a.planParts(ctx, rest, a.getPlanFreshness())
+	parts, err := a.planParts(ctx, rest, a.freshness)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (a *attempt) watchStatus(ctx context.Context) (watched context.Context, sto
 	watched, cancel := context.WithCancelCause(ctx)
 	attempt := a.owner.Attempt
 	a.Tasks.Start(func(context.Context) {
-		if status, err := a.PollStatus(watched, attempt); err == nil && status.State == head.StateAborted {
+		if status, err := a.WaitForFinalStatus(watched, attempt); err == nil && status.State == head.StateAborted {
 			cancel(errAborted)
 		}
 	})

@@ -83,7 +83,8 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	c.failureCount++
 	lockingFailureCount := 2
 	if c.wasRepairable {
-		lockingFailureCount = repairableFailureCount
+		// Some of the many heads that the attempt read have changed since.
+		lockingFailureCount, c.freshness = repairableFailureCount, c.RequireFresh()
 	}
 	if isRewrite && runDuration < maxRaceDuration && c.hasLostToPeer(ctx, retry.staleKey) {
 		// Each retry has the same chance as the winner had, and a lock would delay all of them.
