@@ -67,7 +67,7 @@ var requiredCounters = map[uint64][]string{
 		"build_index/ok", "drop_index/ok", "verify_indexes/ok",
 		checker.CounterUnacknowledgedCommit, checker.CounterReplay, checker.CounterTimestampFallback,
 		"library/combining:moved", "library/combining:early", "library/attempts:chained", "library/attempts:unlocked_read",
-		"library/attempts:repaired", "library/intents:pushed", "library/retries:split",
+		"library/attempts:repaired", "library/attempts:waiting", "library/intents:pushed", "library/retries:split",
 	},
 }
 
