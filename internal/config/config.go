@@ -86,9 +86,11 @@ type Config struct {
 	DirectoryPageSize int
 
 	// A contended head splits if it takes SplitRate requests per second, has taken
-	// SplitRequestCount since its last split, and holds SplitEntryCount entries.
+	// SplitRequestCount over at least SplitWindow, and holds SplitEntryCount entries.
+	// Both counts fall while the load on a range outlasts its splits.
 	SplitRate                          float64
 	SplitRequestCount, SplitEntryCount uint64
+	SplitWindow                        time.Duration
 	// A contended head is written by a combiner from CombineRate requests per
 	// second. Zero disables combining.
 	CombineRate float64
@@ -149,6 +151,7 @@ func NewConfig() *Config {
 		SplitRate:         0.25,
 		SplitRequestCount: 48,
 		SplitEntryCount:   128,
+		SplitWindow:       400 * time.Millisecond,
 
 		CombineRate:        4,
 		DuplicateDelay:     140 * time.Millisecond,

@@ -49,11 +49,11 @@ func (h *Head) dropFlushedEntries(historyKeys []string) {
 // splitOffPieces moves all pieces but the first to new heads, which inherit the
 // revision, clock, watermark and results.
 func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
-	h.Load.divideAmong(uint64(len(pieces)), environment.Settings)
 	end := h.Keys.End
 	for _, piece := range slices.Backward(pieces[1:]) {
 		child := *h
 		child.restrictKeys(keyrange.Range{Start: piece.Start, End: end})
+		child.Load = h.Load.getShare(child.Keys, len(pieces), environment)
 		child.OriginalEnd, child.Parent = end, h.Keys.Start
 		child.LiveRoot, child.HistoryRoot = piece.LiveRoot, piece.HistoryRoot
 		child.Links, child.Garbage, child.SweptRevision = nil, nil, h.Revision
@@ -61,6 +61,7 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 		end = piece.Start
 	}
 	h.restrictKeys(keyrange.Range{Start: h.Keys.Start, End: end})
+	h.Load = h.Load.getShare(h.Keys, len(pieces), environment)
 }
 
 // restrictKeys drops the state outside keys, without modifying any slice in place.

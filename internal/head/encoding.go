@@ -6,12 +6,13 @@ import (
 )
 
 // getNumbers lists the numeric fields of h in stored order.
-func (h *Head) getNumbers() [18]*uint64 {
+func (h *Head) getNumbers() [22]*uint64 {
 	load := &h.Load
 	return [...]*uint64{
 		&h.Revision, &h.LowWatermark, &h.Clock, &h.MaxCommitTimestamp, &h.TreeVersion, &h.FlushedStatusBound, &h.SweptRevision,
 		&load.MeanInterval, &load.UpdatedAt, &load.ConflictScore, &load.SharedScore, &load.Group, &load.LastGroup,
-		&load.SampledAt, &load.Countdown, &load.ClaimedAt, &load.ClaimRevision, &load.ClaimCount,
+		&load.SampledAt, &load.RequestCount, &load.InsertCount, &load.Countdown, &load.Generation, &load.ParentRate,
+		&load.ClaimedAt, &load.ClaimRevision, &load.ClaimCount,
 	}
 }
 

@@ -23,10 +23,7 @@ type Load struct {
 	// LastGroup is the one that it last left.
 	Group, LastGroup uint64
 
-	// Samples has the spans of the latest requests, since SampledAt. When
-	// Countdown reaches 1, they decide whether and where to split.
-	Samples              []keyrange.Range
-	SampledAt, Countdown uint64
+	Sampling
 
 	// ClaimedAt is when an instance took on the next flush or split, which it
 	// plans from ClaimRevision. ClaimCount counts claims since the last success.
@@ -40,8 +37,6 @@ const (
 	intervalSmoothing   = 8
 	conflictMemory      = 96
 	combineConflicts    = 3
-	maxSampleCount      = 32
-	maxSampleKeySize    = 128
 	claimTimeout        = uint64(2 * microsPerSecond)
 	maxClaimDoublings   = 4
 	sharedThreshold     = 16
@@ -92,7 +87,7 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 	load.MeanInterval = max((load.MeanInterval*(intervalSmoothing-1)+interval)/intervalSmoothing, 1)
 	load.UpdatedAt = environment.WallTime
-	load.addSample(r.Span, environment)
+	load.sampleRequest(r, environment)
 }
 
 // isSerialUpdate reports whether r reads and rewrites the head's newest version.
@@ -102,28 +97,6 @@ func (h *Head) isSerialUpdate(r *Request) bool {
 		entry, found := h.FindBufferedVersion(write.Key)
 		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && r.hasReadOf(write.Key)
 	})
-}
-
-func (l *Load) addSample(span keyrange.Range, environment *Environment) {
-	if l.Countdown == 0 {
-		l.Countdown = environment.Settings.SplitRequestCount + 1
-	}
-	if l.Countdown == 1 {
-		return
-	}
-	if l.Countdown--; l.Countdown > maxSampleCount {
-		return
-	}
-	if len(l.Samples) == 0 {
-		l.SampledAt = environment.WallTime
-	}
-	if len(span.Start) > maxSampleKeySize {
-		span.Start = span.Start[:maxSampleKeySize]
-	}
-	if len(span.End) > maxSampleKeySize {
-		span.End = keyrange.ForPrefix(span.End[:maxSampleKeySize]).End
-	}
-	l.Samples = append(l.Samples, span)
 }
 
 // RecordLostRace makes the head count as contended.
@@ -151,13 +124,20 @@ func (l *Load) RecordPut(settings *config.Config, wallTime uint64, conflictCount
 	}
 }
 
-// divideAmong adjusts the hints for each of pieceCount heads after a split.
-func (l *Load) divideAmong(pieceCount uint64, settings *config.Config) {
-	l.MeanInterval = min(l.MeanInterval*pieceCount, maxInterval)
-	l.Samples, l.Countdown = nil, 0
-	if l.GetRate() < settings.CombineRate/2 {
-		l.Group = 0
+// getShare returns the hints of the piece of a split that owns keys.
+func (l *Load) getShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
+	share := *l
+	rate := l.getSampledRate(environment.WallTime)
+	if rate == 0 {
+		share.MeanInterval = min(l.MeanInterval*uint64(pieceCount), maxInterval)
+	} else {
+		share.MeanInterval = max(uint64(min(microsPerSecond/(rate*l.getSampledShare(keys)), float64(maxInterval))), 1)
 	}
+	share.Sampling = Sampling{Generation: l.getGeneration(environment.WallTime) + 1, ParentRate: uint64(math.Ceil(rate))}
+	if share.GetRate() < environment.Settings.CombineRate/2 {
+		share.Group = 0
+	}
+	return share
 }
 
 func (l *Load) isClaimed(wallTime uint64) bool {
@@ -169,9 +149,9 @@ func (l *Load) releaseClaim() { l.ClaimedAt, l.ClaimRevision, l.ClaimCount = 0, 
 // ClaimMaintenance reports whether the writer of this revision has to flush,
 // split or finish a split, and if so records that, so that others do not.
 func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
-	needsSplit := len(h.PlanSplit(settings)) > 0
-	if h.Load.Countdown == 1 && !needsSplit {
-		h.Load.Samples, h.Load.Countdown = nil, 4*settings.SplitRequestCount
+	needsSplit := len(h.PlanSplit(settings, wallTime)) > 0
+	if !needsSplit && h.Load.hasSampled(settings.SplitRequestCount, settings, wallTime) {
+		h.Load.restartSampling(settings, wallTime)
 	}
 	if h.Load.isClaimed(wallTime) {
 		return false
@@ -188,10 +168,4 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 // GetUncreatedLinks returns the links that still hold an initial state.
 func (h *Head) GetUncreatedLinks() []Link {
 	return slices.DeleteFunc(slices.Clone(h.Links), func(link Link) bool { return link.InitialState == "" })
-}
-
-// getSampledRate returns the write requests per second since SampledAt.
-func (l *Load) getSampledRate() float64 {
-	elapsed := math.Max(float64(GetDistance(l.UpdatedAt, l.SampledAt)), 1)
-	return math.Max(float64(len(l.Samples))*microsPerSecond/elapsed, l.GetRate()/2)
 }

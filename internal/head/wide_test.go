@@ -37,7 +37,7 @@ func TestHeadOfWideAttemptSplitsBetweenRewrittenKeys(t *testing.T) {
 		h.Intents = []head.Intent{{Owner: head.Owner{Participants: make([]string, 8)}, Locks: []head.Lock{{Keys: keyrange.ForKey("k")}}}}
 		h.Load.RecordLostRace()
 		test.change(h, settings)
-		if separators := h.PlanSplit(settings); !slices.Equal(separators, test.expected) {
+		if separators := h.PlanSplit(settings, 1); !slices.Equal(separators, test.expected) {
 			t.Errorf("%s: separators=%q, expected %q", name, separators, test.expected)
 		}
 	}

@@ -23,7 +23,7 @@ func (m *Manager) startMaintenance(view *View) {
 		if len(view.GetUncreatedLinks()) > 0 {
 			return m.finishSplit(ctx, view)
 		}
-		if separators := view.PlanSplit(m.Settings); len(separators) > 0 {
+		if separators := view.PlanSplit(m.Settings, view.Load.ClaimedAt); len(separators) > 0 {
 			return m.SplitHead(ctx, view, separators)
 		}
 		return m.FlushHead(ctx, view, view.PlanFlush(m.Settings))

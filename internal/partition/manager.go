@@ -32,6 +32,8 @@ type View struct {
 	Sequence    uint64
 	RequestedAt time.Time
 	memorySize  int
+	// isCongested means that the store was overloaded with the head when its GET ended.
+	isCongested bool
 }
 
 // GetMemorySize estimates the bytes that v retains.
@@ -64,6 +66,7 @@ type Manager struct {
 	sequence atomic.Uint64
 	combiner *combine.Service
 	hints    *lru.Cache[string, CombinedHead]
+	reads    readSample
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
@@ -130,7 +133,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		}
 		m.learnLinks(view)
 	}
-	view.Sequence, view.RequestedAt = own.sequence, own.requestedAt
+	view.Sequence, view.RequestedAt, view.isCongested = own.sequence, own.requestedAt, m.IsCongested(name)
 	view = m.storeView(view)
 	if m.OnHeadLoaded != nil && len(view.Intents) > 0 {
 		m.OnHeadLoaded(view, false)

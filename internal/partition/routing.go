@@ -32,6 +32,9 @@ func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, f
 			m.Directory.AddStarts(link.Start)
 		}
 		if position.IsIn(view.Keys) {
+			if view.isCongested {
+				m.sampleCongestedRead(view, position.Key)
+			}
 			return view, nil
 		}
 		m.Telemetry.CountEvent(telemetry.MaintenanceStaleRoute)

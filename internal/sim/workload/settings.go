@@ -83,6 +83,7 @@ func drawThresholds(r Random, c *config.Config) {
 		c.SplitRate = 0.001
 		c.SplitRequestCount, c.SplitEntryCount = DrawElement[uint64](r, 2, 4, 8, 16), DrawElement[uint64](r, 1, 2, 4)
 	}
+	c.SplitWindow = DrawElement(r, 0, 0, 50*millisecond, c.SplitWindow)
 	c.CombineRate = DrawElement(r, 0, 0.1, 1, c.CombineRate, c.CombineRate)
 	c.GroupRate = DrawElement(r, 1, c.GroupRate)
 	c.EarlyCommit = r.DrawBool(0.85)

@@ -1,0 +1,113 @@
+package partition
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/config"
+	"github.com/nuvola-fleet/ledger/internal/directory"
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+const testLatency = 50 * time.Millisecond
+
+func openTestManager(t *testing.T) (*Manager, *faultstore.Store) {
+	t.Helper()
+	store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: testLatency, MaxLatency: testLatency}, 1)
+	t.Cleanup(store.Close)
+	client, err := storeio.NewClient(store, config.NewConfig())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = client.Close(t.Context()) })
+	dir, err := directory.OpenDirectory(t.Context(), client)
+	if err != nil {
+		t.Fatal(err)
+	}
+	m := NewManager(client, dir)
+	if _, err := m.LoadHead(t.Context(), keyrange.UserNamespace, Freshness{}); err != nil {
+		t.Fatal(err)
+	}
+	return m, store
+}
+
+// readForOneSecond starts a read of one head every millisecond. It returns the count of GETs and of failed reads.
+func readForOneSecond(t *testing.T, m *Manager, store *faultstore.Store, timeout time.Duration) (getCount int64, failureCount int) {
+	t.Helper()
+	var reads sync.WaitGroup
+	var mutex sync.Mutex
+	earlierCount := store.GetCounts().GetCount
+	for range 1000 {
+		reads.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			startedAt := time.Now()
+			view, err := m.LoadHead(ctx, keyrange.UserNamespace, m.RequireFresh())
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				failureCount++
+			} else if elapsed := time.Since(startedAt); elapsed < testLatency || view.RequestedAt.Before(startedAt) {
+				t.Errorf("a read ended after %v, with a GET from before its start", elapsed)
+			}
+		})
+		time.Sleep(time.Millisecond)
+	}
+	reads.Wait()
+	if len(m.fetches) > 0 {
+		t.Errorf("fetches=%v after the last read, expected none", m.fetches)
+	}
+	return store.GetCounts().GetCount - earlierCount, failureCount
+}
+
+func TestReadersOfOneHeadShareTheNextGet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, store := openTestManager(t)
+		const maxGetCount = maxFetchCount * int64(time.Second/testLatency+1)
+		if getCount, failureCount := readForOneSecond(t, m, store, 2*testLatency); getCount > maxGetCount || failureCount > 0 {
+			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
+		}
+	})
+}
+
+func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		profile     faultstore.Profile
+		maxGetCount int64
+	}{
+		"HTTP 503": {faultstore.Profile{ThrottleRate: 1}, 6},
+		"no reply": {faultstore.Profile{LostRequestRate: 1, ReplyTimeout: time.Minute}, 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				m, store := openTestManager(t)
+				setProfile := func(profile faultstore.Profile) {
+					profile.MinLatency, profile.MaxLatency = testLatency, testLatency
+					if err := store.SetProfile(profile); err != nil {
+						t.Fatal(err)
+					}
+				}
+				setProfile(test.profile)
+				readForOneSecond(t, m, store, time.Second)
+				if getCount, _ := readForOneSecond(t, m, store, time.Second); getCount > test.maxGetCount {
+					t.Errorf("getCount=%d for 1000 reads, expected at most %d", getCount, test.maxGetCount)
+				}
+				setProfile(faultstore.Profile{})
+				for range 3 {
+					if _, failureCount := readForOneSecond(t, m, store, 5*time.Second); failureCount > 0 {
+						t.Errorf("failureCount=%d after the overload, expected 0", failureCount)
+					}
+				}
+				if m.IsCongested(m.GetHeadName(keyrange.UserNamespace)) {
+					t.Error("the head is still congested 3 s after the overload")
+				}
+			})
+		})
+	}
+}
