@@ -30,10 +30,11 @@ func dialConnection(address string, tlsConfig *tls.Config) (*connection, error) 
 	if err != nil {
 		return nil, err
 	}
-	opened := &connection{socket: stream.(*net.TCPConn), stream: stream, interrupted: make(chan struct{}, 1)}
+	opened := &connection{socket: stream.(*net.TCPConn), interrupted: make(chan struct{}, 1)}
 	opened.rawSocket, err = opened.socket.SyscallConn()
+	opened.stream = newStream(stream, opened.rawSocket)
 	if err == nil && tlsConfig != nil {
-		tlsStream := tls.Client(stream, tlsConfig)
+		tlsStream := tls.Client(opened.stream, tlsConfig)
 		opened.stream, err = tlsStream, tlsStream.HandshakeContext(ctx)
 	}
 	if err != nil {
