@@ -196,9 +196,13 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	}
 
 	swap := storeio.Swap{Name: q.GetHeadName(q.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
-	if isWide || next.Load.ConflictScore > 0 && view.Load.Group == 0 && next.Load.GetRate() >= probeRate {
+	switch isUrgent := slices.ContainsFunc(applied, func(t *ticket) bool { return t.isUrgent }); {
+	case isUrgent && isWide:
+		// The slowest of many PUTs has usually lost a race or its reply, at any point of its round trip.
+		swap.ProbeDelay, swap.ProbeInterval = q.Settings.ProbeDelay/urgentProbeDivisor, q.Settings.ProbeDelay
+	case isWide || next.Load.ConflictScore > 0 && view.Load.Group == 0 && next.Load.GetRate() >= probeRate:
 		swap.ProbeDelay = q.Settings.ProbeDelay
-	} else if slices.ContainsFunc(applied, func(t *ticket) bool { return t.isUrgent }) {
+	case isUrgent:
 		swap.ProbeDelay = q.Settings.ProbeDelay / urgentProbeDivisor
 	}
 	sequence, requestedAt := q.GetSequence(), time.Now()

@@ -318,7 +318,11 @@ type Swap struct {
 	// ProbeDelay, if set, is when to GET the object without waiting for the
 	// PUT's reply. It shortens a lost race by up to one round trip.
 	ProbeDelay time.Duration
+	// ProbeInterval, if set, repeats that GET up to maxProbeCount times in all.
+	ProbeInterval time.Duration
 }
+
+const maxProbeCount = 3
 
 // SwapObject returns a state of the object that follows swap.ExpectedETag, so no
 // copy of the PUT can apply afterwards. isOwn reports whether that state is
@@ -332,10 +336,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	defer x.finish()
 	var probe <-chan time.Time
 	if swap.ProbeDelay > 0 && !c.IsCongested(swap.Name) {
-		timer := time.NewTimer(swap.ProbeDelay)
-		defer timer.Stop()
-		probe = timer.C
+		probe = time.After(swap.ProbeDelay)
 	}
+	probeCount := 0
 	x.sendPut(swap.Body, swap.ExpectedETag)
 	for isRefused := false; ; {
 		result, isDue, err := x.receive(ctx, probe)
@@ -351,6 +354,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			}
 		case errors.Is(result.err, errInterrupted):
 			x.sendGet(swap.ExpectedETag)
+			if probeCount++; probeCount < maxProbeCount && swap.ProbeInterval > 0 {
+				probe = time.After(swap.ProbeInterval)
+			}
 		case result.isPut && result.err == nil:
 			return result.object, true, nil
 		case result.isPut:
