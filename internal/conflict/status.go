@@ -180,8 +180,8 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 	})
 }
 
-// resolveDelay is the time in which the waiters of an attempt notice its commit, read and prewrite.
-const resolveDelay = 200 * time.Millisecond
+// resolveDelay is the time in which the waiters of an attempt notice its commit and commit too.
+const resolveDelay = 400 * time.Millisecond
 
 // StartResolvingLater is StartResolving for an attempt with many heads, whose waiters
 // would lose races against all those PUTs. It reloads the head, which they may have resolved.

@@ -37,10 +37,10 @@ func (r *Resolver) WaitForBlocker(ctx context.Context, waiter, blocker *head.Own
 	})
 }
 
-// WaitForWriters waits until the attempts that are about to write keys, and that isAwaited
-// selects, are final. It reports whether one was pending. The caller must hold no intent: it then
-// blocks nobody while it waits, and does not read values that are about to change.
-func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness partition.Freshness, isAwaited func(*head.Owner) bool) (hasWaited bool, err error) {
+// WaitForWriters waits until the attempts that are about to write keys are final. It
+// reports whether one was pending. The caller must hold no intent: it then blocks
+// nobody while it waits, and does not read values that are about to change.
+func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness partition.Freshness) (hasWaited bool, err error) {
 	var mutex sync.Mutex
 	seen := map[tree.TransactionID]bool{}
 	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
@@ -49,7 +49,7 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 			return err
 		}
 		writer := view.FindWriter(keys[index])
-		if writer == nil || !isAwaited(&writer.Owner) {
+		if writer == nil {
 			return nil
 		}
 		mutex.Lock()

@@ -153,22 +153,16 @@ func newReadFootprint(reads []head.Read) footprint {
 	return newFootprint(items{reads: reads}, reads[0].Keys.Start, nil)
 }
 
-const (
-	// maxWaitRounds bounds how often a transaction yields to writers that started while it waited.
-	maxWaitRounds = 2
-	// Up to maxWideWaitRounds it yields to older wide writers, which it would otherwise wait for while it holds intents.
-	maxWideWaitRounds = 12
-)
+// maxWaitRounds bounds how often a transaction yields to writers that started while it waited.
+const maxWaitRounds = 2
 
 // waitForWriters returns the freshness of the heads that follow the writers of keys.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (partition.Freshness, error) {
-	for round := 0; ; round++ {
-		isAwaited := func(writer *head.Owner) bool {
-			return round < maxWaitRounds || round < maxWideWaitRounds && writer.IsWide() && writer.Priority < c.priority
-		}
-		if hasWaited, err := c.WaitForWriters(ctx, keys, c.freshness, isAwaited); err != nil || !hasWaited {
+	for range maxWaitRounds {
+		if hasWaited, err := c.WaitForWriters(ctx, keys, c.freshness); err != nil || !hasWaited {
 			return c.freshness, err
 		}
 		c.freshness = c.RequireFresh()
 	}
+	return c.freshness, nil
 }
