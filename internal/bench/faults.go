@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// restartOffset lets the operations of the previous phase end before a restart.
+const restartOffset = time.Second
+
 // startFaults kills instances and steps their clocks as the options prescribe.
 func (d *driver) startFaults(ctx context.Context) {
 	acceptAll := func(*member) bool { return true }
@@ -14,10 +17,10 @@ func (d *driver) startFaults(ctx context.Context) {
 		d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
 			d.reportStep("Phase %s", phase.Name)
 			d.pool.setClockSkew(ctx, phase.ClockSkew)
-			if phase.HasRestart {
-				d.pool.killSlots(acceptAll)
-			}
 		})
+		if phase.HasRestart {
+			d.startTicker(ctx, start+min(restartOffset, phase.Duration/2), 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
+		}
 		if phase.KillPercentPerMinute == 0 {
 			continue
 		}

@@ -51,6 +51,7 @@ type Options struct {
 	StatusPlacement, Profile    string
 	Overrides                   []string
 	NodeCount, InstanceCPUCount int
+	CombinerCPUCount            int
 	InstanceMemoryMiB           int
 	ProfileDirectory            string
 
@@ -72,7 +73,8 @@ type Options struct {
 func NewOptions() *Options {
 	return &Options{
 		Scale: 0.1, LoadFactor: 1, ReadFactor: 1, Zipf: 0.8, Duration: time.Minute, WarmUp: 10 * time.Second, Seed: 1,
-		Profile: string(storecluster.ProfileStandard), NodeCount: 3, InstanceCPUCount: 2, InstanceMemoryMiB: 200, MachineCount: 1,
+		Profile: string(storecluster.ProfileStandard), NodeCount: 3, MachineCount: 1,
+		InstanceCPUCount: 2, CombinerCPUCount: 2, InstanceMemoryMiB: 200,
 		MachineTimeout: 10 * time.Minute, CheckTimeout: time.Hour,
 	}
 }
@@ -97,6 +99,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringArrayVar(&o.Overrides, "set", o.Overrides, "set a numeric, boolean or duration `Field=value` of the library's configuration")
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of storage nodes to start without --store")
 	flags.IntVar(&o.InstanceCPUCount, "instance-cpus", o.InstanceCPUCount, "GOMAXPROCS of each instance")
+	flags.IntVar(&o.CombinerCPUCount, "combiner-cpus", o.CombinerCPUCount, "GOMAXPROCS of an instance while it is a combiner, if that exceeds --instance-cpus")
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU profile into `DIRECTORY`")
 
@@ -130,7 +133,7 @@ func (o *Options) validateFields() error {
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},
-		{min(o.RecordCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB) >= 0, "a count must not be negative"},
+		{min(o.RecordCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB, o.CombinerCPUCount) >= 0, "a count must not be negative"},
 		{min(o.NodeCount, o.InstanceCPUCount) >= 1, "--nodes and --instance-cpus must be at least 1"},
 		{cmp.Or(o.StatusPlacement, statusColocated) == statusColocated || o.StatusPlacement == statusDedicated, "--status must be colocated or dedicated"},
 		{0 <= o.MachineIndex && o.MachineIndex < o.MachineCount, "--machine-index must be from 0 to --machine-count minus 1"},

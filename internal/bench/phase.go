@@ -21,7 +21,7 @@ type Phase struct {
 	KillPercentPerMinute float64
 	// ClockSkew bounds the random offset of each instance's wall clock.
 	ClockSkew time.Duration
-	// HasRestart kills and replaces all instances at the start of the phase.
+	// HasRestart kills and replaces all instances near the start of the phase.
 	HasRestart bool
 }
 

@@ -8,11 +8,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"runtime/pprof"
 	"strconv"
 	"syscall"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/rawio"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
@@ -23,6 +25,8 @@ const InstanceCommand = "instance"
 
 // closeTimeout bounds the background work that an instance finishes at its end.
 const closeTimeout = 2 * time.Second
+
+const roleCheckInterval = 500 * time.Millisecond
 
 // processInstance is a child process that serves requests on its standard input
 // and output. It exits when its input closes, however the parent ends.
@@ -37,6 +41,7 @@ type processInstance struct {
 type openOperation struct {
 	StoreURL, ProfileDirectory string
 	Settings                   InstanceSettings
+	CombinerCPUCount           int
 }
 
 // processLauncher starts instances by executing the ledger binary.
@@ -76,7 +81,7 @@ func (l *processLauncher) startInstance(ctx context.Context, settings InstanceSe
 		defer close(process.exited)
 		_ = command.Wait() // The instance has printed the cause of a failure.
 	}()
-	open := openOperation{StoreURL: l.storeURL, ProfileDirectory: l.options.ProfileDirectory, Settings: settings}
+	open := openOperation{StoreURL: l.storeURL, ProfileDirectory: l.options.ProfileDirectory, Settings: settings, CombinerCPUCount: l.options.CombinerCPUCount}
 	if err := sendSetupRequest(ctx, process, open); err != nil {
 		process.killInstance()
 		return nil, err
@@ -130,7 +135,26 @@ func (o openOperation) executeOperation(ctx context.Context, s *server, _ *Respo
 	if err != nil {
 		return err
 	}
-	return s.connectServer(ctx, store, dataset.NewDataset(o.Settings.Dataset), o.Settings)
+	if err := s.connectServer(ctx, store, dataset.NewDataset(o.Settings.Dataset), o.Settings); err != nil {
+		return err
+	}
+	if o.CombinerCPUCount > runtime.GOMAXPROCS(0) {
+		go adjustCPUCount(s.db, o.CombinerCPUCount)
+	}
+	return nil
+}
+
+// adjustCPUCount raises GOMAXPROCS to combinerCPUCount while db is a combiner. A
+// mostly idle instance is cheapest with one CPU, but a combiner would queue on it.
+func adjustCPUCount(db *ledger.DB, combinerCPUCount int) {
+	cpuCount := runtime.GOMAXPROCS(0)
+	for range time.Tick(roleCheckInterval) {
+		if db.GetStats().IsCombiner {
+			runtime.GOMAXPROCS(combinerCPUCount)
+		} else {
+			runtime.GOMAXPROCS(cpuCount)
+		}
+	}
 }
 
 func startCPUProfile(directory string) error {

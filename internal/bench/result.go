@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/bench/report"
@@ -115,18 +117,23 @@ func (d *driver) collectReport(ctx context.Context) (*report.Report, error) {
 	if encodedResults[d.options.MachineIndex], err = d.encodeResult(); err != nil {
 		return nil, err
 	}
-	var results []machineResult
-	for sender := range d.options.MachineCount {
-		encoded := encodedResults[sender]
-		for _, topic := range []string{topicChecked, topicMeasured} {
-			if encoded == nil {
-				encoded, _ = readMessage[[]byte](ctx, d, topic, sender) // The report shows that a machine is missing.
+	results := make([]machineResult, d.options.MachineCount)
+	var decoders sync.WaitGroup
+	for sender := range results {
+		decoders.Go(func() {
+			encoded := encodedResults[sender]
+			for _, topic := range []string{topicChecked, topicMeasured} {
+				if encoded == nil {
+					encoded, _ = readMessage[[]byte](ctx, d, topic, sender) // The report shows that a machine is missing.
+				}
 			}
-		}
-		if result, err := decodeResult(encoded); err == nil {
-			results = append(results, result)
-		}
+			if result, err := decodeResult(encoded); err == nil {
+				results[sender] = result
+			}
+		})
 	}
+	decoders.Wait()
+	results = slices.DeleteFunc(results, func(result machineResult) bool { return result.Measurements == nil })
 	merged, err := mergeResults(results)
 	if err != nil {
 		return nil, err

@@ -96,8 +96,8 @@ func TestMergedMachinesEqualOneMachine(t *testing.T) {
 
 func TestRecoveryEndsAfterTheLastSlowSecond(t *testing.T) {
 	recorder := NewRecorder(time.Second, 6*time.Second, 8*time.Second)
-	for second, milliseconds := range []time.Duration{900, 900, 300, 500, 300, 300, 300, 500} {
-		recorder.RecordSample(Sample{Name: "publish", Arrival: time.Duration(second) * time.Second, Latency: milliseconds * time.Millisecond})
+	for second, milliseconds := range []int{900, 900, 300, 500, 300, 300, 300, 500} {
+		recorder.RecordSample(Sample{Name: "publish", Arrival: time.Duration(second) * time.Second, Latency: time.Duration(milliseconds) * time.Millisecond})
 	}
 	recorder.RecordPhaseTotals(1, nil, nil, 0)
 	measurements, targets := endRun(recorder, nil), []Target{NewOperationTarget("publish", MetricP99, 400)}
