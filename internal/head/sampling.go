@@ -61,6 +61,11 @@ func (r *Request) hasOperation(operation Operation) bool {
 	return slices.ContainsFunc(r.Writes, func(write Write) bool { return write.Operation == operation })
 }
 
+// RecordCongestion makes the next split as urgent as any, because the store has refused requests for the head.
+func (s *Sampling) RecordCongestion() {
+	s.Generation, s.ParentRate = max(s.Generation, maxUrgencyGeneration), math.MaxUint32
+}
+
 // restartSampling drops samples that led to no split. It pauses first, unless the head became busy while they were taken.
 func (l *Load) restartSampling(settings *config.Config, wallTime uint64) {
 	next := Sampling{Countdown: samplingPauseRatio * l.RequestCount}

@@ -8,17 +8,18 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
 const (
-	// A split has at most basePieceCount pieces times its urgency, and maxPieceCount.
-	basePieceCount, maxPieceCount = 8, 64
+	maxPieceCount = 64
+	// The root of a deep tree does not show how its entries are spread over the pieces.
+	maxDeepPieceCount = 8
 	// Every piece inherits all results, and the split's PUT holds all pieces.
 	maxInheritedResultCount = 16384
-	// Each generation divides the counts of requests and entries that a split needs
-	// by urgencyPerGeneration, up to maxUrgency in all.
-	urgencyPerGeneration = 4
-	maxUrgency           = 16
+	// Each generation up to maxUrgencyGeneration divides the counts of requests and
+	// entries that a split needs by urgencyPerGeneration.
+	urgencyPerGeneration, maxUrgencyGeneration = 4, 2
 	// A split has a fixed cost, so one that comes before SplitRequestCount has at least
 	// minEarlyPieceCount pieces, from at least minEarlyRequestCount requests.
 	minEarlyPieceCount   = 4
@@ -43,7 +44,8 @@ func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 	if h.Load.ConflictScore == 0 || !h.Load.hasSampled(min(minEarlyRequestCount, settings.SplitRequestCount), settings, wallTime) {
 		return nil
 	}
-	urgency := min(math.Pow(urgencyPerGeneration, float64(h.Load.getGeneration(wallTime))), maxUrgency)
+	generation := min(h.Load.getGeneration(wallTime), maxUrgencyGeneration)
+	urgency := math.Pow(urgencyPerGeneration, float64(generation))
 	pieceCount := h.getPieceCount(settings, wallTime, urgency)
 	if pieceCount < 2 {
 		return nil
@@ -57,12 +59,15 @@ func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 		return h.joinSmallPieces(separators, float64(settings.SplitEntryCount)/4/urgency)
 	}
 	// Each request spans two key families, such as an org and a slug. Once those
-	// are apart, each family can split by itself.
+	// are apart, each family can split by itself. An overloaded new database cannot wait for that.
+	if !h.ownsNamespace() || generation < maxUrgencyGeneration {
+		pieceCount = 2
+	}
 	var bounds []sample
 	for _, s := range samples {
 		bounds = append(bounds, sample{keyrange.ForKey(s.span.Start), s.order}, sample{keyrange.Range{Start: s.span.End, End: s.span.End}, s.order})
 	}
-	return findSeparators(sortSamples(slices.DeleteFunc(bounds, func(s sample) bool { return !h.Keys.ContainsKey(s.span.Start) })), 2)
+	return findSeparators(sortSamples(slices.DeleteFunc(bounds, func(s sample) bool { return !h.Keys.ContainsKey(s.span.Start) })), pieceCount)
 }
 
 // getPieceCount returns how many pieces the load and the entries of h justify.
@@ -74,7 +79,10 @@ func (h *Head) getPieceCount(settings *config.Config, wallTime uint64, urgency f
 	load, rate := &h.Load, h.Load.getSampledRate(wallTime)
 	pieceCount := int(min(
 		2*rate/settings.SplitRate, 2*urgency*float64(h.getEntryCount())/float64(settings.SplitEntryCount),
-		basePieceCount*urgency, maxPieceCount, 2+maxInheritedResultCount/float64(len(h.Results)+1)))
+		maxPieceCount, 2+maxInheritedResultCount/float64(len(h.Results)+1)))
+	if h.LiveRoot.GetDepth() > 1 {
+		pieceCount = min(pieceCount, maxDeepPieceCount)
+	}
 	if load.RequestCount < settings.SplitRequestCount &&
 		(pieceCount < minEarlyPieceCount || urgency*float64(load.RequestCount) < float64(settings.SplitRequestCount)) {
 		return 0
@@ -88,12 +96,28 @@ func (h *Head) getEntryCount() uint64 {
 		return h.HistoryRoot.GetEntryCount() + uint64(len(h.History))
 	}
 	count := h.LiveRoot.GetEntryCount()
+	h.visitBufferedKeys(func(string) { count++ })
+	return count
+}
+
+// visitBufferedKeys calls visit for each key that has a value in the live buffer, or that an intent inserts.
+func (h *Head) visitBufferedKeys(visit func(key string)) {
 	for index := range h.Live {
 		if !h.Live[index].IsTombstone() {
-			count++
+			visit(h.Live[index].Key)
 		}
 	}
-	return count
+	for index := range h.Intents {
+		for _, write := range h.Intents[index].Writes {
+			if write.Flags&(tree.FlagUpdated|tree.FlagTombstone) == 0 {
+				visit(write.Key)
+			}
+		}
+	}
+}
+
+func (h *Head) ownsNamespace() bool {
+	return len(h.Keys.Start) == len(keyrange.UserNamespace) && len(h.Keys.End) <= len(keyrange.UserNamespace)
 }
 
 func (h *Head) holdsStatuses() bool { return strings.HasPrefix(h.Keys.Start, keyrange.StatusNamespace) }
@@ -108,11 +132,7 @@ func (h *Head) joinSmallPieces(separators []string, minEntryCount float64) (kept
 		return sort.Search(len(separators), func(index int) bool { return separators[index] > key })
 	}
 	counts := make([]float64, len(separators)+1)
-	for index := range h.Live {
-		if !h.Live[index].IsTombstone() {
-			counts[findPiece(h.Live[index].Key)]++
-		}
-	}
+	h.visitBufferedKeys(func(key string) { counts[findPiece(key)]++ })
 	for _, pointer := range h.LiveRoot {
 		overlapping := counts[findPiece(pointer.Keys.Start):]
 		if pointer.Keys.End != "" {
@@ -173,7 +193,7 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 		}
 	}
 	minRate := settings.GroupRate
-	if len(h.Keys.Start) == len(keyrange.UserNamespace) && len(h.Keys.End) <= len(keyrange.UserNamespace) {
+	if h.ownsNamespace() {
 		minRate = min(minRate, firstSplitRate)
 	}
 	return 4*startCount > len(samples) && h.Load.RequestCount >= settings.SplitRequestCount &&

@@ -88,6 +88,23 @@ func TestSustainedLoadSplitsNewRangeWithinSeconds(t *testing.T) {
 	p.requireCount(300, 6000/4)
 }
 
+func TestCongestedNewDatabaseSplitsBothFamiliesAtOnce(t *testing.T) {
+	for _, test := range []struct {
+		isCongested        bool
+		minCount, maxCount int
+	}{{false, 2, 2}, {true, 32, maxPieceCount}} {
+		p := newPartitions(t)
+		if test.isCongested {
+			p.heads[0].Load.RecordCongestion()
+		}
+		p.heads[0].Keys, p.heads[0].OriginalEnd = keyrange.ForPrefix("k"), "l"
+		for len(p.heads) == 1 {
+			p.commitAtRate(1000, time.Millisecond, func() []string { return []string{"korg/" + p.drawKey()[0], "kslug/" + p.drawKey()[0]} })
+		}
+		p.requireCount(test.minCount, test.maxCount)
+	}
+}
+
 func TestBurstsLeaveLargePartitions(t *testing.T) {
 	p := newPartitions(t)
 	const burstCount, entryCount = 5, 5 * 300

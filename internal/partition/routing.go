@@ -24,9 +24,12 @@ func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, f
 		return nil, err
 	}
 	for link := (head.Link{Start: start}); ; {
-		view, err := m.followLink(ctx, link, freshness)
-		if err != nil {
-			return nil, err
+		// A head's range only shrinks, so a revision of any age shows what it no longer owns.
+		view := m.getCachedView(link.Start)
+		if view == nil || position.IsIn(view.Keys) {
+			if view, err = m.followLink(ctx, link, freshness); err != nil {
+				return nil, err
+			}
 		}
 		if link.Start > start {
 			m.Directory.AddStarts(link.Start)
