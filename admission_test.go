@@ -3,36 +3,44 @@ package ledger_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// One call holds the only lease for runTime, while another arrives with timeout. Time is virtual.
-func TestCallsWaitAtTheConcurrencyLimit(t *testing.T) {
+// Time is virtual, so every probe of the scheduler is late only if the maximum delay is 0.
+func TestProcessThatIsShortOfCPURefusesFurtherCalls(t *testing.T) {
 	for name, test := range map[string]struct {
-		runTime, timeout, expectedWait time.Duration
-		expectedError                  error
+		maxDelay, expectedWait time.Duration
+		expectedError          error
 	}{
-		"until the running call ends":  {300 * time.Millisecond, time.Minute, 300 * time.Millisecond, ledger.ErrNotFound},
-		"until its lease expires":      {10 * time.Second, time.Minute, time.Second, ledger.ErrNotFound},
-		"for a quarter of the timeout": {10 * time.Second, 2 * time.Second, 500 * time.Millisecond, ledger.ErrRetryable},
+		"with spare CPU": {time.Millisecond, 0, ledger.ErrNotFound},
+		"without":        {0, time.Second, ledger.ErrRetryable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				db := openInstance(t, memstore.NewStore(), ledger.WithMaxConcurrentCalls(1))
+				db := openInstance(t, memstore.NewStore(), func(settings *config.Config) { settings.MaxSchedulingDelay = test.maxDelay })
 				defer closeInstance(t, db)
-				go func() {
-					_ = db.RunReadTransaction(t.Context(), func(*ledger.ReadTx) error {
-						time.Sleep(test.runTime)
-						return nil
+				var calls sync.WaitGroup
+				defer calls.Wait()
+				for range 100 {
+					calls.Go(func() {
+						err := db.RunReadTransaction(t.Context(), func(*ledger.ReadTx) error {
+							time.Sleep(10 * time.Second)
+							return nil
+						})
+						if err != nil {
+							t.Error(err)
+						}
 					})
-				}()
-				synctest.Wait()
-				ctx, cancel := context.WithTimeout(t.Context(), test.timeout)
+				}
+				time.Sleep(time.Second)
+				ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 				defer cancel()
 				startTime := time.Now()
 				if _, err := db.GetValue(ctx, "key"); !errors.Is(err, test.expectedError) || time.Since(startTime) != test.expectedWait {

@@ -37,14 +37,6 @@ func WithStatusPlacement(placement StatusPlacement) Option {
 // WithCacheSize sets the byte budget of the caches. The default is 48 MiB.
 func WithCacheSize(byteCount int) Option { return func(c *config.Config) { c.CacheSize = byteCount } }
 
-// WithMaxConcurrentCalls sets how many calls, except scans and waits, run at a time.
-// A call counts for its first second. A further one waits for up to a quarter of its
-// timeout, and then returns ErrRetryable. The default is 128 times GOMAXPROCS,
-// which allows about 1,500 calls per second and CPU.
-func WithMaxConcurrentCalls(count int) Option {
-	return func(c *config.Config) { c.MaxConcurrentCalls = count }
-}
-
 // WithOperationTimeout sets the timeout of calls whose context has no deadline,
 // except scans and waits. The default is 30 s.
 func WithOperationTimeout(timeout time.Duration) Option {
@@ -96,8 +88,6 @@ func newConfig(options []Option) (*config.Config, error) {
 	switch {
 	case c.CacheSize < 0:
 		return nil, fmt.Errorf("%w: cache size %d is negative", ErrInvalidArgument, c.CacheSize)
-	case c.MaxConcurrentCalls < 1:
-		return nil, fmt.Errorf("%w: the maximum of %d concurrent calls is not positive", ErrInvalidArgument, c.MaxConcurrentCalls)
 	case c.OperationTimeout <= 0 || c.PollInterval <= 0:
 		return nil, fmt.Errorf("%w: operation timeout %v and poll interval %v must be positive", ErrInvalidArgument, c.OperationTimeout, c.PollInterval)
 	case c.Logger == nil || c.MeterProvider == nil || c.TracerProvider == nil:

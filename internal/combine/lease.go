@@ -23,6 +23,12 @@ const (
 	// their writers, and after idleDelay it resigns.
 	soloDelay = 1500 * time.Millisecond
 	idleDelay = 2500 * time.Millisecond
+	// A combiner whose timers are late on average is short of CPU, and resigns. A
+	// handover delays requests too, so that happens at most once per minTenure.
+	latenessSmoothing = 32
+	minTenure         = 15 * time.Second
+	// For resignationMemory afterwards it leaves a free lease to others, until that has stalled.
+	resignationMemory = time.Minute
 )
 
 // watchLease reads the lease while postings are waiting, and takes over if it is free or stalled.
@@ -38,7 +44,7 @@ func (g *group) watchLease(ctx context.Context) {
 				seen, seenAt = current, time.Now()
 			}
 			isStalled := requestedAt.Sub(seenAt) >= g.ScaleDelay(takeoverDelay)
-			if err = nil; isStalled || decodeContent(codec.KindLease, current.Body).owner == 0 {
+			if err = nil; isStalled || decodeContent(codec.KindLease, current.Body).owner == 0 && !g.wasStarved() {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
@@ -49,6 +55,11 @@ func (g *group) watchLease(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+func (s *Service) wasStarved() (wasStarved bool) {
+	s.update(func() { wasStarved = !s.starvedAt.IsZero() && time.Since(s.starvedAt) < resignationMemory })
+	return wasStarved
 }
 
 func (g *group) continueWatching(err error) (isWatching bool) {
@@ -90,12 +101,28 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 	return current.ETag, isOwn, err
 }
 
-// keepLease runs the role until another instance takes over, the group is idle or the instance closes.
+// waitForHeartbeat reports whether the instance should stay the combiner.
+func (r *role) waitForHeartbeat(ctx context.Context) bool {
+	dueAt := time.Now().Add(heartbeatPause)
+	if background.Sleep(ctx, heartbeatPause) != nil {
+		return false
+	}
+	// One long pause is over by now, and says little about the next seconds.
+	r.meanLateness += (min(time.Since(dueAt), 4*r.Settings.MaxSchedulingDelay) - r.meanLateness) / latenessSmoothing
+	if r.meanLateness < r.Settings.MaxSchedulingDelay || time.Since(r.startedAt) < minTenure {
+		return true
+	}
+	r.Telemetry.CountEvent(telemetry.CombineStarved)
+	r.update(func() { r.starvedAt = time.Now() })
+	return false
+}
+
+// keepLease runs the role until another instance takes over, the group is idle, or the instance closes or is short of CPU.
 func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	roleContext, stop := context.WithCancel(ctx)
 	r.Tasks.Start(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
 	isOwn := true
-	for isOwn && background.Sleep(ctx, heartbeatPause) == nil && !r.Tasks.IsDraining() && r.getIdleDuration() < r.ScaleDelay(idleDelay) {
+	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.ScaleDelay(idleDelay) {
 		eTag, isOwn, _ = r.swapLease(ctx, eTag, r.instanceID) // After an error, a writer takes over.
 	}
 	stop()

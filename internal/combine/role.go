@@ -41,6 +41,8 @@ type role struct {
 	headRates             map[string]headRate
 	listCount             int
 	hasListed             bool
+	// meanLateness belongs to keepLease.
+	meanLateness time.Duration
 }
 
 // slotState is what the combiner has read of one outbox.

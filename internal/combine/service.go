@@ -34,6 +34,8 @@ type Service struct {
 
 	mutex  sync.Mutex
 	groups map[uint64]*group
+	// starvedAt is when the instance last resigned for lack of CPU.
+	starvedAt time.Time
 }
 
 // group is the instance's state for one combiner group. Service.mutex guards it.

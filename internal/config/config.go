@@ -8,7 +8,6 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"time"
 
 	"go.opentelemetry.io/otel"
@@ -54,12 +53,12 @@ type Config struct {
 	DeclineCombinerRole bool
 	// CacheSize is the byte budget of the head and node caches together.
 	CacheSize int
-	// MaxConcurrentCalls is the number of bounded calls at which further ones wait.
-	MaxConcurrentCalls int
 	// OperationTimeout applies to calls whose context has no deadline.
 	OperationTimeout time.Duration
 	// PollInterval is the interval between GETs of a watched head.
 	PollInterval time.Duration
+	// MaxSchedulingDelay is the lateness of timers from which the process counts as short of CPU.
+	MaxSchedulingDelay time.Duration
 
 	// IntentExpiry is how long a first attempt's intents block older transactions.
 	IntentExpiry time.Duration
@@ -128,9 +127,9 @@ func NewConfig() *Config {
 
 		CreateIfMissing:    true,
 		CacheSize:          48 << 20,
-		MaxConcurrentCalls: 128 * runtime.GOMAXPROCS(0),
 		OperationTimeout:   30 * time.Second,
 		PollInterval:       250 * time.Millisecond,
+		MaxSchedulingDelay: 8 * time.Millisecond,
 
 		IntentExpiry:          time.Second,
 		RepairPartitionCount:  8,

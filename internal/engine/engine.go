@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/nuvola-fleet/ledger/internal/admission"
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
@@ -20,6 +21,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/sweep"
+	"github.com/nuvola-fleet/ledger/internal/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/tree"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -27,10 +29,9 @@ import (
 
 // Engine is one open instance of a database.
 type Engine struct {
-	resolver *conflict.Resolver
-	runner   *txn.Runner
-	// leases has one element for each call that admitCall counts.
-	leases chan struct{}
+	resolver  *conflict.Resolver
+	runner    *txn.Runner
+	admission *admission.Controller
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 }
@@ -52,7 +53,8 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	resolver.SweepObjects = sweep.NewSweeper(resolver.Manager, sweep.InstanceCheckCount).SweepEpochs
-	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), leases: make(chan struct{}, settings.MaxConcurrentCalls)}, nil
+	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay)
+	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
 
 // GetResolver returns the layers below transactions: statuses, partitions and the store.
@@ -91,11 +93,11 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
-		release, err := e.admitCall(ctx)
-		if err != nil {
+		if err := e.admission.AdmitOperation(ctx); err != nil {
+			e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
 			return err
 		}
-		defer release()
+		defer e.admission.FinishOperation()
 		return markRetryable(ctx, run(storeio.MarkStart(ctx)))
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/scenario"
 )
@@ -68,6 +69,21 @@ func TestKilledCombinerIsReplaced(t *testing.T) {
 		}
 		combiner.requireEvent("combining:received")
 		requireEqual(c.t, "hasSuccessor", slices.ContainsFunc(writers, func(i *instance) bool { return i.getCounter("combining:takeover") > 0 }), true)
+	})
+}
+
+func TestCombinerThatIsShortOfCPUHandsOver(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		starved := c.openInstance(withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })
+		c.markHot("a")
+		starved.commitValues("a/election=1")
+		requireEqual(c.t, "IsCombiner at the start", starved.GetStats().IsCombiner, true)
+		writers := append(c.openInstances(3, withCombining), starved)
+		if longest := runIncrements(c, writers, 17*time.Second, func() {}); longest > time.Second {
+			c.t.Errorf("a commit took %v, expected at most 1s", longest)
+		}
+		starved.requireEvent("combining:starved")
+		requireEqual(c.t, "IsCombiner at the end", starved.GetStats().IsCombiner, false)
 	})
 }
 

@@ -29,7 +29,6 @@ const (
 	StoreHedge
 	StoreError
 	StoreConflict
-	AdmissionDelayed
 	AdmissionRefused
 	CacheHeadHit
 	CacheHeadMiss
@@ -64,6 +63,7 @@ const (
 	CombineMoved
 	CombineEarly
 	CombineOutdated
+	CombineStarved
 	counterCount
 )
 
@@ -71,8 +71,8 @@ const (
 var counterNames = [counterCount]string{
 	StoreGet: "store.requests:get", StorePut: "store.requests:put", StoreList: "store.requests:list",
 	StoreHedge: "store.events:hedge", StoreError: "store.events:error", StoreConflict: "store.events:conflict",
-	AdmissionDelayed: "admission:delayed", AdmissionRefused: "admission:refused",
-	CacheHeadHit: "cache.lookups:head_hit", CacheHeadMiss: "cache.lookups:head_miss",
+	AdmissionRefused: "admission:refused",
+	CacheHeadHit:     "cache.lookups:head_hit", CacheHeadMiss: "cache.lookups:head_miss",
 	CacheNodeHit: "cache.lookups:node_hit", CacheNodeMiss: "cache.lookups:node_miss",
 	RetryStaleRead: "retries:stale_read", RetryAborted: "retries:aborted", RetrySplit: "retries:split",
 	RetrySecondPass: "retries:second_pass", RetrySnapshot: "retries:snapshot",
@@ -85,7 +85,7 @@ var counterNames = [counterCount]string{
 	MaintenanceStaleRoute: "maintenance:stale_route",
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
-	CombineOutdated: "combining:outdated",
+	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
 }
 
 const scope = "github.com/nuvola-fleet/ledger"

@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/background"
+	"github.com/nuvola-fleet/ledger/internal/failure"
+)
+
+const operationDuration, maxSchedulingDelay = 100 * time.Millisecond, 8 * time.Millisecond
+
+// testProcess is a Controller whose scheduling delay the test sets.
+type testProcess struct {
+	*Controller
+	t                                       *testing.T
+	delay                                   atomic.Int64
+	operations                              sync.WaitGroup
+	activeCount, successCount, refusedCount atomic.Int64
+}
+
+func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
+	synctest.Test(t, func(t *testing.T) {
+		tasks := background.NewGroup()
+		p := &testProcess{Controller: NewController(tasks, maxSchedulingDelay), t: t}
+		p.delay.Store(int64(delay))
+		p.measureDelay = func() time.Duration { return measureSchedulingDelay() + time.Duration(p.delay.Load()) }
+		script(p)
+		p.operations.Wait()
+		if err := tasks.Close(t.Context()); err != nil || p.runningCount != 0 || p.waiters.Len() != 0 {
+			t.Errorf("err=%v runningCount=%d waiterCount=%d after the last operation", err, p.runningCount, p.waiters.Len())
+		}
+	})
+}
+
+// startOperations starts count operations, one per millisecond.
+func (p *testProcess) startOperations(count int, timeout time.Duration) {
+	for range count {
+		p.operations.Go(func() {
+			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
+			defer cancel()
+			if err := p.AdmitOperation(ctx); err != nil {
+				if p.refusedCount.Add(1); !errors.Is(err, failure.ErrRetryable) || ctx.Err() != nil {
+					p.t.Errorf("err=%v ctx.Err()=%v, expected ErrRetryable before the deadline", err, ctx.Err())
+				}
+				return
+			}
+			defer p.FinishOperation()
+			p.activeCount.Add(1)
+			time.Sleep(operationDuration)
+			p.activeCount.Add(-1)
+			p.successCount.Add(1)
+		})
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (p *testProcess) requireActiveCount(low, high int64) {
+	p.t.Helper()
+	if synctest.Wait(); p.activeCount.Load() < low || p.activeCount.Load() > high {
+		p.t.Errorf("activeCount=%d, expected %d to %d", p.activeCount.Load(), low, high)
+	}
+}
+
+func TestProcessWithSpareCPUHasNoLimit(t *testing.T) {
+	runProcess(t, maxSchedulingDelay/2, func(p *testProcess) {
+		p.startOperations(1000, time.Second)
+		p.requireActiveCount(99, 100)
+	})
+}
+
+func TestStarvedProcessRefusesExcessAndRecovers(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		p.startOperations(3000, time.Second)
+		p.requireActiveCount(minLimit, minLimit)
+		if refusedCount := p.refusedCount.Load(); refusedCount < 1500 {
+			t.Errorf("refusedCount=%d, expected at least 1500", refusedCount)
+		}
+		p.delay.Store(0)
+		p.startOperations(1500, time.Second)
+		p.requireActiveCount(99, 100)
+	})
+}
+
+func TestStarvedProcessCompletesOperationsThatCanWait(t *testing.T) {
+	runProcess(t, time.Second, func(p *testProcess) {
+		p.startOperations(1000, time.Minute)
+		if p.operations.Wait(); p.successCount.Load() != 1000 {
+			t.Errorf("successCount=%d, expected 1000", p.successCount.Load())
+		}
+	})
+}
