@@ -80,7 +80,7 @@ func (q *queue) shouldPost(view *View, tickets []*ticket) bool {
 	isWaitingMerge := func(t *ticket) bool {
 		return t.request.HasMerge() && time.Since(t.enqueuedAt) > q.ScaleDelay(mergeDelay)
 	}
-	if route == combine.RouteUnserved || time.Since(q.wait.progressAt) > q.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
+	if route == combine.RouteUnserved || view.RequestedAt.Sub(q.wait.progressAt) > q.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
 		q.Telemetry.CountEvent(telemetry.CombineBypassed)
 		return false
 	}

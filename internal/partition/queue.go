@@ -185,6 +185,9 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	if len(applied) == 0 && !isOverloaded {
 		return q.waitForProgress(ctx, tickets)
 	}
+	if q.IsCongested(q.GetHeadName(q.start)) {
+		next.Load.RecordCongestion()
+	}
 	next.Load.RecordPut(q.Settings, wallTime, conflictCount)
 	if next.Load.Group != 0 {
 		q.combiner.AssignGroup(next)
