@@ -38,3 +38,34 @@ can tell apart, and spends further records on whole publishes. The default 8 mil
 The rates of `large-transaction` and `churn`, and the meaning of "flat" (at most 25% growth from the first to the last
 third of the window), are this harness's choices. They were fixed before the first run. At those rates the first library
 build missed the `large-transaction` targets by far (p99 12 s for 30 keys), and came close at 0.4 times the rates (1.4 s).
+
+## Phases instead of runs
+
+Each fault and each load used to be a run, with its own warm-up of 15-40 s and its own final check. One run now has phases.
+`--phase` replaced `--kill-percent-per-minute P` (`kill=P`), `--clock-skew D` (`skew=D`) and `--restart-all-at` (`restart`).
+
+- **A restart at the boundary** made the p99 of the *previous* phase infinite, because an operation belongs to the phase of its
+  arrival. The restart is now 1 s into its phase.
+- **Recovery has two limits.** With the target alone, a system whose steady p99 is a little above it would never recover.
+
+## The time outside the window
+
+The logs of the full-load runs show 2-4 s from the command to the warm-up once the data is loaded, so the barriers and the 600
+cold starts were not worth changing. The 10-minute run took 64 s from the end of its window to its report. Reading the code gave
+three causes; their shares are estimates.
+
+| Cause | Change |
+| --- | --- |
+| The most popular org had about 100,000 publishes, whose slugs one machine read 32 at a time | Each machine reads one key range of all slugs, 128 adjacent ones in a transaction. Only a slug that its publish does not own is read again by itself |
+| Every slug cost its own GETs, several million in all | The same: adjacent slugs share a head and its nodes |
+| Machine 0 decoded a dense histogram of 20 KB for each machine, second and operation: about 5 GB | Sparse histograms. A synthetic result of 900 s is 0.8 MB. Merging 60 took 10 s on one busy core, and they are now decoded in parallel |
+
+On one machine, the check of 9,379 publishes took 1.57, 1.49 and 1.44 s before, and 0.96, 0.87 and 0.86 s after. That run has no
+network, and a fifth of the slugs per partition. The gain on many machines is not measured.
+
+## A lost machine
+
+The others used to wait an hour for it, and then failed without a report. Now every exchange after the window has a deadline, and
+the first machine that is still present merges the results. The check of the remaining transactions has to accept writes that no
+known client requested, so it is reported as incomplete. With three driver processes, of which number 0 was stopped with `SIGSTOP`
+in the last phase, the other two printed their report 12 s after the window, with `--machine-timeout 10s`.

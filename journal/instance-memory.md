@@ -1,0 +1,44 @@
+# Memory of an instance
+
+At the full load the largest instance reached 266-330 MiB with a cache of 48 MiB. The target is 256 MiB.
+
+## The cause
+
+I suspected the cache's accounting, or strings that keep a whole decoded head alive. Heap profiles showed neither: after 70 s of
+`fleet` the live heap was 51-62 MB, almost all of it cached nodes and heads. The collector doubles that, and the resident set
+was 163 MiB. Zstandard state was under 2 MB, and an idle connection has no buffer.
+
+The peaks are calls in flight. Profiles at the peak of two overloaded runs:
+
+| Overload | Goroutines | Stacks | Live heap | Resident set |
+| --- | --- | --- | --- | --- |
+| `fleet` at 5 times the rates | 11,600 | 106 MiB | 107 MiB | 374 MiB |
+| 600 publishes per second on 40 orgs | 1,400 | 16 MiB | 95 MiB, of which 56 MB are revisions of heads | 245 MiB |
+
+A call that waits holds about three goroutines, and the revision of the head that it read. Three of the four full-load runs above
+256 MiB had a stalled storage shard, which makes calls wait for their whole timeout. The fourth, with 273 MiB, had no failure.
+It was probably a combiner; I did not reproduce it.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Refuse calls above a limit at once | Not built: a burst from one goroutine pool would fail |
+| Let the newest waiting call in first | Not built: in a closed loop, the oldest callers would starve |
+| Wait in order of arrival, for a quarter of the remaining time, and count a call for one second only | Chosen. The one second keeps a stalled partition or a nested call from blocking the rest |
+| `GOMEMLIMIT=200MiB` | Chosen for the benchmark's instances. It is a setting of the process, so the library does not make it |
+
+`fleet --scale 0.01 --phase 3s --phase 20s,load=6 --phase 15s` on four cores of a busy machine, so the degree of overload
+varies between runs. The first three rows are one run each. The last two are three alternating runs each, and differ also in the
+other changes of that hour.
+
+| Limit | Resident set, MiB | Publishes answered in the overload | Polls answered | `publish` p99 in the next 15 s |
+| --- | --- | --- | --- | --- |
+| None | 321 | 24% | 99.7% | None |
+| 256 | 284 | 61% | 76% | 3.8 s |
+| 96 | 206 | 78% | 77% | 1.5 s |
+| None | 403, 371, 390 | 65%, 47%, 70% | 100% | 4.9, 3.6, 4.3 s |
+| 128, one CPU and `GOMEMLIMIT` | 213, 196, 187 | 74%, 91%, 100% | 73%, 91%, 100% | 2.2, 1.8, 0.3 s |
+
+The limit has a cost: without it the polls, which need one round trip, survive an overload at the expense of the publishes. With it,
+both fail in the same proportion.
