@@ -6,6 +6,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/rawio"
 )
 
 // dialTimeout includes the TLS handshake.
@@ -32,7 +34,7 @@ func dialConnection(address string, tlsConfig *tls.Config) (*connection, error) 
 	}
 	opened := &connection{socket: stream.(*net.TCPConn), interrupted: make(chan struct{}, 1)}
 	opened.rawSocket, err = opened.socket.SyscallConn()
-	opened.stream = newStream(stream, opened.rawSocket)
+	opened.stream = rawio.WrapConnection(opened.socket)
 	if err == nil && tlsConfig != nil {
 		tlsStream := tls.Client(opened.stream, tlsConfig)
 		opened.stream, err = tlsStream, tlsStream.HandshakeContext(ctx)

@@ -1,10 +1,12 @@
-//go:build unix && !linux
+//go:build unix
 
 package s3store
 
 import (
 	"errors"
 	"syscall"
+
+	"github.com/nuvola-fleet/ledger/internal/rawio"
 )
 
 // isSocketReadable reports whether a non-blocking socket has data, an error or an
@@ -13,7 +15,7 @@ func isSocketReadable(socket syscall.RawConn) bool {
 	var readErr error
 	err := socket.Control(func(descriptor uintptr) {
 		var buffer [1]byte
-		_, readErr = syscall.Read(int(descriptor), buffer[:])
+		_, readErr = rawio.ReadDescriptor(descriptor, buffer[:])
 	})
 	return err != nil || !errors.Is(readErr, syscall.EAGAIN)
 }
