@@ -25,12 +25,12 @@ It was probably a combiner; I did not reproduce it.
 | --- | --- |
 | Refuse calls above a limit at once | Not built: a burst from one goroutine pool would fail |
 | Let the newest waiting call in first | Not built: in a closed loop, the oldest callers would starve |
-| Wait in order of arrival, for a quarter of the remaining time, and count a call for one second only | Chosen. The one second keeps a stalled partition or a nested call from blocking the rest |
+| Wait in order of arrival, for a quarter of the remaining time, and count a call for one second only | Built in commit `93c0040`, and then replaced by a limit that follows the scheduler's delay (`internal/admission`). The one second keeps a stalled partition or a nested call from blocking the rest |
 | `GOMEMLIMIT=200MiB` | Chosen for the benchmark's instances. It is a setting of the process, so the library does not make it |
 
 `fleet --scale 0.01 --phase 3s --phase 20s,load=6 --phase 15s` on four cores of a busy machine, so the degree of overload
-varies between runs. The first three rows are one run each. The last two are three alternating runs each, and differ also in the
-other changes of that hour.
+varies between runs. The first three rows are one run each. The next two are three alternating runs each, and differ also in the
+other changes of that hour. The last is three later runs.
 
 | Limit | Resident set, MiB | Publishes answered in the overload | Polls answered | `publish` p99 in the next 15 s |
 | --- | --- | --- | --- | --- |
@@ -39,6 +39,7 @@ other changes of that hour.
 | 96 | 206 | 78% | 77% | 1.5 s |
 | None | 403, 371, 390 | 65%, 47%, 70% | 100% | 4.9, 3.6, 4.3 s |
 | 128, one CPU and `GOMEMLIMIT` | 213, 196, 187 | 74%, 91%, 100% | 73%, 91%, 100% | 2.2, 1.8, 0.3 s |
+| Adaptive, one CPU and `GOMEMLIMIT` | 216, 214, 210 | 69%, 82%, 99.8% | 67%, 81%, 99.8% | 2.7, 2.7, 0.5 s |
 
 The limit has a cost: without it the polls, which need one round trip, survive an overload at the expense of the publishes. With it,
 both fail in the same proportion.

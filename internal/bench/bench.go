@@ -66,7 +66,7 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 	if err := d.prepareDatabase(loadCtx, shape.dataset); err != nil {
 		return nil, err
 	}
-	if d.db, err = ledger.OpenDatabase(ctx, d.store, ledger.WithoutCreate(), ledger.WithoutCombinerRole(), ledger.WithCacheSize(checkCacheSize)); err != nil {
+	if d.db, err = ledger.OpenDatabase(ctx, d.store, ledger.WithoutCreate(), ledger.WithoutCombinerRole(), configureChecker); err != nil {
 		return nil, err
 	}
 	defer closeDatabase(ctx, d.db)

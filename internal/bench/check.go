@@ -3,10 +3,12 @@ package bench
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/internal/storecluster"
 )
 
@@ -18,6 +20,12 @@ const (
 	// maxInspectionCount bounds the inspections of one group.
 	maxInspectionCount = 3
 )
+
+// configureChecker configures the driver's own handle. The final check uses all
+// CPUs and bounds its own concurrency, so admission control must not slow it.
+func configureChecker(settings *config.Config) {
+	settings.CacheSize, settings.MaxSchedulingDelay = checkCacheSize, math.MaxInt64
+}
 
 // runFinalCheck compares the database with the attempts of all peers. Each
 // machine checks the groups that equal its index modulo the number of machines.
