@@ -52,10 +52,14 @@ func (p *part) addSpan(keys keyrange.Range) {
 func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
 	ranges := all.getRanges()
 	segments := make([][]partition.Segment, len(ranges))
+	inserted := getInsertedKeys(all.writes[:min(len(all.writes), maxUrgentWriteCount)])
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		if keys := ranges[index]; keys.IsSingleKey() {
 			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
+			if err == nil && view.Load.Group == 0 && slices.Contains(inserted, keys.Start) {
+				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.
+			}
 			return err
 		}
 		segments[index], err = c.LoadRange(ctx, ranges[index], freshness)
