@@ -21,12 +21,15 @@ const (
 	slotExpiry    = 5 * time.Minute
 	outboxTimeout = 5 * time.Second
 	// maxProbeRounds is the count of rounds after which an instance takes the least recently used slot that it saw.
-	maxProbeRounds = 2
+	maxProbeRounds = 4
 )
 
 // probeBounds lists, per probe, the bound of a random slot. Low slots are
 // preferred, which keeps a LIST short, and all slots fit in one LIST page.
 var probeBounds = [...]uint64{8, 32, 128, 512, 1000, 1000, 1000}
+
+// wideProbeCount is the count of probeBounds that cover all slots.
+const wideProbeCount = 3
 
 // outbox is the instance's outbox in one group.
 type outbox struct {
@@ -37,6 +40,9 @@ type outbox struct {
 	// name and eTag belong to the goroutine that writes. name is empty without a slot.
 	name string
 	eTag objectstore.ETag
+	// number is that of the slot. hasLostSlot means that another instance has taken one. Both belong to the same goroutine.
+	number      uint64
+	hasLostSlot bool
 	// hasSlot is a copy of name != "" for the other goroutines.
 	hasSlot bool
 }
@@ -146,28 +152,48 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 	}
 	if box.eTag = current.ETag; !isOwn {
 		if decodeContent(codec.KindOutbox, current.Body).owner != g.instanceID {
-			box.name = ""
+			box.name, box.hasLostSlot = "", true
 		}
 		g.update(func() { box.isDirty = true })
+	} else if number := box.number; isNew {
+		g.ownedSlot.Store(&number)
 	}
 	return nil
 }
 
 type slot struct {
-	name string
-	eTag objectstore.ETag
+	number uint64
+	name   string
+	eTag   objectstore.ETag
 	// wallTime is that of the slot's last PUT, or 0.
 	wallTime uint64
+}
+
+// selectProbes returns the slots to probe. Hundreds of instances enter a new group at
+// once, and would all race for the low slots. So an instance first tries the slot that
+// it has in another group, and after a lost race only draws from all slots.
+func (g *group) selectProbes(round int) (slots []slot) {
+	bounds, owned := probeBounds[:], g.ownedSlot.Load()
+	if owned != nil && round == 0 && !g.outbox.hasLostSlot {
+		return []slot{{number: *owned}}
+	}
+	if owned != nil || g.outbox.hasLostSlot {
+		bounds = bounds[len(bounds)-wideProbeCount:]
+	}
+	for _, bound := range bounds {
+		slots = append(slots, slot{number: g.Settings.GetRandom() % bound})
+	}
+	return slots
 }
 
 // findSlot probes random slots in parallel and takes the first free one. If two
 // instances take the same slot, the one whose PUT fails looks again.
 func (g *group) findSlot(ctx context.Context) error {
 	var seen []slot
-	for range maxProbeRounds {
-		slots := make([]slot, len(probeBounds))
-		for index, bound := range probeBounds {
-			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), g.Settings.GetRandom()%bound)
+	for round := range maxProbeRounds {
+		slots := g.selectProbes(round)
+		for index := range slots {
+			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), slots[index].number)
 		}
 		err := background.RunParallel(ctx, len(slots), func(ctx context.Context, index int) error {
 			object, err := g.GetObject(ctx, slots[index].name, objectstore.NoETag)
@@ -188,6 +214,6 @@ func (g *group) findSlot(ctx context.Context) error {
 		seen = append(seen, slots...)
 	}
 	oldest := slices.MinFunc(seen, func(first, second slot) int { return cmp.Compare(first.wallTime, second.wallTime) })
-	g.outbox.name, g.outbox.eTag = oldest.name, oldest.eTag
+	g.outbox.number, g.outbox.name, g.outbox.eTag = oldest.number, oldest.name, oldest.eTag
 	return nil
 }

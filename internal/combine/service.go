@@ -31,6 +31,8 @@ type Service struct {
 	// onChange is called when a group's Route may have changed.
 	onChange  func()
 	hasPosted atomic.Bool
+	// ownedSlot is the slot that the instance last wrote in any group, or nil.
+	ownedSlot atomic.Pointer[uint64]
 
 	mutex  sync.Mutex
 	groups map[uint64]*group
