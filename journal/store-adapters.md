@@ -115,6 +115,23 @@ Only reads probe an unavailable endpoint. A stalled read costs a hedge; a stalle
 In one run over loopback, with about 300 GETs/s and one of three endpoints silent, that endpoint received 19 of the first
 270 requests and 1 of each further 270. It had its full share again within a second of recovering.
 
+### A slow endpoint
+
+At full load a client sends about 3 requests/s to each of 100 endpoints, with 20-80 ms of noise. Telling an endpoint that is
+20 ms slower from the others would take it several seconds, so latency statistics in the client were not built. The
+stand-in's nodes measure each other instead, and put the result in their responses (`store-stand-in.md`). Five nodes report on
+each, so a client hears within about 70 ms. Reads leave out only the slowest replica: leaving out two would triple the
+third's load. A hedge or retry is recognized by its key, which the endpoint has outstanding or has just failed.
+
+## Socket calls that bypass the scheduler
+
+An instance is idle between requests. Every `syscall.Syscall` in an idle process wakes the runtime's monitor thread, which
+then polls every 20 µs, and a wake-up is expensive in a virtual machine. The benchmark's tight loop hides this. The sockets
+are non-blocking, so on Linux the adapter now uses `RawSyscall` inside `RawConn.Read` and `Write`, which keep deadlines.
+
+`fleet --scale 0.02 --duration 10s` on 8 shared cores, alternating. Instance CPU per store request: 685, 740 and 772 µs before;
+574, 652 and 663 µs after. The `publish` p99 was 346, 354 and 348 ms before; 349, 353 and 376 ms after.
+
 ## What the conformance suite found
 
 The suite began as a list of conditional-write checks, which versitygw 1.8.0 passes. The added check `atomic-reads` failed

@@ -132,3 +132,75 @@ barrier expires, and one copy of a probe per 200 ms instead of one per heartbeat
 A refusal at the leader comes after the body has crossed the network. A first version let the nodes together forward 128 MiB
 to a shard and retry at once. With 6,000 clients at 40 MB/s it bounded memory, but acknowledged only 1,870 PUTs in 60 s
 (1,631 before any change). The nodes now share 32 MiB, and a refused PUT keeps its part for 2 s. That flood was not repeated.
+
+## A slow node
+
+In a full-load run on 100 nodes, two or three shards answered 500 for six minutes, near a machine that had lost a third of its CPU.
+`BenchmarkDegraded` reproduces such a collapse on loopback, when all packets of one node pass through one FIFO queue that is too
+slow. I infer that the cause on the machines was the same. The sequence, from per-node counters:
+
+1. The queue grows to seconds, but loses nothing. Every heartbeat arrives, so the node stays the leader.
+2. The reads of both followers wait for its ReadIndex answers. After 400 ms they are forwarded to it, and retried every 25 ms.
+3. Those reads fill the clients' connections to the followers, so their other shards suffer too.
+4. Clients then send to any node, which forwards to the same leader.
+
+| Option | Verdict |
+| --- | --- |
+| A node measures its own lateness | Not built. A stopped process sends probes only while it runs, and its late replies may be its leader's fault |
+| Neighbors measure it, and the slow leader hands over | Enough for a throttled CPU. With the slow link **6,810 of 54,000 GETs still failed**: Raft abandons a handover after 500 ms, and the node's penalty had to cross its own queue |
+| That, and neighbors act on their own measurement, and the successor starts an election | Chosen. No failure, and the queue was empty 2.5 s after the fault |
+| Quorum reads without the leader | Not built. They wait for uncommitted entries, so under steady writes they depend on the leader too |
+| An absolute threshold | Not built. An overloaded cluster would mark every node |
+
+The same change separated Raft's control messages from bodies, kept read barriers across a change of leader, and lengthened the
+retry interval to 200 ms. Those were not measured separately. Old and new ran alternately, three times each:
+
+| Scenario | Old | New |
+| --- | --- | --- |
+| `slow-cpu`, GET p99 | 163, 162, 159 ms | 81, 82, 81 ms |
+| `slow-link`, failed operations of 20,000 | 2,491, 2,440, 2,515 | 0, 0, 0; GET p99 81 ms |
+| `hot`, MB/s on the leader's link | 45, 44, 45 | 26, 25, 25 |
+| `flood`, successful GETs/s; PUTs/s | 0, 24, 0; 0.6 | 2,372, 3,146, 2,372; 15 |
+| `cpu`, µs per request | 595, 591, 584 | 435, 453, 443 |
+| `cpu`, GET p99 | 82, 83, 82 ms | 81, 89, 89 ms. Not explained |
+
+`fleet --scale 0.02` on 6 nodes, one run each. Without a fault the `publish` p99 was 346 ms.
+
+| Fault of one node | Old `publish` p50 / p99 | New |
+| --- | --- | --- |
+| Stopped for 70 of every 100 ms | 229 / 500 ms | 182 / 347 ms |
+| 100 ms per `fdatasync`, injected by `strace` | 281 / 932 ms | 182 / 349 ms |
+
+Known costs. A node that stays slow gets its load back after 16-60 s, and is marked again. While a bulk load saturated the
+CPUs, healthy nodes took penalties of 12-16 ms; the load finished, with at most 1.9 GiB per node. When the benchmark's host
+took away more than half of its cores, old and new both failed operations: nothing sheds the load of a whole cluster.
+
+## A hot object
+
+The limit is a fixed rate, because a node cannot see its tunnel's queue: its writes to the socket succeed at once. A node sees only
+its share of an object's GETs, so a client states over how many nodes it spreads them, and each GET counts that many times.
+The node then computes the right spread in one step. Two mistakes in the first version:
+
+- A client without a spread counted once, although it uses three replicas. An object at 80 MB/s would not have been spread. Found by reading.
+- A replica's own clients used up the object's bandwidth, so it refused bodies to the forwarding nodes. On 8 nodes, 431 of a
+  possible 660 GETs/s succeeded. Those bodies now take precedence; on 4 nodes 229 of 250 succeed.
+
+A forwarded GET carries the body if the object changed during its 10 ms lead, about a fifth of the time at 16 changes per second.
+Sharing one revalidation among a node's concurrent GETs was not built: at 200 GETs/s per node few would share.
+
+## CPU per request at 2,100 requests/s per node
+
+I expected fewer peer messages and one write per response to halve the CPU time. They gained 2-7%. The profile is flat, and its
+largest entries are context switches (15%), the log sync (12%) and the runtime's monitor thread (12%).
+
+| Change, on the `cpu` scenario; one run each unless stated | µs per request |
+| --- | --- |
+| Old | 510, 538 |
+| Own HTTP loop, one-trip follower reads, barriers of 8 ms | 498, 499 |
+| That with a timer slack of 0.5 ms | 486. Not kept |
+| That with `GOMAXPROCS=1` | 214, with a p99 of 1.9 s. With the data on tmpfs 288 and 273 ms, so the sync holds the only thread |
+| Socket calls through `RawSyscall`, at another time | 482 and 492, against 615 for the old code |
+| The same with `GOMAXPROCS=3`, or `GOGC=400`, three runs | 497-509, or 417-454, against 435-453 |
+
+Pings matter only in a large cluster. Each node sent 10 per second to every other. Now only a connection that waits for an answer
+does. An idle node of 40 took 111 ms of CPU per second, and now takes 52; one of 100 takes 43.
