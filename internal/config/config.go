@@ -160,7 +160,7 @@ func NewConfig() *Config {
 		MaxOutboxAge:       5 * time.Second,
 		GroupRate:          300,
 		MinListInterval:    12 * time.Millisecond,
-		ResultPollInterval: 20 * time.Millisecond,
+		ResultPollInterval: 35 * time.Millisecond,
 	}
 }
 

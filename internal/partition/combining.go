@@ -17,9 +17,14 @@ const (
 	resultDelay      = 90 * time.Millisecond
 	slowPollDelay    = 350 * time.Millisecond
 	slowPollInterval = 60 * time.Millisecond
-	largeHeadSize    = 128 << 10
-	maxPollSlowdown  = 1.75
 	repostDelay      = 700 * time.Millisecond
+	// A transaction between these ages is about to be among the slowest percent, so it
+	// is worth more polls and a second PUT. An older one waits for something else.
+	minLateAge, maxLateAge = 240 * time.Millisecond, 450 * time.Millisecond
+	latePollDivisor        = 4
+	// Each poll of a large head costs more CPU than the milliseconds that it saves.
+	largeHeadSize   = 128 << 10
+	maxPollSlowdown = 2
 	// A sender writes the head itself if that has not changed for stallDelay, or if a
 	// merge has waited for mergeDelay, because the combiner may lack the function.
 	stallDelay = 1200 * time.Millisecond
@@ -107,16 +112,16 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 			unposted[index].posting = posting
 		}
 	}
-	// Each poll of a large head costs more CPU than the milliseconds that it saves.
 	slowdown := min(max(float64(view.memorySize)/largeHeadSize, 1), maxPollSlowdown)
-	delay, fastInterval := roundTimeout/2, time.Duration(float64(q.Settings.ResultPollInterval)*slowdown)
-	firstDelay := resultDelay + fastInterval - q.Settings.ResultPollInterval
+	delay := roundTimeout / 2
 	for _, t := range tickets {
-		interval := fastInterval
+		interval := q.Settings.ResultPollInterval
 		if time.Since(t.enqueuedAt) > slowPollDelay || t.request.Kind == head.KindResolve {
 			interval = slowPollInterval
+		} else if q.isLate(t) {
+			interval = time.Duration(float64(interval) * slowdown / latePollDivisor)
 		}
-		delay = min(delay, max(firstDelay-time.Since(t.enqueuedAt), q.ScaleDelay(interval)-time.Since(q.wait.polledAt)))
+		delay = min(delay, max(resultDelay-time.Since(t.enqueuedAt), q.ScaleDelay(interval)-time.Since(q.wait.polledAt)))
 	}
 	if delay > 0 {
 		return background.SleepUnless(ctx, delay, q.wake)
@@ -124,6 +129,11 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	q.wait.polledAt = time.Now()
 	q.startReload(q.start)
 	return nil
+}
+
+func (q *queue) isLate(t *ticket) bool {
+	age := time.Duration(q.GetHintMicros()-t.request.Owner.Priority) * time.Microsecond
+	return t.request.Kind == head.KindCommit && age >= q.ScaleDelay(minLateAge) && age < q.ScaleDelay(maxLateAge)
 }
 
 func (t *ticket) withdrawPosting() {

@@ -15,8 +15,9 @@ import (
 
 const (
 	// earlyLead is how much sooner the result of an early Commit can appear.
-	earlyLead           = 70 * time.Millisecond
-	prerequisiteTimeout = 500 * time.Millisecond
+	earlyLead            = 70 * time.Millisecond
+	prerequisiteInterval = 15 * time.Millisecond
+	prerequisiteTimeout  = 500 * time.Millisecond
 )
 
 // PostEarlyCommit posts a Commit that has a Prerequisite. The caller withdraws the posting, or passes it to Submission.AdoptPosting.
@@ -44,7 +45,7 @@ func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit he
 			}
 		}
 	}
-	for interval := m.ScaleDelay(m.Settings.ResultPollInterval) * 3 / 4; ; interval += interval / 4 {
+	for interval := m.ScaleDelay(prerequisiteInterval); ; interval += interval / 4 {
 		if m.Tasks.Start(poll); background.Sleep(ctx, interval) != nil {
 			break
 		}

@@ -199,6 +199,7 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	}
 
 	swap := storeio.Swap{Name: q.GetHeadName(q.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
+	swap.IsUrgent = view.Load.Group != 0 && slices.ContainsFunc(applied, q.isLate)
 	switch isUrgent := slices.ContainsFunc(applied, func(t *ticket) bool { return t.isUrgent }); {
 	case isUrgent && isWide:
 		// The slowest of many PUTs has usually lost a race or its reply, at any point of its round trip.

@@ -320,6 +320,8 @@ type Swap struct {
 	ProbeDelay time.Duration
 	// ProbeInterval, if set, repeats that GET up to maxProbeCount times in all.
 	ProbeInterval time.Duration
+	// IsUrgent sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
+	IsUrgent bool
 }
 
 const maxProbeCount = 3
@@ -339,6 +341,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		probe = time.After(swap.ProbeDelay)
 	}
 	probeCount := 0
+	if swap.IsUrgent && c.Settings.DuplicateDelay != 0 && !c.IsCongested(swap.Name) && c.hedges.takeToken() {
+		x.sendPut(swap.Body, swap.ExpectedETag)
+	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
 	for isRefused := false; ; {
 		result, isDue, err := x.receive(ctx, probe)
