@@ -171,8 +171,15 @@ retry interval to 200 ms. Those were not measured separately. Old and new ran al
 | Stopped for 70 of every 100 ms | 229 / 500 ms | 182 / 347 ms |
 | 100 ms per `fdatasync`, injected by `strace` | 281 / 932 ms | 182 / 349 ms |
 
-Known costs. A node that stays slow gets its load back after 16-60 s, and is marked again. While a bulk load saturated the
-CPUs, healthy nodes took penalties of 12-16 ms; the load finished, with at most 1.9 GiB per node. When the benchmark's host
+Those runs used a threshold of 12 ms over twice the fastest neighbor. It was too eager: on 10 machines at 75% CPU, two or three
+nodes always had a penalty, with an excess of 14-36 ms, and a bulk load left penalties for 50 s. The threshold is now 20 ms over
+three times the fastest neighbor, and doubles next to a node with a penalty. Setting the profile clears a penalty. Requiring twice
+the neighbor's penalty instead failed: the stale penalty of a paused node kept a throttled one unmarked for 18 s.
+
+Long runs of the fault test timed out in the `slow` fault, because the throttled node took no penalty. A probe had no timeout, so one
+that a short partition dropped was awaited for ever.
+
+Known costs. A node that stays slow gets its load back after 7-32 s, and is marked again. When the benchmark's host
 took away more than half of its cores, old and new both failed operations: nothing sheds the load of a whole cluster.
 
 ## A hot object

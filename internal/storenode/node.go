@@ -146,7 +146,10 @@ func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 		body, _ := json.Marshal(n.getStatus()) // This type always marshals.
 		return reply{status: http.StatusOK, contentType: "application/json", body: body}
 	case method == http.MethodPut && path == control.ProfilePath:
-		return serveSetting(request, n.injector.setProfile)
+		return serveSetting(request, func(profile control.Profile) error {
+			n.store.ClearPenalty() // The delays of a bulk load say nothing about the next workload.
+			return n.injector.setProfile(profile)
+		})
 	case method == http.MethodPut && path == control.IsolationPath:
 		return serveSetting(request, func(isIsolated bool) error {
 			n.store.SetIsolated(isIsolated)

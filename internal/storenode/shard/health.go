@@ -21,11 +21,14 @@ const (
 	// There is one sample per tick.
 	sampleCount     = 20
 	slowSampleCount = 7
-	// A penalty starts at minPenalty, halves in about 10 s, and ends below endPenalty.
-	minPenalty          = 12 * time.Millisecond
-	endPenalty          = 4 * time.Millisecond
+	// Its excess delay is what exceeds normalDelayRatio times that of the fastest neighbor.
+	// The delays of equally busy nodes differ by about this factor.
+	normalDelayRatio = 3
+	// A penalty starts at minPenalty, halves in about 7 s, and ends below endPenalty.
+	minPenalty          = 20 * time.Millisecond
+	endPenalty          = 10 * time.Millisecond
 	maxPenalty          = 250 * time.Millisecond
-	penaltyDecayPerTick = 0.9965
+	penaltyDecayPerTick = 0.995
 	// From severeDelay on, a node does not wait for its neighbor to publish the penalty.
 	severeDelay = 50 * time.Millisecond
 	// A neighbor has silentPenalty while a probe has been unanswered for silenceTimeout.
@@ -91,8 +94,11 @@ func (s *Store) probeNeighbor(ctx context.Context, nodeIndex int) {
 	// The jitter keeps the probes out of phase with a periodic stall.
 	for ; ctx.Err() == nil; time.Sleep(tickInterval/2 + rand.N(tickInterval)) {
 		sendTime := time.Now()
-		input := &request{Probe: s.health.startProbe(nodeIndex, sendTime)}
-		if answer, err := s.transport.CallNode(ctx, nodeIndex, peer.LaneControl, input); err == nil {
+		// A partition can drop the probe and leave the connection open.
+		probeCtx, cancel := context.WithTimeout(ctx, neighborTimeout)
+		answer, err := s.transport.CallNode(probeCtx, nodeIndex, peer.LaneControl, &request{Probe: s.health.startProbe(nodeIndex, sendTime)})
+		cancel()
+		if err == nil {
 			s.health.finishProbe(nodeIndex, answer.Probe, time.Since(sendTime))
 		}
 	}
@@ -204,7 +210,7 @@ func (m *healthMonitor) measureNeighborsLocked(now time.Time, isConnected func(n
 	}
 	for nodeIndex, neighbor := range m.neighbors {
 		// If all neighbors are slow or silent, the cause is this node.
-		neighbor.excessDelay = max(delays[nodeIndex]-2*minDelay, 0)
+		neighbor.excessDelay = max(delays[nodeIndex]-normalDelayRatio*minDelay, 0)
 		neighbor.isSilent = neighbor.getWait(now) >= silenceTimeout+2*minWait
 	}
 }
@@ -218,7 +224,12 @@ func (n *neighborHealth) getWait(now time.Time) time.Duration {
 
 func (m *healthMonitor) updateOwnPenaltyLocked() {
 	var highest, secondHighest time.Duration
-	for _, neighbor := range m.neighbors {
+	threshold := minPenalty
+	for nodeIndex, neighbor := range m.neighbors {
+		// A node that carries a slow neighbor's load passes it on only if it is much slower.
+		if findPenalty(neighbor.received.Penalties, nodeIndex) > 0 {
+			threshold = 2 * minPenalty
+		}
 		reported := neighbor.received.ExcessDelay
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
@@ -226,12 +237,18 @@ func (m *healthMonitor) updateOwnPenaltyLocked() {
 	if m.penalty = time.Duration(float64(m.penalty) * penaltyDecayPerTick); m.penalty < endPenalty {
 		m.penalty = 0
 	}
-	if secondHighest >= minPenalty {
+	if secondHighest >= threshold {
 		m.penalty = max(m.penalty, min(secondHighest, maxPenalty))
 	}
 	if previous == 0 && m.penalty > 0 {
 		slog.Warn("this node is slow, and sheds its load", "excess_delay", secondHighest)
 	}
+}
+
+func (m *healthMonitor) clearPenalty() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.penalty = 0
 }
 
 func (m *healthMonitor) listPenalties() []NodePenalty {

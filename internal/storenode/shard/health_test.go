@@ -60,10 +60,17 @@ func TestOnlyPersistentlySlowNodeGetsPenalty(t *testing.T) {
 	nodes.requirePenalty(t, "short stall", false)
 	nodes.exchangeProbes(time.Second, isLinkOfFirstNode)
 	nodes.requirePenalty(t, "slow node", true)
-	nodes.exchangeProbes(10*time.Second, isNoLink)
-	nodes.requirePenalty(t, "10 s after recovery", true)
-	nodes.exchangeProbes(time.Minute, isNoLink)
-	nodes.requirePenalty(t, "70 s after recovery", false)
+	nodes.exchangeProbes(5*time.Second, isNoLink)
+	nodes.requirePenalty(t, "5 s after recovery", true)
+	nodes.exchangeProbes(15*time.Second, isNoLink)
+	nodes.requirePenalty(t, "20 s after recovery", false)
+}
+
+func TestNeighborOfSlowNodeTakesNoSimilarPenalty(t *testing.T) {
+	nodes := newSimulatedNeighbors()
+	nodes.exchangeProbes(time.Second, func(lowerNode, _ int) bool { return lowerNode == 0 })
+	nodes.exchangeProbes(2*time.Second, func(lowerNode, higherNode int) bool { return lowerNode == 1 || higherNode == 1 })
+	nodes.requirePenalty(t, "slow neighbor", true)
 }
 
 func TestNodeWithStalledDiskGetsPenalty(t *testing.T) {

@@ -173,6 +173,9 @@ func (s *Store) ServePeer(stream io.ReadWriteCloser, header http.Header) error {
 // caller must not modify the result.
 func (s *Store) ListPenalties() []NodePenalty { return s.health.listPenalties() }
 
+// ClearPenalty forgets that this node has been slow.
+func (s *Store) ClearPenalty() { s.health.clearPenalty() }
+
 // SetIsolated cuts the node off from all other nodes, or ends that.
 func (s *Store) SetIsolated(isIsolated bool) { s.transport.SetIsolated(isIsolated) }
 
