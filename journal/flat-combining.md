@@ -52,7 +52,7 @@ Wrong guess: I expected 40 ms at full scale. It made the p99 worse, 457 against 
 cached head for up to 5 s after the head had moved, and the old and the new combiner raced for it. Now a former combiner
 forwards, and settled heads move last. The gain at full scale is 6 ms with reads at 0.15, where fewer than half of the
 combined commits have the head cached, and 21 ms at scale 0.1. On real machines at full load 70% are early, and their mean
-is about 50 ms lower than that of the others.
+is about 50 ms lower than that of the others. `combined-commit-latency.md` continues from here.
 
 ## Takeover
 

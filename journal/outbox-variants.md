@@ -28,5 +28,6 @@ Not built: one new object per request, which needs DELETE, and outboxes shared b
 ## Polling for results
 
 A writer polls the head from 90 ms on, every 20 ms. On a counter at 1,500 commits/s the head is over 100 KB, and 300 real
-processes spent 17 ms of CPU per commit on ten polls, which capped the rate at 1,161/s. The interval now grows with the
-head's size, up to 50 ms: 5.4 GETs per commit instead of 8.3.
+processes spent 17 ms of CPU per commit on ten polls, which capped the rate at 1,161/s. An interval that grew with the
+head's size gave 5.4 GETs per commit instead of 8.3. The interval now also depends on the transaction's age
+(`combined-commit-latency.md`).
