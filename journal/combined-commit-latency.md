@@ -4,7 +4,7 @@ At full load the `publish` p99 belongs to the fifth of the commits that go throu
 
 ## Method
 
-A run at `--scale 1` takes minutes per simulated second. The first 200 orgs of its Zipf distribution take 27% of the publishes and
+A run at `--scale 1` takes too long for a series of trials. The first 200 orgs of its Zipf distribution take 27% of the publishes and
 nearly all combined ones, so the trials ran only those, at their full-load rates. The p97 of this subset is about the p99 of the whole.
 
 ```sh
