@@ -176,6 +176,10 @@ nodes always had a penalty, with an excess of 14-36 ms, and a bulk load left pen
 three times the fastest neighbor, and doubles next to a node with a penalty. Setting the profile clears a penalty. Requiring twice
 the neighbor's penalty instead failed: the stale penalty of a paused node kept a throttled one unmarked for 18 s.
 
+With the final thresholds, alternating, the GET p99 was 84, 85 and 81 ms in `healthy`, and 87, 81 and 81 ms in `slow-cpu`. While the
+host took 12-18% of the CPU, it was 94 and 123 ms in `slow-cpu`, and 91-119 ms in `slow-link`, with no `healthy` run for comparison.
+No operation failed. The final thresholds have not run on separate machines.
+
 Long runs of the fault test timed out in the `slow` fault, because the throttled node took no penalty. A probe had no timeout, so one
 that a short partition dropped was awaited for ever.
 
