@@ -69,6 +69,13 @@ func (m *Manager) loadView(ctx context.Context, start string, freshness Freshnes
 	}
 }
 
+func (m *Manager) hasUnsentFetch(start string) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	fetches := m.fetches[start]
+	return fetches != nil && fetches.next != nil
+}
+
 // runFetch sends own, which is fetches.next, as soon as the head may take another GET.
 func (m *Manager) runFetch(ctx context.Context, start string, fetches *headFetches, own *fetch) (view *View, err error) {
 	name := m.GetHeadName(start)

@@ -306,10 +306,14 @@ func (q *queue) waitForProgress(ctx context.Context, tickets []*ticket) error {
 	return nil
 }
 
-// startReload sends a GET of a head. A new revision wakes its queue.
+// startReload sends a GET of a head, unless one is waiting to be sent. A new revision wakes its queue.
 func (m *Manager) startReload(start string) {
+	if m.hasUnsentFetch(start) {
+		return
+	}
 	m.Tasks.Start(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		// The sender of a posted request has no other source of its result, however slow the GET is.
+		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
 		_ = m.reloadView(ctx, start) // The queue's next PUT reports a persistent error.
 	})

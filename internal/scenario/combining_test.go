@@ -87,6 +87,23 @@ func TestCombinerThatIsShortOfCPUHandsOver(t *testing.T) {
 	})
 }
 
+// The combiner applies the Commit at once, and each poll for its result takes 1.5 s.
+func TestSenderLearnsResultFromSlowPolls(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		const delay, maxDuration = 1500 * time.Millisecond, 4 * time.Second
+		writer := c.openInstance(withCombining)
+		c.electCombiner()
+		writer.commitValues("a/warm-up=1")
+		writer.DelayReplies(scenario.MatchAfter(matchOutboxPut, c.matchHead(scenario.MethodGet, "a")), delay)
+		startedAt := time.Now()
+		writer.commitTransaction(incrementValues("a"))
+		if duration := time.Since(startedAt); duration > maxDuration {
+			c.t.Errorf("the commit took %v, expected at most %v", duration, maxDuration)
+		}
+		c.requireHistory("a", "1")
+	})
+}
+
 // The combiner's requests, or their replies, arrive two seconds late, after its successor has applied the same batch.
 func TestFrozenCombinerAppliesNothingTwice(t *testing.T) {
 	holds := map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{

@@ -93,6 +93,8 @@ type Rule struct {
 	holdsReply bool
 	// err, if set, is what the caller receives instead of waiting.
 	err error
+	// delay, if set, is how long each reply is held.
+	delay time.Duration
 
 	// Connection.mutex guards these fields.
 	isReleased bool
@@ -107,6 +109,11 @@ func (c *Connection) HoldRequests(match Matcher) *Rule { return c.addRule(&Rule{
 // HoldReplies lets matching requests take effect, and keeps their replies until ReleaseRequests.
 func (c *Connection) HoldReplies(match Matcher) *Rule {
 	return c.addRule(&Rule{match: match, holdsReply: true})
+}
+
+// DelayReplies lets matching requests take effect, and adds delay to their round trips.
+func (c *Connection) DelayReplies(match Matcher, delay time.Duration) *Rule {
+	return c.addRule(&Rule{match: match, delay: delay})
 }
 
 // FailRequests is HoldRequests whose callers receive err.
@@ -216,6 +223,9 @@ func (c *Connection) sendRequest(ctx context.Context, request Request) reply {
 	switch {
 	case rule == nil:
 		replies <- c.applyRequest(request)
+	case rule.delay > 0:
+		replies <- c.applyRequest(request)
+		_ = background.Sleep(ctx, rule.delay) // The last Sleep reports a cancellation.
 	case rule.holdsReply:
 		result := c.applyRequest(request)
 		rule.holdDelivery(func() { replies <- result })
