@@ -26,6 +26,9 @@ const (
 	limitStepDivisor = 8
 	// limitExpiry is the time after the last late probe at which the limit ends.
 	limitExpiry = time.Second
+	// If no operation ends for stallTimeout, the running ones are waiting for something
+	// other than the CPU, possibly for nested operations. The limit then rises.
+	stallTimeout = 2500 * time.Millisecond
 	// An operation waits for at most its remaining time divided by waitDivisor.
 	// Quicker refusals cost more CPU in retries than they save.
 	waitDivisor = 2
@@ -43,6 +46,8 @@ type Controller struct {
 	limit        int
 	limitedUntil time.Time
 	isProbing    bool
+	// hasFinished means that an operation has ended since the last probe.
+	hasFinished bool
 	// waiters has one chan struct{} per waiting operation. Closing it admits the operation.
 	waiters list.List
 }
@@ -102,7 +107,7 @@ func (c *Controller) AdmitOperation(ctx context.Context) error {
 func (c *Controller) FinishOperation() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.runningCount--
+	c.runningCount, c.hasFinished = c.runningCount-1, true
 	c.admitWaitersLocked()
 }
 
@@ -119,10 +124,14 @@ func (c *Controller) admitWaitersLocked() {
 
 // adjustLimit probes the scheduler for as long as minLimit operations run.
 func (c *Controller) adjustLimit(ctx context.Context) {
+	progressAt := time.Now()
 	for isProbing := true; isProbing && ctx.Err() == nil; {
 		isLate := c.measureDelay() >= c.maxDelay
 		c.mutex.Lock()
-		if !isLate {
+		if c.hasFinished {
+			progressAt, c.hasFinished = time.Now(), false
+		}
+		if !isLate || time.Since(progressAt) > stallTimeout {
 			c.limit = min(c.limit, 2*c.runningCount)
 			c.limit += max(c.limit, minLimit) / limitStepDivisor
 		} else {

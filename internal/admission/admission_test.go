@@ -95,3 +95,34 @@ func TestStarvedProcessCompletesOperationsThatCanWait(t *testing.T) {
 		}
 	})
 }
+
+// Every admitted operation waits for a nested one, which is queued behind the outer ones.
+func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		var runOperation func(depth int) error
+		runOperation = func(depth int) error {
+			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
+			defer cancel()
+			if err := p.AdmitOperation(ctx); err != nil {
+				return err
+			}
+			defer p.FinishOperation()
+			if time.Sleep(operationDuration); depth == 0 {
+				return runOperation(depth + 1)
+			}
+			return nil
+		}
+		for range 200 {
+			p.operations.Go(func() {
+				for range 5 {
+					if runOperation(0) != nil {
+						p.refusedCount.Add(1)
+					}
+				}
+			})
+		}
+		if p.operations.Wait(); p.refusedCount.Load() > 0 {
+			p.t.Errorf("refusedCount=%d of 1000, expected 0", p.refusedCount.Load())
+		}
+	})
+}
