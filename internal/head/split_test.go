@@ -169,3 +169,30 @@ func TestReadSplitAvoidsKeysThatAreBeingWritten(t *testing.T) {
 		t.Errorf("separators=%q for one hot key, expected none", separators)
 	}
 }
+
+// A batch job rewrites ascending keys in wide transactions. Splits behind it would divide no load.
+func TestWideRewritesOfAscendingKeysLeaveLargePartitions(t *testing.T) {
+	const entryCount = 2000
+	p := newPartitions(t)
+	for index := range entryCount {
+		p.heads[0].Live = append(p.heads[0].Live, tree.Entry{Key: fmt.Sprintf("k%04d", index)})
+	}
+	for index := range entryCount {
+		p.environment.WallTime += uint64(microsPerSecond) / 10
+		key := fmt.Sprintf("k%04d", index)
+		h := p.heads[slices.IndexFunc(p.heads, func(h *Head) bool { return h.Keys.ContainsKey(key) })]
+		r := &Request{
+			Kind: KindCommit, RoutingKey: key, Span: keyrange.ForKey(key), Timestamp: p.environment.WallTime, MaxTimestamp: MaxTimestamp,
+			Reads: []Read{{Keys: keyrange.ForKey(key), Revision: h.Revision}}, Writes: []Write{{Operation: OperationPut, Key: key}},
+		}
+		r.Owner.Attempt = Attempt{PrimaryKey: key, BaseRevision: h.Revision}
+		binary.BigEndian.PutUint64(r.Owner.ID[:], p.environment.WallTime)
+		p.applyRequest(h, r)
+		h.Load.RecordLostRace()
+		h.Intents = []Intent{{Owner: Owner{Participants: make([]string, WideParticipantCount)}, Locks: []Lock{{Keys: r.Span}}}}
+		separators := h.PlanSplit(p.environment.Settings, p.environment.WallTime)
+		h.Intents = nil
+		p.splitHead(h, separators)
+	}
+	p.requireCount(1, entryCount/16)
+}
