@@ -77,15 +77,15 @@ func TestFailedEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newSimulatedCluster(failure)
-				cluster.sendRequests(operationGet, probeInterval)
+				cluster.sendRequests(operationGet, 2*stallTimeout)
 				if putCount := cluster.sendRequests(operationPut, 10*probeInterval); putCount != 0 {
 					t.Errorf("the failed endpoint got %d PUTs, expected 0", putCount)
 				}
-				if probeCount := cluster.sendRequests(operationGet, 10*probeInterval); probeCount < 9 || probeCount > 10 {
-					t.Errorf("the failed endpoint got %d GETs in 10 probe intervals, expected 9 or 10", probeCount)
+				if probeCount := cluster.sendRequests(operationGet, 10*probeInterval); probeCount != 10 {
+					t.Errorf("the failed endpoint got %d GETs in 10 probe intervals, expected 10", probeCount)
 				}
 				cluster.failure = nil
-				cluster.sendRequests(operationGet, 3*probeInterval)
+				cluster.sendRequests(operationGet, 2*probeInterval)
 				if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
 					t.Errorf("the recovered endpoint got %d of 300 PUTs, expected 100", putCount)
 				}
