@@ -138,6 +138,12 @@ func (h *Head) FindIntent(id tree.TransactionID) *Intent {
 	return nil
 }
 
+// HasWritesOf reports whether an attempt has tentative writes in h.
+func (h *Head) HasWritesOf(id tree.TransactionID) bool {
+	in := h.FindIntent(id)
+	return in != nil && len(in.Writes) > 0
+}
+
 // GetRemoteAppenders returns the attempts, except excluded, that have an intent to append to
 // prefix and a status object other than h. They may have committed above the clock of h.
 func (h *Head) GetRemoteAppenders(prefix string, excluded tree.TransactionID) (owners []Owner) {

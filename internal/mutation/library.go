@@ -54,6 +54,9 @@ var libraryMutations = []Mutation{
 	{"cursor-in-one-head-accepts-committed-intent", scenarios, "TestCursorInOneHeadIncludesCommittedIntent", []Edit{
 		{"internal/read/page.go", ` || len(p.observed) > 0`, ``},
 	}},
+	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
+		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
+	}},
 	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
 		{"internal/head/status.go", `> uint64(maxHoldDuration.Microseconds())`, `>= 0`},
 	}},

@@ -268,10 +268,15 @@ func (c *cluster) rewriteHead(view *partition.View) *partition.View {
 func (c *cluster) advanceWatermarks() {
 	c.t.Helper()
 	for _, view := range c.loadAllHeads() {
-		for revision := view.Revision; view.LowWatermark <= revision; {
-			time.Sleep(2 * scenario.RoundTrip)
-			view = c.rewriteHead(view)
-		}
+		c.advanceWatermark(view)
+	}
+}
+
+func (c *cluster) advanceWatermark(view *partition.View) {
+	c.t.Helper()
+	for revision := view.Revision; view.LowWatermark <= revision; {
+		time.Sleep(2 * scenario.RoundTrip)
+		view = c.rewriteHead(view)
 	}
 }
 

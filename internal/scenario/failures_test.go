@@ -174,6 +174,36 @@ func TestPausedWriterResumesAfterWatermarkPassed(t *testing.T) {
 	})
 }
 
+// The watermark passes a Prewrite whose sender has no reply. It is sent again only if it left no write.
+func TestPrewriteBelowWatermarkIsAppliedOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		hold             func(*scenario.Connection, scenario.Matcher) *scenario.Rule
+		expectedRunCount int
+	}{
+		"not applied": {(*scenario.Connection).HoldRequests, 1},
+		"applied":     {(*scenario.Connection).HoldReplies, 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				writer := c.openInstance(withLongExpiry)
+				matchPrewrite := c.matchHead(scenario.MethodPut, "b")
+				readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
+				prewrite := test.hold(writer.Connection, matchPrewrite)
+				increment := writer.startTransaction(incrementValues("a1", "a2", "b"))
+				c.waitForMatch(prewrite)
+				c.advanceWatermark(c.loadHead("b"))
+				prewrite.StopMatching()
+				readBacks.ReleaseRequests()
+				increment.requireCommit()
+				prewrite.ReleaseRequests()
+				requireEqual(c.t, "runCount", increment.runCount, test.expectedRunCount)
+				c.requireHistory("a1", "1")
+				c.requireHistory("b", "1")
+			})
+		})
+	}
+}
+
 func TestHundredsOfInstancesClaimOneSlug(t *testing.T) {
 	const instanceCount = 200
 	runInBothPlacements(t, threePartitions, func(c *cluster) {

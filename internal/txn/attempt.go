@@ -150,6 +150,11 @@ func (a *attempt) prewritePart(ctx context.Context, p *part, isStackable bool) e
 		}
 		return a.prewriteParts(ctx, parts, nil)
 	}
+	if result.Code == head.CodeBelowWatermark && result.View.Keys.ContainsRange(p.span) && !result.View.HasWritesOf(a.owner.ID) {
+		// The request can never apply, and has left no write, so a new one is safe. Starting
+		// over instead would starve a transaction that needs many busy heads at once.
+		return a.prewritePart(ctx, p, isStackable)
+	}
 	if a.recordPrewrite(p, result.Outcome) {
 		return nil
 	}
