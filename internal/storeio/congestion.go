@@ -82,7 +82,13 @@ func (t *congestionTable) scheduleGet(state *congestion) {
 func (t *congestionTable) recordGet(name string) { t.update(name, t.scheduleGet) }
 
 func (t *congestionTable) recordReply(name string) {
-	t.update(name, func(state *congestion) { state.getRate += getRateIncrement })
+	t.update(name, func(state *congestion) {
+		previousRate := state.getRate
+		state.getRate += getRateIncrement
+		if delay := time.Until(state.nextGetAt); delay > 0 { // It was chosen for the previous rate.
+			state.nextGetAt = time.Now().Add(time.Duration(float64(delay) * previousRate / state.getRate))
+		}
+	})
 }
 
 // getDelay returns the time until the next GET of name is due.
