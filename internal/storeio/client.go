@@ -179,6 +179,10 @@ func (x *exchange) receive(ctx context.Context, interrupt <-chan time.Time) (res
 		case <-interrupt:
 			return reply{err: errInterrupted}, false, nil
 		case <-ctx.Done():
+			if x.outstandingCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) && x.client.IsCongested(x.name) {
+				// Callers that have waited for their turn time out before a request is overdue.
+				x.client.congestion.recordOverload(x.name, x.sentAt)
+			}
 			return result, false, x.explainTimeout(ctx.Err())
 		case <-x.client.Tasks.GetContext().Done():
 			return result, false, failure.ErrClosed
