@@ -133,9 +133,9 @@ func (q Query) getScan() (read.Scan, error) {
 	if size := max(len(q.Prefix), len(q.Start), len(q.End), len(q.After)); size > MaxKeySize+1 {
 		return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ErrTooLarge, size, MaxKeySize+1)
 	}
-	keys := keyrange.ForPrefix(keyrange.UserNamespace + q.Prefix).Intersect(keyrange.Range{Start: keyrange.UserNamespace + q.Start})
+	keys := keyrange.ForPrefix(keyrange.UserNamespace + q.Prefix).IntersectRange(keyrange.Range{Start: keyrange.UserNamespace + q.Start})
 	if q.End != "" {
-		keys = keys.Intersect(keyrange.Range{End: keyrange.UserNamespace + q.End})
+		keys = keys.IntersectRange(keyrange.Range{End: keyrange.UserNamespace + q.End})
 	}
 	if q.After != "" {
 		keys = keys.GetRemainder(keyrange.UserNamespace+q.After, q.Reverse)

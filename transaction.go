@@ -129,7 +129,7 @@ func (tx *Tx) GetRange(query Query) ([]Entry, error) { return tx.getSource().get
 func (tx *Tx) addWrite(key string, write head.Write) {
 	var err error
 	if write.Key, err = importKey(key); err != nil {
-		tx.getTransaction().Fail(err)
+		tx.getTransaction().RecordError(err)
 		return
 	}
 	tx.getTransaction().AddWrite(write)
@@ -158,7 +158,7 @@ func (tx *Tx) CompareAndSetValue(key string, expected, value []byte) {
 // commit order. Appends do not conflict with each other. See Commit.GetAppendKey.
 func (tx *Tx) AppendValue(prefix string, value []byte) {
 	if len(prefix)+AppendSuffixSize > MaxKeySize {
-		tx.getTransaction().Fail(fmt.Errorf("%w: the prefix has %d bytes, the limit is %d", ErrTooLarge, len(prefix), MaxKeySize-AppendSuffixSize))
+		tx.getTransaction().RecordError(fmt.Errorf("%w: the prefix has %d bytes, the limit is %d", ErrTooLarge, len(prefix), MaxKeySize-AppendSuffixSize))
 		return
 	}
 	tx.addWrite(prefix, head.Write{Operation: head.OperationAppend, Value: string(value)})

@@ -37,7 +37,7 @@ func (j *importJob) readImportRecord(ctx context.Context, client *storeio.Client
 	if err == nil {
 		d.GetFixed(record.databaseID[:])
 		record.loadTime = d.GetUint()
-		err = d.Finish()
+		err = d.FinishDecoding()
 	}
 	if err != nil {
 		return record, &failure.ObjectError{Name: j.getRecordName(), Err: err}

@@ -230,8 +230,8 @@ func (b backfill) resolveVersions(ctx context.Context, records []tree.Entry) err
 		}
 		if intent := view.FindIntent(record.Transaction); intent != nil {
 			resolution := resolver.NewResolution(record.Key, head.Status{Attempt: intent.Attempt, State: head.StateCommitted, Timestamp: record.Timestamp})
-			resolution.Send(view)
-			_, err = resolution.Wait(ctx)
+			resolution.SendRequest(view)
+			_, err = resolution.WaitForOutcome(ctx)
 		}
 		return err
 	})

@@ -187,7 +187,7 @@ func runStep(ctx context.Context, e *engine.Engine, step func(context.Context) e
 		if cancel(); !errors.Is(err, ledger.ErrRetryable) {
 			return err
 		}
-		if err := background.Sleep(ctx, e.GetResolver().Settings.AddJitter(e.GetResolver().Settings.IntentExpiry)); err != nil {
+		if err := background.SleepFor(ctx, e.GetResolver().Settings.AddJitter(e.GetResolver().Settings.IntentExpiry)); err != nil {
 			return err
 		}
 	}

@@ -32,7 +32,7 @@ func (c *Counter[K]) AddBoundedValue(tx *ledger.Tx, key K, delta, minimum, maxim
 	state, records := getWriteState(tx), c.listing.records
 	internalKey, err := records.encodeKey(key)
 	if err != nil {
-		state.Transaction.Fail(err)
+		state.Transaction.RecordError(err)
 		return
 	}
 	state.Transaction.AddWrite(head.Write{Operation: head.OperationAdd, Key: internalKey, Delta: delta, Minimum: minimum, Maximum: maximum})

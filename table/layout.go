@@ -209,7 +209,7 @@ func (l layout) walkParents(ctx context.Context, source engine.Source, scan read
 			return entries, err
 		}
 		parentPrefix := l.getParentPrefix(first[0].Key)
-		keys := scan.Keys.Intersect(keyrange.ForPrefix(parentPrefix + l.infix))
+		keys := scan.Keys.IntersectRange(keyrange.ForPrefix(parentPrefix + l.infix))
 		page, err := source.GetRange(ctx, read.Scan{Keys: keys, Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
 		if err != nil {
 			return nil, err

@@ -30,7 +30,7 @@ func (l *Log[K, V]) AppendRecord(tx *ledger.Tx, stream K, event V) {
 	transaction := (*engine.Tx)(tx).GetTransaction()
 	write, err := l.records.encodeWrite(head.OperationAppend, stream, event)
 	if err != nil {
-		transaction.Fail(err)
+		transaction.RecordError(err)
 		return
 	}
 	transaction.AddWrite(write)

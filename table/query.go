@@ -74,9 +74,9 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 		}
 		bounds[index] = l.makeKey(encoded)
 	}
-	keys := keyrange.ForPrefix(bounds[0]).Intersect(keyrange.Range{Start: bounds[1]})
+	keys := keyrange.ForPrefix(bounds[0]).IntersectRange(keyrange.Range{Start: bounds[1]})
 	if len(q.End) > 0 {
-		keys = keys.Intersect(keyrange.Range{End: bounds[2]})
+		keys = keys.IntersectRange(keyrange.Range{End: bounds[2]})
 	}
 	if q.After != "" {
 		text, hasMarker := strings.CutPrefix(string(q.After), positionMarker)

@@ -113,7 +113,7 @@ func (t *Table[K, V]) addWrite(tx *ledger.Tx, operation head.Operation, key K, v
 	state := getWriteState(tx)
 	write, err := t.listing.records.encodeWrite(operation, key, value)
 	if err != nil {
-		state.Transaction.Fail(err)
+		state.Transaction.RecordError(err)
 		return
 	}
 	state.addRecordWrite(t.declaration, write)

@@ -71,7 +71,7 @@ func (c *Controller) AdmitOperation(ctx context.Context) error {
 	c.mutex.Lock()
 	if c.runningCount >= minLimit && !c.isProbing {
 		c.isProbing = true
-		c.tasks.Start(c.adjustLimit)
+		c.tasks.StartGoroutine(c.adjustLimit)
 	}
 	if c.waiters.Len() == 0 && c.hasCapacityLocked() {
 		c.runningCount++

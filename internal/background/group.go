@@ -46,9 +46,9 @@ func (g *Group) IsDraining() bool {
 	}
 }
 
-// Start runs work that Close cancels without draining it. After Close, work
+// StartGoroutine runs work that Close cancels without draining it. After Close, work
 // runs with a cancelled context.
-func (g *Group) Start(work func(ctx context.Context)) {
+func (g *Group) StartGoroutine(work func(ctx context.Context)) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ctx.Err() != nil {
@@ -61,7 +61,7 @@ func (g *Group) Start(work func(ctx context.Context)) {
 // StartTask runs work, for at most timeout, and lets it finish during Close.
 func (g *Group) StartTask(timeout time.Duration, work func(ctx context.Context)) {
 	g.BeginTask()
-	g.Start(func(ctx context.Context) {
+	g.StartGoroutine(func(ctx context.Context) {
 		defer g.EndTask()
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
@@ -78,9 +78,9 @@ func (g *Group) BeginTask() bool {
 }
 
 // EndTask ends a BeginTask.
-func (g *Group) EndTask() { g.update(func() { g.taskCount-- }) }
+func (g *Group) EndTask() { g.updateState(func() { g.taskCount-- }) }
 
-func (g *Group) update(change func()) {
+func (g *Group) updateState(change func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	change()
@@ -96,7 +96,7 @@ func (g *Group) update(change func()) {
 // Close waits for the tasks until ctx ends, then cancels every goroutine and
 // waits for it. It returns the error of ctx if tasks were cut short.
 func (g *Group) Close(ctx context.Context) (err error) {
-	g.update(func() {
+	g.updateState(func() {
 		if !g.isDraining {
 			g.isDraining = true
 			close(g.draining)
@@ -107,17 +107,17 @@ func (g *Group) Close(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	g.update(g.cancel)
+	g.updateState(g.cancel)
 	g.goroutines.Wait()
 	return err
 }
 
-// Sleep waits for duration, or returns the error of ctx.
-func Sleep(ctx context.Context, duration time.Duration) error {
+// SleepFor waits for duration, or returns the error of ctx.
+func SleepFor(ctx context.Context, duration time.Duration) error {
 	return SleepUnless(ctx, duration, nil)
 }
 
-// SleepUnless is Sleep that also ends when interrupt delivers.
+// SleepUnless is SleepFor that also ends when interrupt delivers.
 func SleepUnless(ctx context.Context, duration time.Duration, interrupt <-chan struct{}) error {
 	timer := time.NewTimer(duration)
 	defer timer.Stop()
@@ -129,8 +129,8 @@ func SleepUnless(ctx context.Context, duration time.Duration, interrupt <-chan s
 	return ctx.Err()
 }
 
-// Notify signals a channel with capacity 1, unless a signal is already waiting.
-func Notify(channel chan<- struct{}) {
+// NotifyChannel signals a channel with capacity 1, unless a signal is already waiting.
+func NotifyChannel(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

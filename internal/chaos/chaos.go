@@ -145,7 +145,7 @@ func (r *run) recordHistory(ctx context.Context) ([]*checker.Operation, error) {
 	fmt.Fprintln(r.options.Progress, "faults have ended; checking recovery and reading the final state")
 	driver.RunRecovery()
 	r.killInstances(instanceCount)
-	if err := background.Sleep(ctx, lateWriteTimeout); err != nil {
+	if err := background.SleepFor(ctx, lateWriteTimeout); err != nil {
 		return nil, err
 	}
 	driver.ReadFinalState(instanceCount)
@@ -199,7 +199,7 @@ func (r *run) runLoad(ctx context.Context, driver *workload.Driver) error {
 			return nil
 		})
 	}
-	for startTime := time.Now(); background.Sleep(loadCtx, progressInterval) == nil; {
+	for startTime := time.Now(); background.SleepFor(loadCtx, progressInterval) == nil; {
 		fmt.Fprintf(r.options.Progress, "%v: %d operations, %d faults\n",
 			time.Since(startTime).Round(time.Second), len(driver.GetHistory()), r.countFaults())
 	}

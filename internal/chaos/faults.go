@@ -31,7 +31,7 @@ func (r *run) injectFaults(ctx context.Context, random workload.Random, faults [
 	maxGap := min(maxFaultGap, r.options.Duration/3+1)
 	for {
 		for _, index := range random.Perm(len(faults)) {
-			if background.Sleep(ctx, time.Duration(random.Int64N(int64(maxGap)))) != nil {
+			if background.SleepFor(ctx, time.Duration(random.Int64N(int64(maxGap)))) != nil {
 				return nil
 			}
 			r.mutex.Lock()

@@ -88,7 +88,7 @@ func (p *proxy) forwardConnection(client net.Conn, targetAddress string) {
 	}()
 	_, _ = io.Copy(&delayedWriter{ctx, p, &p.requestReleaseTime, server}, client)
 	// A request that was held still takes effect after its sender has left.
-	_ = background.Sleep(ctx, time.Second)
+	_ = background.SleepFor(ctx, time.Second)
 }
 
 // delayedWriter writes no earlier than releaseTime, which the proxy's mutex guards.
@@ -104,7 +104,7 @@ func (w *delayedWriter) Write(data []byte) (int, error) {
 	delay := time.Until(*w.releaseTime)
 	w.proxy.mutex.Unlock()
 	if delay > 0 {
-		if err := background.Sleep(w.ctx, delay); err != nil {
+		if err := background.SleepFor(w.ctx, delay); err != nil {
 			return 0, err
 		}
 	}

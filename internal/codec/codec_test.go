@@ -65,7 +65,7 @@ func FuzzPrimitivesRoundTrip(f *testing.F) {
 		e.PutInt(signed)
 		e.PutString(text)
 		d := NewDecoder(string(e.Bytes))
-		if d.GetUint() != unsigned || d.GetDelta(base) != unsigned || d.GetInt() != signed || d.GetString() != text || d.Finish() != nil {
+		if d.GetUint() != unsigned || d.GetDelta(base) != unsigned || d.GetInt() != signed || d.GetString() != text || d.FinishDecoding() != nil {
 			t.Fatalf("unsigned=%d base=%d signed=%d text=%q: the decoded values differ", unsigned, base, signed, text)
 		}
 	})

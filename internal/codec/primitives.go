@@ -56,7 +56,7 @@ func PutList[T any](e *Encoder, items []T, putItem func(*Encoder, T)) {
 }
 
 // Decoder reads primitives. Its strings share the payload's memory. After the
-// first failure every method returns a zero value, and Finish reports the failure.
+// first failure every method returns a zero value, and FinishDecoding reports the failure.
 type Decoder struct {
 	rest string
 	err  error
@@ -68,17 +68,17 @@ func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload} }
 // GetRemainingSize returns the count of unread bytes.
 func (d *Decoder) GetRemainingSize() int { return len(d.rest) }
 
-// Fail records that the payload is corrupt.
-func (d *Decoder) Fail(reason string) {
+// RecordError records that the payload is corrupt.
+func (d *Decoder) RecordError(reason string) {
 	if d.err == nil {
 		d.rest, d.err = "", fmt.Errorf("%w: %s", failure.ErrCorrupt, reason)
 	}
 }
 
-// Finish returns ErrCorrupt if decoding failed or bytes remain.
-func (d *Decoder) Finish() error {
+// FinishDecoding returns ErrCorrupt if decoding failed or bytes remain.
+func (d *Decoder) FinishDecoding() error {
 	if d.rest != "" {
-		d.Fail("trailing bytes")
+		d.RecordError("trailing bytes")
 	}
 	return d.err
 }
@@ -94,7 +94,7 @@ func (d *Decoder) GetUint() uint64 {
 			return value
 		}
 	}
-	d.Fail("invalid varint")
+	d.RecordError("invalid varint")
 	return 0
 }
 
@@ -136,7 +136,7 @@ func (d *Decoder) GetRange() keyrange.Range {
 func (d *Decoder) GetCount(minItemSize int) int {
 	count := d.GetUint()
 	if count > uint64(len(d.rest)/minItemSize) {
-		d.Fail("list length exceeds the payload")
+		d.RecordError("list length exceeds the payload")
 		return 0
 	}
 	return int(count)
@@ -144,7 +144,7 @@ func (d *Decoder) GetCount(minItemSize int) int {
 
 func (d *Decoder) getBytes(length uint64) string {
 	if length > uint64(len(d.rest)) {
-		d.Fail("truncated payload")
+		d.RecordError("truncated payload")
 		return ""
 	}
 	value := d.rest[:length]

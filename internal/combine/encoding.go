@@ -42,7 +42,7 @@ func decodeContent(kind codec.Kind, body []byte) content {
 	decoded := content{d.GetUint(), d.GetUint(), d.GetUint(), codec.GetList(d, func(d *codec.Decoder) entry {
 		return entry{d.GetUint(), head.GetRequest(d)}
 	})}
-	if d.Finish() != nil {
+	if d.FinishDecoding() != nil {
 		return content{}
 	}
 	return decoded

@@ -35,7 +35,7 @@ const (
 func (g *group) watchLease(ctx context.Context) {
 	var seen objectstore.Object
 	var seenAt time.Time
-	for pause := time.Duration(0); g.continueWatching(background.Sleep(ctx, pause)); {
+	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
 		requestedAt := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, leaseTimeout)
 		current, err := g.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
@@ -58,12 +58,12 @@ func (g *group) watchLease(ctx context.Context) {
 }
 
 func (s *Service) wasStarved() (wasStarved bool) {
-	s.update(func() { wasStarved = !s.starvedAt.IsZero() && time.Since(s.starvedAt) < resignationMemory })
+	s.updateState(func() { wasStarved = !s.starvedAt.IsZero() && time.Since(s.starvedAt) < resignationMemory })
 	return wasStarved
 }
 
 func (g *group) continueWatching(err error) (isWatching bool) {
-	g.update(func() {
+	g.updateState(func() {
 		g.isWatching = err == nil && g.role == nil && len(g.outbox.postings) > 0
 		isWatching = g.isWatching
 	})
@@ -72,7 +72,7 @@ func (g *group) continueWatching(err error) (isWatching bool) {
 
 func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 	if g.Settings.DeclineCombinerRole || g.Tasks.IsDraining() {
-		g.update(func() { g.unservedAt = time.Now() })
+		g.updateState(func() { g.unservedAt = time.Now() })
 		g.onChange()
 		return nil
 	}
@@ -82,10 +82,10 @@ func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 	}
 	g.Telemetry.CountEvent(telemetry.CombineTakeover)
 	r := newRole(g)
-	g.update(func() { g.role = r })
+	g.updateState(func() { g.role = r })
 	g.onChange()
 	g.Tasks.BeginTask() // Close waits for the resignation.
-	g.Tasks.Start(func(ctx context.Context) {
+	g.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer g.Tasks.EndTask()
 		r.keepLease(ctx, eTag)
 	})
@@ -104,7 +104,7 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 // waitForHeartbeat reports whether the instance should stay the combiner.
 func (r *role) waitForHeartbeat(ctx context.Context) bool {
 	dueAt := time.Now().Add(heartbeatPause)
-	if background.Sleep(ctx, heartbeatPause) != nil {
+	if background.SleepFor(ctx, heartbeatPause) != nil {
 		return false
 	}
 	// One long pause is over by now, and says little about the next seconds.
@@ -113,20 +113,20 @@ func (r *role) waitForHeartbeat(ctx context.Context) bool {
 		return true
 	}
 	r.Telemetry.CountEvent(telemetry.CombineStarved)
-	r.update(func() { r.starvedAt = time.Now() })
+	r.updateState(func() { r.starvedAt = time.Now() })
 	return false
 }
 
 // keepLease runs the role until another instance takes over, the group is idle, or the instance closes or is short of CPU.
 func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	roleContext, stop := context.WithCancel(ctx)
-	r.Tasks.Start(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
+	r.Tasks.StartGoroutine(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
 	isOwn := true
 	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.ScaleDelay(idleDelay) {
 		eTag, isOwn, _ = r.swapLease(ctx, eTag, r.instanceID) // After an error, a writer takes over.
 	}
 	stop()
-	r.update(func() { r.role = nil })
+	r.updateState(func() { r.role = nil })
 	r.onChange()
 	if isOwn {
 		_, _, _ = r.swapLease(ctx, eTag, 0) // If this fails, the lease stalls.

@@ -57,9 +57,9 @@ type Posting struct {
 // GetGroup returns the group of the outbox.
 func (p *Posting) GetGroup() uint64 { return p.group.number }
 
-// Withdraw leaves the request out of later versions of the outbox. It may still be applied.
-func (p *Posting) Withdraw() {
-	p.group.update(func() {
+// WithdrawRequest leaves the request out of later versions of the outbox. It may still be applied.
+func (p *Posting) WithdrawRequest() {
+	p.group.updateState(func() {
 		p.group.outbox.postings = slices.DeleteFunc(p.group.outbox.postings, func(other *Posting) bool { return other == p })
 	})
 }
@@ -79,7 +79,7 @@ func (s *Service) PostRequests(number uint64, requests []*head.Request) []*Posti
 	g.startWritingLocked()
 	if !g.isWatching {
 		g.isWatching = true
-		s.Tasks.Start(g.watchLease)
+		s.Tasks.StartGoroutine(g.watchLease)
 	}
 	return postings
 }
@@ -104,7 +104,7 @@ func (s *Service) NoticeGroup(number uint64) {
 func (g *group) startWritingLocked() {
 	if !g.outbox.isWriting {
 		g.outbox.isWriting = true
-		g.Tasks.Start(g.writeOutbox)
+		g.Tasks.StartGoroutine(g.writeOutbox)
 	}
 }
 
@@ -117,7 +117,7 @@ func (g *group) writeOutbox(ctx context.Context) {
 			g.logFailure(stepContext, "write outbox", err) // Senders post again.
 		}
 		cancel()
-		g.update(func() {
+		g.updateState(func() {
 			isDone = err != nil || !g.outbox.isDirty
 			g.outbox.isWriting, g.outbox.hasSlot = !isDone, g.outbox.name != ""
 		})
@@ -133,7 +133,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		}
 	}
 	var entries []entry
-	g.update(func() {
+	g.updateState(func() {
 		for _, posting := range box.postings {
 			entries = append(entries, posting.entry)
 		}
@@ -154,7 +154,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		if decodeContent(codec.KindOutbox, current.Body).owner != g.instanceID {
 			box.name, box.hasLostSlot = "", true
 		}
-		g.update(func() { box.isDirty = true })
+		g.updateState(func() { box.isDirty = true })
 	} else if number := box.number; isNew {
 		g.ownedSlot.Store(&number)
 	}

@@ -62,7 +62,7 @@ func newRole(g *group) *role {
 }
 
 func (r *role) getIdleDuration() (duration time.Duration) {
-	r.update(func() { duration = time.Since(r.receivedAt) })
+	r.updateState(func() { duration = time.Since(r.receivedAt) })
 	return duration
 }
 
@@ -111,21 +111,21 @@ func (s *Service) AssignGroup(h *head.Head) {
 // pollOutboxes pipelines LISTs until roleContext ends. Reads that have begun go on under ctx.
 func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 	if r.Settings.OutboxGetInterval > 0 {
-		r.Tasks.Start(func(context.Context) { r.getKnownOutboxes(roleContext, ctx) })
+		r.Tasks.StartGoroutine(func(context.Context) { r.getKnownOutboxes(roleContext, ctx) })
 	}
 	for {
 		var interval time.Duration
-		r.update(func() {
+		r.updateState(func() {
 			interval = time.Duration(float64(time.Second) / max(r.getRateLocked()*listsPerRequest, 1))
 			if r.listCount < maxListCount {
 				r.listCount++
-				r.Tasks.Start(func(context.Context) { r.listOutboxes(ctx) })
+				r.Tasks.StartGoroutine(func(context.Context) { r.listOutboxes(ctx) })
 			}
 		})
 		if interval = min(max(interval, r.Settings.MinListInterval), maxListInterval); r.Settings.OutboxGetInterval > 0 {
 			interval = discoveryInterval
 		}
-		if background.Sleep(roleContext, interval) != nil {
+		if background.SleepFor(roleContext, interval) != nil {
 			return
 		}
 	}
@@ -133,11 +133,11 @@ func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 
 // getKnownOutboxes reads every outbox that a LIST has shown, once per OutboxGetInterval.
 func (r *role) getKnownOutboxes(roleContext, ctx context.Context) {
-	for background.Sleep(roleContext, r.Settings.OutboxGetInterval) == nil {
-		r.update(func() {
+	for background.SleepFor(roleContext, r.Settings.OutboxGetInterval) == nil {
+		r.updateState(func() {
 			for _, name := range slices.Sorted(maps.Keys(r.slots)) {
 				state := r.slots[name]
-				r.Tasks.Start(func(context.Context) { r.readOutbox(ctx, name, state, true) })
+				r.Tasks.StartGoroutine(func(context.Context) { r.readOutbox(ctx, name, state, true) })
 			}
 		})
 	}
@@ -159,7 +159,7 @@ func (r *role) listOutboxes(ctx context.Context) {
 			r.slots[object.Name] = state
 		}
 		if state.addETag(object.ETag) {
-			r.Tasks.Start(func(context.Context) { r.readOutbox(ctx, object.Name, state, isFirstList) })
+			r.Tasks.StartGoroutine(func(context.Context) { r.readOutbox(ctx, object.Name, state, isFirstList) })
 		}
 	}
 }
@@ -186,7 +186,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	}
 	box := decodeContent(codec.KindOutbox, object.Body)
 	var requests []*head.Request
-	r.update(func() {
+	r.updateState(func() {
 		// An outbox from before the role is mostly settled requests, or those of a dead
 		// instance. If its clock is only wrong, its owner posts again.
 		if isUnprompted && head.GetDistance(r.GetHintMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {

@@ -106,7 +106,7 @@ func (s *Service) IsCombiner() bool {
 	return false
 }
 
-func (s *Service) update(change func()) {
+func (s *Service) updateState(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()

@@ -45,7 +45,7 @@ func (r *Resolver) pollStatus(ctx context.Context, attempt head.Attempt, interva
 	replies, outstandingCount := make(chan reply, maxPollCount), 0
 	startPoll := func() {
 		outstandingCount++
-		r.Tasks.Start(func(context.Context) {
+		r.Tasks.StartGoroutine(func(context.Context) {
 			// The waiters of one process share their GETs.
 			status, _, err := r.loadStatus(ctx, attempt, partition.Freshness{MaxAge: interval * 3 / 4})
 			replies <- reply{status, err}

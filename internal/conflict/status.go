@@ -167,9 +167,9 @@ func (r *Resolver) NewResolution(key string, status head.Status) *partition.Subm
 // before it returns. In the background, it continues in the heads that keys has been split into.
 func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, status head.Status) {
 	submission := r.NewResolution(keys.Start, status)
-	submission.Send(view)
+	submission.SendRequest(view)
 	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-		result, err := submission.Wait(ctx)
+		result, err := submission.WaitForOutcome(ctx)
 		if err != nil || result.View.Keys.ContainsRange(keys) {
 			return // Whoever finds the intent later resolves it.
 		}

@@ -114,7 +114,7 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 		if !isSuspect || !r.addSuspect(&owner) {
 			continue
 		}
-		r.Tasks.Start(func(ctx context.Context) {
+		r.Tasks.StartGoroutine(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 			defer cancel()
 			if err := r.cleanUpIntent(ctx, view.Keys.Start, &owner); err != nil && ctx.Err() == nil && !r.Tasks.IsDraining() {
@@ -141,7 +141,7 @@ func (r *Resolver) addSuspect(owner *head.Owner) bool {
 // outlasts another expiry on the local clock. A wrong wall clock therefore
 // never makes a reader abort a running transaction.
 func (r *Resolver) cleanUpIntent(ctx context.Context, start string, owner *head.Owner) error {
-	if err := background.Sleep(ctx, toDuration(owner.Expiry)); err != nil {
+	if err := background.SleepFor(ctx, toDuration(owner.Expiry)); err != nil {
 		return err
 	}
 	view, err := r.LoadHead(ctx, start, r.RequireFresh())
@@ -159,8 +159,8 @@ func (r *Resolver) ClearIntent(ctx context.Context, view *partition.View, owner 
 		return err
 	}
 	resolution := r.NewResolution(view.Keys.Start, status)
-	resolution.Send(view)
-	result, err := resolution.Wait(ctx)
+	resolution.SendRequest(view)
+	result, err := resolution.WaitForOutcome(ctx)
 	if err == nil && (wasPending || result.WasNeeded) {
 		r.startResolvingParticipants(owner, status)
 	}

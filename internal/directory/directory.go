@@ -194,7 +194,7 @@ func (d *Directory) loadPageOnce(ctx context.Context, p *page) error {
 		}
 		if outstanding == nil {
 			_, err := d.loadPage(ctx, start)
-			d.update(func() {
+			d.updateState(func() {
 				close(p.firstLoad)
 				p.firstLoad = nil
 			})
@@ -208,7 +208,7 @@ func (d *Directory) loadPageOnce(ctx context.Context, p *page) error {
 	}
 }
 
-func (d *Directory) update(change func()) {
+func (d *Directory) updateState(change func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	change()
@@ -242,7 +242,7 @@ func (d *Directory) loadPage(ctx context.Context, start string) (listing, error)
 	loaded.loadedAt = time.Now()
 	if d.loadedCount >= prefetchThreshold && !d.isPrefetching {
 		d.isPrefetching = true
-		d.client.Tasks.Start(d.prefetchPages)
+		d.client.Tasks.StartGoroutine(d.prefetchPages)
 	}
 	return stored, nil
 }

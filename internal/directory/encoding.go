@@ -36,9 +36,9 @@ func decodeListing(kind codec.Kind, name, firstStart string, object objectstore.
 		d.GetFixed(content.databaseID[:])
 		content.revision, content.end, content.starts = d.GetUint(), d.GetString(), codec.GetList(d, (*codec.Decoder).GetString)
 		if len(content.starts) == 0 || content.starts[0] != firstStart || !slices.IsSorted(content.starts) {
-			d.Fail("invalid start keys")
+			d.RecordError("invalid start keys")
 		}
-		err = d.Finish()
+		err = d.FinishDecoding()
 	}
 	if err != nil {
 		return listing{}, &failure.ObjectError{Name: name, Err: err}

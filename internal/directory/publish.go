@@ -86,7 +86,7 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 			starts = starts[count:]
 			continue
 		}
-		if err := background.Sleep(ctx, d.client.Settings.AddJitter(publishBackoff<<tryCount)); err != nil {
+		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(publishBackoff<<tryCount)); err != nil {
 			return err
 		}
 		tryCount++

@@ -50,14 +50,14 @@ func (d *Directory) refreshPage(ctx context.Context, owner *page, start string, 
 	}
 	_, isStored := slices.BinarySearch(stored.starts, start)
 	var needsRepair bool
-	d.update(func() {
+	d.updateState(func() {
 		needsRepair = err == nil && !isStored && !owner.isRepairing
 		owner.isRefreshing, owner.isRepairing = false, owner.isRepairing || needsRepair
 	})
 	if !needsRepair {
 		return err
 	}
-	defer d.update(func() { owner.isRepairing = false })
+	defer d.updateState(func() { owner.isRepairing = false })
 	if err := background.SleepUnless(ctx, d.client.Settings.AddJitter(repairDelay), d.client.Tasks.GetDraining()); err != nil {
 		return err
 	}

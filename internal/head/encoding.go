@@ -83,9 +83,9 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
-		d.Fail("the key range belongs to another head")
+		d.RecordError("the key range belongs to another head")
 	}
-	if err := d.Finish(); err != nil {
+	if err := d.FinishDecoding(); err != nil {
 		return nil, 0, err
 	}
 	const recordSize, fixedSize = 96, 2048
@@ -138,7 +138,7 @@ func putStatus(e *codec.Encoder, status Status, clock uint64) {
 func getStatus(d *codec.Decoder, clock uint64) Status {
 	status := Status{Attempt: GetAttempt(d), State: State(d.GetByte()), Rejection: getRejection(d), Timestamp: d.GetDelta(clock)}
 	if status.State > StateAborted {
-		d.Fail("unknown transaction state")
+		d.RecordError("unknown transaction state")
 	}
 	return status
 }

@@ -78,7 +78,7 @@ func FuzzGetRequest(f *testing.F) {
 		if !fuzztest.CheckDecoder(t, len(payload), failure.ErrCorrupt, func() error {
 			d := codec.NewDecoder(payload)
 			request = GetRequest(d)
-			return d.Finish()
+			return d.FinishDecoding()
 		}) {
 			return
 		}

@@ -82,9 +82,9 @@ func (w *TentativeWrite) getRoutingKey() string {
 	return w.Key
 }
 
-func (w *TentativeWrite) overlaps(keys keyrange.Range, minTimestamp uint64) bool {
+func (w *TentativeWrite) overlapsRange(keys keyrange.Range, minTimestamp uint64) bool {
 	if w.IsAppend {
-		return keys.EndsAfter(w.Key) && getAppendRange(w.Key, minTimestamp).Overlaps(keys)
+		return keys.EndsAfter(w.Key) && getAppendRange(w.Key, minTimestamp).OverlapsRange(keys)
 	}
 	return keys.ContainsKey(w.Key)
 }
@@ -99,12 +99,12 @@ func (w *TentativeWrite) makeEntry(id tree.TransactionID, timestamp uint64) tree
 
 // HasWriteIn reports whether the intent may create a version in keys.
 func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
-	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlaps(keys, in.MinTimestamp) })
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
 }
 
 // HasAppendIn reports whether the intent may append in keys.
 func (in *Intent) HasAppendIn(keys keyrange.Range) bool {
-	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.overlaps(keys, in.MinTimestamp) })
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.overlapsRange(keys, in.MinTimestamp) })
 }
 
 // IsStackable reports whether other attempts may write the intent's keys before it commits.
@@ -122,9 +122,9 @@ func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []t
 	return entries
 }
 
-// Invalidates reports whether read can never be validated again, given that in is
+// InvalidatesRead reports whether read can never be validated again, given that in is
 // an intent at revision and its attempt has committed at timestamp.
-func (in *Intent) Invalidates(read Read, revision, timestamp uint64) bool {
+func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
 	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && len(in.GetEntries(read.Keys, timestamp)) > 0
 }
 
@@ -195,7 +195,7 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	for index := range r.Writes {
 		write := &r.Writes[index]
 		target := TentativeWrite{Key: write.Key, IsAppend: write.Operation == OperationAppend}
-		if slices.ContainsFunc(in.Locks, func(lock Lock) bool { return target.overlaps(lock.Keys, minTimestamp) }) {
+		if slices.ContainsFunc(in.Locks, func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
 			return true
 		}
 		if !target.IsAppend && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
@@ -210,7 +210,7 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 
 func (in *Intent) conflictsWithLock(lock Lock) bool {
 	return !lock.IsAdvisory && in.HasWriteIn(lock.Keys) || slices.ContainsFunc(in.Locks, func(other Lock) bool {
-		return (lock.IsExclusive || other.IsExclusive) && (!lock.IsAdvisory || other.IsAdvisory) && other.Keys.Overlaps(lock.Keys)
+		return (lock.IsExclusive || other.IsExclusive) && (!lock.IsAdvisory || other.IsAdvisory) && other.Keys.OverlapsRange(lock.Keys)
 	})
 }
 
@@ -250,7 +250,7 @@ func (h *Head) resolveIntent(status Status) {
 func restrictIntents(intents []Intent, keys keyrange.Range) (restricted []Intent) {
 	for _, in := range intents {
 		in.Writes = slices.DeleteFunc(slices.Clone(in.Writes), func(w TentativeWrite) bool { return !keys.ContainsKey(w.getRoutingKey()) })
-		in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !keys.Overlaps(lock.Keys) })
+		in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !keys.OverlapsRange(lock.Keys) })
 		if len(in.Writes)+len(in.Locks) > 0 {
 			restricted = append(restricted, in)
 		}

@@ -110,7 +110,7 @@ func DecodeReference(value string) (reference Reference, err error) {
 	d := codec.NewDecoder(value)
 	reference.ID = tree.GetObjectID(d)
 	d.GetFixed(reference.Digest[:])
-	return reference, d.Finish()
+	return reference, d.FinishDecoding()
 }
 
 // DecodeValue returns the value in body, which must be the object that r names.
@@ -159,5 +159,5 @@ func DecodeExternalValue(body []byte) (ExternalValue, error) {
 		return ExternalValue{}, err
 	}
 	value := ExternalValue{d.GetString(), d.GetBool(), d.GetUint(), d.GetString()}
-	return value, d.Finish()
+	return value, d.FinishDecoding()
 }

@@ -47,7 +47,7 @@ func GetRequest(d *codec.Decoder) *Request {
 		r.Edit = getEdit(d)
 	}
 	if r.Kind >= kindCount || (r.Kind == KindInstallFlush || r.Kind == KindSplit) && len(r.Edit.Pieces) == 0 {
-		d.Fail("invalid request")
+		d.RecordError("invalid request")
 	}
 	return r
 }
@@ -86,7 +86,7 @@ func getWrite(d *codec.Decoder) Write {
 		write.Sequence = d.GetUint()
 	default:
 		if write.Operation >= operationCount {
-			d.Fail("unknown operation")
+			d.RecordError("unknown operation")
 		}
 	}
 	return write

@@ -93,7 +93,7 @@ func (s *Sampling) getSampledRate(wallTime uint64) float64 {
 func (s *Sampling) getSampledShare(keys keyrange.Range) float64 {
 	count := 0
 	for _, span := range s.Samples {
-		if span.Overlaps(keys) {
+		if span.OverlapsRange(keys) {
 			count++
 		}
 	}

@@ -161,7 +161,7 @@ func (h *Head) joinSmallPieces(separators []string, minEntryCount float64) (kept
 func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime uint64) []string {
 	isWritten := func(string) bool { return false }
 	if len(h.Live) > 0 && h.Load.GetRate() >= settings.SplitRate && GetDistance(wallTime, h.Load.UpdatedAt) < maxInterval {
-		isWritten = keyrange.ForKey(h.Live[0].Key).Extend(keyrange.ForKey(h.Live[len(h.Live)-1].Key)).ContainsKey
+		isWritten = keyrange.ForKey(h.Live[0].Key).ExtendRange(keyrange.ForKey(h.Live[len(h.Live)-1].Key)).ContainsKey
 	}
 	var samples []sample
 	for index, key := range keys {
@@ -220,7 +220,7 @@ func findSeparators(samples []sample, pieceCount int) []string {
 				best, bestIndex, bestCost = separator, index, cost
 			}
 		}
-		covered = covered.Extend(next)
+		covered = covered.ExtendRange(next)
 	}
 	if best == "" {
 		return nil

@@ -38,7 +38,7 @@ func (p *partitions) commitAtRate(rate int, duration time.Duration, getKeys func
 		r.Owner.Attempt = Attempt{PrimaryKey: keys[0], BaseRevision: h.Revision}
 		binary.BigEndian.PutUint64(r.Owner.ID[:], p.environment.WallTime)
 		for _, key := range keys {
-			r.Writes, r.Span = append(r.Writes, Write{Operation: p.operation, Key: key}), r.Span.Extend(keyrange.ForKey(key))
+			r.Writes, r.Span = append(r.Writes, Write{Operation: p.operation, Key: key}), r.Span.ExtendRange(keyrange.ForKey(key))
 		}
 		p.applyRequest(h, r)
 		h.Load.RecordLostRace()

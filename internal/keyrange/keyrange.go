@@ -51,11 +51,11 @@ func (r Range) ContainsRange(other Range) bool {
 	return other.Start >= r.Start && (r.End == "" || other.End != "" && other.End <= r.End)
 }
 
-// Overlaps reports whether a key is in both ranges.
-func (r Range) Overlaps(other Range) bool { return !r.Intersect(other).IsEmpty() }
+// OverlapsRange reports whether a key is in both ranges.
+func (r Range) OverlapsRange(other Range) bool { return !r.IntersectRange(other).IsEmpty() }
 
-// Intersect returns the keys that are in both ranges.
-func (r Range) Intersect(other Range) Range {
+// IntersectRange returns the keys that are in both ranges.
+func (r Range) IntersectRange(other Range) Range {
 	r.Start = max(r.Start, other.Start)
 	if other.End != "" && r.EndsAfter(other.End) {
 		r.End = other.End
@@ -63,8 +63,8 @@ func (r Range) Intersect(other Range) Range {
 	return r
 }
 
-// Extend returns the smallest range that contains both ranges.
-func (r Range) Extend(other Range) Range {
+// ExtendRange returns the smallest range that contains both ranges.
+func (r Range) ExtendRange(other Range) Range {
 	r.Start = min(r.Start, other.Start)
 	if r.End != "" && other.EndsAfter(r.End) {
 		r.End = other.End
@@ -75,9 +75,9 @@ func (r Range) Extend(other Range) Range {
 // GetRemainder returns the part of r that follows key in scan order.
 func (r Range) GetRemainder(key string, reverse bool) Range {
 	if reverse {
-		return r.Intersect(Range{End: key})
+		return r.IntersectRange(Range{End: key})
 	}
-	return r.Intersect(Range{Start: key + "\x00"})
+	return r.IntersectRange(Range{Start: key + "\x00"})
 }
 
 // FindSeparator returns the shortest key s with lower < s <= upper. It requires

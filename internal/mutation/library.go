@@ -161,7 +161,7 @@ var libraryMutations = []Mutation{
 		{"internal/partition/manager.go", `view = selectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
-		{"internal/partition/fetch.go", ` && freshness.accepts(outstanding.sequence, outstanding.requestedAt)`, ``},
+		{"internal/partition/fetch.go", ` && freshness.acceptsRequest(outstanding.sequence, outstanding.requestedAt)`, ``},
 	}},
 	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
 		{"internal/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},

@@ -36,7 +36,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `s.snapshot != nil || len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
 	}},
 	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
-		{"internal/partition/queue.go", `if current.FindOutcome(t.request).Code == head.CodeNotApplied {`, `if t.request.Kind == head.KindCommit && !t.mayApply { t.finish(Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: current}, nil) } else if current.FindOutcome(t.request).Code == head.CodeNotApplied {`},
+		{"internal/partition/queue.go", `if current.FindOutcome(t.request).Code == head.CodeNotApplied {`, `if t.request.Kind == head.KindCommit && !t.mayApply { t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: current}, nil) } else if current.FindOutcome(t.request).Code == head.CodeNotApplied {`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
 		{"internal/txn/attempt.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
@@ -117,7 +117,7 @@ var modelMutations = []Mutation{
 		{"internal/head/apply.go", `!h.Keys.ContainsRange(r.Span)`, `false`},
 	}},
 	{"split-keeps-range-lock-at-start-key", scenarios, "TestRangeLockCoversBothSidesOfSplit", []Edit{
-		{"internal/head/intent.go", `return !keys.Overlaps(lock.Keys)`, `return !keys.ContainsKey(lock.Keys.Start)`},
+		{"internal/head/intent.go", `return !keys.OverlapsRange(lock.Keys)`, `return !keys.ContainsKey(lock.Keys.Start)`},
 	}},
 	{"retry-blocked-prewrite-with-new-id", scenarios, "TestBlockedPrewriteIsNotAppliedAgainFromOutbox", []Edit{
 		{"internal/partition/submission.go", `s.ticket = newTicket(s.request)`, `if s.ticket != nil && s.ticket.result.Code == head.CodeBlocked { renamed := *s.request; renamed.ID++; s.request = &renamed }; s.ticket = newTicket(s.request)`},

@@ -50,7 +50,7 @@ func (m *Manager) receiveRequests(ctx context.Context, requests []*head.Request,
 		if request.Prerequisite.RequestID == 0 {
 			m.enqueueRemoteRequest(view, request)
 		} else if code := view.FindOutcome(request).Code; code == head.CodeNotApplied || code == head.CodeBlocked {
-			m.Tasks.Start(func(ctx context.Context) { m.completeEarlyCommit(ctx, view, *request) })
+			m.Tasks.StartGoroutine(func(ctx context.Context) { m.completeEarlyCommit(ctx, view, *request) })
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (m *Manager) wakeQueues() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, q := range m.queues {
-		background.Notify(q.wake)
+		background.NotifyChannel(q.wake)
 	}
 }
 
@@ -138,7 +138,7 @@ func (q *queue) isLate(t *ticket) bool {
 
 func (t *ticket) withdrawPosting() {
 	if t.posting != nil {
-		t.posting.Withdraw()
+		t.posting.WithdrawRequest()
 		t.posting = nil
 	}
 }

@@ -26,7 +26,7 @@ func (m *Manager) PostEarlyCommit(group uint64, request *head.Request) *combine.
 	return m.combiner.PostRequests(group, []*head.Request{request})[0]
 }
 
-// AdoptPosting makes the next Send wait for an early Commit, instead of posting the same Commit again.
+// AdoptPosting makes the next SendRequest wait for an early Commit, instead of posting the same Commit again.
 func (s *Submission) AdoptPosting(posting *combine.Posting) { s.posting, s.mayApply = posting, true }
 
 // completeEarlyCommit queues commit if its Prewrite succeeds in time. Otherwise its sender posts an ordinary Commit.
@@ -46,7 +46,7 @@ func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit he
 		}
 	}
 	for interval := m.ScaleDelay(prerequisiteInterval); ; interval += interval / 4 {
-		if m.Tasks.Start(poll); background.Sleep(ctx, interval) != nil {
+		if m.Tasks.StartGoroutine(poll); background.SleepFor(ctx, interval) != nil {
 			break
 		}
 	}

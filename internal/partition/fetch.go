@@ -37,7 +37,7 @@ type headFetches struct {
 func (m *Manager) loadView(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	for {
 		m.mutex.Lock()
-		if cached, _ := m.views.getValue(start); cached != nil && freshness.accepts(cached.Sequence, cached.RequestedAt) {
+		if cached, _ := m.views.getValue(start); cached != nil && freshness.acceptsRequest(cached.Sequence, cached.RequestedAt) {
 			m.mutex.Unlock()
 			m.Telemetry.CountEvent(telemetry.CacheHeadHit)
 			return cached, nil
@@ -48,7 +48,7 @@ func (m *Manager) loadView(ctx context.Context, start string, freshness Freshnes
 			m.fetches[start] = fetches
 		}
 		shared := fetches.next
-		if outstanding := fetches.latest; outstanding != nil && freshness.accepts(outstanding.sequence, outstanding.requestedAt) {
+		if outstanding := fetches.latest; outstanding != nil && freshness.acceptsRequest(outstanding.sequence, outstanding.requestedAt) {
 			shared = outstanding
 		}
 		if shared == nil {
@@ -98,7 +98,7 @@ func (m *Manager) runFetch(ctx context.Context, start string, fetches *headFetch
 		delete(m.fetches, start)
 	}
 	m.mutex.Unlock()
-	background.Notify(fetches.ended)
+	background.NotifyChannel(fetches.ended)
 	own.view = view
 	close(own.done)
 	return view, err

@@ -47,7 +47,7 @@ type Freshness struct {
 	MaxAge time.Duration
 }
 
-func (f Freshness) accepts(sequence uint64, requestedAt time.Time) bool {
+func (f Freshness) acceptsRequest(sequence uint64, requestedAt time.Time) bool {
 	return sequence >= f.Sequence && (f.MaxAge == 0 || time.Since(requestedAt) < f.MaxAge)
 }
 

@@ -59,7 +59,7 @@ func (m *Manager) enqueueTicket(view *View, t *ticket) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.queuedCount >= maxQueuedCount && len(t.request.Writes) > 0 {
-		t.finish(Result{Outcome: head.Outcome{Code: head.CodeOverloaded}, View: view}, nil)
+		t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeOverloaded}, View: view}, nil)
 		return
 	}
 	q := m.queues[view.Keys.Start]
@@ -67,21 +67,21 @@ func (m *Manager) enqueueTicket(view *View, t *ticket) {
 		q = &queue{Manager: m, start: view.Keys.Start, wake: make(chan struct{}, 1)}
 		q.view, _ = m.views.getValue(q.start)
 		m.queues[q.start] = q
-		m.Tasks.Start(q.run)
+		m.Tasks.StartGoroutine(q.serveTickets)
 	}
 	q.view, q.tickets = selectLaterView(q.view, view), append(q.tickets, t)
 	m.queuedCount++
-	background.Notify(q.wake)
+	background.NotifyChannel(q.wake)
 }
 
 func (q *queue) offerViewLocked(view *View) {
 	if view.Revision > q.view.Revision {
-		background.Notify(q.wake)
+		background.NotifyChannel(q.wake)
 	}
 	q.view = selectLaterView(q.view, view)
 }
 
-func (q *queue) run(ctx context.Context) {
+func (q *queue) serveTickets(ctx context.Context) {
 	for {
 		view, tickets := q.takeTickets()
 		if len(tickets) == 0 {
@@ -96,7 +96,7 @@ func (q *queue) run(ctx context.Context) {
 		if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 			for _, t := range tickets {
 				if !t.isFinished {
-					t.finish(Result{}, err)
+					t.finishTicket(Result{}, err)
 				}
 			}
 		}
@@ -150,9 +150,9 @@ func (q *queue) settleTickets(view *View, tickets []*ticket) []*ticket {
 		case outcome.Code == head.CodeBlocked && (t.isRemote || isResolving(outcome.Blocker.ID)):
 			blocked = append(blocked, t)
 		case outcome.Code != head.CodeNotApplied:
-			t.finish(Result{Outcome: outcome, View: view}, nil)
+			t.finishTicket(Result{Outcome: outcome, View: view}, nil)
 		case time.Since(t.enqueuedAt) > q.ScaleDelay(overloadTimeout) && view.IsOverloaded(t.request, q.Settings):
-			t.finish(Result{Outcome: head.Outcome{Code: head.CodeOverloaded}, View: view}, nil)
+			t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeOverloaded}, View: view}, nil)
 		case t.request.Kind == head.KindResolve:
 			resolves = append(resolves, t)
 		default:
@@ -247,9 +247,9 @@ func (q *queue) applyTickets(ctx context.Context, view *View, tickets []*ticket,
 		outcome, changed := next.ApplyRequest(ctx, t.request, &head.Environment{Nodes: source, Settings: q.Settings, WallTime: wallTime})
 		switch {
 		case changed && len(applied) == 0 && outcome.Rejection.Reason != head.ReasonNone && !t.mayApply &&
-			(!outcome.Rejection.IsCondition() || t.freshness.accepts(view.Sequence, view.RequestedAt)):
+			(!outcome.Rejection.IsCondition() || t.freshness.acceptsRequest(view.Sequence, view.RequestedAt)):
 			// No copy of the request exists that could apply later, so the rejection needs no record.
-			t.finish(Result{Outcome: outcome, View: view}, nil)
+			t.finishTicket(Result{Outcome: outcome, View: view}, nil)
 			next = view.MakeNextRevision()
 		case changed:
 			applied = append(applied, t)
@@ -258,7 +258,7 @@ func (q *queue) applyTickets(ctx context.Context, view *View, tickets []*ticket,
 		case outcome.Code == head.CodeOverloaded:
 			isOverloaded = true
 		case outcome.Code == head.CodeUnsupported:
-			t.finish(Result{Outcome: outcome, View: view}, nil)
+			t.finishTicket(Result{Outcome: outcome, View: view}, nil)
 		}
 	}
 	return next, applied, isOverloaded
@@ -279,7 +279,7 @@ func (q *queue) handleConflict(ctx context.Context, current *View, applied []*ti
 	if conflictCount -= ignoredCount; conflictCount < backoffConflictCount || current.Load.Group != 0 {
 		return nil
 	}
-	if err := background.Sleep(ctx, q.Settings.AddJitter(conflictBackoff<<min(conflictCount-backoffConflictCount, 3))); err != nil {
+	if err := background.SleepFor(ctx, q.Settings.AddJitter(conflictBackoff<<min(conflictCount-backoffConflictCount, 3))); err != nil {
 		return err
 	}
 	return q.reloadView(ctx, q.start)
@@ -311,7 +311,7 @@ func (m *Manager) startReload(start string) {
 	if m.hasUnsentFetch(start) {
 		return
 	}
-	m.Tasks.Start(func(ctx context.Context) {
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		// The sender of a posted request has no other source of its result, however slow the GET is.
 		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
@@ -322,8 +322,8 @@ func (m *Manager) startReload(start string) {
 func (q *queue) fetchNodes(view *View, t *ticket, ids []tree.ObjectID) {
 	fetch := &nodeFetch{nodes: make([]*tree.Node, len(ids)), done: make(chan struct{})}
 	t.nodeFetch = fetch
-	q.Tasks.Start(func(ctx context.Context) {
-		defer background.Notify(q.wake)
+	q.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer background.NotifyChannel(q.wake)
 		defer close(fetch.done)
 		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
@@ -349,7 +349,7 @@ func (t *ticket) collectNodes() bool {
 		return false
 	}
 	if t.nodeFetch = nil; fetch.err != nil {
-		t.finish(Result{}, fetch.err)
+		t.finishTicket(Result{}, fetch.err)
 		return false
 	}
 	for _, node := range fetch.nodes {

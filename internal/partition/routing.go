@@ -90,7 +90,7 @@ func (m *Manager) LoadRange(ctx context.Context, keys keyrange.Range, freshness 
 			if err != nil {
 				return err
 			}
-			groups[index] = append(groups[index], Segment{rest.Intersect(view.Keys), view})
+			groups[index] = append(groups[index], Segment{rest.IntersectRange(view.Keys), view})
 			if view.Keys.ContainsRange(rest) {
 				return nil
 			}

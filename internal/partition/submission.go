@@ -25,7 +25,7 @@ type Result struct {
 	WasNeeded bool
 }
 
-// Submission is a request on its way to a head. Its owner calls Send and Wait in
+// Submission is a request on its way to a head. Its owner calls SendRequest and WaitForOutcome in
 // turn, again after CodeBlocked. It is not safe for concurrent use.
 type Submission struct {
 	manager *Manager
@@ -68,7 +68,7 @@ func newTicket(request *head.Request) *ticket {
 	return &ticket{request: request, enqueuedAt: time.Now(), done: make(chan struct{}), cancelled: make(chan struct{})}
 }
 
-func (t *ticket) finish(result Result, err error) {
+func (t *ticket) finishTicket(result Result, err error) {
 	result.WasNeeded = t.wasSent
 	t.isFinished, t.result, t.err = true, result, err
 	close(t.done)
@@ -97,9 +97,9 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 // MarkUrgent spends a GET on each PUT, so that a lost race costs one round trip instead of two.
 func (s *Submission) MarkUrgent() { s.isUrgent = true }
 
-// Send queues the request for view's head. Requests to one head apply in the
-// order of their Send calls, unless one is blocked.
-func (s *Submission) Send(view *View) {
+// SendRequest queues the request for view's head. Requests to one head apply in the
+// order of their SendRequest calls, unless one is blocked.
+func (s *Submission) SendRequest(view *View) {
 	s.ticket = newTicket(s.request)
 	s.ticket.freshness, s.ticket.mayApply, s.ticket.isUrgent = s.freshness, s.mayApply, s.isUrgent
 	if s.posting != nil {
@@ -109,9 +109,9 @@ func (s *Submission) Send(view *View) {
 	s.manager.enqueueTicket(view, s.ticket)
 }
 
-// Wait returns the outcome from the head that owns the routing key. The code is
+// WaitForOutcome returns the outcome from the head that owns the routing key. The code is
 // never CodeNotApplied or CodeNeedsNodes. After an error the request may still apply.
-func (s *Submission) Wait(ctx context.Context) (Result, error) {
+func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 	for {
 		t := s.ticket
 		select {
@@ -133,7 +133,7 @@ func (s *Submission) Wait(ctx context.Context) (Result, error) {
 		if err != nil {
 			return Result{}, err
 		}
-		s.Send(view)
+		s.SendRequest(view)
 	}
 }
 
@@ -144,8 +144,8 @@ func (s *Submission) MayApply() bool { return s.mayApply }
 // SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits for its outcome.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
 	submission := m.NewSubmission(request, Freshness{})
-	submission.Send(view)
-	return submission.Wait(ctx)
+	submission.SendRequest(view)
+	return submission.WaitForOutcome(ctx)
 }
 
 // AdvanceClock returns a view of key's head whose clock is at least timestamp.

@@ -69,7 +69,7 @@ func (s *Session) visitHistory(ctx context.Context, p *pin, scan HistoryScan, vi
 		return errStalePin
 	}
 	recent = slices.Concat(recent, tree.SelectEntries(p.view.Live, keys), tree.SelectEntries(p.view.History, historyKeys))
-	for entry, err := live.Next(); entry != nil || err != nil; entry, err = live.Next() {
+	for entry, err := live.GetNextEntry(); entry != nil || err != nil; entry, err = live.GetNextEntry() {
 		if err != nil {
 			return err
 		}

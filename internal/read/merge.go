@@ -26,7 +26,7 @@ func (s *stream) loadNext(reverse bool) (err error) {
 	for !s.isLoaded {
 		switch {
 		case s.scanner != nil:
-			if s.current, err = s.scanner.Next(); err != nil {
+			if s.current, err = s.scanner.GetNextEntry(); err != nil {
 				return err
 			}
 		case len(s.entries) == 0:
@@ -83,7 +83,7 @@ func (m *merger) addEntries(entries []tree.Entry) {
 	}
 }
 
-func (m *merger) close() {
+func (m *merger) closeScanners() {
 	for _, s := range m.streams {
 		if s.scanner != nil {
 			s.scanner.Close()
@@ -130,7 +130,7 @@ func (m *merger) takeNewestVersion(key string) (newest tree.Entry, found bool, e
 
 func (m *merger) isVisible(s *stream) bool {
 	// A commit record has no EndTimestamp, so this excludes it too.
-	return m.snapshot == nil || m.snapshot.includes(s.current) && (!s.isHistory || s.current.EndTimestamp > m.snapshot.StableTimestamp)
+	return m.snapshot == nil || m.snapshot.includesVersion(s.current) && (!s.isHistory || s.current.EndTimestamp > m.snapshot.StableTimestamp)
 }
 
 // Snapshot is a state of the database that stays readable forever.
@@ -148,7 +148,7 @@ func NewSnapshot(timestamp uint64) *Snapshot {
 	return &Snapshot{Timestamp: timestamp, StableTimestamp: timestamp}
 }
 
-func (s *Snapshot) includes(entry *tree.Entry) bool {
+func (s *Snapshot) includesVersion(entry *tree.Entry) bool {
 	return entry.Timestamp <= s.Timestamp && !slices.Contains(s.Excluded, entry.Transaction)
 }
 

@@ -124,7 +124,7 @@ func decodeCursor(cursor string, expectedDigest scanDigest) (*Snapshot, string, 
 	snapshot := &Snapshot{Timestamp: d.GetUint()}
 	snapshot.StableTimestamp, snapshot.Excluded = d.GetDelta(snapshot.Timestamp), codec.GetList(d, head.GetTransactionID)
 	lastKey := d.GetString()
-	if d.Finish() != nil || lastKey == "" || snapshot.StableTimestamp > snapshot.Timestamp || snapshot.Timestamp > head.MaxTimestamp {
+	if d.FinishDecoding() != nil || lastKey == "" || snapshot.StableTimestamp > snapshot.Timestamp || snapshot.Timestamp > head.MaxTimestamp {
 		return nil, "", fmt.Errorf("%w: cursor is malformed", failure.ErrInvalidArgument)
 	}
 	if digest != expectedDigest {

@@ -100,7 +100,7 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 			scanner := tree.NewScanner(ctx, s.reader.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, Reverse: reverse})
 			defer scanner.Close()
 			for {
-				if entry, err := scanner.Next(); entry == nil {
+				if entry, err := scanner.GetNextEntry(); entry == nil {
 					return err
 				}
 			}
@@ -109,10 +109,10 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 }
 
 func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
-	s, keys := w.session, w.rest.Keys.Intersect(p.view.Keys)
+	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
 	w.lastTreeSize = p.view.LiveRoot.GetSummary().ByteCount
 	entries := newMerger(ctx, s.reader.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
-	defer entries.close()
+	defer entries.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
 		return err

@@ -159,7 +159,7 @@ const (
 
 // startPrefetch runs work whose only effect is on the caches. The read that needs the data reports errors.
 func (r Reader) startPrefetch(ctx context.Context, work func(context.Context) error) {
-	r.Tasks.Start(func(context.Context) {
+	r.Tasks.StartGoroutine(func(context.Context) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), prefetchTimeout)
 		defer cancel()
 		_ = work(ctx)
@@ -330,9 +330,9 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 		return slices.MaxFunc(committed, compareTimestamps), nil
 	}
 	entry, found, err := view.FindVersion(ctx, r.Objects, key)
-	if err == nil && snapshot != nil && (!found || !snapshot.includes(&entry)) {
+	if err == nil && snapshot != nil && (!found || !snapshot.includesVersion(&entry)) {
 		versions := newMerger(ctx, r.Objects, view, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}, snapshot)
-		defer versions.close()
+		defer versions.closeScanners()
 		entry, found, err = versions.getNextEntry()
 	}
 	if !found {

@@ -142,7 +142,7 @@ func (r Reader) WaitUntil(ctx context.Context, options Options, run func(*Sessio
 		}
 		if last.snapshot != nil {
 			// A snapshot has no revisions to compare.
-			err = background.Sleep(ctx, r.Settings.PollInterval)
+			err = background.SleepFor(ctx, r.Settings.PollInterval)
 		} else {
 			err = last.waitForChange(ctx)
 		}
@@ -179,7 +179,7 @@ func (s *Session) waitForChange(ctx context.Context) error {
 	freshness := s.reader.RequireFresh()
 	freshness.MaxAge = interval * 3 / 4
 	for {
-		if err := background.Sleep(ctx, interval-s.reader.GetUptime()%interval); err != nil {
+		if err := background.SleepFor(ctx, interval-s.reader.GetUptime()%interval); err != nil {
 			return err
 		}
 		if isCurrent, err := s.AreReadsCurrent(ctx, freshness); err != nil || !isCurrent {

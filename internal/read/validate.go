@@ -28,7 +28,7 @@ func (p *pin) getReads() (reads []head.Read) {
 	slices.SortFunc(p.reads, func(first, second keyrange.Range) int { return strings.Compare(first.Start, second.Start) })
 	for _, keys := range p.reads {
 		if count := len(reads); count > 0 && reads[count-1].Keys.EndsAfter(keys.Start) {
-			reads[count-1].Keys = reads[count-1].Keys.Extend(keys)
+			reads[count-1].Keys = reads[count-1].Keys.ExtendRange(keys)
 			continue
 		}
 		reads = append(reads, head.Read{Keys: keys, Revision: p.view.Revision, Observed: slices.Clip(p.observed)})
@@ -101,7 +101,7 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 	if _, violated := view.FindViolatedFence(s.Fences); violated {
 		return failure.ErrFenced
 	}
-	read.Keys = read.Keys.Intersect(view.Keys)
+	read.Keys = read.Keys.IntersectRange(view.Keys)
 	intents := slices.DeleteFunc(selectIntents(view, read.Keys), func(in *head.Intent) bool {
 		return in.ID == s.own || slices.Contains(read.Observed, in.ID)
 	})

@@ -33,7 +33,7 @@ type versionWalk struct {
 }
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
-	s, keys := w.session, w.rest.Keys.Intersect(p.view.Keys)
+	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
 	include := func(summary tree.Summary) bool { return summary.MinTimestamp <= s.snapshot.Timestamp }
@@ -43,7 +43,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 		{entries: tree.SelectEntries(p.view.History, historyKeys), isHistory: true},
 		{scanner: tree.NewScanner(ctx, s.reader.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
 	}}
-	defer sources.close()
+	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
 		return err

@@ -218,14 +218,14 @@ func (c *Connection) sendRequest(ctx context.Context, request Request) reply {
 		return reply{err: err}
 	}
 	rule := c.recordRequest(request)
-	_ = background.Sleep(ctx, RoundTrip/2) // Cancellation does not recall a request that was sent.
+	_ = background.SleepFor(ctx, RoundTrip/2) // Cancellation does not recall a request that was sent.
 	replies := make(chan reply, 1)
 	switch {
 	case rule == nil:
 		replies <- c.applyRequest(request)
 	case rule.delay > 0:
 		replies <- c.applyRequest(request)
-		_ = background.Sleep(ctx, rule.delay) // The last Sleep reports a cancellation.
+		_ = background.SleepFor(ctx, rule.delay) // The last SleepFor reports a cancellation.
 	case rule.holdsReply:
 		result := c.applyRequest(request)
 		rule.holdDelivery(func() { replies <- result })
@@ -241,7 +241,7 @@ func (c *Connection) sendRequest(ctx context.Context, request Request) reply {
 		case <-ctx.Done():
 		}
 	}
-	if err := background.Sleep(ctx, RoundTrip/2); err != nil {
+	if err := background.SleepFor(ctx, RoundTrip/2); err != nil {
 		return reply{err: err}
 	}
 	return result

@@ -103,7 +103,7 @@ func (p *process) delayFlip(ctx context.Context) error {
 	isDelayed := s.isInjectingFaults && s.drawFaultLocked(r, s.faults.flipDelayRate, "flip_delay")
 	s.mutex.Unlock()
 	if isDelayed {
-		_ = background.Sleep(ctx, r.DrawDuration(p.meanLatency, maxFlipDelay)) // The flip reports the end of ctx.
+		_ = background.SleepFor(ctx, r.DrawDuration(p.meanLatency, maxFlipDelay)) // The flip reports the end of ctx.
 	}
 	return nil
 }

@@ -89,13 +89,13 @@ func callStore[T any](ctx context.Context, p *process, method, name string, appl
 		time.AfterFunc(plan.effectDelay, applyCall)
 	case plan.err == nil:
 		// A read has no effect, so it needs no goroutine that outlives its caller.
-		if err = background.Sleep(ctx, plan.effectDelay); err == nil {
+		if err = background.SleepFor(ctx, plan.effectDelay); err == nil {
 			applyCall()
 			plan.replyDelay -= plan.effectDelay
 		}
 	}
 	if err == nil {
-		err = background.Sleep(ctx, plan.replyDelay)
+		err = background.SleepFor(ctx, plan.replyDelay)
 	}
 	p.injectProcessFault(r, name)
 	p.waitWhilePaused()

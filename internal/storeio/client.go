@@ -101,14 +101,14 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	}
 }
 
-// finish gives outstanding requests one more hedge delay to complete.
-func (x *exchange) finish() {
+// finishExchange gives outstanding requests one more hedge delay to complete.
+func (x *exchange) finishExchange() {
 	x.timer.Stop()
 	if x.outstandingCount == 0 {
 		x.cancel()
 		return
 	}
-	x.client.Tasks.Start(func(ctx context.Context) {
+	x.client.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer x.cancel()
 		x.timer.Reset(x.hedgeDelay)
 		defer x.timer.Stop()
@@ -124,13 +124,13 @@ func (x *exchange) finish() {
 	})
 }
 
-func (x *exchange) send(counter telemetry.Counter, tracker *latencyTracker, call func(context.Context) reply) {
+func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracker, call func(context.Context) reply) {
 	x.sentAt = time.Now()
 	if x.outstandingCount++; x.outstandingCount == 1 {
 		x.overloadAt = x.sentAt.Add(x.overloadDelay)
 	}
 	x.client.Telemetry.CountEvent(counter)
-	x.client.Tasks.Start(func(context.Context) {
+	x.client.Tasks.StartGoroutine(func(context.Context) {
 		ctx, cancel := context.WithTimeout(x.requestContext, requestTimeout)
 		defer cancel()
 		sentAt := time.Now()
@@ -154,8 +154,8 @@ func isDefinite(err error) bool {
 		errors.Is(err, objectstore.ErrPreconditionFailed)
 }
 
-// receive returns the next definite reply, or isDue when it is time to send again.
-func (x *exchange) receive(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
+// receiveReply returns the next definite reply, or isDue when it is time to send again.
+func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
 	for {
 		select {
 		case result = <-x.replies:
@@ -221,7 +221,7 @@ func (x *exchange) explainTimeout(cause error) error {
 
 func (x *exchange) sendGet(cachedETag objectstore.ETag) {
 	x.client.congestion.recordGet(x.name)
-	x.send(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
+	x.sendRequest(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
 		object, err := x.client.store.GetObject(ctx, x.name, cachedETag)
 		return reply{object: object, err: err}
 	})
@@ -229,13 +229,13 @@ func (x *exchange) sendGet(cachedETag objectstore.ETag) {
 
 // repeatUntilReply calls send until a request has a definite reply.
 func (x *exchange) repeatUntilReply(ctx context.Context, send func()) reply {
-	defer x.finish()
+	defer x.finishExchange()
 	if err := ctx.Err(); err != nil {
 		return reply{err: err}
 	}
 	for {
 		send()
-		result, isDue, err := x.receive(ctx, nil)
+		result, isDue, err := x.receiveReply(ctx, nil)
 		if err != nil {
 			return reply{err: err}
 		}
@@ -274,7 +274,7 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 	for token := ""; ; {
 		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0)), token
 		result := x.repeatUntilReply(ctx, func() {
-			x.send(telemetry.StoreList, &c.listLatency, func(ctx context.Context) reply {
+			x.sendRequest(telemetry.StoreList, &c.listLatency, func(ctx context.Context) reply {
 				page, err := c.store.ListObjects(ctx, prefix, pageToken)
 				return reply{page: page, err: err}
 			})
@@ -292,7 +292,7 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 }
 
 func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
-	x.send(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
+	x.sendRequest(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
 		eTag, err := x.client.store.PutObject(ctx, x.name, body, expectedETag)
 		return reply{object: objectstore.Object{Body: body, ETag: eTag}, err: err, isPut: true}
 	})
@@ -339,7 +339,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		return current, false, err
 	}
 	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)))
-	defer x.finish()
+	defer x.finishExchange()
 	var probe <-chan time.Time
 	if swap.ProbeDelay > 0 && !c.IsCongested(swap.Name) {
 		probe = time.After(swap.ProbeDelay)
@@ -350,7 +350,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
 	for isRefused := false; ; {
-		result, isDue, err := x.receive(ctx, probe)
+		result, isDue, err := x.receiveReply(ctx, probe)
 		switch {
 		case err != nil:
 			return current, false, err

@@ -37,8 +37,8 @@ type congestion struct {
 
 func (c *congestion) isExpired() bool { return time.Since(c.nextGetAt) > congestionExpiry }
 
-// update calls change if name is congested, and reports whether it was.
-func (t *congestionTable) update(name string, change func(*congestion)) (isCongested bool) {
+// updateObject calls change if name is congested, and reports whether it was.
+func (t *congestionTable) updateObject(name string, change func(*congestion)) (isCongested bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	state := t.objects[name]
@@ -79,10 +79,10 @@ func (t *congestionTable) scheduleGet(state *congestion) {
 	state.nextGetAt = time.Now().Add(t.addJitter(time.Duration(float64(time.Second) / state.getRate)))
 }
 
-func (t *congestionTable) recordGet(name string) { t.update(name, t.scheduleGet) }
+func (t *congestionTable) recordGet(name string) { t.updateObject(name, t.scheduleGet) }
 
 func (t *congestionTable) recordReply(name string) {
-	t.update(name, func(state *congestion) {
+	t.updateObject(name, func(state *congestion) {
 		previousRate := state.getRate
 		state.getRate += getRateIncrement
 		if delay := time.Until(state.nextGetAt); delay > 0 { // It was chosen for the previous rate.
@@ -93,13 +93,13 @@ func (t *congestionTable) recordReply(name string) {
 
 // getDelay returns the time until the next GET of name is due.
 func (t *congestionTable) getDelay(name string) (delay time.Duration) {
-	t.update(name, func(state *congestion) { delay = max(time.Until(state.nextGetAt), 0) })
+	t.updateObject(name, func(state *congestion) { delay = max(time.Until(state.nextGetAt), 0) })
 	return delay
 }
 
 // IsCongested reports whether the store has recently refused requests for name, or left them unanswered.
 func (c *Client) IsCongested(name string) bool {
-	return c.congestion.update(name, func(*congestion) {})
+	return c.congestion.updateObject(name, func(*congestion) {})
 }
 
 // WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A

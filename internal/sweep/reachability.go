@@ -126,7 +126,7 @@ func (p *pass) findEntry(ctx context.Context, buffer []tree.Entry, root tree.Roo
 	scanner := tree.NewScanner(ctx, p.manager.Objects, root, tree.ScanOptions{Keys: keys, ExpectedCount: 1})
 	defer scanner.Close()
 	for {
-		if entry, err := scanner.Next(); entry == nil || matches(*entry) {
+		if entry, err := scanner.GetNextEntry(); entry == nil || matches(*entry) {
 			return entry != nil, err
 		}
 	}

@@ -114,7 +114,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
 	settings, garbage := p.manager.Settings, p.view.Garbage
 	if head.GetDistance(p.manager.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
-		if err := background.Sleep(ctx, settings.ReclaimDelay); err != nil {
+		if err := background.SleepFor(ctx, settings.ReclaimDelay); err != nil {
 			return nil, err
 		}
 	}
@@ -265,7 +265,7 @@ func (p *pass) raiseHorizons(ctx context.Context, blocked []blockedObject) error
 			if view.LowWatermark > newest[index].id.BaseRevision {
 				break
 			}
-			if err := background.Sleep(ctx, settings.ResultRetention/stepsPerRetention); err != nil {
+			if err := background.SleepFor(ctx, settings.ResultRetention/stepsPerRetention); err != nil {
 				return err
 			}
 			if view, err = p.manager.AdvanceClock(ctx, view, view.Keys.Start, view.Clock+1); err != nil {

@@ -100,7 +100,7 @@ func BenchmarkScanEvents(b *testing.B) {
 	for b.Loop() {
 		scanner := NewScanner(b.Context(), source, root, ScanOptions{})
 		for range eventCount {
-			if entry, err := scanner.Next(); entry == nil {
+			if entry, err := scanner.GetNextEntry(); entry == nil {
 				b.Fatalf("the scan ended early: err=%v", err)
 			}
 		}

@@ -25,7 +25,7 @@ type Builder struct {
 // NewBuilder returns a Builder that passes each finished node first to newID,
 // which may derive the ID from the content, and then to storeNode.
 func NewBuilder(section Section, limits Limits, newID func(*Node) ObjectID, storeNode func(*Node) error) *Builder {
-	return &Builder{section: section, limits: limits.normalize(), newID: newID, storeNode: storeNode}
+	return &Builder{section: section, limits: limits.normalizeLimits(), newID: newID, storeNode: storeNode}
 }
 
 // AddEntry appends entry, whose key must be above all previous keys.

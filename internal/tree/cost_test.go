@@ -104,11 +104,11 @@ func TestScanReportsFetchErrorAtItsPosition(t *testing.T) {
 	scanner := NewScanner(t.Context(), source, root, ScanOptions{})
 	defer scanner.Close()
 	for range root[:2].GetEntryCount() {
-		_, err := scanner.Next()
+		_, err := scanner.GetNextEntry()
 		mustSucceed(t, err)
 	}
 	for range 2 {
-		if entry, err := scanner.Next(); entry != nil || !errors.Is(err, failure.ErrReclaimed) {
+		if entry, err := scanner.GetNextEntry(); entry != nil || !errors.Is(err, failure.ErrReclaimed) {
 			t.Fatalf("Next = %v, %v; expected ErrReclaimed", entry, err)
 		}
 	}

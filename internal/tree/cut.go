@@ -70,7 +70,7 @@ func (e *Editor) cutNode(ctx context.Context, section Section, pointer Pointer, 
 	for index, part := range parts {
 		content := Node{Section: section, Height: node.Height, Children: pieces[index], Entries: SelectEntries(node.Entries, part)}
 		if len(content.Children) > 0 || len(content.Entries) > 0 {
-			pieces[index] = Root{e.addNode(content, part.Intersect(pointer.Keys))}
+			pieces[index] = Root{e.addNode(content, part.IntersectRange(pointer.Keys))}
 		}
 	}
 	return pieces, nil

@@ -34,9 +34,9 @@ func GetLimits(settings *config.Config) Limits {
 	return Limits{settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout}
 }
 
-// normalize raises the limits to the lowest values that keep the depth
+// normalizeLimits raises the limits to the lowest values that keep the depth
 // logarithmic: both halves of a split node need two children.
-func (l Limits) normalize() Limits {
+func (l Limits) normalizeLimits() Limits {
 	return Limits{max(l.LeafSize, 1), max(l.BufferSize, 0), max(l.MaxFanout, 3), max(l.MaxRootFanout, 1)}
 }
 
@@ -57,7 +57,7 @@ type Editor struct {
 // NewEditor returns an Editor. It calls newID from one goroutine at a time.
 func NewEditor(source Source, limits Limits, newID func() ObjectID) *Editor {
 	return &Editor{
-		source: source, limits: limits.normalize(), fetchSlots: semaphore.NewWeighted(maxEditFetchCount),
+		source: source, limits: limits.normalizeLimits(), fetchSlots: semaphore.NewWeighted(maxEditFetchCount),
 		newID: newID, newNodes: map[ObjectID]*Node{},
 	}
 }

@@ -81,7 +81,7 @@ func GetEntries(d *codec.Decoder) []Entry {
 		}
 		d.GetFixed(entry.Transaction[:])
 		if index > 0 && entry.Key <= entries[index-1].Key {
-			d.Fail("entry keys are not ascending")
+			d.RecordError("entry keys are not ascending")
 			return nil
 		}
 	}

@@ -123,7 +123,7 @@ func (s *memorySource) scanEntries(t testing.TB, root Root, options ScanOptions,
 	defer scanner.Close()
 	var entries []Entry
 	for len(entries) != limit {
-		entry, err := scanner.Next()
+		entry, err := scanner.GetNextEntry()
 		mustSucceed(t, err)
 		if entry == nil {
 			break

@@ -191,7 +191,7 @@ func (m *model) checkStructure() {
 		m.Fatalf("root has %d pointers and depth %d after %d entries", len(m.root), m.root.GetDepth(), m.clock)
 	}
 	decoder := codec.NewDecoder(string(encodeRoot(m.root)))
-	if decoded := GetRoot(decoder); decoder.Finish() != nil || !slices.Equal(decoded, m.root) {
+	if decoded := GetRoot(decoder); decoder.FinishDecoding() != nil || !slices.Equal(decoded, m.root) {
 		m.Fatalf("decoded root is %v, expected %v", decoded, m.root)
 	}
 }

@@ -58,15 +58,15 @@ func DecodeNode(id ObjectID, body []byte) (*Node, error) {
 	n.Children, n.Entries = GetRoot(d), GetEntries(d)
 	switch {
 	case n.ID != id:
-		d.Fail("the node has the ID of another object")
+		d.RecordError("the node has the ID of another object")
 	case n.Section > SectionHistory:
-		d.Fail("unknown tree section")
+		d.RecordError("unknown tree section")
 	case len(n.Children) == 0 && len(n.Entries) == 0:
-		d.Fail("the node is empty")
+		d.RecordError("the node is empty")
 	case len(n.Children) > 0 && n.Children[0].Height != n.Height-1:
-		d.Fail("the height of the children does not match the node")
+		d.RecordError("the height of the children does not match the node")
 	}
-	if err := d.Finish(); err != nil {
+	if err := d.FinishDecoding(); err != nil {
 		return nil, err
 	}
 	return n, nil

@@ -105,7 +105,7 @@ func GetRoot(d *codec.Decoder) Root {
 		pointer.MaxEndTimestamp = d.GetDelta(previous.MaxEndTimestamp)
 		previous = pointer.Summary
 		if pointer.Keys.IsEmpty() || index > 0 && root[index-1].Keys.EndsAfter(pointer.Keys.Start) {
-			d.Fail("pointer bounds are not ascending")
+			d.RecordError("pointer bounds are not ascending")
 			return nil
 		}
 	}
@@ -117,12 +117,12 @@ func GetRoot(d *codec.Decoder) Root {
 func newPointer(node *Node, span keyrange.Range) Pointer {
 	pointer := Pointer{ID: node.ID, Summary: summarizeNode(node), Height: node.Height, ChildCount: len(node.Children)}
 	if len(node.Entries) > 0 {
-		pointer.Keys = computeBounds(node.Entries).Intersect(span)
+		pointer.Keys = computeBounds(node.Entries).IntersectRange(span)
 	}
 	if count := len(node.Children); count > 0 {
 		bounds := keyrange.Range{Start: node.Children[0].Keys.Start, End: node.Children[count-1].Keys.End}
 		if len(node.Entries) > 0 {
-			bounds = bounds.Extend(pointer.Keys)
+			bounds = bounds.ExtendRange(pointer.Keys)
 		}
 		pointer.Keys = bounds
 	}

@@ -53,7 +53,7 @@ type Scanner struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	fetches sync.WaitGroup
-	// current holds the rest of the layers that Next is merging.
+	// current holds the rest of the layers that GetNextEntry is merging.
 	current [][]Entry
 
 	mutex sync.Mutex
@@ -88,9 +88,9 @@ func (s *Scanner) Close() {
 	s.fetches.Wait()
 }
 
-// Next returns the next entry, or nil at the end. The entry is immutable and
+// GetNextEntry returns the next entry, or nil at the end. The entry is immutable and
 // stays valid. A failed fetch is reported when the scan reaches its node.
-func (s *Scanner) Next() (*Entry, error) {
+func (s *Scanner) GetNextEntry() (*Entry, error) {
 	for {
 		var first *Entry
 		var firstLayer *[]Entry

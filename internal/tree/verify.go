@@ -95,7 +95,7 @@ func (n *Node) getKeyRange() keyrange.Range {
 	keys := keyrange.ForKey(n.Entries[len(n.Entries)-1].Key)
 	keys.Start = n.Entries[0].Key
 	for index := range n.Children {
-		keys = keys.Extend(n.Children[index].Keys)
+		keys = keys.ExtendRange(n.Children[index].Keys)
 	}
 	return keys
 }

@@ -278,7 +278,7 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 // they are queued before it returns, so they precede the requests of the next attempt.
 func (a *attempt) finishAttempt() {
 	if a.early != nil {
-		a.early.posting.Withdraw()
+		a.early.posting.WithdrawRequest()
 	}
 	if a.statusView == nil {
 		return
@@ -306,8 +306,8 @@ func (a *attempt) startStatusRequest(kind head.RequestKind) {
 	request := &head.Request{Kind: kind, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
 	submission := a.NewSubmission(request, partition.Freshness{})
 	submission.MarkUrgent()
-	submission.Send(a.statusView)
-	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.Wait(ctx) })
+	submission.SendRequest(a.statusView)
+	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.WaitForOutcome(ctx) })
 }
 
 func (a *attempt) resolveParts(status head.Status) {

@@ -10,16 +10,16 @@ import (
 )
 
 // submitRequest sends submission, clearing each intent that blocks it. onQueued
-// runs after the first Send. repairableReads has the reads of a prewrite that can be repaired.
+// runs after the first SendRequest. repairableReads has the reads of a prewrite that can be repaired.
 func (a *attempt) submitRequest(
 	ctx context.Context, submission *partition.Submission, view *partition.View, repairableReads []head.Read, onQueued func(),
 ) (partition.Result, error) {
 	if a.owner.IsWide() {
 		submission.MarkUrgent()
 	}
-	submission.Send(view)
-	for onQueued(); ; submission.Send(view) {
-		result, err := submission.Wait(ctx)
+	submission.SendRequest(view)
+	for onQueued(); ; submission.SendRequest(view) {
+		result, err := submission.WaitForOutcome(ctx)
 		if err != nil || result.Code != head.CodeBlocked {
 			return result, err
 		}
@@ -29,7 +29,7 @@ func (a *attempt) submitRequest(
 		}
 		view = result.View
 		for _, read := range repairableReads {
-			if status.State == head.StateCommitted && view.FindIntent(status.ID).Invalidates(read, view.Revision, status.Timestamp) {
+			if status.State == head.StateCommitted && view.FindIntent(status.ID).InvalidatesRead(read, view.Revision, status.Timestamp) {
 				// No copy of the request can succeed. The repair's PUT resolves the blocker's intent.
 				result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead, Key: read.Keys.Start}}
 				return result, nil

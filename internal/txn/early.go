@@ -52,7 +52,7 @@ func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
 			other.addItem(all, index, keys)
 		}
 	}
-	if len(other.writes) == 0 || other.span.Overlaps(hint.Keys) || len(a.Directory.ListNextStarts(other.span, false, 1)) > 0 {
+	if len(other.writes) == 0 || other.span.OverlapsRange(hint.Keys) || len(a.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return
 	}
 	if view := a.FindCachedHead(ctx, other.span.Start); view != nil && view.Load.Group != 0 || slices.ContainsFunc(other.writes, isAppend) {
@@ -85,7 +85,7 @@ func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part
 	}
 	if view := hot.view; view.Load.Group != a.early.posting.GetGroup() || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
 		a.Telemetry.CountEvent(telemetry.CombineOutdated)
-		a.early.posting.Withdraw()
+		a.early.posting.WithdrawRequest()
 		a.early = nil
 		return a.planWithStatus(ctx, all)
 	}

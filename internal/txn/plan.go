@@ -45,7 +45,7 @@ func (p *part) addSpan(keys keyrange.Range) {
 	if p.span == (keyrange.Range{}) {
 		p.span = keys
 	}
-	p.span = p.span.Extend(keys)
+	p.span = p.span.ExtendRange(keys)
 }
 
 // planParts loads the heads of all items, in parallel, and groups the items by head.

@@ -117,7 +117,7 @@ func (a *attempt) watchStatus(ctx context.Context) (watched context.Context, sto
 	}
 	watched, cancel := context.WithCancelCause(ctx)
 	attempt := a.owner.Attempt
-	a.Tasks.Start(func(context.Context) {
+	a.Tasks.StartGoroutine(func(context.Context) {
 		if status, err := a.WaitForFinalStatus(watched, attempt); err == nil && status.State == head.StateAborted {
 			cancel(errAborted)
 		}

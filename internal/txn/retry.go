@@ -57,7 +57,7 @@ func newFootprint(all items, primaryKey string, parts []*part) footprint {
 	// A lock on a record that every transaction reads would block its rare writer, and load its head.
 	f.locks = slices.DeleteFunc(f.locks, func(lock head.Lock) bool {
 		return slices.ContainsFunc(parts, func(p *part) bool {
-			return len(p.writes) == 0 && p.view.Load.IsShared() && p.span.Overlaps(lock.Keys)
+			return len(p.writes) == 0 && p.view.Load.IsShared() && p.span.OverlapsRange(lock.Keys)
 		})
 	})
 	return f
@@ -92,7 +92,7 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	}
 	c.isLocking = c.previous.primaryKey != "" && (c.failureCount >= lockingFailureCount || c.previous.readCount >= lockingReadCount && !c.wasRepairable)
 	if c.failureCount > lockingFailureCount+1 {
-		return background.Sleep(ctx, c.Settings.AddJitter(minRaceBackoff<<min(c.failureCount-lockingFailureCount-1, 5)))
+		return background.SleepFor(ctx, c.Settings.AddJitter(minRaceBackoff<<min(c.failureCount-lockingFailureCount-1, 5)))
 	}
 	return ctx.Err()
 }
@@ -132,7 +132,7 @@ func (c *call) backOffFromRace(ctx context.Context) error {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < backoff {
 		return fmt.Errorf("%w: a key is too contended to commit before the deadline", failure.ErrRetryable)
 	}
-	err := background.Sleep(ctx, backoff)
+	err := background.SleepFor(ctx, backoff)
 	c.freshness = c.RequireFresh()
 	return err
 }

@@ -40,7 +40,7 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 	var databaseID storeio.DatabaseID
 	d.GetFixed(databaseID[:])
 	attempt := head.GetAttempt(d)
-	if d.Finish() != nil || databaseID != r.Directory.Names.ID {
+	if d.FinishDecoding() != nil || databaseID != r.Directory.Names.ID {
 		return commit, false, fmt.Errorf("%w: token is malformed or belongs to another database", failure.ErrInvalidArgument)
 	}
 	view, err := r.LoadHead(ctx, attempt.PrimaryKey, r.RequireFresh())

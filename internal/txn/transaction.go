@@ -68,8 +68,8 @@ func (t *Transaction) RequireCommitAfter(timestamp uint64) {
 // SetResult sets the value of the idempotency record.
 func (t *Transaction) SetResult(result string) { t.result = result }
 
-// Fail makes the transaction fail with err, unless it has failed already.
-func (t *Transaction) Fail(err error) {
+// RecordError makes the transaction fail with err, unless it has failed already.
+func (t *Transaction) RecordError(err error) {
 	if t.err == nil {
 		t.err = err
 	}
@@ -78,7 +78,7 @@ func (t *Transaction) Fail(err error) {
 // AddWrite buffers write, whose Value is the value itself.
 func (t *Transaction) AddWrite(write head.Write) {
 	if err := t.checkWrite(&write); err != nil {
-		t.Fail(err)
+		t.RecordError(err)
 		return
 	}
 	t.size += getWriteSize(&write)
@@ -97,9 +97,9 @@ func (t *Transaction) AddWrite(write head.Write) {
 		t.writes[write.Key] = append(earlier, write)
 	}
 	if keyCount := len(t.writes) + len(t.appends); keyCount > MaxKeyCount {
-		t.Fail(fmt.Errorf("%w: the transaction writes more than %d keys", failure.ErrTooLarge, MaxKeyCount))
+		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d keys", failure.ErrTooLarge, MaxKeyCount))
 	} else if t.size > MaxSize {
-		t.Fail(fmt.Errorf("%w: the transaction writes more than %d bytes", failure.ErrTooLarge, MaxSize))
+		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d bytes", failure.ErrTooLarge, MaxSize))
 	}
 }
 

@@ -221,7 +221,7 @@ func (e *execution) runSteps(ctx context.Context, reader ledger.Reader, writer *
 		case step.Action == checker.ActionGetRange:
 			entries, err = reader.GetRange(convertQuery(step.Query, ledger.MaxPageSize))
 		case step.Action == checker.ActionSleep:
-			err = background.Sleep(ctx, step.Duration)
+			err = background.SleepFor(ctx, step.Duration)
 		default:
 			bufferWrite(writer, step, []byte(value))
 		}

@@ -263,5 +263,5 @@ func (s *Store) callReplica(ctx context.Context, nodeIndex int, input request, e
 
 // sleepUntil returns an error if ctx ends before wakeTime.
 func sleepUntil(ctx context.Context, wakeTime time.Time) error {
-	return background.Sleep(ctx, time.Until(wakeTime))
+	return background.SleepFor(ctx, time.Until(wakeTime))
 }
