@@ -57,6 +57,9 @@ var libraryMutations = []Mutation{
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
 		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
 	}},
+	{"prewrite-is-sent-again-across-split", scenarios, "TestAuditResend", []Edit{
+		{"internal/txn/attempt.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
+	}},
 	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
 		{"internal/head/status.go", `> uint64(maxHoldDuration.Microseconds())`, `>= 0`},
 	}},
