@@ -1,9 +1,7 @@
-// Package admission limits the concurrent operations of a process that is short of CPU.
+// Package admission limits the concurrent operations while the process is short of CPU or the store is overloaded.
 //
 // Without a limit, such a process starts every operation and finishes few: each waits
-// longer, polls and hedges more, and leaves intents that expire. The signal is the delay
-// of the scheduler and not that of the store, so a slow store refuses nothing.
-// See journal/overload.md.
+// longer, polls and hedges more, and leaves intents that expire. See journal/overload.md.
 package admission
 
 import (
@@ -21,10 +19,10 @@ import (
 const (
 	// minLimit operations always run, whoever uses the CPU.
 	minLimit = 24
-	// A late probe lowers the limit, and any other raises it.
+	// A probe that finds an overload lowers the limit, and any other raises it.
 	probeInterval    = 25 * time.Millisecond
 	limitStepDivisor = 8
-	// limitExpiry is the time after the last late probe at which the limit ends.
+	// limitExpiry is the time after the last such probe at which the limit ends.
 	limitExpiry = time.Second
 	// If no operation ends for stallTimeout, the running ones are waiting for something
 	// other than the CPU, possibly for nested operations. The limit then rises.
@@ -36,8 +34,9 @@ const (
 
 // Controller admits operations in order of arrival.
 type Controller struct {
-	tasks    *background.Group
-	maxDelay time.Duration
+	tasks             *background.Group
+	maxDelay          time.Duration
+	isStoreOverloaded func() bool
 	// measureDelay takes probeInterval or longer, and returns the excess.
 	measureDelay func() time.Duration
 
@@ -54,8 +53,8 @@ type Controller struct {
 
 // NewController returns a Controller for which a scheduling delay of maxDelay means a shortage of CPU.
 // It has no goroutine while fewer than minLimit operations run.
-func NewController(tasks *background.Group, maxDelay time.Duration) *Controller {
-	return &Controller{tasks: tasks, maxDelay: maxDelay, measureDelay: measureSchedulingDelay}
+func NewController(tasks *background.Group, maxDelay time.Duration, isStoreOverloaded func() bool) *Controller {
+	return &Controller{tasks: tasks, maxDelay: maxDelay, isStoreOverloaded: isStoreOverloaded, measureDelay: measureSchedulingDelay}
 }
 
 func measureSchedulingDelay() time.Duration {
@@ -100,7 +99,7 @@ func (c *Controller) AdmitOperation(ctx context.Context) error {
 	if c.waiters.Remove(waiter); ctx.Err() != nil {
 		return fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
 	}
-	return fmt.Errorf("%w: the process is short of CPU, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
+	return fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
 }
 
 // FinishOperation ends an admitted operation.
@@ -122,16 +121,16 @@ func (c *Controller) admitWaitersLocked() {
 	}
 }
 
-// adjustLimit probes the scheduler for as long as minLimit operations run.
+// adjustLimit probes for an overload for as long as minLimit operations run.
 func (c *Controller) adjustLimit(ctx context.Context) {
 	progressAt := time.Now()
 	for isProbing := true; isProbing && ctx.Err() == nil; {
-		isLate := c.measureDelay() >= c.maxDelay
+		isOverloaded := c.measureDelay() >= c.maxDelay || c.isStoreOverloaded()
 		c.mutex.Lock()
 		if c.hasFinished {
 			progressAt, c.hasFinished = time.Now(), false
 		}
-		if !isLate || time.Since(progressAt) > stallTimeout {
+		if !isOverloaded || time.Since(progressAt) > stallTimeout {
 			c.limit = min(c.limit, 2*c.runningCount)
 			c.limit += max(c.limit, minLimit) / limitStepDivisor
 		} else {

@@ -20,6 +20,7 @@ type testProcess struct {
 	*Controller
 	t                                       *testing.T
 	delay                                   atomic.Int64
+	isStoreSlow                             atomic.Bool
 	operations                              sync.WaitGroup
 	activeCount, successCount, refusedCount atomic.Int64
 }
@@ -27,7 +28,8 @@ type testProcess struct {
 func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks := background.NewGroup()
-		p := &testProcess{Controller: NewController(tasks, maxSchedulingDelay), t: t}
+		p := &testProcess{t: t}
+		p.Controller = NewController(tasks, maxSchedulingDelay, p.isStoreSlow.Load)
 		p.delay.Store(int64(delay))
 		p.measureDelay = func() time.Duration { return measureSchedulingDelay() + time.Duration(p.delay.Load()) }
 		script(p)
@@ -82,6 +84,17 @@ func TestStarvedProcessRefusesExcessAndRecovers(t *testing.T) {
 			t.Errorf("refusedCount=%d, expected at least 1500", refusedCount)
 		}
 		p.delay.Store(0)
+		p.startOperations(1500, time.Second)
+		p.requireActiveCount(99, 100)
+	})
+}
+
+func TestOverloadedStoreLimitsProcessWithSpareCPU(t *testing.T) {
+	runProcess(t, 0, func(p *testProcess) {
+		p.isStoreSlow.Store(true)
+		p.startOperations(1000, time.Second)
+		p.requireActiveCount(minLimit, minLimit)
+		p.isStoreSlow.Store(false)
 		p.startOperations(1500, time.Second)
 		p.requireActiveCount(99, 100)
 	})

@@ -53,7 +53,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	resolver.SweepObjects = sweep.NewSweeper(resolver.Manager, sweep.InstanceCheckCount).SweepEpochs
-	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay)
+	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.IsStoreOverloaded)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
 

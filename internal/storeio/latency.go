@@ -18,6 +18,8 @@ const (
 	// lasted. These bounds keep them from stretching every timer afterwards.
 	maxMedianRatio = 4
 	maxQuantile    = 2 * time.Second
+	// minInflatedMedian keeps the variation of a fast store from counting as an overload.
+	minInflatedMedian = 250 * time.Millisecond
 	// transferRate, in bytes per second, extends the hedge delay of a large PUT.
 	transferRate = 20 << 20
 )
@@ -26,10 +28,13 @@ const (
 type latencyTracker struct {
 	// quantile is 0 until the first estimate.
 	quantile atomic.Int64
+	// isInflated means that the median is far above the lowest one so far.
+	isInflated atomic.Bool
 
 	mutex       sync.Mutex
 	samples     [sampleWindow]time.Duration
 	sampleCount int
+	minMedian   time.Duration
 }
 
 func (t *latencyTracker) getQuantile() time.Duration {
@@ -45,9 +50,16 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 		sorted := window[:min(t.sampleCount, sampleWindow)]
 		slices.Sort(sorted)
 		tail, median := sorted[len(sorted)-1-len(sorted)/32], sorted[len(sorted)/2]
+		if t.minMedian == 0 || median < t.minMedian {
+			t.minMedian = max(median, 1)
+		}
+		t.isInflated.Store(median >= max(minInflatedMedian, maxMedianRatio*t.minMedian))
 		t.quantile.Store(int64(max(min(tail, maxMedianRatio*median, maxQuantile), 1)))
 	}
 }
+
+// IsStoreOverloaded reports whether most GETs take so much longer than they used to that they probably wait in a queue.
+func (c *Client) IsStoreOverloaded() bool { return c.getLatency.isInflated.Load() }
 
 // getHedgeDelay returns how long to wait for a reply before sending another request.
 func (t *latencyTracker) getHedgeDelay(bodySize int) time.Duration {

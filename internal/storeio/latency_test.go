@@ -21,3 +21,26 @@ func TestLatencyEstimateIsBoundedAfterProcessWasFrozen(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
+	const millisecond = time.Millisecond
+	for name, test := range map[string]struct {
+		latencies  []time.Duration
+		isExpected bool
+	}{
+		"queueing":      {[]time.Duration{50 * millisecond, 300 * millisecond}, true},
+		"recovered":     {[]time.Duration{50 * millisecond, 300 * millisecond, 50 * millisecond}, false},
+		"distant store": {[]time.Duration{300 * millisecond, 900 * millisecond}, false},
+		"local store":   {[]time.Duration{millisecond, 100 * millisecond}, false},
+	} {
+		var client Client
+		for _, latency := range test.latencies {
+			for range sampleWindow {
+				client.getLatency.addSample(latency)
+			}
+		}
+		if client.IsStoreOverloaded() != test.isExpected {
+			t.Errorf("%s: IsStoreOverloaded()=%v, expected %v", name, !test.isExpected, test.isExpected)
+		}
+	}
+}
