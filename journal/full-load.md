@@ -1,7 +1,9 @@
 # The full load
 
-The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time (383-385 ms, with 15% of the reads) and on
-one machine at a tenth of the scale. It is **missed on real machines**: 476 ms in the best run.
+The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time (347 ms, with 15% of the reads) and
+at a tenth of the scale. It is **missed on real machines**: 491 ms over 10 minutes.
+
+The sections before "The second run" describe commit `55ac414` and earlier ones.
 
 ## Roofline
 
@@ -53,19 +55,75 @@ The phase columns are the means of the publishes under 390 ms. Each step takes a
 network's round trip is 4 ms, and the machines' hosts report 88-90% CPU. Three steps explain the median (206 against 187 ms),
 and six or seven explain half of the p99's gap. I did not isolate the rest.
 
-## The 10-minute run
+## The first 10-minute run
 
 For 235 s no operation failed, with a per-second p99 of about 450-700 ms. From then on about 4% of the publishes timed out, and
-three of the four later full-load runs did the same. I suspected that a hot head had grown to its 1 MiB cap and saturated its
-replicas, but a cap of 256 KiB changed nothing. During that run one storage machine lost 33% of its CPU to its host and
-dropped packets, and its neighbour was 92% busy. A Raft leader that is slow but alive keeps its shards, and a PUT cannot be
-hedged around it. That is the likely cause; I did not confirm it by removing the machine.
+three of the four later full-load runs did the same. I suspected that a hot head had grown to its 1 MiB cap, but a cap of 256 KiB
+changed nothing. I later suspected the two busiest orgs, whose shares add up to 4.2%, but every logged error named one other shard.
+One storage machine there had lost 33% of its CPU to its host. A Raft leader that is slow but alive kept its shards, which then
+reproduced on loopback (`store-stand-in.md`).
+
+An empty database made no progress at all in that series (`empty-start.md`).
+
+## The second run
+
+| Change | Entry | Effect |
+| --- | --- | --- |
+| Hints of combined heads, and polls and PUTs for late commits | `combined-commit-latency.md` | Virtual p99 at scale 1 from 385 to 347 ms |
+| A slow storage node hands over its shards; hot objects spread | `store-stand-in.md` | With the others: answered in 10 minutes from 97.5% to 99.999% |
+| Fewer thread wake-ups | `instance-cpu.md` | 1,729 to 1,253 µs per operation in the instances; 680 cores instead of about 790 |
+| A limit on concurrent calls, and `GOMEMLIMIT` | `overload.md` | Instance memory from 266 to 212 MiB |
+| Fast splits, paced GETs and the hint clock | `empty-start.md` | An empty database answers 87% of the publishes instead of none |
+
+Sizing, at a tenth of the scale: 6 clients of 4 cores and 10 storage nodes of 2 ran at 70-80% CPU and gave 219-225 / 475 ms. With 5 of 6 cores
+and 7 of 4 it was 204 / 390 ms. So the latency on these machines follows their idle time, far below saturation.
+
+[Performance](../docs/performance.md#full-scale-on-140-machines) has the results. The p99 of 491 ms divides as follows.
+
+| p99, ms | Setting |
+| --- | --- |
+| 347 | The protocol, in virtual time |
+| 421 | The client machine that lost no CPU to its host. Its combiners and storage nodes were on other machines, which did |
+| 437 | The 52 clients that lost less than about 10% |
+| 491 | All 60. The two worst, which lost 16% and 22%, had 1,489 and 1,832 ms |
+
+The bottleneck is CPU scheduling on the virtual machines. A combined commit crosses five requests and three processes, and waits at
+each. I did not separate the storage nodes' share from the combiners'. No combiner resigned for lack of CPU, although roles changed 50 times.
+
+The median misses by 17 ms, of which three round trips over this network explain at least 12. Sending the first GETs and the node's GET twice
+should gain about 15 ms for $1.20, which the bill has no room for.
+
+The bill misses by $0.33. A commit takes 8.3 GETs against 6.7 in virtual time, probably because more commits are late and so spend more.
+Flushes grew from 353 to 599 per second over the run.
+Leaving a slug's intent for a later writer would save up to $3, by reasoning; I rejected it because every read of such a key would
+pay two or three more round trips.
+
+`lookup`, `list` and `history` miss by 4-10%. They take three or four sequential GETs, and met their targets at a tenth of the scale
+on the same kind of machines. With 50,000 records per org they need a further tree level and miss there too.
+
+## Not recovered after the overload
+
+After 12 s at twice the load, the failures fell for about 10 s and then settled, around the loss of a storage node, at 3.75% of the polls and 7% of
+the publishes. Every client saw the same share, which is 3 of 80 shards. The final check read everything at once, so the shards were
+available when idle. The clients sent 14,000 hedges and retries per second, their whole budget of one per 16 replies, for about 3,900 failing
+operations per second. The first 10-minute run had the same rate. My reading is that a budget which is small for the cluster is four times
+the load of the few nodes that receive all of it. **That is not confirmed**: I did not keep the nodes' logs or CPU figures.
+
+| Attempt to reproduce it, at a tenth of the scale | Result |
+| --- | --- |
+| 8 storage nodes, one destroyed and replaced | No failure |
+| 7 storage nodes, three times the load | Recovered in 8 s |
+| 32 storage nodes of one core, 2.5 times the load | All nodes collapsed, for 37 s or more after the overload. With a limit on calls it is 11 s (`overload.md`) |
+
+That fix acts on an instance's median latency, so it should shorten the overload that started this, and cannot see three slow shards.
+A second, smaller budget for repeated hedges would take the amplification from 4.2 to about 2.9 on paper, and would slow recovery from
+ordinary errors on S3. I did not build it.
 
 ## Two billion records
 
-The load reached about 7.4 GB on a storage node, of an estimated 8, and stopped there: four nodes were killed at 16 GB of
-memory. The largest orgs write gigabytes into one shard. The stand-in's queues are now limited in bytes
-(`store-stand-in.md`), but the load was not repeated.
+A first load reached about 7.4 GB on a storage node, of an estimated 8, and stopped when four nodes ran out of 16 GB of memory. With
+the queues bounded, 200 million records loaded on 7 nodes, at 13 GB each and under 3 GB of memory. The full load needs 5 minutes or more of the whole
+cluster, because the largest org writes 7 GB into one shard. I spent that machine time on larger machines for the 10-minute run instead.
 
 Virtual time at the same density, 50,000 records per org, found one cost that grew: a slug partition needed a second tree
 level, which put a round trip on every publish.
@@ -75,20 +133,14 @@ level, which put a round trip on every publish.
 | 16 pointers in a root | 215 / 361 ms | 6.70 | 224 ms | 242 ms |
 | **32** | 180 / 333 ms | 5.49 | 218 ms | 255 ms |
 
-At 8 million records and scale 0.1 the change made no difference (353 ms and $20.9 either way).
-
-## An empty database
-
-I expected the first head to split within seconds, as it does on one machine. At the full load it never did: all 86,000
-operations per second read one object, its three replicas were saturated, and no publish succeeded in 110 s. A split is a PUT
-to the same object, so it starved too. Virtual time cannot show this, because its store has no capacity limit. The library
-needs a bound on one instance's concurrent GETs of a head, with later readers sharing the next GET. It is not built.
+At 8 million records and scale 0.1 the change made no difference (353 ms and $20.9 either way). Over 15 virtual minutes at that density
+and scale 0.01, the PUTs per commit levelled off at 7% above those of the first 100 s.
 
 ## What should come next
 
-1. Measure on storage machines with dedicated cores, or on S3. The stand-in's machines are now the largest error.
-2. Make a stand-in leader that misses its deadlines hand over its shards, and repeat the 2-billion-record load.
-3. Remember which heads are hot for longer than the head cache does, so that every combined Commit is early.
-4. Let a combiner on a starved machine resign.
+1. Confirm and fix the collapse of single shards. A forwarding node retries a refused request for 3 s, and a client that finds the three
+   replicas busy sends to any other node, so nothing sheds that load. Bound both per shard, and keep each node's log and CPU figures.
+2. Repeat the empty start on a healthy store, and the overload with the present limit on calls.
+3. Measure on machines with dedicated cores, or on S3, and with 2 billion records.
+4. Keep the newest leaves of a large org directly under its head, which would save the reads a level.
 5. Send fewer bytes per poll: a head is about 10 KB, and a poll needs 32 bytes of it.
-6. Bound the GETs of one head, and split faster from an empty database. A head samples 48 requests between splits, which takes minutes at the final rate.

@@ -57,7 +57,7 @@ var libraryMutations = []Mutation{
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
 		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
 	}},
-	{"prewrite-is-sent-again-across-split", scenarios, "TestAuditResend", []Edit{
+	{"prewrite-is-sent-again-across-split", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort", []Edit{
 		{"internal/txn/attempt.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
 	}},
 	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{

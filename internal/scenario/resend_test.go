@@ -7,7 +7,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/scenario"
 )
 
-func TestAuditResend(t *testing.T) {
+// The Prewrite reads b and adds to bm. While its sender has no reply, the head splits or
+// a rival aborts the attempt, and then the watermark passes.
+func TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
 		for _, step := range []string{"none", "split-before-write", "split-after-write", "abort"} {
 			t.Run(map[bool]string{true: "applied/", false: "late/"}[isApplied]+step, func(t *testing.T) {
@@ -46,7 +48,6 @@ func TestAuditResend(t *testing.T) {
 					readBacks.ReleaseRequests()
 					call.requireCommit()
 					prewrite.ReleaseRequests()
-					t.Log("runCount", call.runCount)
 					c.requireHistory("a1", "1")
 					c.requireHistory("bm", expected...)
 				})
