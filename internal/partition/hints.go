@@ -39,8 +39,8 @@ func (h CombinedHead) EstimateRevision() uint64 {
 	return h.revision + uint64(min(time.Since(h.requestedAt), maxHintAge).Seconds()*min(1.5*h.requestRate+2, maxPutRate))
 }
 
-func newHintCache() *lru.Cache[string, CombinedHead] {
-	hints, _ := lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
+func newHintCache[K comparable, V CombinedHead | int]() *lru.Cache[K, V] {
+	hints, _ := lru.New[K, V](maxHintCount) // Fails only for a size below 1.
 	return hints
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/directory"
 	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -63,6 +64,9 @@ type Manager struct {
 	// written for view's head and never installed, and returns the new SweptRevision.
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
 
+	// ScanLengths has the count of heads that the last limited scan of a range passed, if that was large.
+	ScanLengths *lru.Cache[keyrange.Range, int]
+
 	sequence atomic.Uint64
 	combiner *combine.Service
 	hints    *lru.Cache[string, CombinedHead]
@@ -82,7 +86,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Client: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
-	m.hints = newHintCache()
+	m.hints, m.ScanLengths = newHintCache[string, CombinedHead](), newHintCache[keyrange.Range, int]()
 	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
 }

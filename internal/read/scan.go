@@ -29,6 +29,9 @@ func (scan Scan) getFirstPosition() directory.Position {
 // maxHeadReadAhead bounds the heads that a scan loads before it reaches them.
 const maxHeadReadAhead = 64
 
+// A scan that passed a count of heads within these bounds predicts the next one.
+const minExpectedHeadCount, maxExpectedHeadCount = 4, 1024
+
 // readAheadCacheRatio is the cache size divided by the bytes that a scan reads ahead across heads.
 const readAheadCacheRatio = 8
 
@@ -52,13 +55,22 @@ func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error)
 // returns false. It records exactly the keys that it has passed over as read.
 func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Entry) bool) error {
 	walk := &rangeWalk{session: s, rest: scan, visit: visit, isDone: scan.Keys.IsEmpty()}
-	for headCount := 0; !walk.isDone; headCount++ {
-		if headCount > 0 {
+	// Partitions never merge, so a page at the deleted end of a queue passes ever more
+	// empty ones. It loads as many at once as the last such page needed.
+	expectedCount, _ := s.reader.ScanLengths.Get(scan.Keys)
+	headCount := 0
+	for ; !walk.isDone; headCount++ {
+		if headCount == 0 && scan.Limit > 0 && expectedCount > 0 {
+			walk.readAhead(ctx, min(expectedCount, maxExpectedHeadCount))
+		} else if headCount > 0 && (scan.Limit == 0 || headCount >= min(expectedCount, maxExpectedHeadCount)) {
 			walk.readAhead(ctx, min(headCount, maxHeadReadAhead))
 		}
 		if err := s.usePinAt(ctx, walk.getPosition, func(p *pin) error { return walk.visitHead(ctx, p) }); err != nil {
 			return err
 		}
+	}
+	if scan.Limit > 0 && (headCount >= minExpectedHeadCount || expectedCount > 0) {
+		s.reader.ScanLengths.Add(scan.Keys, headCount)
 	}
 	return nil
 }
