@@ -4,12 +4,14 @@
 
 The simulation, `ledger chaos` and the benchmarks were written with the library, so they can share its blind spots. This check
 was written by a model that had written none of the code, from the requirements and the documents. Its client and checker are
-a separate Go module of about 1,100 lines, which is not in this repository. They use only the public packages and the command
+a separate Go module of about 1,250 lines, which is not in this repository. They use only the public packages and the command
 line, and nothing of `internal/checker`.
 
-**Result at d66aa76: no violation in 91,299 calls and 361 faults.** Before that, the check led to one fault in the library,
-the order of appends, and to three wrong or incomplete statements in the documents. The same model wrote the fix, so for that
-change the check is not independent.
+**Result at 6fabe8f: no violation in 136,556 calls and 561 faults.** The check found one fault in the stand-in, which
+[puts availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
+
+An earlier check, at d66aa76, had no violation in 91,299 calls and 361 faults. It led to one fault in the library, the order of
+appends. The model that found it wrote the fix. Another model extended the client and made the runs below.
 
 ## Method
 
@@ -22,6 +24,14 @@ to a random instance. One parent process records every request, reply and time.
   other instances, also concurrently and after success.
 - Instances are killed, or paused for up to 6 s, with a preference for combiners. Storage nodes are killed, paused for up to
   4 s, restarted with an empty directory, or killed all at once. Full garbage collections run meanwhile.
+- 8 more clients run overlapping wide transactions, which read and rewrite one key in each of 10-30 orgs. In a quarter of them,
+  each value depends on a read in another org. 6 more rewrite or read those keys.
+- An instance is starved of CPU by 4-15 busy goroutines on 2 CPUs, while it gets bursts of calls. Some closures call the `DB`.
+  A storage node is stopped for 70 of every 100 ms, for 5-9 s.
+- After 240 s of these faults, the only fault for 58 s is starved combiners. One resigns only after 15 s in its role, and
+  a trial with kills and pauses throughout reached no resignation.
+- In the mixed run, two thirds of the instances have a wall clock that is up to 3 s or up to 5 minutes off. The client is built
+  with an offset in `time.Now`, and with statement counters for the paths that have no metric.
 - At the end every process is killed. New ones resolve all tokens, scan the database and read each key's history.
 
 A value names its call and carries what that run of the closure read, so the reads of a killed caller's commit are checked too.
@@ -49,33 +59,90 @@ A value names its call and carries what that run of the closure read, so the rea
 | Timestamps follow dependencies | No edge between two commits leads to a lower timestamp |
 | Errors have their documented class | Any other class is a violation |
 | A refused call changes nothing | A closure's error, an empty key, and a key, value or key count just above its limit |
+| Only the last run of a closure counts, also after a repair | The reads that each stored value carries are those of the last run, and enter the dependency graph |
+| A call that admission refuses gets `ErrRetryable` and changes nothing | As 1, and the error's class |
+| A read never shares a GET that was sent before it began | As 1, with bursts of 60-150 calls to one instance, most of them reads of two keys |
+| No promise depends on the hint clock or a wall clock | All rules, in the mixed run |
 | Large values, indexes and trees stay intact | A checksum in each value; `VerifyIndexes` during and after the run; `ledger verify` |
 | The stand-in keeps what it acknowledged | All of the above, across the storage faults and the final kill of all nodes |
 
-22 corruptions of a clean record show that the rules can fail, for example a lost write, a doubled add, a second owner, an
-inverted token, a stale read, half of a commit and a missed append. The expected rule reported each, on two records.
+25 corruptions of a clean record show that the rules can fail, for example a lost write, a doubled add, a second owner, an
+inverted token, a stale read, half of a commit, a missed append and a repair that keeps an earlier run's value. The expected rule reported each, on two records.
 
-## Results at d66aa76
+## Results at 6fabe8f
 
-Three runs of 240 s, at the same time, on a machine with a load average of about 40.
+Four runs and the chaos run shared 32 cores, with a load average of up to 110. The fourth run is for the limit on calls while
+the store is overloaded. It is colocated, lasts 180 s, starves no instance, and stops all nodes for 450 of every 520 ms, 10 s at a time.
 
-| | Colocated | Dedicated | Half of each |
-| --- | --- | --- | --- |
-| Calls | 42,778 | 19,921 | 28,600 |
-| Commits | 13,950 | 5,766 | 8,820 |
-| Unknown outcomes, applied / absent | 304 / 358 | 79 / 54 | 147 / 282 |
-| Transactions of killed instances, applied / absent | 79 / 574 | 17 / 845 | 47 / 853 |
-| Replays / retryable errors of transactions | 1,385 / 1,461 | 579 / 1,807 | 874 / 1,456 |
-| Instances killed / paused | 45 / 42 | 52 / 44 | 56 / 43 |
-| Nodes killed / paused / wiped / all killed | 7 / 11 / 3 / 6 | 11 / 8 / 5 / 1 | 12 / 10 / 4 / 1 |
-| Splits / flushes / combiner takeovers | 140 / 384 / 124 | 98 / 125 / 116 | 152 / 216 / 114 |
-| Early commits / unlocked reads / repairs | 2,352 / 1,752 / 26 | 0 / 492 / 7 | 616 / 876 / 27 |
-| Violations | 0 | 0 | 0 |
+| | Colocated | Dedicated | Half of each | Slow store |
+| --- | --- | --- | --- | --- |
+| Calls | 56,428 | 26,740 | 28,636 | 24,752 |
+| Commits | 17,860 | 6,877 | 7,917 | 6,077 |
+| Unknown outcomes, applied / absent | 409 / 502 | 93 / 42 | 123 / 210 | 130 / 336 |
+| Transactions of killed instances, applied / absent | 94 / 731 | 23 / 973 | 44 / 881 | 68 / 704 |
+| Replays / retryable errors of transactions | 1,667 / 2,017 | 558 / 2,834 | 673 / 2,492 | 490 / 1,170 |
+| Instances killed / paused / starved | 48 / 47 / 42 | 39 / 48 / 36 | 43 / 49 / 23 | 40 / 32 / 0 |
+| Nodes killed / paused / slowed / wiped | 11 / 11 / 9 / 1 | 8 / 10 / 7 / 3 | 11 / 7 / 10 / 1 | 1 / 2 / 1 / 1 |
+| All nodes killed / slowed | 1 / 0 | 4 / 0 | 4 / 0 | 1 / 10 |
+| Seconds until every instance had committed again | 1.1 | 3.0 | 1.7 | 1.5 |
+| Violations | 0 | 0 | 0 | 0 |
 
-`ledger chaos --duration 10m --json` (seed 1) ran on the same commit: **0 violations** in 61,117 calls, 17,512 commits and 465
-faults. Those were 82 kills and 81 pauses of instances, 81 clock offsets, 80 cut connections, 82 delays and 59 storage faults.
+The runs reached these paths. The counts lack up to the last half second of each killed instance.
+
+| | Colocated | Dedicated | Half of each | Slow store |
+| --- | --- | --- | --- | --- |
+| Splits / partitions at the end / flushes | 223 / 721 / 466 | 172 / 561 / 109 | 158 / 525 / 151 | 108 / 447 / 107 |
+| Shared / paced GETs | 165,959 / 343 | 196,099 / 241 | 186,314 / 240 | 49,679 / 335 |
+| Advances of the hint clock | 0 | 0 | 417 | 0 |
+| Early commits / with an outdated hint | 4,612 / 20 | 0 / 0 | 561 / 9 | 1,709 / 9 |
+| Doubled PUTs / unlocked reads | 2,810 / 16 | 637 / 378 | 657 / 485 | 912 / 3 |
+| Holds of waiting attempts / repairs | 1,159 / 284 | 388 / 85 | 438 / 107 | 262 / 26 |
+| Prewrites rejected without a PUT / delayed resolves | 1,292 / 14,548 | 424 / 6,544 | 515 / 7,471 | 271 / 2,719 |
+| Prewrites sent again below the watermark | 564 | 17,613 | 13,278 | 547 |
+| Calls refused by admission | 1,084 | 904 | 795 | 1,218 |
+| Combiner takeovers / resignations | 106 / 12 | 91 / 9 | 98 / 7 | 54 / 1 |
+| Warnings of a slow node that sheds its load | 12 | 7 | 18 | 11 |
+
+No counter tells a refusal for a slow store from one for lack of CPU, and the machine was busy.
+
+`ledger chaos --duration 10m --json` (seed 1) ran on the same commit: **0 violations** in 56,507 calls, 16,635 commits and 462
+faults. Those were 82 kills and 81 pauses of instances, 80 clock offsets, 80 cut connections, 82 delays and 57 storage faults.
 
 ## Findings
+
+### A healthy node could give up its membership
+
+Eight times, a storage node that had only been killed logged that its directory was older than what it had acknowledged, and
+rejoined as a new member. No rule reported it, because nothing was lost. It showed in the nodes' logs.
+
+1. Each Raft message carries its sender's count of log syncs, and the receiver credits that to the message's `From`.
+2. A node that is no longer the leader forwards a `MsgReadIndex` with the original `From`, but with its own count.
+3. If that count is still above the origin's when the origin restarts, the origin takes its directory for a restored copy.
+
+A build that logs those counts reproduced it in 3 of 4 runs of 55 s with paused nodes. In one, a forwarded message carried 11,591,
+and its origin restarted with 6,104 on disk and was told 11,591. The first guess was that only a wiped node is behind, but another
+run had a node that was never wiped, with 12,161 against 12,297. Two such nodes in one restart would leave their shards without a
+majority. That did not occur. With a count of 0 on forwarded messages, none of 6 such runs had a rejoin. 6fabe8f lacks that change.
+
+### A prewrite that is sent again (8af9f68)
+
+Reading found no schedule that doubles or loses a write.
+
+| Schedule | Why it is safe |
+| --- | --- |
+| A late PUT or outbox has the first request | The decision uses a stored revision whose watermark has passed it. Later revisions and split pieces inherit that watermark |
+| The first request was applied | Its writes are in that revision, and the attempt starts over. If it had only locks, they are repeated |
+| It was applied and rolled back | The attempt is aborted for good, so the new intent never commits |
+| It was applied and committed by an early Commit | That Prewrite takes another path, and is never sent again |
+| It was applied, and a split moved its writes | The head no longer contains the span, and the attempt starts over |
+| A repair | A repaired part shares no head with an accepted one, and the new request validates its reads again |
+
+No test covered the split. Without `ContainsRange(p.span)`, the tests of `internal/scenario`, `internal/sim` (60 seeds), `internal/head`
+and the root package passed. A scripted schedule then placed a write twice, and the head read as `ErrCorrupt`. That schedule and
+seven others are now in `internal/scenario/resend_test.go`.
+
+52947d3, 73a0aae and 0ea8901 change only when a GET or a call starts. 0ea8901 never forgets the lowest median, so by its code, a store
+that stays four times slower, and above 250 ms, keeps an instance near 24 concurrent calls until it restarts.
 
 ### An append could sort before an earlier one
 
@@ -111,14 +178,20 @@ documents named clock skew as the only cause of such an order. They now name the
 
 ### Documents
 
-All 29 tests that `docs/guarantees.md` names exist. The limits and defaults in `docs/limits.md`, the expiry and claim times, and
-the conflict, takeover, hedging and connection constants in `docs/architecture.md` and `docs/stores.md` match the code. Three statements were
-corrected: the one above, the order of overlapping appends, and the split of a head whose transactions straddle every separator.
+All 29 tests that `docs/guarantees.md` names exist. The first check compared the limits, defaults and timing constants with the
+code, and corrected three statements: the one above, the order of overlapping appends, and the split of a head whose transactions
+straddle every separator. At 6fabe8f, these were imprecise:
+
+| Page | Statement | Code |
+| --- | --- | --- |
+| `guarantees.md` | A dead writer's intents expire after about 1 s | 2 s if the attempt is repairable or spans more than 32 partitions |
+| `architecture.md` | At most 8 GETs of one head are outstanding, or 1 while it is congested | The limit counts fetches. Their duplicates and hedges, and the GETs of a PUT, are additional |
+| `architecture.md` | A combined commit that is 240 ms old gets faster polls and a second PUT | Only until it is 450 ms old |
 
 ### One unexplained exit
 
-In the first trial run an instance process ended without output, and that version of the client did not print its exit status.
-A Go panic would have printed. The client now reports any such exit with its status; none occurred in six further runs.
+In the first trial run of the first check, an instance process ended without output, and that version of the client did not print its exit status.
+A Go panic would have printed. The client now reports any such exit with its status; none has occurred since.
 
 ## Review of the corrections to `internal/checker`
 
@@ -133,12 +206,14 @@ A Go panic would have printed. The client now reports any such exit with its sta
 
 ## Not checked
 
-- Commits after d66aa76. Up to d6452b6, one changes the library: a timeout of `OpenDatabase` is now retryable.
-- Clock offsets, cut connections and network partitions. Only the chaos run has them; the public API has no clock option.
+- Commits after 6fabe8f, such as the read-ahead of listings in efb18de.
+- Cut connections, network partitions, clock jumps and offsets above 5 minutes. Only the chaos run has them.
+- HTTP 503 for a hot object and the splits that it causes, and `Ledger-Spread`. No counter shows whether the runs reached them.
+- The waiting times and the minimum of admission, except by reading the code.
 - Loss of unsynced disk writes, and a node that is restored from a copy. A killed process keeps the page cache.
 - Amazon S3, other stores, and `ErrUnsafeStore`, `ErrCorrupt`, `ErrNewerFormat` and `ErrClosed`.
 - Adding and dropping indexes, export and import, `WaitForChange`, and reads of a transaction's own writes.
-- The limits on transaction bytes, reads, merges and page size, except by comparing constants. Deep trees, full heads and overload.
+- The limits on transaction bytes, reads, merges and page size, except by comparing constants. Deep trees and full heads.
 - Latency and cost targets, and the measured figures in the documents.
 
 The dependency graph uses only the edges that all matching versions imply, so it can miss an anomaly among absent keys or equal
