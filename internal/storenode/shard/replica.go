@@ -147,8 +147,18 @@ func (r *replica) routeMessageLocked(output *raftpb.Message) {
 	}
 }
 
+// newEnvelope leaves out the sync count of a forwarded message. The receiver would credit it
+// to the message's origin, which at its next start would take itself for a restored copy.
+func (r *replica) newEnvelope(output *raftpb.Message) *message {
+	envelope := &message{Shard: r.shard, Raft: raftMessage{output}}
+	if output.GetFrom() == r.memberID {
+		envelope.SyncCount = r.store.syncCount.Load()
+	}
+	return envelope
+}
+
 func (r *replica) sendMessageLocked(output *raftpb.Message) bool {
-	envelope, lane := &message{Shard: r.shard, SyncCount: r.store.syncCount.Load(), Raft: raftMessage{output}}, peer.LaneControl
+	envelope, lane := r.newEnvelope(output), peer.LaneControl
 	if output.GetType() == raftpb.MsgApp {
 		lane = peer.LaneLog
 	} else if output.GetType() == raftpb.MsgReadIndex && output.GetFrom() == r.memberID {
