@@ -134,7 +134,7 @@ func (h *Head) applyCommit(ctx context.Context, r *Request, environment *Environ
 	if outcome.Rejection.Reason == ReasonNone && timestamp > r.MaxTimestamp {
 		outcome.Rejection.Reason = ReasonTimestampBound
 	}
-	if outcome.Rejection.Reason == ReasonNone && slices.ContainsFunc(r.Writes, func(w Write) bool {
+	if outcome.Rejection.Reason == ReasonNone && !r.IsAppendOrdered && slices.ContainsFunc(r.Writes, func(w Write) bool {
 		return w.Operation == OperationAppend && len(h.GetRemoteAppenders(w.Key, r.Owner.ID)) > 0
 	}) {
 		outcome.Rejection.Reason = ReasonAppendOrder

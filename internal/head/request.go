@@ -54,6 +54,9 @@ type Request struct {
 	Fences []Fence
 	// IsStackable is set on the Prewrite to the status object of an attempt with unlocked reads.
 	IsStackable bool
+	// IsAppendOrdered is set on a Commit whose MinTimestamp is above every append to
+	// its prefixes that had committed when its call began.
+	IsAppendOrdered bool
 
 	// A Commit picks the first timestamp at or after Timestamp that is above the
 	// clock and within [MinTimestamp, MaxTimestamp].

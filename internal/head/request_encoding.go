@@ -18,6 +18,7 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	codec.PutList(e, r.Locks, putLock)
 	codec.PutList(e, r.Fences, putFence)
 	e.PutBool(r.IsStackable)
+	e.PutBool(r.IsAppendOrdered)
 	e.PutUint(r.Timestamp)
 	e.PutUint(r.MinTimestamp)
 	e.PutUint(r.MaxTimestamp)
@@ -36,7 +37,7 @@ func GetRequest(d *codec.Decoder) *Request {
 	r := &Request{
 		Kind: RequestKind(d.GetByte()), ID: d.GetUint(), BaseRevision: d.GetUint(), RoutingKey: d.GetString(), Span: d.GetRange(),
 		Owner: getOwner(d), Reads: codec.GetList(d, getRead), Writes: codec.GetList(d, getWrite),
-		Locks: codec.GetList(d, getLock), Fences: codec.GetList(d, getFence), IsStackable: d.GetBool(),
+		Locks: codec.GetList(d, getLock), Fences: codec.GetList(d, getFence), IsStackable: d.GetBool(), IsAppendOrdered: d.GetBool(),
 		Timestamp: d.GetUint(), MinTimestamp: d.GetUint(), MaxTimestamp: d.GetUint(),
 		Prerequisite: Prerequisite{d.GetString(), d.GetUint()},
 	}

@@ -46,7 +46,7 @@ const (
 	ReasonTimestampBound
 	ReasonTreeChanged
 	// ReasonAppendOrder rejects a Commit that appends beside an intent whose attempt may
-	// already have committed at a higher timestamp. The retry prewrites the append.
+	// already have committed at a higher timestamp. The retry looks those attempts up first.
 	ReasonAppendOrder
 )
 

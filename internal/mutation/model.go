@@ -14,8 +14,11 @@ var modelMutations = []Mutation{
 	{"skip-advance-clock-at-open", scenarios, "TestCursorExcludesCommitsThatStartAfterItOpened", []Edit{
 		{"internal/read/snapshot.go", `rest.Start, snapshot.Timestamp)`, `rest.Start, 0)`},
 	}},
-	{"flip-ignores-append-intents", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
+	{"flip-ignores-append-intents", heads, "TestCommitBesideRemoteAppendIsRejectedUnlessOrdered", []Edit{
 		{"internal/head/apply.go", `outcome.Rejection.Reason = ReasonAppendOrder`, `_ = ReasonAppendOrder`},
+	}},
+	{"ordered-flip-skips-lookups", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
+		{"internal/txn/append.go", `RunParallel(ctx, len(appends),`, `RunParallel(ctx, 0,`},
 	}},
 	{"prewrite-ignores-committed-appends", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
 		{"internal/txn/append.go", `a.raiseMinTimestamp(status.Timestamp + 1)`, `_ = status`},

@@ -7,6 +7,17 @@ import (
 	"github.com/nuvola-fleet/ledger"
 )
 
+// An abandoned append must not cost each later one an attempt, nor turn it into an intent that readers have to look up.
+func TestAppendBesideAbandonedAppendTakesOnePut(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.openInstance(withLongExpiry).pauseBeforeFlip(joinClosures(appendValue("a/log", "abandoned"), putValues("c1=1", "c2=1")))
+		writer := c.openInstance()
+		earlierCount := writer.getCounter("store.requests:put")
+		writer.commitTransaction(appendValue("a/log", "second"))
+		requireEqual(c.t, "putCount", writer.getCounter("store.requests:put")-earlierCount, 1)
+	})
+}
+
 // The first append is still an intent, with a timestamp above the second writer's wall clock.
 func TestAppendSortsAfterAcknowledgedAppend(t *testing.T) {
 	appendSecond := appendValue("a/log", "second")

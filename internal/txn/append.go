@@ -10,11 +10,8 @@ import (
 
 func isAppend(write head.Write) bool { return write.Operation == head.OperationAppend }
 
-// prewriteAndOrderAppends prewrites parts. Meanwhile it orders the attempt after
-// the appends to the same prefixes that committed before the call began. Appends
-// do not conflict, so such a commit can still be an intent, above its head's clock.
-func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part, stackable *part) error {
-	var appends []head.Write
+// selectAppends returns one append per prefix.
+func selectAppends(parts ...*part) (appends []head.Write) {
 	for _, p := range parts {
 		for _, write := range p.writes {
 			if isAppend(write) {
@@ -22,7 +19,29 @@ func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part, st
 			}
 		}
 	}
-	appends = slices.CompactFunc(appends, func(first, second head.Write) bool { return first.Key == second.Key })
+	return slices.CompactFunc(appends, func(first, second head.Write) bool { return first.Key == second.Key })
+}
+
+// prepareFlip returns the Commit of flipped. If its head would reject an append, because
+// of other attempts' intents on that prefix, it first orders the attempt after those.
+func (a *attempt) prepareFlip(ctx context.Context, flipped *part) (*head.Request, error) {
+	request, err := a.newRequest(ctx, head.KindCommit, flipped, a.owner.BaseRevision)
+	appends := selectAppends(flipped)
+	hasRival := func(write head.Write) bool { return len(flipped.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
+	if err != nil || a.early != nil || !a.ordersAppends && !slices.ContainsFunc(appends, hasRival) {
+		return request, err
+	}
+	request.IsAppendOrdered = true
+	return request, background.RunParallel(ctx, len(appends), func(ctx context.Context, index int) error {
+		return a.followCommittedAppends(ctx, &appends[index])
+	})
+}
+
+// prewriteAndOrderAppends prewrites parts. Meanwhile it orders the attempt after
+// the appends to the same prefixes that committed before the call began. Appends
+// do not conflict, so such a commit can still be an intent, above its head's clock.
+func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part, stackable *part) error {
+	appends := selectAppends(parts...)
 	return background.RunParallel(ctx, 1+len(appends), func(ctx context.Context, index int) error {
 		if index == 0 {
 			return a.prewriteParts(ctx, parts, stackable)

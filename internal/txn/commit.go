@@ -138,7 +138,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.statusView.Keys.Start })
 	if index >= 0 && !a.Settings.DedicatedStatus && a.repair == nil {
 		flipped.addSpan(parts[index].span)
-		if len(shared) > 0 || a.prewritesPrimary {
+		if len(shared) > 0 {
 			stackable = parts[index]
 		} else {
 			flipped.items = parts[index].items
@@ -189,7 +189,7 @@ func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*
 // flipped and loads what the flip will need, so that the flip is one round trip.
 func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, stackable, flipped *part) (request *head.Request, err error) {
 	if len(parts) == 0 {
-		return a.newRequest(ctx, head.KindCommit, flipped, a.owner.BaseRevision)
+		return a.prepareFlip(ctx, flipped)
 	}
 	a.PrepareWrite(a.statusView, stackable == nil && a.statusView.Load.GetRate() >= refreshRate)
 	for _, write := range flipped.writes {
@@ -204,7 +204,7 @@ func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, sta
 		if index == 0 {
 			return a.prewriteAndOrderAppends(ctx, parts, stackable)
 		}
-		request, err = a.newRequest(ctx, head.KindCommit, flipped, a.owner.BaseRevision)
+		request, err = a.prepareFlip(ctx, flipped)
 		return err
 	})
 	return request, err

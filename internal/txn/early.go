@@ -32,7 +32,7 @@ const maxEarlyViewAge = 5 * time.Second
 // postEarlyCommit posts the Commit of a small transaction that writes one hot
 // head and, by the directory, one other. It sends no GET first.
 func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
-	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.hasHold || a.prewritesPrimary || len(all.writes) > maxUrgentWriteCount ||
+	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.hasHold || a.ordersAppends || len(all.writes) > maxUrgentWriteCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return
 	}

@@ -66,7 +66,7 @@ func newFootprint(all items, primaryKey string, parts []*part) footprint {
 // prepareRetry decides how the next attempt runs, and waits until it may start.
 func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration time.Duration) error {
 	c.Telemetry.CountEvent(retry.cause)
-	c.prewritesPrimary = c.prewritesPrimary || retry.isAppendOrder
+	c.ordersAppends = c.ordersAppends || retry.isAppendOrder
 	if retry.cause == telemetry.RetrySplit || retry.isAppendOrder {
 		return ctx.Err()
 	}

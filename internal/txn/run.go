@@ -57,8 +57,8 @@ type call struct {
 	previous                 footprint
 	failureCount, raceCount  int
 	isLocking, wasRepairable bool
-	// prewritesPrimary is set after head.ReasonAppendOrder. No write then rides on the flip.
-	prewritesPrimary bool
+	// ordersAppends is set after head.ReasonAppendOrder. The flip's appends are then always ordered first.
+	ordersAppends bool
 }
 
 // RunTransaction calls run and commits its writes, repeating both after a
