@@ -8,7 +8,11 @@ a separate Go module of about 1,250 lines, which is not in this repository. They
 line, and nothing of `internal/checker`.
 
 **Result at 6fabe8f: no violation in 136,556 calls and 561 faults.** The check found one fault in the stand-in, which
-[puts availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
+[put availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
+
+After the last fixes, the library's author repeated two runs of 180 s with the unchanged client and checker, colocated and mixed.
+**At 7840205 they had no violation in 66,925 calls, 20,463 commits and 233 faults.** Neither had `ledger chaos --duration 4m --seed 3`,
+with 5,754 commits and 186 faults.
 
 An earlier check, at d66aa76, had no violation in 91,299 calls and 361 faults. It led to one fault in the library, the order of
 appends. The model that found it wrote the fix. Another model extended the client and made the runs below.
@@ -122,7 +126,7 @@ rejoined as a new member. No rule reported it, because nothing was lost. It show
 A build that logs those counts reproduced it in 3 of 4 runs of 55 s with paused nodes. In one, a forwarded message carried 11,591,
 and its origin restarted with 6,104 on disk and was told 11,591. The first guess was that only a wiped node is behind, but another
 run had a node that was never wiped, with 12,161 against 12,297. Two such nodes in one restart would leave their shards without a
-majority. That did not occur. With a count of 0 on forwarded messages, none of 6 such runs had a rejoin. 6fabe8f lacks that change.
+majority. That did not occur. With a count of 0 on forwarded messages, none of 6 such runs had a rejoin. 964da21 makes that change.
 
 ### A prewrite that is sent again (8af9f68)
 
@@ -161,7 +165,8 @@ before the fix in 9315637, and none of 1,200 after it.
 | --- | --- |
 | A waits for its Resolve | Not built. It adds a round trip to every dedicated append, and does not cover a commit that B learns of by a read or a replay |
 | Appends conflict | Not built. One abandoned intent would block a log for a second |
-| A prewritten append looks up such intents beside its prewrite. A flip beside one is rejected, and retried with a prewrite | Chosen. A log without such intents pays nothing on the flip |
+| A prewritten append looks up such intents beside its prewrite. A flip beside one is rejected, and retried with a prewrite | Chosen at first, without a run of `listing`. There, an abandoned append is nearly always pending, and the newest page's p99 rose from 154 to 341-354 ms |
+| The same, but the sender of a flip does the lookups itself, and says so in its Commit | Chosen. The p99 is 154-157 ms again, and an append takes 267 ms instead of 583 |
 
 | Virtual time, scale 0.05, 30 s, one run each | `publish` p50 / p99 ms before | After | $ per million before | After |
 | --- | --- | --- | --- | --- |
@@ -206,7 +211,7 @@ A Go panic would have printed. The client now reports any such exit with its sta
 
 ## Not checked
 
-- Commits after 6fabe8f, such as the read-ahead of listings in efb18de.
+- Commits after 7840205. Those from 6fabe8f up to it were run, but only their author has read them.
 - Cut connections, network partitions, clock jumps and offsets above 5 minutes. Only the chaos run has them.
 - HTTP 503 for a hot object and the splits that it causes, and `Ledger-Spread`. No counter shows whether the runs reached them.
 - The waiting times and the minimum of admission, except by reading the code.

@@ -108,3 +108,13 @@ per second, mostly retries. Each workload profile now gets partitions of its own
 split. Profiles are replaced after about 300 requests, so a range read covers few keys and the check stays linear. The final
 histories are read after all instances are dead and late writes have landed, so they also test durability across every storage
 fault. The parent process takes the times, which can only widen an interval.
+
+## A starved oldest transaction
+
+Seed 506177, one of 20,000, left three transactions without a commit for 30 s after the faults had ended. My first guess was equal
+priorities, since the hint clock makes the instances' times agree. A log of the waits showed a stable order. A log of the outcomes showed
+that every attempt ended with a Prewrite below the watermark: the oldest transaction needed 14 busy heads at once, and its rivals' retries
+kept advancing them. The defaults allow the same after a wait of one second.
+
+Such a Prewrite is now sent again with a new base revision, if the head still owns its whole span and has no write of the attempt. The
+design's rule, to abort the attempt, remains for the other cases. 75,000 further seeds passed.
