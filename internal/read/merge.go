@@ -66,7 +66,7 @@ func newMerger(ctx context.Context, source tree.Source, view *partition.View, op
 		// Only a version that was replaced after the snapshot can be visible in the history.
 		options.Keys = head.GetHistoryRange(options.Keys)
 		options.Include = func(summary tree.Summary) bool {
-			return summary.MinTimestamp <= snapshot.Timestamp && summary.MaxEndTimestamp > snapshot.StableTimestamp
+			return summary.MinTimestamp <= snapshot.Timestamp && summary.MaxTimestamp > snapshot.StableTimestamp
 		}
 		m.streams = append(m.streams,
 			&stream{entries: tree.SelectEntries(view.History, options.Keys), isHistory: true},

@@ -2,13 +2,17 @@ package tree
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
 )
 
+// maxPendingNodeCount is the count of inner nodes whose pointers a Builder may hold.
+const maxPendingNodeCount = 8
+
 // Builder builds a tree bottom-up from ascending entries. It holds one leaf and
-// one list of pointers per level. After an error the caller discards it.
+// a bounded list of pointers. After an error the caller discards it.
 type Builder struct {
 	section   Section
 	limits    Limits
@@ -18,8 +22,8 @@ type Builder struct {
 	entries   []Entry
 	leafSize  int
 	leafStart string
-	// levels holds, by height, the pointers that have no parent yet.
-	levels [][]Pointer
+	// root holds the pointers that have no parent yet.
+	root Root
 }
 
 // NewBuilder returns a Builder that passes each finished node first to newID,
@@ -50,43 +54,52 @@ func (b *Builder) FinishTree() (Root, error) {
 	if len(b.entries) == 0 {
 		return nil, nil
 	}
-	if err := b.finishLeaf(""); err != nil {
-		return nil, err
+	err := b.finishLeaf("")
+	for err == nil && len(b.root) > b.limits.MaxRootFanout {
+		err = b.lowerRun(b.selectFinalRun())
 	}
-	for height := 0; ; height++ {
-		if height == len(b.levels)-1 && len(b.levels[height]) <= b.limits.MaxRootFanout {
-			return b.levels[height], nil
-		}
-		if err := b.finishLevel(height); err != nil {
-			return nil, err
+	return b.root, err
+}
+
+// selectFinalRun prefers the incomplete last node of a level, which leaves the tree as shallow as it can be.
+func (b *Builder) selectFinalRun() pointerRun {
+	for _, run := range slices.Backward(findPointerRuns(b.root, b.limits.findRetainedLeaves(b.section, b.root))) {
+		if run.start > 0 && b.root[run.start-1].Height > run.height {
+			return run
 		}
 	}
+	return b.limits.selectRunToLower(b.section, b.root)
 }
 
 func (b *Builder) finishLeaf(end string) error {
 	leaf, span := &Node{Entries: b.entries}, keyrange.Range{Start: b.leafStart, End: end}
 	b.entries, b.leafSize, b.leafStart = make([]Entry, 0, len(b.entries)+1), 0, end
-	return b.addNode(leaf, span)
-}
-
-// finishLevel gives the pointers of one height a parent.
-func (b *Builder) finishLevel(height int) error {
-	parent := &Node{Height: height + 1, Children: b.levels[height]}
-	b.levels[height] = nil
-	return b.addNode(parent, keyrange.Range{})
-}
-
-func (b *Builder) addNode(node *Node, span keyrange.Range) error {
-	node.Section = b.section
-	node.ID = b.newID(node)
-	if node.Height == len(b.levels) {
-		b.levels = append(b.levels, nil)
+	pointer, err := b.addNode(leaf, span)
+	b.root = append(b.root, pointer)
+	for err == nil && len(b.root) > maxPendingNodeCount*max(b.limits.MaxFanout, b.limits.MaxRootFanout) {
+		run := b.limits.selectRunToLower(b.section, b.root)
+		run.end = min(run.end, run.start+b.limits.MaxFanout)
+		err = b.lowerRun(run)
 	}
-	if len(b.levels[node.Height]) == b.limits.MaxFanout {
-		if err := b.finishLevel(node.Height); err != nil {
+	return err
+}
+
+// lowerRun gives the pointers of run as few parents as possible.
+func (b *Builder) lowerRun(run pointerRun) error {
+	var parents []Pointer
+	for children := range slices.Chunk(b.root[run.start:run.end], b.limits.MaxFanout) {
+		parent, err := b.addNode(&Node{Height: run.height + 1, Children: slices.Clone(children)}, keyrange.Range{})
+		if err != nil {
 			return err
 		}
+		parents = append(parents, parent)
 	}
-	b.levels[node.Height] = append(b.levels[node.Height], newPointer(node, span))
-	return b.storeNode(node)
+	b.root = slices.Replace(b.root, run.start, run.end, parents...)
+	return nil
+}
+
+func (b *Builder) addNode(node *Node, span keyrange.Range) (Pointer, error) {
+	node.Section = b.section
+	node.ID = b.newID(node)
+	return newPointer(node, span), b.storeNode(node)
 }

@@ -16,7 +16,6 @@ import (
 type insertion struct {
 	*Editor
 	section   Section
-	topHeight int
 	displaced []Entry // Guarded by Editor.mutex.
 }
 
@@ -36,11 +35,14 @@ func (e *Editor) InsertEntries(ctx context.Context, section Section, root Root, 
 	if len(entries) == 0 {
 		return root, nil, nil
 	}
-	in := &insertion{Editor: e, section: section, topHeight: max(root.GetDepth()-1, 0)}
-	if root, err = in.insertIntoChildren(ctx, root, in.topHeight, entries, keyrange.Range{}); err != nil {
+	in := &insertion{Editor: e, section: section}
+	if root, err = in.insertIntoChildren(ctx, root, 0, entries, keyrange.Range{}, true); err != nil {
 		return nil, nil, err
 	}
-	if root, err = in.adjustDepth(ctx, root); err != nil {
+	if root, err = in.raiseChildren(ctx, root); err != nil {
+		return nil, nil, err
+	}
+	if root, err = in.lowerPointers(ctx, root); err != nil {
 		return nil, nil, err
 	}
 	slices.SortFunc(in.displaced, func(a, b Entry) int {
@@ -49,40 +51,15 @@ func (e *Editor) InsertEntries(ctx context.Context, section Section, root Root, 
 	return root, in.displaced, nil
 }
 
-// adjustDepth removes top levels while the level below fills at most half of the
-// root, and adds levels while the root has too many pointers.
-func (in *insertion) adjustDepth(ctx context.Context, root Root) (Root, error) {
-	for root.GetDepth() > 1 {
-		childCount := 0
-		for index := range root {
-			childCount += root[index].ChildCount
-		}
-		if childCount > max(in.limits.MaxRootFanout/2, 1) {
-			break
-		}
-		top, err := in.takeNodes(ctx, root)
-		if err != nil {
-			return nil, err
-		}
-		if root, err = in.insertIntoChildren(ctx, top.Children, top.Height-1, top.Entries, keyrange.Range{}); err != nil {
-			return nil, err
-		}
-	}
-	for len(root) > in.limits.MaxRootFanout {
-		root = in.addNodes(Node{Section: in.section, Height: root.GetDepth(), Children: root}, keyrange.Range{})
-	}
-	return root, nil
-}
-
-// insertIntoChildren returns the siblings that replace children, which have the
-// given height and lie in span.
-func (in *insertion) insertIntoChildren(ctx context.Context, children []Pointer, height int, entries []Entry, span keyrange.Range) ([]Pointer, error) {
+// insertIntoChildren returns the siblings that replace children, which lie in span.
+// If there are none, the new ones have the given height. isTop means that they are in the root.
+func (in *insertion) insertIntoChildren(ctx context.Context, children []Pointer, height int, entries []Entry, span keyrange.Range, isTop bool) ([]Pointer, error) {
 	if len(children) == 0 {
-		return in.buildNodes(ctx, Node{Section: in.section, Height: height, Entries: entries}, span)
+		return in.buildNodes(ctx, Node{Section: in.section, Height: height, Entries: entries}, span, isTop)
 	}
 	runs := routeEntries(children, entries)
 	replacements, err := mapInParallel(ctx, runs, func(ctx context.Context, run entryRun) ([]Pointer, error) {
-		return in.insertIntoNode(ctx, &children[run.childIndex], run.entries, getSpan(children, run.childIndex, run.childIndex+1, span))
+		return in.insertIntoNode(ctx, &children[run.childIndex], run.entries, getSpan(children, run.childIndex, run.childIndex+1, span), isTop)
 	})
 	if err != nil {
 		return nil, err
@@ -97,17 +74,17 @@ func (in *insertion) insertIntoChildren(ctx context.Context, children []Pointer,
 		result = append(append(result, children[nextIndex:run.childIndex]...), replacement...)
 		nextIndex = run.childIndex + 1
 	}
-	return in.mergeUnderfullNodes(ctx, append(result, children[nextIndex:]...), shrunkNodes, span)
+	return in.mergeUnderfullNodes(ctx, append(result, children[nextIndex:]...), shrunkNodes, span, isTop)
 }
 
 // insertIntoNode returns the siblings that replace pointer.
-func (in *insertion) insertIntoNode(ctx context.Context, pointer *Pointer, entries []Entry, span keyrange.Range) ([]Pointer, error) {
+func (in *insertion) insertIntoNode(ctx context.Context, pointer *Pointer, entries []Entry, span keyrange.Range, isTop bool) ([]Pointer, error) {
 	// A run behind a full leaf starts a new leaf. A short run does not: under random
 	// inserts, a leaf in the narrow gap between two others would never fill.
 	if pointer.Height == 0 && pointer.ByteCount >= uint64(in.limits.LeafSize) &&
 		!pointer.Keys.EndsAfter(entries[0].Key) && len(entries) > 1 && getTotalSize(entries) >= in.limits.LeafSize/8 {
 		span.Start = pointer.Keys.End
-		leaves, err := in.buildNodes(ctx, Node{Section: in.section, Entries: entries}, span)
+		leaves, err := in.buildNodes(ctx, Node{Section: in.section, Entries: entries}, span, isTop)
 		return append([]Pointer{*pointer}, leaves...), err
 	}
 	node, err := in.getNode(ctx, pointer)
@@ -120,16 +97,16 @@ func (in *insertion) insertIntoNode(ctx context.Context, pointer *Pointer, entri
 		return []Pointer{*pointer}, nil
 	}
 	in.removeNode(node.ID)
-	return in.buildNodes(ctx, content, span)
+	return in.buildNodes(ctx, content, span, isTop)
 }
 
 // buildNodes returns nodes that hold content within the limits.
-func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange.Range) ([]Pointer, error) {
+func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange.Range, isTop bool) ([]Pointer, error) {
 	content.Entries = in.displaceTombstones(content.Entries, content.Children)
 	if content.Height > 0 {
 		var evicted []Entry
-		if content.Entries, evicted = in.evictRuns(&content); len(evicted) > 0 {
-			children, err := in.insertIntoChildren(ctx, content.Children, content.Height-1, evicted, span)
+		if content.Entries, evicted = in.evictRuns(&content, isTop); len(evicted) > 0 {
+			children, err := in.insertIntoChildren(ctx, content.Children, content.Height-1, evicted, span, false)
 			if err != nil {
 				return nil, err
 			}
@@ -141,8 +118,8 @@ func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange
 
 // evictRuns removes the heaviest runs from the buffer of an inner node until the
 // rest fits in BufferSize.
-func (in *insertion) evictRuns(node *Node) (retained, evicted []Entry) {
-	runs, bound := routeEntries(node.Children, node.Entries), in.findRetentionBound(node)
+func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entry) {
+	runs, bound := routeEntries(node.Children, node.Entries), in.findRetentionBound(node, isTop)
 	isRetained := func(entry *Entry) bool { return entry.Timestamp > bound && !entry.IsTombstone() }
 	weights, order, totalWeight := make([]int, len(runs)), make([]int, len(runs)), 0
 	for index, run := range runs {
@@ -180,8 +157,8 @@ func (in *insertion) evictRuns(node *Node) (retained, evicted []Entry) {
 
 // findRetentionBound returns the timestamp above which values stay in node. A top
 // node keeps its newest, so that the latest appends are one GET below the head at most.
-func (in *insertion) findRetentionBound(node *Node) uint64 {
-	if in.section != SectionLive || node.Height != in.topHeight {
+func (in *insertion) findRetentionBound(node *Node, isTop bool) uint64 {
+	if in.section != SectionLive || !isTop {
 		return math.MaxUint64
 	}
 	entries := slices.Clone(node.Entries)
@@ -264,16 +241,16 @@ func (l Limits) isUnderfull(pointer *Pointer) bool {
 	return getOccupancy(pointer) < max(l.MaxFanout/4, 2)
 }
 
-// mergeUnderfullNodes merges each underfull member of shrunkNodes with a sibling.
+// mergeUnderfullNodes merges each underfull member of shrunkNodes with a sibling of its height.
 // A node that is underfull but growing is left alone.
-func (in *insertion) mergeUnderfullNodes(ctx context.Context, siblings []Pointer, shrunkNodes map[ObjectID]bool, span keyrange.Range) ([]Pointer, error) {
+func (in *insertion) mergeUnderfullNodes(ctx context.Context, siblings []Pointer, shrunkNodes map[ObjectID]bool, span keyrange.Range, isTop bool) ([]Pointer, error) {
 	needsMerge := func(index int) bool {
 		return shrunkNodes[siblings[index].ID] && in.limits.isUnderfull(&siblings[index])
 	}
 	for len(shrunkNodes) > 0 {
 		var pairStarts []int
 		for index := 0; index+1 < len(siblings); index++ {
-			if needsMerge(index) || needsMerge(index+1) {
+			if siblings[index].Height == siblings[index+1].Height && (needsMerge(index) || needsMerge(index+1)) {
 				pairStarts = append(pairStarts, index)
 				index++
 			}
@@ -286,7 +263,7 @@ func (in *insertion) mergeUnderfullNodes(ctx context.Context, siblings []Pointer
 			if err != nil {
 				return nil, err
 			}
-			return in.buildNodes(ctx, content, getSpan(siblings, start, start+2, span))
+			return in.buildNodes(ctx, content, getSpan(siblings, start, start+2, span), isTop)
 		})
 		if err != nil {
 			return nil, err

@@ -63,7 +63,7 @@ func DecodeNode(id ObjectID, body []byte) (*Node, error) {
 		d.RecordError("unknown tree section")
 	case len(n.Children) == 0 && len(n.Entries) == 0:
 		d.RecordError("the node is empty")
-	case len(n.Children) > 0 && n.Children[0].Height != n.Height-1:
+	case slices.ContainsFunc(n.Children, func(child Pointer) bool { return child.Height != n.Height-1 }):
 		d.RecordError("the height of the children does not match the node")
 	}
 	if err := d.FinishDecoding(); err != nil {

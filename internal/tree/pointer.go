@@ -12,8 +12,10 @@ import (
 // Summary covers every entry in a subtree, buffers included.
 type Summary struct {
 	// EntryCount and ByteCount include tombstones and superseded entries.
-	EntryCount, ByteCount                      uint64
-	MaxRevision, MinTimestamp, MaxEndTimestamp uint64
+	EntryCount, ByteCount     uint64
+	MaxRevision, MinTimestamp uint64
+	// MaxTimestamp is the highest Timestamp in the live tree, and the highest EndTimestamp in the history tree.
+	MaxTimestamp uint64
 }
 
 func (s *Summary) addSummary(other Summary) {
@@ -21,7 +23,7 @@ func (s *Summary) addSummary(other Summary) {
 	s.ByteCount += other.ByteCount
 	s.MaxRevision = max(s.MaxRevision, other.MaxRevision)
 	s.MinTimestamp = min(s.MinTimestamp, other.MinTimestamp)
-	s.MaxEndTimestamp = max(s.MaxEndTimestamp, other.MaxEndTimestamp)
+	s.MaxTimestamp = max(s.MaxTimestamp, other.MaxTimestamp)
 }
 
 func summarizeNode(node *Node) Summary {
@@ -31,7 +33,11 @@ func summarizeNode(node *Node) Summary {
 	}
 	for index := range node.Entries {
 		entry := &node.Entries[index]
-		summary.addSummary(Summary{1, uint64(entry.GetSize()), entry.Revision, entry.Timestamp, entry.EndTimestamp})
+		maxTimestamp := entry.EndTimestamp
+		if node.Section == SectionLive {
+			maxTimestamp = entry.Timestamp
+		}
+		summary.addSummary(Summary{1, uint64(entry.GetSize()), entry.Revision, entry.Timestamp, maxTimestamp})
 	}
 	return summary
 }
@@ -48,7 +54,7 @@ type Pointer struct {
 }
 
 // Root is the top level of a tree, which is stored in the head. Its pointers
-// have one height and ascending, disjoint bounds. nil is the empty tree.
+// have ascending, disjoint bounds, and may differ in height. nil is the empty tree.
 type Root []Pointer
 
 // GetEntryCount returns the count of entries in the tree.
@@ -57,52 +63,49 @@ func (r Root) GetEntryCount() uint64 { return r.GetSummary().EntryCount }
 // GetSummary returns the summary of the whole tree.
 func (r Root) GetSummary() Summary { return summarizeNode(&Node{Children: r}) }
 
-// GetDepth returns the count of nodes on the path to a leaf.
-func (r Root) GetDepth() int {
-	if len(r) == 0 {
-		return 0
+// GetDepth returns the count of nodes on the longest path to a leaf.
+func (r Root) GetDepth() (depth int) {
+	for index := range r {
+		depth = max(depth, r[index].Height+1)
 	}
-	return r[0].Height + 1
+	return depth
 }
 
 // PutRoot appends root. Timestamps are deltas from the preceding pointer.
 func PutRoot(e *codec.Encoder, root Root) {
 	e.PutUint(uint64(len(root)))
-	if len(root) == 0 {
-		return
-	}
-	e.PutByte(byte(root[0].Height))
 	var previous Summary
 	for index := range root {
 		pointer := &root[index]
 		PutObjectID(e, pointer.ID)
 		e.PutRange(pointer.Keys)
+		e.PutByte(byte(pointer.Height))
 		e.PutUint(uint64(pointer.ChildCount))
 		e.PutUint(pointer.EntryCount)
 		e.PutUint(pointer.ByteCount)
 		e.PutUint(pointer.MaxRevision)
 		e.PutDelta(pointer.MinTimestamp, previous.MinTimestamp)
-		e.PutDelta(pointer.MaxEndTimestamp, previous.MaxEndTimestamp)
+		e.PutDelta(pointer.MaxTimestamp, previous.MaxTimestamp)
 		previous = pointer.Summary
 	}
 }
 
 // GetRoot reads what PutRoot wrote.
 func GetRoot(d *codec.Decoder) Root {
-	const minPointerSize = 25
+	const minPointerSize = 26
 	count := d.GetCount(minPointerSize)
 	if count == 0 {
 		return nil
 	}
-	root, height := make(Root, count), int(d.GetByte())
+	root := make(Root, count)
 	var previous Summary
 	for index := range root {
 		pointer := &root[index]
-		pointer.ID, pointer.Keys, pointer.Height = GetObjectID(d), d.GetRange(), height
+		pointer.ID, pointer.Keys, pointer.Height = GetObjectID(d), d.GetRange(), int(d.GetByte())
 		pointer.ChildCount = int(min(d.GetUint(), math.MaxInt32))
 		pointer.EntryCount, pointer.ByteCount, pointer.MaxRevision = d.GetUint(), d.GetUint(), d.GetUint()
 		pointer.MinTimestamp = d.GetDelta(previous.MinTimestamp)
-		pointer.MaxEndTimestamp = d.GetDelta(previous.MaxEndTimestamp)
+		pointer.MaxTimestamp = d.GetDelta(previous.MaxTimestamp)
 		previous = pointer.Summary
 		if pointer.Keys.IsEmpty() || index > 0 && root[index-1].Keys.EndsAfter(pointer.Keys.Start) {
 			d.RecordError("pointer bounds are not ascending")
