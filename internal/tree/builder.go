@@ -88,7 +88,7 @@ func (b *Builder) finishLeaf(end string) error {
 func (b *Builder) lowerRun(run pointerRun) error {
 	var parents []Pointer
 	for children := range slices.Chunk(b.root[run.start:run.end], b.limits.MaxFanout) {
-		parent, err := b.addNode(&Node{Height: run.height + 1, Children: slices.Clone(children)}, keyrange.Range{})
+		parent, err := b.addNode(&Node{Height: run.height + 1, Children: removeFilters(children)}, keyrange.Range{})
 		if err != nil {
 			return err
 		}

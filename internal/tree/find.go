@@ -10,7 +10,7 @@ import (
 // subtrees for which include, if not nil, returns false. It starts no goroutine.
 func FindEntry(ctx context.Context, source Source, root Root, key string, include func(Summary) bool) (Entry, bool, error) {
 	pointer := findPointer(root, key)
-	for pointer != nil && (include == nil || include(pointer.Summary)) {
+	for pointer != nil && pointer.Filter.mayContainKey(key) && (include == nil || include(pointer.Summary)) {
 		node, err := loadNode(ctx, source, pointer)
 		if err != nil {
 			return Entry{}, false, err

@@ -92,8 +92,8 @@ func (n *Node) getStringSize() int {
 	return size
 }
 
-// cloneNode returns a deep copy of n. A cached copy does not retain the payloads
-// of the heads and nodes that its entries came from.
+// cloneNode returns a deep copy of n, without filters. A cached copy does not retain
+// the payloads of the heads and nodes that its entries came from.
 func cloneNode(n *Node) *Node {
 	var arena strings.Builder
 	arena.Grow(n.getStringSize())
@@ -105,7 +105,7 @@ func cloneNode(n *Node) *Node {
 		*first, *second = both[:len(*first)], both[len(*first):]
 	}
 	clone := *n
-	clone.Entries, clone.Children = slices.Clone(n.Entries), slices.Clone(n.Children)
+	clone.Entries, clone.Children = slices.Clone(n.Entries), removeFilters(n.Children)
 	for index := range clone.Entries {
 		cloneStrings(&clone.Entries[index].Key, &clone.Entries[index].Value)
 	}

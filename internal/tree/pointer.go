@@ -51,6 +51,8 @@ type Pointer struct {
 	Keys keyrange.Range
 	// Height and ChildCount are those of the node.
 	Height, ChildCount int
+	// Filter is empty unless the pointer is in a Root.
+	Filter Filter
 }
 
 // Root is the top level of a tree, which is stored in the head. Its pointers
@@ -86,13 +88,14 @@ func PutRoot(e *codec.Encoder, root Root) {
 		e.PutUint(pointer.MaxRevision)
 		e.PutDelta(pointer.MinTimestamp, previous.MinTimestamp)
 		e.PutDelta(pointer.MaxTimestamp, previous.MaxTimestamp)
+		e.PutString(string(pointer.Filter))
 		previous = pointer.Summary
 	}
 }
 
 // GetRoot reads what PutRoot wrote.
 func GetRoot(d *codec.Decoder) Root {
-	const minPointerSize = 26
+	const minPointerSize = 27
 	count := d.GetCount(minPointerSize)
 	if count == 0 {
 		return nil
@@ -106,7 +109,11 @@ func GetRoot(d *codec.Decoder) Root {
 		pointer.EntryCount, pointer.ByteCount, pointer.MaxRevision = d.GetUint(), d.GetUint(), d.GetUint()
 		pointer.MinTimestamp = d.GetDelta(previous.MinTimestamp)
 		pointer.MaxTimestamp = d.GetDelta(previous.MaxTimestamp)
-		previous = pointer.Summary
+		pointer.Filter, previous = Filter(d.GetString()), pointer.Summary
+		if pointer.Height > 0 && pointer.Filter != "" {
+			d.RecordError("the pointer to an inner node has a filter")
+			return nil
+		}
 		if pointer.Keys.IsEmpty() || index > 0 && root[index-1].Keys.EndsAfter(pointer.Keys.Start) {
 			d.RecordError("pointer bounds are not ascending")
 			return nil
@@ -118,7 +125,7 @@ func GetRoot(d *codec.Decoder) Root {
 // newPointer returns the pointer to a non-empty node. span contains the node's
 // keys and the bounds of its children, and overlaps no sibling.
 func newPointer(node *Node, span keyrange.Range) Pointer {
-	pointer := Pointer{ID: node.ID, Summary: summarizeNode(node), Height: node.Height, ChildCount: len(node.Children)}
+	pointer := Pointer{ID: node.ID, Summary: summarizeNode(node), Height: node.Height, ChildCount: len(node.Children), Filter: newFilter(node)}
 	if len(node.Entries) > 0 {
 		pointer.Keys = computeBounds(node.Entries).IntersectRange(span)
 	}

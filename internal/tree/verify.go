@@ -71,8 +71,11 @@ func checkNode(node *Node, pointer *Pointer, section Section, layers [][]Entry) 
 		return fmt.Errorf("%w: node has keys outside the bounds in its pointer", failure.ErrCorrupt)
 	}
 	for index := range node.Entries {
-		if entry := &node.Entries[index]; section == SectionLive && node.Height == 0 && entry.IsTombstone() {
+		switch entry := &node.Entries[index]; {
+		case section == SectionLive && node.Height == 0 && entry.IsTombstone():
 			return fmt.Errorf("%w: entry %d of a live leaf is a tombstone", failure.ErrCorrupt, index)
+		case !pointer.Filter.mayContainKey(entry.Key):
+			return fmt.Errorf("%w: the key of entry %d is not in the filter of the node's pointer", failure.ErrCorrupt, index)
 		}
 	}
 	for _, layer := range layers {

@@ -1,0 +1,69 @@
+package tree
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+const (
+	// With one byte per key, filterProbeCount probes let 2.2% of the absent keys pass.
+	filterProbeCount = 5
+	// maxFilteredEntrySize is the mean entry size up to which a leaf gets a filter. Such
+	// entries are mostly index entries, for which each insert looks up an absent key.
+	// Other leaves would add bytes to every read of their head, and rarely save a GET.
+	maxFilteredEntrySize = 160
+)
+
+// Filter is a Bloom filter of the keys of a leaf. The empty Filter passes every key.
+type Filter string
+
+// getFilterBits yields the byte index and the mask of each bit of key in a filter of size bytes.
+func getFilterBits(key string, size int) iter.Seq2[int, byte] {
+	return func(yield func(int, byte) bool) {
+		hash := xxhash.Sum64String(key)
+		for probe := range uint64(filterProbeCount) {
+			bit := (hash>>32 + probe*(hash&0xffffffff|1)) % (8 * uint64(size))
+			if !yield(int(bit/8), 1<<(bit%8)) {
+				return
+			}
+		}
+	}
+}
+
+// newFilter returns the Filter for a root's pointer to node.
+func newFilter(node *Node) Filter {
+	if node.Section != SectionLive || node.Height > 0 || getTotalSize(node.Entries) > maxFilteredEntrySize*len(node.Entries) {
+		return ""
+	}
+	bits := make([]byte, len(node.Entries))
+	for index := range node.Entries {
+		for offset, mask := range getFilterBits(node.Entries[index].Key, len(bits)) {
+			bits[offset] |= mask
+		}
+	}
+	return Filter(bits)
+}
+
+// mayContainKey returns false only if the leaf has no entry of key.
+func (f Filter) mayContainKey(key string) bool {
+	if f == "" {
+		return true
+	}
+	for offset, mask := range getFilterBits(key, len(f)) {
+		if f[offset]&mask == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// removeFilters returns a copy of pointers for an inner node, which filters would make several times larger.
+func removeFilters(pointers []Pointer) []Pointer {
+	pointers = slices.Clone(pointers)
+	for index := range pointers {
+		pointers[index].Filter = ""
+	}
+	return pointers
+}
