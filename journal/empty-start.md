@@ -81,6 +81,20 @@ A harsher run shows such starvation: with `-scale 0.1 -load-factor 2 -read-facto
 for one seed of four. I capped the backoff of a refused PUT at 160 ms and made a congested head sample without pauses. Publishes answered
 within 2 s in second 7 went from 0, 769, 1,148 and 985 to 922, 1,121, 340 and 388, and `TestAmbiguousPutIsAppliedOnce` failed. I reverted both.
 
+A trace of the first head in that harsher run then showed the cause. The first 48 commits take about 2 s, because the store refuses most
+requests and the combiner is only starting. That is below the 32 per second that the first split required, so sampling found no split and
+paused. The combiner then delivered hundreds of commits per PUT, the head reached 1 MiB in half a second, and its readers starved the split.
+Four seeds had been too few to see an effect. The share of the publishes answered, with `-duration 9s -tick 1ms`:
+
+| Each row adds to the one above | Seeds | Mean | Worst | Runs below 10% |
+| --- | --- | --- | --- | --- |
+| Before | 18 | 64% | 5% | 3 |
+| A congested head samples without a pause | 9 | 78% | 7% | 1 |
+| **A namespace's congested only head splits at any rate** (kept) | 18 | 83% | 48% | 0 |
+| A congested head is full at 128 KiB (not kept; the row above has 88% on these seeds) | 9 | 90% | 80% | 0 |
+
+I expected the size limit to be the cure. Without the third row it made the mean worse, 69%.
+
 At scale 0.05 with `-capacity=2` nothing failed. The p50 met its target from 20 s and the p99 from 50 s. The bill was 34 at
 10 s, 26 at 30 s, 23.5 at 55 s and 21.3-22.1 from 60 to 120 s. The excess is lost races, the splits themselves, and the LISTs of
 combiner groups, which merge by one level per 30 s.
@@ -104,6 +118,6 @@ seem to stand still for every short-lived process.
 
 ## What remains
 
-- The bad run above. Pacing is per object, and a store limits a prefix, so reads of many different nodes can starve a flush.
+- Pacing is per object, and a store limits a prefix, so reads of many different nodes can starve a flush.
 - A tenth of the operations still took a stale route at 15 s.
 - An entity whose transactions start at a new key each time can be cut in two once its head is full of small updated values.

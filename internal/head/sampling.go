@@ -28,6 +28,8 @@ const (
 	maxSampleKeySize = 128
 	// Samples enlarge every GET, so a head that does not split skips this many requests per sampled one.
 	samplingPauseRatio = 5
+	// congestedRate is the ParentRate of a head for which the store has refused requests.
+	congestedRate = math.MaxUint32
 )
 
 // sampleRequest keeps the span of r. A busy head spreads its samples over
@@ -63,8 +65,10 @@ func (r *Request) hasOperation(operation Operation) bool {
 
 // RecordCongestion makes the next split as urgent as any, because the store has refused requests for the head.
 func (s *Sampling) RecordCongestion() {
-	s.Generation, s.ParentRate = max(s.Generation, maxUrgencyGeneration), math.MaxUint32
+	s.Generation, s.ParentRate, s.Countdown = max(s.Generation, maxUrgencyGeneration), congestedRate, 0
 }
+
+func (s *Sampling) isCongested() bool { return s.ParentRate == congestedRate }
 
 // restartSampling drops samples that led to no split. It pauses first, unless the head became busy while they were taken.
 func (l *Load) restartSampling(settings *config.Config, wallTime uint64) {

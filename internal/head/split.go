@@ -193,7 +193,9 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 		}
 	}
 	minRate := settings.GroupRate
-	if h.ownsNamespace() {
+	if h.ownsNamespace() && h.Load.isCongested() {
+		minRate = 0 // The requests that the store lets through say nothing about the load.
+	} else if h.ownsNamespace() {
 		minRate = min(minRate, firstSplitRate)
 	}
 	return 4*startCount > len(samples) && h.Load.RequestCount >= settings.SplitRequestCount &&

@@ -105,6 +105,15 @@ func TestCongestedNewDatabaseSplitsBothFamiliesAtOnce(t *testing.T) {
 	}
 }
 
+// The store lets few requests through, and sampling has paused because it found no split.
+func TestCongestedNewDatabaseSplitsAtLowRate(t *testing.T) {
+	p := newPartitions(t)
+	p.heads[0].Keys, p.heads[0].OriginalEnd, p.heads[0].Load.Countdown = keyrange.ForPrefix("k"), "l", 240
+	p.heads[0].Load.RecordCongestion()
+	p.commitAtRate(20, 2500*time.Millisecond, func() []string { return []string{"korg/" + p.drawKey()[0], "kslug/" + p.drawKey()[0]} })
+	p.requireCount(8, maxPieceCount)
+}
+
 func TestBurstsLeaveLargePartitions(t *testing.T) {
 	p := newPartitions(t)
 	const burstCount, entryCount = 5, 5 * 300
