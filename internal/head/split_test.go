@@ -110,7 +110,9 @@ func TestCongestedNewDatabaseSplitsAtLowRate(t *testing.T) {
 	p := newPartitions(t)
 	p.heads[0].Keys, p.heads[0].OriginalEnd, p.heads[0].Load.Countdown = keyrange.ForPrefix("k"), "l", 240
 	p.heads[0].Load.RecordCongestion()
-	p.commitAtRate(20, 2500*time.Millisecond, func() []string { return []string{"korg/" + p.drawKey()[0], "kslug/" + p.drawKey()[0]} })
+	for count := 0; count < 50 && len(p.heads) == 1; count++ {
+		p.commitAtRate(20, 50*time.Millisecond, func() []string { return []string{"korg/" + p.drawKey()[0], "kslug/" + p.drawKey()[0]} })
+	}
 	p.requireCount(8, maxPieceCount)
 }
 
