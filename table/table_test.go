@@ -325,3 +325,29 @@ func TestInvalidDeclarationPanics(t *testing.T) {
 		})
 	}
 }
+
+func TestUniqueMultivaluedIndexClaimsEachValue(t *testing.T) {
+	runDeployment(t, 2, func(t *testing.T, d deployment) {
+		s, db := newSchema(), d.openDatabase()
+		byTag := table.NewUniqueMultivaluedIndex(s.agents, "tag", func(_ agentKey, a agent) []string { return a.Tags })
+		first, second := agentKey{getOrg(0), 0}, agentKey{getOrg(1), 1}
+		requireOwners := func(expected map[string]agentKey) {
+			t.Helper()
+			for _, tag := range []string{"a", "b", "c", "d"} {
+				record, err := byTag.LoadRecord(t.Context(), db, tag)
+				if owner, isClaimed := expected[tag]; !isClaimed {
+					requireError(t, err, ledger.ErrNotFound)
+				} else if err != nil || record.Key != owner {
+					t.Fatalf("tag=%q: key=%v err=%v, expected %v", tag, record.Key, err, owner)
+				}
+			}
+		}
+		requireSuccess(t, s.putAgent(t, db, first, agent{Tags: []string{"a", "b", "a"}}))
+		requireError(t, s.putAgent(t, db, second, agent{Tags: []string{"c", "b"}}), ledger.ErrKeyExists)
+		requireOwners(map[string]agentKey{"a": first, "b": first})
+
+		requireSuccess(t, s.putAgent(t, db, first, agent{Tags: []string{"d", "a"}}))
+		requireSuccess(t, s.putAgent(t, db, second, agent{Tags: []string{"c", "b"}}))
+		requireOwners(map[string]agentKey{"a": first, "b": second, "c": second, "d": first})
+	})
+}
