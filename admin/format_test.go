@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/codec"
+	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -99,6 +100,22 @@ func putMember(t *testing.T, db *ledger.DB, name, email string) error {
 	return err
 }
 
+// writeMergeStates leaves a forwarding record, and a frozen head that is not absorbed.
+func writeMergeStates(t *testing.T, store objectstore.Store) {
+	db := openDatabase(t, store, useSmallThresholds)
+	manager, view := loadView(t, db, "key/0003")
+	mustSucceed(t, manager.MergeHead(t.Context(), view))
+	mustSucceed(t, db.Close(t.Context()))
+
+	_, view = loadView(t, openDatabase(t, store), "log/")
+	frozen := view.MakeNextRevision()
+	if _, changed := frozen.ApplyRequest(t.Context(), view.NewFreeze(0), &head.Environment{}); !changed || manager.Telemetry.GetCounters()["maintenance:merge"] != 1 {
+		t.Fatalf("changed=%t, expected one merge and one frozen head", changed)
+	}
+	_, err := store.PutObject(t.Context(), manager.GetHeadName(view.Keys.Start), head.EncodeHead(frozen), view.ETag)
+	mustSucceed(t, err)
+}
+
 func writeFixture(t *testing.T) {
 	var input strings.Builder
 	for index := range 20 {
@@ -125,6 +142,7 @@ func writeFixture(t *testing.T) {
 	manager, view := loadView(t, db, "")
 	mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l"}))
 	mustSucceed(t, db.Close(t.Context()))
+	writeMergeStates(t, store)
 
 	// One writer is cut off at its commit point, and one right after it.
 	for _, allowsCommit := range []bool{false, true} {

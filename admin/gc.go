@@ -3,13 +3,18 @@ package admin
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/sweep"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
@@ -20,7 +25,8 @@ const (
 // GCOptions configure [CollectGarbage].
 type GCOptions struct {
 	// Full checks every object, not only those written since the last sweep of
-	// their partition. It also finds objects whose PUT landed after that sweep.
+	// their partition. It also finds objects whose PUT landed after that sweep,
+	// and those of partitions that have been merged.
 	Full       bool
 	OnProgress ProgressFunc
 }
@@ -43,34 +49,84 @@ type GCReport struct {
 //
 // It is safe beside writers and open cursors, and drops no committed version. It
 // keeps corrupt objects, and reports them in an ErrCorrupt after it has finished.
-func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (report GCReport, err error) {
+func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCReport, error) {
 	manager := (*engine.Engine)(db).GetResolver().Manager
-	sweeper := sweep.NewSweeper(manager, maxSweptObjectCount)
-	progress := newProgressCounter(options.OnProgress, "partitions swept", 0)
-	var mutex sync.Mutex
-	var faults []error
-	err = (*engine.Engine)(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
+	c := &collection{
+		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), isFull: options.Full,
+		progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
+	}
+	err := (*engine.Engine)(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
 		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
 		if err != nil {
 			return err
 		}
-		return walkHeads(ctx, starts, maxSweptHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
-			view, err := manager.LoadHead(ctx, link.Start, manager.RequireFresh())
-			if err != nil {
-				return nil, err
-			}
-			swept, err := sweeper.SweepHead(ctx, view, options.Full)
-			progress.addCount(1)
-			mutex.Lock()
-			defer mutex.Unlock()
-			report.PartitionCount++
-			report.CheckedCount += swept.ListedCount
-			report.ReclaimedCount += swept.ReclaimedCount
-			report.ReclaimedByteCount += swept.ReclaimedSize
-			report.DeferredCount += swept.DeferredCount
-			faults = append(faults, swept.Faults...)
-			return view.Head, err
+		found, err := walkHeads(ctx, starts, maxSweptHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
+			return c.sweepHead(ctx, link.Start)
 		})
+		if c.report.PartitionCount = int64(len(found.owners)); err != nil || !options.Full {
+			return err
+		}
+		return c.sweepRemainingHeads(ctx)
 	})
-	return report, errors.Join(append(faults, err)...)
+	return c.report, errors.Join(append(c.faults, err)...)
+}
+
+// collection is the state of one CollectGarbage call.
+type collection struct {
+	manager  *partition.Manager
+	sweeper  *sweep.Sweeper
+	isFull   bool
+	progress *progressCounter
+
+	mutex      sync.Mutex
+	report     GCReport
+	faults     []error
+	sweptNames map[string]bool
+}
+
+// sweepHead sweeps the head at start, after the rest of a merge that it is in.
+func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, error) {
+	view, err := c.manager.LoadHead(ctx, start, c.manager.RequireFresh())
+	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
+		view, err = c.manager.RetireHead(ctx, start)
+	}
+	if err != nil {
+		return nil, err
+	}
+	swept, err := c.sweeper.SweepHead(ctx, view, c.isFull)
+	c.progress.addCount(1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.sweptNames[c.manager.GetHeadName(start)] = true
+	c.report.CheckedCount += swept.ListedCount
+	c.report.ReclaimedCount += swept.ReclaimedCount
+	c.report.ReclaimedByteCount += swept.ReclaimedSize
+	c.report.DeferredCount += swept.DeferredCount
+	c.faults = append(c.faults, swept.Faults...)
+	return view.Head, err
+}
+
+// sweepRemainingHeads sweeps the merged heads to which no link leads any more.
+func (c *collection) sweepRemainingHeads(ctx context.Context) error {
+	var names []string
+	err := c.manager.VisitObjects(ctx, c.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
+		if !c.sweptNames[info.Name] {
+			names = append(names, info.Name)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
+		object, err := c.manager.GetRequiredObject(ctx, names[index])
+		if err != nil {
+			return err
+		}
+		stored, err := head.DecodeAnyHead(object.Body)
+		if err != nil {
+			return &failure.ObjectError{Name: names[index], Err: err}
+		}
+		_, err = c.sweepHead(ctx, strings.Clone(stored.Keys.Start))
+		return err
+	})
 }

@@ -106,27 +106,31 @@ func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection,
 		if err != nil {
 			return err
 		}
-		return walkHeads(ctx, starts, maxInspectedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
+		byStart := map[string]Inspection{}
+		found, err := walkHeads(ctx, starts, maxInspectedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
 			stored, err := reader.readHead(ctx, link)
 			if err != nil {
 				return nil, err
 			}
 			wallTime := manager.GetHintMicros()
+			described := Inspection{Partitions: []PartitionInfo{describePartition(stored, wallTime)}}
+			for index := range stored.Intents {
+				described.Intents = append(described.Intents, describeIntent(stored.name, &stored.Intents[index], wallTime))
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			inspection.Partitions = append(inspection.Partitions, describePartition(stored, wallTime))
-			for index := range stored.Intents {
-				inspection.Intents = append(inspection.Intents, describeIntent(stored.name, &stored.Intents[index], wallTime))
-			}
+			byStart[link.Start] = described
 			return stored.Head, nil
 		})
+		for _, start := range found.owners {
+			inspection.Partitions = append(inspection.Partitions, byStart[start].Partitions...)
+			inspection.Intents = append(inspection.Intents, byStart[start].Intents...)
+		}
+		return err
 	})
 	if err != nil {
 		return Inspection{}, err
 	}
-	slices.SortFunc(inspection.Partitions, func(first, second PartitionInfo) int {
-		return cmp.Or(strings.Compare(namespacePrefixes[first.Namespace], namespacePrefixes[second.Namespace]), strings.Compare(first.Start, second.Start))
-	})
 	slices.SortFunc(inspection.Intents, func(first, second IntentInfo) int { return cmp.Compare(second.Age, first.Age) })
 	return inspection, nil
 }

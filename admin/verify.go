@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/semaphore"
@@ -61,7 +60,6 @@ type verifier struct {
 	mutex  sync.Mutex
 	report VerifyReport
 	faults map[string]string
-	ranges []keyrange.Range
 }
 
 // VerifyDatabase reads every object that the database in store references. It checks
@@ -89,9 +87,13 @@ func VerifyDatabase(ctx context.Context, store objectstore.Store, options Verify
 				return err
 			}
 		}
-		return walkHeads(ctx, starts, maxVerifiedHeadCount, v.verifyPartition)
+		found, err := walkHeads(ctx, starts, maxVerifiedHeadCount, v.verifyPartition)
+		v.report.PartitionCount = int64(len(found.owners))
+		for start, message := range found.faults {
+			v.faults[v.names.GetHeadName(head.GetID(start))] = fmt.Sprintf("%v: %s", failure.ErrCorrupt, message)
+		}
+		return err
 	})
-	v.checkOverlaps()
 	v.report.Faults = []Fault{}
 	for _, name := range slices.Sorted(maps.Keys(v.faults)) {
 		v.report.Faults = append(v.report.Faults, Fault{name, v.faults[name]})
@@ -120,18 +122,6 @@ func (v *verifier) countObject(counter *int64, size int) {
 	v.report.ByteCount += int64(size)
 	v.mutex.Unlock()
 	v.progress.addCount(1)
-}
-
-// checkOverlaps completes the check of coverage. A gap shows up as a missing head,
-// because walkHeads visits the neighbor of every head.
-func (v *verifier) checkOverlaps() {
-	slices.SortFunc(v.ranges, func(first, second keyrange.Range) int { return strings.Compare(first.Start, second.Start) })
-	for index := 1; index < len(v.ranges); index++ {
-		if lower, upper := v.ranges[index-1], v.ranges[index]; lower.EndsAfter(upper.Start) {
-			name := v.names.GetHeadName(head.GetID(lower.Start))
-			v.faults[name] = fmt.Sprintf("%v: its keys overlap those of %q", failure.ErrCorrupt, v.names.GetHeadName(head.GetID(upper.Start)))
-		}
-	}
 }
 
 func (v *verifier) GetCachedNode(tree.ObjectID) *tree.Node { return nil }
@@ -172,6 +162,9 @@ func (v *verifier) verifyPartition(ctx context.Context, link head.Link) (*head.H
 			return nil, v.recordFault("", err)
 		}
 		if check.head.Head != nil && current.TreeVersion == check.head.TreeVersion {
+			if !current.IsActive() {
+				return current.MakeForwardingRecord(""), nil // The walk checks that a head has absorbed it.
+			}
 			for _, id := range check.reclaimedNodes {
 				check.ReportFault(id, fmt.Errorf("%w: a head references the node, but it is marked as reclaimed", failure.ErrCorrupt))
 			}
@@ -182,10 +175,7 @@ func (v *verifier) verifyPartition(ctx context.Context, link head.Link) (*head.H
 			return nil, err
 		}
 	}
-	v.countObject(&v.report.PartitionCount, check.head.size)
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	v.ranges = append(v.ranges, keyrange.Range{Start: link.Start, End: strings.Clone(check.head.Keys.End)})
+	v.countObject(new(int64), check.head.size) // Only the walk knows whether the head is a partition.
 	return check.head.Head, nil
 }
 

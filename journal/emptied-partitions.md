@@ -1,7 +1,9 @@
 # Pages that pass emptied partitions
 
-`churn` inserts at one end of a table and deletes at the other. Its head splits about once per second, partitions never merge, and so a
-page from the deleted end passes ever more empty ones. A real run on a machine that lacked CPU showed the median growing by a factor of
+## Problem
+
+`churn` inserts at one end of a table and deletes at the other. Its head splits about once per second, partitions did not merge, and so a
+page from the deleted end passed ever more empty ones. A real run on a machine that lacked CPU showed the median growing by a factor of
 1.83 in two minutes, against a limit of 1.25.
 
 I blamed the faster splits of `empty-start.md`. That was wrong: the earlier code splits more, and grows as much. Its one passing run had
@@ -15,6 +17,50 @@ hidden the fault. One run each of `TestVirtual -workload=churn -scale=0.001 -dur
 
 The read-ahead used to double from one head, which took a round trip per doubling, and was limited to 64.
 
-This flattens the latency up to 1,024 partitions, and not the cost: every empty partition is still a GET per page, and a PUT
-if the page needs a timestamp. Only merging partitions would remove that. It needs a head that can give up its range, whereas
-the directory and the reclamation of nodes both rely on heads that only shrink, so it is not built.
+That flattened the latency up to 1,024 partitions, and not the cost: every empty partition was still a GET per page, and a PUT
+if the page needed a timestamp.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Split less | Not the cause. A log of the splits showed no cut of the moving end by itself: the 50 updates per second are spread over the whole live set, so its pieces of about 64 entries each take 1 to 3 racing requests per second, as the policy intends. The index splits the same way. Any rate above zero grows without bound. Not changed |
+| Remember in a head or an instance that a range is empty | A write to that range has to invalidate the note, so every skipped head needs a lock that outlives transactions. That is a freeze with more states. Not built |
+| One head takes over the live range, and the history stays in the old heads | No tree join, but history, `AsOf`, commit records and the sweep all get a second place to look, and a snapshot scan still passes every old head. Not built |
+| Freeze, absorb, forward, with an undo | The undo races with a late Absorb, so both need a common decision object. Not built |
+| **Freeze, absorb, forward, without an undo** | Chosen. One owner per key, as before. Anyone finishes a merge |
+| Writers propose merges | A head does not know whether its tombstones have deleted all of its tree, and an emptied head has no writer. A scan knows, and is the one that pays. Not built |
+| Reuse a merged head's name for a later split | "Frozen" would no longer be final, for caches, for the directory and for late PUTs. A GET per separator in merged ranges is cheaper. Not built |
+
+## Why it is safe
+
+The mechanism merges any two neighbours, and the simulation makes it do so. Only the policy asks for empty ones.
+
+1. **One owner.** Freeze is final, so the upper head's state is a constant that anyone can read. Absorb is one conditional edit of the head
+   that ends at its start key, checked by `treeVersion`. A start key is never reused, so no head ends there again: it applies once.
+2. **Reading a frozen head.** If the lower neighbour ended at its start key at time t, the frozen state was current at t, or at the Freeze
+   if that was later. The view therefore takes the neighbour's position in the instance's order of GETs, and not its own.
+3. **Numbers.** Revision, watermark, clock, last commit and tree version never decrease from one owner of a key to the next. Validation,
+   snapshots, status lookups and the reclaim horizon compare only numbers of one key's owners, so they do not change.
+4. **Late PUTs.** A head's object is never removed, so a late creation fails. Every other PUT names an ETag.
+5. **A refusal was final and no longer is.** A request that spanned a split could never apply, and its sender went on without it. After a
+   merge it could, from an old outbox. So Absorb raises the watermark to its own revision and drops all holds. That needs a base revision at
+   which the head owned the whole span, which the planner now checks. An early Commit extrapolates its base, so its sender now aborts it.
+   Keeping a hold would also lower the horizon of the upper keys, whose large values may have been reclaimed.
+6. **Two participants can become one.** Their prewrites would extend one intent, and a reader of its first revision would see half of the
+   commit. The head rejects the second. A head with intents does not freeze, so no intents are united.
+7. **Statuses** move to the absorber, where the watermark turns them into commit records. An intent's status object can thereby become
+   its own head although it is committed. Appenders assume otherwise, so the last commit timestamp covers that case.
+8. **Nodes** stay reachable from the one head that owns their key. The join first cuts the bounds that reach across the separator. A frozen head
+   installs nothing, so its objects can be swept at once.
+9. **Routing.** A link always leads to a higher start key, and a merged head to the owner of the key before it, which ends above it. A head that
+   holds an initial state does not freeze, so that state stays among the ancestors of the new head's lower neighbour.
+
+No step reads a clock, except to choose when to act.
+
+## What went wrong
+
+- I missed one case of item 6, and the simulation found it in seed 900144 of the first 1,500. An early Commit's hint said that two keys were in
+  different heads. After their merge the flip took the wrong part, so an append was both prewritten and committed. It is now dropped.
+- I found items 5 and 7 by reading, not by a failure.
+- A first join grafted the shallower tree into the deeper one's edge. Roots with pointers of different heights made that a concatenation.

@@ -47,6 +47,7 @@ const (
 	KindCollectGarbage  Kind = "collect_garbage"
 	KindVerify          Kind = "verify"
 	KindSplit           Kind = "split"
+	KindMerge           Kind = "merge"
 	KindBuildIndex      Kind = "build_index"
 	KindDropIndex       Kind = "drop_index"
 	KindVerifyIndexes   Kind = "verify_indexes"
@@ -55,7 +56,7 @@ const (
 // returnsData reports whether a call of this kind reads or writes keys.
 func (k Kind) returnsData() bool {
 	return !slices.Contains([]Kind{
-		KindWaitForChange, KindResolveToken, KindCollectGarbage, KindVerify, KindSplit, KindBuildIndex, KindDropIndex, KindVerifyIndexes,
+		KindWaitForChange, KindResolveToken, KindCollectGarbage, KindVerify, KindSplit, KindMerge, KindBuildIndex, KindDropIndex, KindVerifyIndexes,
 	}, k)
 }
 
@@ -94,7 +95,7 @@ type Request struct {
 
 	// IsFullSweep makes KindCollectGarbage check every object.
 	IsFullSweep bool `json:",omitzero"`
-	// SplitKey is the internal key of KindSplit.
+	// SplitKey is the internal key of KindSplit and KindMerge.
 	SplitKey string `json:",omitzero"`
 	// HasOldSchema means that the caller does not declare the online indexes.
 	HasOldSchema bool `json:",omitzero"`

@@ -90,6 +90,9 @@ type Config struct {
 	SplitRate                          float64
 	SplitRequestCount, SplitEntryCount uint64
 	SplitWindow                        time.Duration
+	// MergeDelay is the mean time without a commit after which an emptied partition that a
+	// scan has passed merges into its lower neighbor. Zero disables merging.
+	MergeDelay time.Duration
 	// A contended head is written by a combiner from CombineRate requests per
 	// second. Zero disables combining.
 	CombineRate float64
@@ -151,6 +154,7 @@ func NewConfig() *Config {
 		SplitRequestCount: 48,
 		SplitEntryCount:   128,
 		SplitWindow:       400 * time.Millisecond,
+		MergeDelay:        time.Second,
 
 		CombineRate:        4,
 		DuplicateDelay:     140 * time.Millisecond,

@@ -1,8 +1,8 @@
 // Package directory creates and opens a database, and maps keys to heads.
 //
-// A head is named by its start key, which never changes, and heads are never
-// removed. The directory is therefore a set of start keys that only grows, and
-// any subset of it is correct: a missing key costs a hop along a split link.
+// A head is named by its start key, which never changes, and its object is never
+// removed. The directory is a set of such keys, and any set is correct: a missing key
+// costs a hop along a split link, and that of a merged head a hop to its absorber.
 package directory
 
 import (
@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/codec"
@@ -41,6 +43,8 @@ type Directory struct {
 	// unpublished has start keys from this instance's splits that the stored pages may lack.
 	unpublished                 []string
 	isPublishing, isPrefetching bool
+	// removed has start keys of merged heads, which links and stored pages may still list.
+	removed *simplelru.LRU[string, struct{}]
 }
 
 // page is what the instance knows of one page's range. Directory.mutex guards it.
@@ -50,12 +54,13 @@ type page struct {
 	// loadedAt is zero until the page, or the one that it was split from, has been read.
 	loadedAt time.Time
 	// firstLoad is closed when the outstanding first read ends.
-	firstLoad                 chan struct{}
-	isRefreshing, isRepairing bool
+	firstLoad                            chan struct{}
+	isRefreshing, isRepairing, isPruning bool
 }
 
 func newDirectory(client *storeio.Client, descriptor listing) *Directory {
 	d := &Directory{Names: storeio.NewNames(descriptor.databaseID), client: client, descriptor: descriptor}
+	d.removed, _ = simplelru.NewLRU[string, struct{}](maxRemovedCount, nil) // Fails only for a size below 1.
 	for _, start := range descriptor.starts {
 		d.pages = append(d.pages, &page{starts: []string{start}})
 	}
@@ -252,7 +257,7 @@ func (d *Directory) addStartsLocked(starts []string) {
 	for len(starts) > 0 {
 		owner := d.findPageLocked(Position{Key: starts[0]})
 		count := len(selectStarts(starts, d.getPageRangeLocked(starts[0])))
-		if unknown := excludeStarts(starts[:count], owner.starts); len(unknown) > 0 {
+		if unknown := slices.DeleteFunc(excludeStarts(starts[:count], owner.starts), d.removed.Contains); len(unknown) > 0 {
 			for index, start := range unknown {
 				unknown[index] = strings.Clone(start) // Not a part of a head's or page's payload.
 			}

@@ -37,7 +37,7 @@ func (d *Directory) isUnknown(start string) bool {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
 	_, found := slices.BinarySearch(d.findPageLocked(Position{Key: start}).starts, start)
-	return !found
+	return !found && !d.removed.Contains(start)
 }
 
 // refreshPage reloads the page of start after delay. If that lacks start, it publishes

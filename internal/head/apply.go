@@ -20,7 +20,7 @@ type Environment struct {
 // FindOutcome returns what h says about r without applying it. It returns
 // CodeNotApplied if r still has to be applied.
 func (h *Head) FindOutcome(r *Request) Outcome {
-	if !h.Keys.ContainsKey(r.RoutingKey) {
+	if !h.Keys.ContainsKey(r.RoutingKey) || h.refusesRequest(r) {
 		return Outcome{Code: CodeWrongRange}
 	}
 	switch r.Kind {
@@ -32,7 +32,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		if status == nil && r.Owner.BaseRevision < h.LowWatermark {
 			return Outcome{Code: CodeBelowWatermark}
 		}
-	case KindPrewrite, KindInstallFlush, KindSplit:
+	case KindPrewrite, KindInstallFlush, KindSplit, KindAbsorb:
 		if result := h.FindResult(r.ID); result != nil {
 			return Outcome{Code: CodeDone, MinTimestamp: result.MinTimestamp, Rejection: result.Rejection}
 		}
@@ -66,6 +66,8 @@ func (h *Head) isSatisfied(r *Request) bool {
 		return h.Clock >= r.MinTimestamp
 	case KindRaiseFence:
 		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence.Prefix) < fence.Version })
+	case KindFreeze:
+		return !h.acceptsFreeze(r)
 	default:
 		return !h.needsCleanUp(r.Edit)
 	}
@@ -98,7 +100,9 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		}
 	case KindRaiseFence:
 		h.raiseFences(r.Fences)
-	case KindInstallFlush, KindSplit:
+	case KindFreeze:
+		h.Phase, h.Clock = PhaseFrozen, max(h.Clock, r.Timestamp)
+	case KindInstallFlush, KindSplit, KindAbsorb:
 		outcome.Rejection = h.applyEdit(r, environment)
 	case KindCleanUp, kindCount:
 		h.cleanUp(r.Edit)
@@ -111,6 +115,9 @@ func (h *Head) applyPrewrite(ctx context.Context, r *Request, environment *Envir
 	writes, outcome := h.evaluateRequest(ctx, r, environment)
 	if outcome.Code != CodeDone {
 		return outcome
+	}
+	if len(writes) > 0 && h.HasWritesOf(r.Owner.ID) {
+		outcome.Rejection = Rejection{Reason: ReasonSecondPrewrite}
 	}
 	if outcome.Rejection.Reason == ReasonNone {
 		locks := slices.Clip(r.Locks)

@@ -7,13 +7,18 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
-// applyEdit applies an InstallFlush or a Split and records its result.
+// applyEdit applies an InstallFlush, a Split or an Absorb and records its result.
 func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Rejection) {
 	edit := r.Edit
 	if edit.Head != GetID(h.Keys.Start) || edit.TreeVersion != h.TreeVersion {
 		rejection.Reason = ReasonTreeChanged
 	}
-	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision, Rejection: rejection})
+	result := Result{RequestID: r.ID, BaseRevision: r.BaseRevision, Rejection: rejection}
+	if r.Kind == KindAbsorb && rejection.Reason == ReasonNone {
+		h.absorbNeighbor(edit.Absorbed, environment.WallTime)
+		result.BaseRevision = h.LowWatermark // Otherwise the result would be pruned at once.
+	}
+	h.Results = append(h.Results, result)
 	if rejection.Reason != ReasonNone {
 		return rejection
 	}
@@ -66,7 +71,7 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 
 // restrictKeys drops the state outside keys, without modifying any slice in place.
 func (h *Head) restrictKeys(keys keyrange.Range) {
-	h.Keys = keys
+	h.Keys, h.HasFrozenNeighbor = keys, h.HasFrozenNeighbor && keys.End == h.Keys.End
 	h.Intents = restrictIntents(h.Intents, keys)
 	h.Live = tree.SelectEntries(h.Live, keys)
 	h.History = tree.SelectEntries(h.History, GetHistoryRange(keys))
@@ -75,9 +80,11 @@ func (h *Head) restrictKeys(keys keyrange.Range) {
 }
 
 func (h *Head) needsCleanUp(edit *Edit) bool {
-	return edit.Head == GetID(h.Keys.Start) && (edit.SweptRevision > h.SweptRevision ||
+	return edit.Head == GetID(h.Keys.Start) && (edit.SweptRevision > h.SweptRevision || !h.HasFrozenNeighbor && edit.hasFrozen(h.Keys.End) ||
 		slices.ContainsFunc(h.Garbage, edit.hasReclaimed) || slices.ContainsFunc(h.Links, edit.hasCreated))
 }
+
+func (e *Edit) hasFrozen(start string) bool { return start != "" && start == e.FrozenStart }
 
 func (e *Edit) hasReclaimed(garbage Garbage) bool { return slices.Contains(e.Reclaimed, garbage.ID) }
 
@@ -87,6 +94,7 @@ func (e *Edit) hasCreated(link Link) bool {
 
 func (h *Head) cleanUp(edit *Edit) {
 	h.SweptRevision = max(h.SweptRevision, edit.SweptRevision)
+	h.HasFrozenNeighbor = h.HasFrozenNeighbor || edit.hasFrozen(h.Keys.End)
 	h.Garbage = slices.DeleteFunc(h.Garbage, edit.hasReclaimed)
 	for index, link := range h.Links {
 		if edit.hasCreated(link) {

@@ -22,6 +22,10 @@ func EncodeHead(h *Head) []byte {
 	e.PutRange(h.Keys)
 	e.PutString(h.OriginalEnd)
 	e.PutString(h.Parent)
+	e.PutByte(byte(h.Phase))
+	e.PutString(h.Absorber)
+	e.PutBool(h.HasAbsorbed)
+	e.PutBool(h.HasFrozenNeighbor)
 	for _, number := range h.getNumbers() {
 		e.PutUint(*number)
 	}
@@ -63,6 +67,7 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	}
 	payloadSize := d.GetRemainingSize()
 	h = &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
+	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
 	for _, number := range h.getNumbers() {
 		*number = d.GetUint()
 	}
@@ -85,11 +90,24 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")
 	}
+	if h.Phase > PhaseForwarding || !h.IsActive() && h.Absorber >= start {
+		d.RecordError("invalid merge phase")
+	}
 	if err := d.FinishDecoding(); err != nil {
 		return nil, 0, err
 	}
 	const recordSize, fixedSize = 96, 2048
 	return h, payloadSize + recordSize*(len(h.Live)+len(h.History)+len(h.Statuses)+len(h.Results)) + fixedSize, nil
+}
+
+// DecodeAnyHead is DecodeHead for a head whose start key is not known.
+func DecodeAnyHead(body []byte) (*Head, error) {
+	d, err := codec.OpenEnvelope(codec.KindHead, body)
+	if err != nil {
+		return nil, err
+	}
+	h, _, err := DecodeHead(d.GetRange().Start, body)
+	return h, err
 }
 
 // PutTransactionID appends id.

@@ -7,7 +7,9 @@
 //   - An intent placed at clock c commits, if at all, above c.
 //   - A request with a base revision below LowWatermark never applies, unless
 //     it is the Commit of an attempt that has a hold.
-//   - Every node is reachable from exactly one head.
+//   - Every node is reachable from exactly one head that owns keys.
+//   - Revision, LowWatermark, Clock and TreeVersion never decrease from one owner
+//     of a key to the next, and no two heads ever have the same start key.
 package head
 
 import (
@@ -23,12 +25,21 @@ import (
 type Head struct {
 	// Keys is the authoritative range. Keys.Start never changes and names the head.
 	Keys keyrange.Range
-	// OriginalEnd is Keys.End when the head was created. Links cover [Keys.End, OriginalEnd).
+	// OriginalEnd is the highest Keys.End that this head, or one that it absorbed, has had.
+	// Links lead to the keys in [Keys.End, OriginalEnd).
 	OriginalEnd string
 	// Parent is the start key of the head that this one was split from. It is
 	// Keys.Start for a head that was created with the database.
 	Parent string
 	Links  []Link
+
+	Phase Phase
+	// Absorber is, in PhaseForwarding, the start key of the head that took over Keys.
+	Absorber string
+	// HasAbsorbed means that other heads may once have started inside Keys.
+	HasAbsorbed bool
+	// HasFrozenNeighbor makes the next maintenance an Absorb, which would otherwise lose to constant flushes.
+	HasFrozenNeighbor bool
 
 	Revision, LowWatermark    uint64
 	Clock, MaxCommitTimestamp uint64

@@ -147,8 +147,11 @@ func (l *Load) isClaimed(wallTime uint64) bool {
 func (l *Load) releaseClaim() { l.ClaimedAt, l.ClaimRevision, l.ClaimCount = 0, 0, 0 }
 
 // ClaimMaintenance reports whether the writer of this revision has to flush,
-// split or finish a split, and if so records that, so that others do not.
+// split, or finish a split or a merge, and if so records that, so that others do not.
 func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
+	if !h.IsActive() {
+		return false
+	}
 	needsSplit := len(h.PlanSplit(settings, wallTime)) > 0
 	if !needsSplit && h.Load.hasSampled(settings.SplitRequestCount, settings, wallTime) {
 		h.Load.restartSampling(settings, wallTime)
@@ -156,7 +159,7 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 	if h.Load.isClaimed(wallTime) {
 		return false
 	}
-	if !needsSplit && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
+	if !needsSplit && !h.HasFrozenNeighbor && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
 		h.Load.releaseClaim()
 		return false
 	}

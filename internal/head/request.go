@@ -32,6 +32,10 @@ const (
 	KindSplit
 	// KindCleanUp drops records of work that is complete.
 	KindCleanUp
+	// KindFreeze raises the clock to Timestamp and ends the changes to a head, unless that has a commit above MaxTimestamp.
+	KindFreeze
+	// KindAbsorb takes over the keys of the frozen upper neighbor.
+	KindAbsorb
 	kindCount
 )
 
@@ -82,12 +86,12 @@ func (r *Request) HasMerge() bool {
 	return slices.ContainsFunc(r.Writes, func(w Write) bool { return w.Operation == OperationMerge })
 }
 
-// Edit is the payload of InstallFlush, Split and CleanUp.
+// Edit is the payload of InstallFlush and of the kinds that follow it.
 type Edit struct {
 	// Head and TreeVersion identify the trees that the edit replaces.
 	Head        tree.HeadID
 	TreeVersion uint64
-	// Pieces has the new roots: one for a flush, one per resulting head for a split.
+	// Pieces has the new roots: one for a flush or an Absorb, one per resulting head for a split.
 	Pieces []Piece
 	// Flushed has the history keys of the buffered entries that the new trees contain.
 	Flushed []string
@@ -95,11 +99,15 @@ type Edit struct {
 	Displaced []tree.Entry
 	// Replaced has the nodes that the new trees no longer reference.
 	Replaced []tree.ObjectID
+	// Absorbed is the frozen head of an Absorb, without its buffers.
+	Absorbed *Head
 
-	// Reclaimed, CreatedLinks and SweptRevision report complete work, in any of the three requests.
+	// Reclaimed, CreatedLinks and SweptRevision report complete work, in any request but a Freeze.
 	Reclaimed     []tree.ObjectID
 	CreatedLinks  []string
 	SweptRevision uint64
+	// FrozenStart, if set, is the start key of a frozen head.
+	FrozenStart string
 }
 
 // Piece is the trees of the keys from Start.
@@ -119,7 +127,7 @@ const (
 	CodeDone
 	// CodeBlocked means that Outcome.Blocker must be resolved first.
 	CodeBlocked
-	// CodeWrongRange means that the head does not own the routing key or all of Span.
+	// CodeWrongRange means that the head is not active, or does not own the routing key or all of Span.
 	CodeWrongRange
 	// CodeBelowWatermark means that the request can never apply, and may have been applied.
 	CodeBelowWatermark

@@ -30,6 +30,9 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	if r.Kind >= KindInstallFlush {
 		putEdit(e, r.Edit)
 	}
+	if r.Kind == KindAbsorb {
+		e.PutString(string(EncodeHead(r.Edit.Absorbed)))
+	}
 }
 
 // GetRequest reads what PutRequest wrote.
@@ -47,7 +50,11 @@ func GetRequest(d *codec.Decoder) *Request {
 	if r.Kind >= KindInstallFlush {
 		r.Edit = getEdit(d)
 	}
-	if r.Kind >= kindCount || (r.Kind == KindInstallFlush || r.Kind == KindSplit) && len(r.Edit.Pieces) == 0 {
+	var err error
+	if r.Kind == KindAbsorb {
+		r.Edit.Absorbed, err = DecodeAnyHead([]byte(d.GetString()))
+	}
+	if err != nil || r.Kind >= kindCount || (r.Kind == KindInstallFlush || r.Kind == KindSplit || r.Kind == KindAbsorb) && len(r.Edit.Pieces) == 0 {
 		d.RecordError("invalid request")
 	}
 	return r
@@ -107,6 +114,7 @@ func putEdit(e *codec.Encoder, edit *Edit) {
 	codec.PutList(e, edit.Reclaimed, tree.PutObjectID)
 	codec.PutList(e, edit.CreatedLinks, (*codec.Encoder).PutString)
 	e.PutUint(edit.SweptRevision)
+	e.PutString(edit.FrozenStart)
 }
 
 func getEdit(d *codec.Decoder) *Edit {
@@ -118,6 +126,6 @@ func getEdit(d *codec.Decoder) *Edit {
 	edit.Displaced = tree.GetEntries(d)
 	edit.Replaced, edit.Reclaimed = codec.GetList(d, tree.GetObjectID), codec.GetList(d, tree.GetObjectID)
 	edit.CreatedLinks = codec.GetList(d, (*codec.Decoder).GetString)
-	edit.SweptRevision = d.GetUint()
+	edit.SweptRevision, edit.FrozenStart = d.GetUint(), d.GetString()
 	return edit
 }

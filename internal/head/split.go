@@ -72,7 +72,7 @@ func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 
 // getPieceCount returns how many pieces the load and the entries of h justify.
 //
-// Partitions never merge, so a burst must leave pieces of half SplitEntryCount
+// Partitions merge only once they are empty, so a burst must leave pieces of half SplitEntryCount
 // entries. But a new range under sustained load would take minutes to fill those,
 // so urgency divides that limit.
 func (h *Head) getPieceCount(settings *config.Config, wallTime uint64, urgency float64) int {

@@ -48,6 +48,9 @@ const (
 	// ReasonAppendOrder rejects a Commit that appends beside an intent whose attempt may
 	// already have committed at a higher timestamp. The retry looks those attempts up first.
 	ReasonAppendOrder
+	// ReasonSecondPrewrite rejects a Prewrite that would add to the writes of an intent, as after a
+	// merge of two participants. A reader of the earlier revision would see half of the commit.
+	ReasonSecondPrewrite
 )
 
 // Rejection explains a rejected request. The zero value means none.
@@ -61,7 +64,7 @@ func (r Rejection) IsCondition() bool {
 	return r.Reason == ReasonKeyExists || r.Reason == ReasonConditionFailed
 }
 
-// Result is the recorded outcome of a Prewrite, InstallFlush or Split.
+// Result is the recorded outcome of a Prewrite, InstallFlush, Split or Absorb.
 type Result struct {
 	RequestID, BaseRevision uint64
 	// MinTimestamp is that of the intent that a Prewrite placed.

@@ -146,7 +146,7 @@ var libraryMutations = []Mutation{
 		{"internal/head/edit.go", ` || edit.TreeVersion != h.TreeVersion`, ``},
 	}},
 	{"plan-loads-head-per-operation", scenarios, "TestOperationsOnOneKeyStayTogetherAcrossSplit", []Edit{
-		{"internal/txn/plan.go", `if hasSharedHead(parts) {`, `if false {`},
+		{"internal/txn/plan.go", `hasSharedHead(parts) || `, ``},
 	}},
 	{"repair-keeps-changed-writes", scenarios, "TestRerunWithOtherWritesStartsNewAttempt", []Edit{
 		{"internal/txn/repair.go", `return rest, slices.Equal(`, `return rest, true || slices.Equal(`},

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/nuvola-fleet/ledger/internal/combine"
 	"github.com/nuvola-fleet/ledger/internal/directory"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
@@ -39,14 +37,9 @@ func (h CombinedHead) EstimateRevision() uint64 {
 	return h.revision + uint64(min(time.Since(h.requestedAt), maxHintAge).Seconds()*min(1.5*h.requestRate+2, maxPutRate))
 }
 
-func newHintCache[K comparable, V CombinedHead | int]() *lru.Cache[K, V] {
-	hints, _ := lru.New[K, V](maxHintCount) // Fails only for a size below 1.
-	return hints
-}
-
 // updateHint records whether view's head is combined.
 func (m *Manager) updateHint(view *View) {
-	if view.Load.Group == 0 || m.Settings.CombineRate == 0 {
+	if view.Load.Group == 0 || !view.IsActive() || m.Settings.CombineRate == 0 {
 		m.hints.Remove(view.Keys.Start)
 		return
 	}

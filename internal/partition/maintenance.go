@@ -23,6 +23,9 @@ func (m *Manager) startMaintenance(view *View) {
 		if len(view.GetUncreatedLinks()) > 0 {
 			return m.finishSplit(ctx, view)
 		}
+		if view.HasFrozenNeighbor {
+			return m.absorbFrozenNeighbor(ctx, view)
+		}
 		if separators := view.PlanSplit(m.Settings, view.Load.ClaimedAt); len(separators) > 0 {
 			return m.SplitHead(ctx, view, separators)
 		}
@@ -53,9 +56,21 @@ func newEdit(view *View) *head.Edit {
 }
 
 // FlushHead moves the entries of plan from view's buffers into its trees.
-func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) (err error) {
+func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) error {
 	editor, edit := m.newEditor(view), newEdit(view)
-	piece := head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}
+	if err := m.flushEntries(ctx, editor, edit, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
+		return err
+	}
+	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
+	if installed == nil {
+		return err
+	}
+	m.Telemetry.CountEvent(telemetry.MaintenanceFlush)
+	return m.sweepHead(ctx, installed)
+}
+
+// flushEntries inserts the entries of plan into the trees of piece, and records the result in edit.
+func (m *Manager) flushEntries(ctx context.Context, editor *tree.Editor, edit *head.Edit, piece head.Piece, plan head.FlushPlan) (err error) {
 	for _, entry := range plan.Live {
 		edit.Flushed = append(edit.Flushed, head.GetVersionKey(entry.Key, entry.Timestamp))
 	}
@@ -63,7 +78,7 @@ func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 		edit.Flushed = append(edit.Flushed, entry.Key)
 	}
 	if len(plan.Live) > 0 {
-		if piece.LiveRoot, edit.Displaced, err = editor.InsertEntries(ctx, tree.SectionLive, view.LiveRoot, plan.Live); err != nil {
+		if piece.LiveRoot, edit.Displaced, err = editor.InsertEntries(ctx, tree.SectionLive, piece.LiveRoot, plan.Live); err != nil {
 			return err
 		}
 	}
@@ -77,35 +92,39 @@ func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 	head.SortEntries(history)
 	head.SortEntries(edit.Displaced)
 	if len(history) > 0 {
-		if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, view.HistoryRoot, history); err != nil {
+		if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, piece.HistoryRoot, history); err != nil {
 			return err
 		}
 	}
 	edit.Pieces = []head.Piece{piece}
-	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
-	if installed == nil {
-		return err
-	}
-	m.Telemetry.CountEvent(telemetry.MaintenanceFlush)
+	return nil
+}
+
+// sweepHead reclaims the objects of view's head that were never installed, and records how far it came.
+func (m *Manager) sweepHead(ctx context.Context, view *View) error {
 	if m.SweepObjects == nil {
 		return nil
 	}
-	sweptRevision, err := m.SweepObjects(ctx, installed)
+	sweptRevision, err := m.SweepObjects(ctx, view)
 	if err != nil {
 		return err
 	}
-	return m.CleanUpHead(ctx, installed, head.Edit{SweptRevision: sweptRevision})
+	return m.CleanUpHead(ctx, view, head.Edit{SweptRevision: sweptRevision})
 }
 
 // SplitHead divides view's partition at ascending separators inside its range.
 func (m *Manager) SplitHead(ctx context.Context, view *View, separators []string) error {
+	separators, err := m.avoidUsedStarts(ctx, view, separators)
+	if err != nil || len(separators) == 0 {
+		return err
+	}
 	editor, edit := m.newEditor(view), newEdit(view)
 	historySeparators := make([]string, len(separators))
 	for index, separator := range separators {
 		historySeparators[index] = head.EscapeKey(separator)
 	}
 	var liveRoots, historyRoots []tree.Root
-	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
 			liveRoots, err = editor.CutTree(ctx, tree.SectionLive, view.LiveRoot, separators)
 		} else {

@@ -1,12 +1,11 @@
 // Package partition gets requests applied to heads. It routes keys, caches heads
-// and nodes, shares one PUT among a process's requests, and flushes and splits.
+// and nodes, shares one PUT among a process's requests, and flushes, splits and merges.
 package partition
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +17,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/directory"
 	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -60,17 +58,15 @@ type Manager struct {
 	// OnHeadLoaded, if set, sees each head with intents that a GET returns, or that
 	// this instance has written as its combiner. It must not block.
 	OnHeadLoaded func(view *View, isCombiner bool)
-	// SweepObjects, if set, runs after a flush. It reclaims objects that were
+	// SweepObjects, if set, runs after a flush or a merge. It reclaims objects that were
 	// written for view's head and never installed, and returns the new SweptRevision.
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
-
-	// ScanLengths has the count of heads that the last limited scan of a range passed, if that was large.
-	ScanLengths *lru.Cache[keyrange.Range, int]
 
 	sequence atomic.Uint64
 	combiner *combine.Service
 	hints    *lru.Cache[string, CombinedHead]
 	reads    readSample
+	merges   merges
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
@@ -86,7 +82,8 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Client: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
-	m.hints, m.ScanLengths = newHintCache[string, CombinedHead](), newHintCache[keyrange.Range, int]()
+	m.hints, _ = lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
+	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]chan struct{}{}
 	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
 }
@@ -138,7 +135,9 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		m.learnLinks(view)
 	}
 	view.Sequence, view.RequestedAt, view.isCongested = own.sequence, own.requestedAt, m.IsCongested(name)
-	view = m.storeView(view)
+	if view = m.storeView(view); view.HasAbsorbed && view.IsActive() {
+		m.Directory.RemoveStarts(view.Keys)
+	}
 	if m.OnHeadLoaded != nil && len(view.Intents) > 0 {
 		m.OnHeadLoaded(view, false)
 	}
@@ -200,41 +199,4 @@ func (m *Manager) learnLinks(view *View) {
 		}
 	}
 	m.Directory.AddStarts(starts...)
-}
-
-// createLinkedHead creates the head of a split from the state that its parent holds.
-func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
-	return m.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
-}
-
-// followLink loads a head that must exist, unless link still has its initial state.
-func (m *Manager) followLink(ctx context.Context, link head.Link, freshness Freshness) (*View, error) {
-	view, err := m.loadView(ctx, link.Start, freshness)
-	if errors.Is(err, objectstore.ErrNotFound) && link.InitialState != "" {
-		if err := m.createLinkedHead(ctx, link); err != nil {
-			return nil, err
-		}
-		view, err = m.loadView(ctx, link.Start, m.RequireFresh())
-	}
-	if errors.Is(err, objectstore.ErrNotFound) {
-		err = storeio.NewMissingObjectError(m.GetHeadName(link.Start))
-	}
-	return view, err
-}
-
-// findNextLink returns the next head to ask about a position that h does not own.
-func findNextLink(h *head.Head, position directory.Position) (head.Link, bool) {
-	if h.OriginalEnd != "" && position.IsAtOrAfter(h.OriginalEnd) {
-		// Only the parent can create the right neighbour, if that does not exist yet.
-		if h.Parent != h.Keys.Start {
-			return head.Link{Start: h.Parent}, true
-		}
-		return head.Link{Start: h.OriginalEnd}, true
-	}
-	for _, link := range slices.Backward(h.Links) {
-		if position.IsAtOrAfter(link.Start) {
-			return link, true
-		}
-	}
-	return head.Link{}, false
 }

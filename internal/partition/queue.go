@@ -286,7 +286,7 @@ func (q *queue) handleConflict(ctx context.Context, current *View, applied []*ti
 }
 
 func (m *Manager) reloadView(ctx context.Context, start string) error {
-	_, err := m.followLink(ctx, head.Link{Start: start}, m.RequireFresh())
+	_, err := m.LoadHeadByStart(ctx, start)
 	return err
 }
 
@@ -332,7 +332,11 @@ func (q *queue) fetchNodes(view *View, t *ticket, ids []tree.ObjectID) {
 			return err
 		})
 		if err != nil {
-			if _, err = q.ReplaceStaleView(ctx, view, q.start, err); ctx.Err() == nil {
+			var owner *View
+			if owner, err = q.ReplaceStaleView(ctx, view, q.start, err); err == nil && owner.Keys.Start != q.start {
+				err = q.reloadView(ctx, q.start) // The head was merged.
+			}
+			if ctx.Err() == nil {
 				fetch.err = err
 			}
 		}

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
@@ -9,7 +10,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // LoadHead returns a view of the head that owns key.
@@ -17,38 +20,132 @@ func (m *Manager) LoadHead(ctx context.Context, key string, freshness Freshness)
 	return m.LoadHeadAt(ctx, directory.Position{Key: key}, freshness)
 }
 
-// LoadHeadAt returns a view of the head that owns position.
+// LoadHeadAt returns a view of the head that owns position. That may be frozen.
 func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, freshness Freshness) (*View, error) {
 	start, err := m.Directory.FindStart(ctx, position)
 	if err != nil {
 		return nil, err
 	}
-	for link := (head.Link{Start: start}); ; {
-		// A head's range only shrinks, so a revision of any age shows what it no longer owns.
-		view := m.getCachedView(link.Start)
-		if view == nil || position.IsIn(view.Keys) {
-			if view, err = m.followLink(ctx, link, freshness); err != nil {
+	view, err := m.routePosition(ctx, start, position, freshness)
+	if err == nil && view.isCongested {
+		m.sampleCongestedRead(view, position.Key)
+	}
+	return view, err
+}
+
+// routePosition finds the owner of position from the head at start, which is at or before
+// it. Each link leads to a higher start key than the previous one, so the search ends.
+func (m *Manager) routePosition(ctx context.Context, start string, position directory.Position, freshness Freshness) (view *View, err error) {
+	for link := (head.Link{Start: start}); ctx.Err() == nil; {
+		// A revision of any age leads towards the keys that it does not own. If the
+		// head has absorbed those since, their former head leads back to it.
+		previous := view
+		if view = m.getCachedView(link.Start); view == nil || view.IsActive() && position.IsIn(view.Keys) {
+			if view, err = m.followLink(ctx, link, previous, freshness); err != nil {
 				return nil, err
 			}
 		}
-		if link.Start > start {
-			m.Directory.AddStarts(link.Start)
+		if !view.IsActive() {
+			if view, err = m.findSuccessor(ctx, view, freshness); err != nil {
+				return nil, err
+			}
+		} else if link.Start > start {
+			m.Directory.ConfirmStart(link.Start)
 		}
 		if position.IsIn(view.Keys) {
-			if view.isCongested {
-				m.sampleCongestedRead(view, position.Key)
-			}
 			return view, nil
 		}
 		m.Telemetry.CountEvent(telemetry.MaintenanceStaleRoute)
-		var found bool
-		if link, found = findNextLink(view.Head, position); !found {
-			return nil, failure.NewCorruptionError(m.GetHeadName(view.Keys.Start), "no split link covers a key of the original range")
-		}
-		if err := ctx.Err(); err != nil {
+		if link, err = m.findNextLink(ctx, view, position); err != nil {
 			return nil, err
 		}
 	}
+	return nil, ctx.Err()
+}
+
+// findSuccessor returns the owner of the first key of a head that is not active. A frozen
+// head is still the owner at each instant at which its lower neighbor ends at that key.
+func (m *Manager) findSuccessor(ctx context.Context, view *View, freshness Freshness) (*View, error) {
+	position := directory.Position{Key: view.Keys.Start, IsBefore: true}
+	if view.Phase == head.PhaseFrozen {
+		lower, err := m.LoadHeadAt(ctx, position, freshness)
+		if err != nil || lower.Keys.End != view.Keys.Start {
+			return lower, err
+		}
+		frozen := *view
+		frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt
+		return &frozen, nil
+	}
+	for _, freshness := range []Freshness{freshness, m.RequireFresh()} {
+		if lower, err := m.routePosition(ctx, view.Absorber, position, freshness); err != nil || lower.Keys.End != view.Keys.Start {
+			return lower, err
+		}
+	}
+	return nil, failure.NewCorruptionError(m.GetHeadName(view.Keys.Start), "the head is marked as merged, but no head has absorbed it")
+}
+
+// findNextLink returns the closest head that view or its ancestors know for a position above view.
+func (m *Manager) findNextLink(ctx context.Context, view *View, position directory.Position) (next head.Link, err error) {
+	next.Start = view.Keys.End
+	for {
+		for _, link := range view.Links {
+			if link.Start >= next.Start && position.IsAtOrAfter(link.Start) {
+				next = link
+			}
+		}
+		if view.OriginalEnd == "" || !position.IsAtOrAfter(view.OriginalEnd) || view.Parent >= view.Keys.Start || !view.IsActive() {
+			return next, nil
+		}
+		if view, err = m.followLink(ctx, head.Link{Start: view.Parent}, nil, Freshness{}); err != nil {
+			return next, err
+		}
+	}
+}
+
+// followLink loads a head that must exist, unless a split has left it to be created. Its
+// initial state is then in link, or in source, which led to link, or in an ancestor of source.
+func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, freshness Freshness) (*View, error) {
+	view, err := m.loadView(ctx, link.Start, freshness)
+	if errors.Is(err, objectstore.ErrNotFound) && source != nil {
+		if err := m.createMissingHead(ctx, link, source); err != nil {
+			return nil, err
+		}
+		view, err = m.loadView(ctx, link.Start, m.RequireFresh())
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = storeio.NewMissingObjectError(m.GetHeadName(link.Start))
+	}
+	return view, err
+}
+
+// createMissingHead creates the head of link if source or one of its ancestors still holds the initial state.
+func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source *View) (err error) {
+	for link.InitialState == "" {
+		if index := slices.IndexFunc(source.Links, func(other head.Link) bool { return other.Start == link.Start }); index >= 0 {
+			link = source.Links[index]
+			break
+		}
+		if source.Parent >= source.Keys.Start {
+			break
+		}
+		if source, err = m.LoadHeadByStart(ctx, source.Parent); err != nil {
+			return err
+		}
+	}
+	if link.InitialState == "" {
+		return nil
+	}
+	return m.createLinkedHead(ctx, link)
+}
+
+// createLinkedHead creates the head of a split from the state that its parent holds.
+func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
+	return m.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
+}
+
+// LoadHeadByStart returns a fresh view of the head that starts at start, in any phase.
+func (m *Manager) LoadHeadByStart(ctx context.Context, start string) (*View, error) {
+	return m.followLink(ctx, head.Link{Start: start}, nil, m.RequireFresh())
 }
 
 // FindCachedHead returns the cached view that owns key, of any age, or nil.
@@ -57,7 +154,7 @@ func (m *Manager) FindCachedHead(ctx context.Context, key string) *View {
 	if err != nil {
 		return nil
 	}
-	if view := m.getCachedView(start); view != nil && view.Keys.ContainsKey(key) {
+	if view := m.getCachedView(start); view != nil && view.IsActive() && view.Keys.ContainsKey(key) {
 		return view
 	}
 	return nil
@@ -70,7 +167,7 @@ type Segment struct {
 }
 
 // LoadRange loads, in parallel, the heads that overlap keys. The segments are
-// ascending and cover keys exactly.
+// ascending and cover keys exactly. After a merge, several can have one head.
 func (m *Manager) LoadRange(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
 	if keys.IsEmpty() {
 		return nil, nil

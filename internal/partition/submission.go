@@ -124,11 +124,17 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 		if s.mayApply = t.mayApply || t.err != nil; t.err != nil {
 			return Result{}, t.err
 		}
-		if t.result.View.Keys.ContainsKey(s.request.RoutingKey) {
+		last := t.result.View
+		if last.Keys.ContainsKey(s.request.RoutingKey) && (last.IsActive() || t.result.Code == head.CodeDone) {
 			return t.result, nil
 		}
-		// The head was split, possibly after it applied the request.
+		// The head was split or frozen, possibly after it applied the request.
 		s.mayApply = s.mayApply || t.wasSent
+		if last.Phase == head.PhaseFrozen {
+			if err := s.manager.finishMerge(ctx, last, s.request.Kind == head.KindFreeze && t.wasSent); err != nil {
+				return Result{}, err
+			}
+		}
 		view, err := s.manager.LoadHead(ctx, s.request.RoutingKey, s.manager.RequireFresh())
 		if err != nil {
 			return Result{}, err
@@ -162,7 +168,7 @@ func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, time
 		return view, nil
 	}
 	// Advancing to the wall time serves the readers that follow, too.
-	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
+	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: view.GetClockTarget(m.Settings.GetWallMicros())}
 	result, err := m.SubmitRequest(ctx, view, request)
 	return result.View, err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/directory"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
@@ -28,9 +29,6 @@ func (scan Scan) getFirstPosition() directory.Position {
 
 // maxHeadReadAhead bounds the heads that a scan loads before it reaches them.
 const maxHeadReadAhead = 64
-
-// A scan that passed a count of heads within these bounds predicts the next one.
-const minExpectedHeadCount, maxExpectedHeadCount = 4, 1024
 
 // readAheadCacheRatio is the cache size divided by the bytes that a scan reads ahead across heads.
 const readAheadCacheRatio = 8
@@ -55,22 +53,13 @@ func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error)
 // returns false. It records exactly the keys that it has passed over as read.
 func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Entry) bool) error {
 	walk := &rangeWalk{session: s, rest: scan, visit: visit, isDone: scan.Keys.IsEmpty()}
-	// Partitions never merge, so a page at the deleted end of a queue passes ever more
-	// empty ones. It loads as many at once as the last such page needed.
-	expectedCount, _ := s.reader.ScanLengths.Get(scan.Keys)
-	headCount := 0
-	for ; !walk.isDone; headCount++ {
-		if headCount == 0 && scan.Limit > 0 && expectedCount > 0 {
-			walk.readAhead(ctx, min(expectedCount, maxExpectedHeadCount))
-		} else if headCount > 0 && (scan.Limit == 0 || headCount >= min(expectedCount, maxExpectedHeadCount)) {
+	for headCount := 0; !walk.isDone; headCount++ {
+		if headCount > 0 {
 			walk.readAhead(ctx, min(headCount, maxHeadReadAhead))
 		}
 		if err := s.usePinAt(ctx, walk.getPosition, func(p *pin) error { return walk.visitHead(ctx, p) }); err != nil {
 			return err
 		}
-	}
-	if scan.Limit > 0 && (headCount >= minExpectedHeadCount || expectedCount > 0) {
-		s.reader.ScanLengths.Add(scan.Keys, headCount)
 	}
 	return nil
 }
@@ -85,6 +74,8 @@ type rangeWalk struct {
 	prefetched []string
 	// lastTreeSize is the bytes of the previous head's live tree.
 	lastTreeSize uint64
+	// lastEmpty is the latest head that had no value, unless it is in a proposed merge.
+	lastEmpty *partition.View
 }
 
 func (w *rangeWalk) getPosition() directory.Position { return w.rest.getFirstPosition() }
@@ -140,6 +131,9 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 			break
 		}
 		if !found {
+			if lastKey == "" && keys == p.view.Keys {
+				w.noticeEmptyHead(p.view)
+			}
 			w.finishHead(p, keys)
 			return nil
 		}
@@ -160,6 +154,22 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 		w.isDone, err = true, nil
 	}
 	return err
+}
+
+// noticeEmptyHead proposes to merge emptied neighbors, so that later scans pass fewer heads. The
+// pairs are disjoint, and so merge in parallel. A head that was never written may be awaiting its load.
+func (w *rangeWalk) noticeEmptyHead(view *partition.View) {
+	if snapshot := w.session.snapshot; snapshot != nil && snapshot.StableTimestamp < view.MaxCommitTimestamp {
+		return // It may have values that the snapshot lacks.
+	}
+	lower, upper := w.lastEmpty, view
+	if w.rest.Reverse {
+		lower, upper = upper, lower
+	}
+	if w.lastEmpty = view; lower != nil && upper != nil && lower.Keys.End == upper.Keys.Start && upper.HasEntries() {
+		w.session.reader.ProposeMerge(upper)
+		w.lastEmpty = nil
+	}
 }
 
 func (w *rangeWalk) finishHead(p *pin, keys keyrange.Range) {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/scenario"
@@ -43,30 +42,4 @@ func TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode(t *testing.T) {
 			c.t.Errorf("keys=%q, expected %q", keys, expectedKeys)
 		}
 	}, withSmallNodes)
-}
-
-// Time is virtual. Without the previous page's length, the read-ahead needs a round trip for each doubling.
-func TestRepeatedPageLoadsEmptyPartitionsAtOnce(t *testing.T) {
-	const emptyCount, maxDuration = 40, 3 * scenario.RoundTrip
-	var boundaries []string
-	for index := range emptyCount {
-		boundaries = append(boundaries, fmt.Sprintf("q%02d", index+1))
-	}
-	runScenario(t, boundaries, func(c *cluster) {
-		c.operator.commitValues("q99=oldest")
-		reader := c.openInstance()
-		var duration time.Duration
-		for range 2 {
-			startedAt := time.Now()
-			requireNoError(c.t, reader.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
-				entries, err := tx.GetRange(ledger.Query{Prefix: "q", Limit: 1})
-				requireEqual(c.t, "entryCount", len(entries), 1)
-				return err
-			}))
-			duration = time.Since(startedAt)
-		}
-		if duration > maxDuration {
-			c.t.Errorf("the second page took %v, expected at most %v", duration, maxDuration)
-		}
-	})
 }

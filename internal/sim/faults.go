@@ -15,6 +15,8 @@ type faultProfile struct {
 	pauseRate, disconnectRate, killRate, clockJumpRate, slowObjectRate float64
 	// flipDelayRate is per attempt. Its intents stay pending while its process runs on.
 	flipDelayRate float64
+	// mergerKillRate is per PUT that freezes or absorbs a head. Its sender dies once it has landed.
+	mergerKillRate float64
 
 	// maxDelay bounds pauses, disconnections and the delay of late requests.
 	maxDelay time.Duration
@@ -46,6 +48,7 @@ func drawFaultProfile(r workload.Random) faultProfile {
 		clockJumpRate:  r.DrawRate(0.02 * scale),
 		slowObjectRate: r.DrawRate(0.2 * scale),
 		flipDelayRate:  workload.DrawElement(r, 0, 0.1, 0.3, 0.7),
+		mergerKillRate: workload.DrawElement(r, 0, 0.1, 0.4),
 
 		maxDelay:          workload.DrawElement(r, 300*time.Millisecond, time.Second, 3*time.Second, 10*time.Second, 3*time.Minute),
 		maxClockOffset:    workload.DrawElement(r, 0, 100*time.Millisecond, 5*time.Second, time.Hour, time.Hour),

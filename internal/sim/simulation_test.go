@@ -61,13 +61,14 @@ var requiredCounters = map[uint64][]string{
 		"library/maintenance:stale_route", "library/combining:posted", "library/combining:received", "library/combining:takeover",
 		"library/combining:bypassed", "library/attempts:locked", "library/intents:aborted", "library/intents:abandoned",
 		"library/retries:second_pass", "library/retries:snapshot", "library/retries:stale_read",
+		"library/maintenance:merge", "library/maintenance:renamed", "fault/kill_after_freeze",
 	},
 	1000: {
 		"transaction/closure_error", "transaction/duplicate", "transaction/schema_error", "wait_for_change/ok",
 		"build_index/ok", "drop_index/ok", "verify_indexes/ok",
 		checker.CounterUnacknowledgedCommit, checker.CounterReplay, checker.CounterTimestampFallback,
 		"library/combining:moved", "library/combining:early", "library/attempts:chained", "library/attempts:unlocked_read",
-		"library/attempts:repaired", "library/attempts:waiting", "library/intents:pushed", "library/retries:split",
+		"library/attempts:repaired", "library/attempts:waiting", "library/intents:pushed", "library/retries:split", "fault/kill_after_absorb",
 	},
 }
 

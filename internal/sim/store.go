@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/background"
+	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -45,6 +47,7 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 		eTag, err := p.simulation.store.PutObject(context.Background(), name, body, expectedETag)
 		if err == nil {
 			p.simulation.traceHead(body)
+			p.injectMergerKill(name, body)
 		}
 		return eTag, err
 	})
@@ -175,6 +178,30 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 	case s.drawFaultLocked(r, faults.clockJumpRate/2, "clock_jump"):
 		p.clockOffset.Store(int64(faults.drawClockOffset(r)))
 	case s.drawFaultLocked(r, faults.killRate/2, "kill"):
+		s.replaceProcessLocked(p)
+	}
+}
+
+// injectMergerKill may kill the process whose PUT of body has taken a step of a merge.
+func (p *process) injectMergerKill(name string, body []byte) {
+	s := p.simulation
+	if s.faults.mergerKillRate == 0 || !strings.Contains(name, "/heads/") {
+		return
+	}
+	h, err := head.DecodeAnyHead(body)
+	if err != nil {
+		return
+	}
+	fault := "kill_after_absorb"
+	if h.Phase == head.PhaseFrozen {
+		fault = "kill_after_freeze"
+	} else if h.LowWatermark != h.Revision {
+		return
+	}
+	r := workload.NewRandom(p.seed, p.getRandom())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isInjectingFaults && p.lifetime.Err() == nil && s.drawFaultLocked(r, s.faults.mergerKillRate, fault) {
 		s.replaceProcessLocked(p)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/codec"
 	"github.com/nuvola-fleet/ledger/internal/head"
 )
 
@@ -23,19 +22,14 @@ func (s *simulation) traceHead(body []byte) {
 	if s.trace == nil {
 		return
 	}
-	decoder, err := codec.OpenEnvelope(codec.KindHead, body)
+	h, err := head.DecodeAnyHead(body)
 	if err != nil {
-		return
-	}
-	h, _, err := head.DecodeHead(decoder.GetRange().Start, body)
-	if err != nil {
-		s.traceEvent("    head: %v", err)
 		return
 	}
 	getOffset := func(timestamp uint64) int64 { return int64(timestamp) - s.startTime.UnixMicro() }
 	var text strings.Builder
-	fmt.Fprintf(&text, "    head [%q, %q) revision=%d watermark=%d clock=%d tree=%d group=%d claim=%d size=%d", h.Keys.Start, h.Keys.End,
-		h.Revision, h.LowWatermark, getOffset(h.Clock), h.TreeVersion, h.Load.Group, h.Load.ClaimRevision, h.GetWriteSize())
+	fmt.Fprintf(&text, "    head [%q, %q) phase=%d revision=%d watermark=%d clock=%d tree=%d group=%d claim=%d size=%d", h.Keys.Start, h.Keys.End,
+		h.Phase, h.Revision, h.LowWatermark, getOffset(h.Clock), h.TreeVersion, h.Load.Group, h.Load.ClaimRevision, h.GetWriteSize())
 	for _, intent := range h.Intents {
 		fmt.Fprintf(&text, " intent(%x primary=%q expiry=%dms unlocked=%d", intent.ID[:3], intent.PrimaryKey, intent.Expiry/1000, len(intent.UnlockedReads))
 		for _, write := range intent.Writes {

@@ -51,7 +51,7 @@ func decodeObject(id tree.ObjectID, object objectstore.Object) (*tree.Node, head
 }
 
 // checkNode looks for a node. Only the head that it was written for can install it,
-// but a split may have moved it to another since.
+// but a split or a merge may have moved it to another since.
 func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partition.Freshness) (isInstalled bool, blocker *partition.View, err error) {
 	probeKey := node.GetProbeKey(p.view.Keys.Start)
 	ownedKey := probeKey
@@ -70,7 +70,7 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 		}
 		return err
 	})
-	if node.ID.BaseRevision >= p.view.GetReclaimHorizon() {
+	if node.ID.BaseRevision >= p.view.GetReclaimHorizon() && p.view.IsActive() {
 		blocker = p.view
 	}
 	return isInstalled, blocker, err

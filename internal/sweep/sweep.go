@@ -32,6 +32,9 @@ import (
 const (
 	// maxEpochCount bounds the epochs that one flush sweeps.
 	maxEpochCount = 8
+	// A sweep of more than maxListedEpochCount epochs lists all of the head's objects instead.
+	// Most such epochs are empty, because a merge has skipped their revisions.
+	maxListedEpochCount = 64
 	// InstanceCheckCount is the maxCheckCount of sweeps that run beside an application.
 	InstanceCheckCount = 8
 )
@@ -70,9 +73,13 @@ type pass struct {
 }
 
 // SweepEpochs sweeps the epochs that are entirely below view's reclaim horizon,
-// and returns the new SweptRevision. It sends no request until an epoch has ended.
+// and returns the new SweptRevision. It sends no request until an epoch has ended,
+// which the last one of a frozen head has.
 func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64, error) {
 	end := min(view.GetReclaimHorizon()/storeio.EpochSize, view.SweptRevision/storeio.EpochSize+maxEpochCount) * storeio.EpochSize
+	if !view.IsActive() {
+		end = view.Revision + 1
+	}
 	if end <= view.SweptRevision {
 		return view.SweptRevision, nil
 	}
@@ -94,7 +101,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 	} else {
 		err = p.sweepRevisions(ctx, view.SweptRevision, view.Revision+1)
 	}
-	if err != nil {
+	if err != nil || !view.IsActive() {
 		return p.report, err
 	}
 	edit := head.Edit{}
@@ -134,6 +141,9 @@ func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error
 
 // sweepRevisions sweeps the epochs that overlap the base revisions [start, end).
 func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
+	if end > start+maxListedEpochCount*storeio.EpochSize {
+		return p.sweepPrefix(ctx, p.manager.Directory.Names.GetObjectPrefix(head.GetID(p.view.Keys.Start)), start)
+	}
 	for ; start < end; start += storeio.EpochSize - start%storeio.EpochSize {
 		if err := p.sweepPrefix(ctx, p.manager.Directory.Names.GetEpochPrefix(head.GetID(p.view.Keys.Start), start), start); err != nil {
 			return err
@@ -198,7 +208,7 @@ func (p *pass) sweepObjects(ctx context.Context, objects []tree.ObjectID) error 
 	if err := p.raiseHorizons(ctx, blocked); err != nil {
 		return err
 	}
-	if p.view, err = p.manager.LoadHead(ctx, p.view.Keys.Start, p.manager.RequireFresh()); err != nil {
+	if p.view, err = p.manager.LoadHeadByStart(ctx, p.view.Keys.Start); err != nil {
 		return err
 	}
 	objects = nil

@@ -52,6 +52,8 @@ const (
 	CommitOverloaded
 	MaintenanceFlush
 	MaintenanceSplit
+	MaintenanceMerge
+	MaintenanceRenamed
 	MaintenanceLost
 	MaintenanceNodeWritten
 	MaintenanceReclaimed
@@ -81,6 +83,7 @@ var counterNames = [counterCount]string{
 	CommitLocked: "attempts:locked", CommitRepaired: "attempts:repaired", CommitWaiting: "attempts:waiting", CommitChained: "attempts:chained",
 	CommitUnlockedRead: "attempts:unlocked_read", CommitOverloaded: "attempts:overloaded",
 	MaintenanceFlush: "maintenance:flush", MaintenanceSplit: "maintenance:split", MaintenanceLost: "maintenance:lost",
+	MaintenanceMerge: "maintenance:merge", MaintenanceRenamed: "maintenance:renamed",
 	MaintenanceNodeWritten: "maintenance:node_written", MaintenanceReclaimed: "maintenance:reclaimed",
 	MaintenanceStaleRoute: "maintenance:stale_route",
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",

@@ -261,8 +261,9 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	a.statusView = result.View
 	if result.Code == head.CodeDone {
 		a.status = result.Status
-	} else if result.Code == head.CodeBelowWatermark || submission.MayApply() && result.Code != head.CodeWrongRange {
-		// The Commit may have applied before its record was pruned, or may still apply.
+	} else if result.Code == head.CodeBelowWatermark || submission.MayApply() {
+		// The Commit may have applied before its record was pruned, or may still apply. Even
+		// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
 		if a.status, _, err = a.AbortAttempt(ctx, a.owner.Attempt); err != nil {
 			a.isInDoubt = true
 			return err

@@ -83,7 +83,9 @@ func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part
 	if err != nil {
 		return nil, err
 	}
-	if view := hot.view; view.Load.Group != a.early.posting.GetGroup() || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
+	// After a merge, the hot head can own the other part too. The flip would then swap the two.
+	isMerged := slices.ContainsFunc(parts, func(p *part) bool { return p.view.Keys.Start == hot.view.Keys.Start })
+	if view := hot.view; isMerged || view.Load.Group != a.early.posting.GetGroup() || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
 		a.Telemetry.CountEvent(telemetry.CombineOutdated)
 		a.early.posting.WithdrawRequest()
 		a.early = nil

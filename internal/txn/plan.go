@@ -77,13 +77,13 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 				p = &part{view: segment.View}
 				byStart[p.view.Keys.Start], parts = p, append(parts, p)
 			} else if segment.View.Revision > p.view.Revision {
-				p.view = segment.View // If it owns fewer keys, the request is refused and planned again.
+				p.view = segment.View
 			}
 			p.addItem(all, index, segment.Keys)
 		}
 	}
 	slices.SortFunc(parts, func(first, second *part) int { return strings.Compare(first.span.Start, second.span.Start) })
-	if hasSharedHead(parts) {
+	if hasSharedHead(parts) || hasLostKeys(parts) {
 		return c.planParts(ctx, all, c.RequireFresh())
 	}
 	return parts, nil
@@ -103,6 +103,12 @@ func hasSharedHead(parts []*part) bool {
 		}
 	}
 	return false
+}
+
+// hasLostKeys reports whether the view of a part, which gives its base revision, lacks some of its keys.
+// That revision could be above the watermark of a merge that makes the refused request applicable again.
+func hasLostKeys(parts []*part) bool {
+	return slices.ContainsFunc(parts, func(p *part) bool { return !p.view.Keys.ContainsRange(p.span) })
 }
 
 // addItem adds the part in keys of an item. index counts through reads, locks and writes.

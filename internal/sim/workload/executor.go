@@ -108,6 +108,8 @@ func (e *execution) callAPI(ctx context.Context) error {
 		return err
 	case checker.KindSplit:
 		return e.splitPartition(ctx)
+	case checker.KindMerge:
+		return e.mergePartition(ctx)
 	default:
 		return e.runSingleStep(ctx, &request.Steps[0], options)
 	}

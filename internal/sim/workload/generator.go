@@ -89,6 +89,8 @@ func (g *generator) generateRequest() checker.Request {
 		}
 	case r.DrawBool(g.splitRate):
 		request = checker.Request{Kind: checker.KindSplit, SplitKey: g.drawSplitKey()}
+	case r.DrawBool(g.mergeRate):
+		request = checker.Request{Kind: checker.KindMerge, SplitKey: g.drawSplitKey()}
 	case g.tableRate > 0 && g.requestCount-g.remainingCount > oldSchemaRequestCount && r.DrawBool(g.schemaChangeRate):
 		request = g.generateSchemaChange()
 	case r.DrawBool(g.writeRequestRate):

@@ -33,7 +33,7 @@ type Profile struct {
 	hotKeyRate, sharedReadRate, rangeReadRate, sleepRate, firstRunOnlyRate float64
 	largeValueRate, idempotencyRate, closureFailureRate, shortTimeoutRate  float64
 	asOfRate, stalenessRate, adminRate                                     float64
-	splitRate, tableRate, schemaChangeRate                                 float64
+	splitRate, mergeRate, tableRate, schemaChangeRate                      float64
 
 	needsEarlyCommit bool
 }
@@ -65,6 +65,12 @@ func DrawProfile(r Random, name string, requestCount int) *Profile {
 	suffixCount := DrawElement(r, 1, 2, 2, 3, 4, 10)
 	if r.DrawBool(0.5) {
 		suffixCount = p.focusOnRace(r)
+	}
+	if r.DrawBool(0.5) {
+		// Splits keep supplying partitions to merge, often at a former start key.
+		p.mergeRate = DrawElement(r, 0.05, 0.1, 0.2)
+		p.splitRate = max(p.splitRate, p.mergeRate)
+		p.requestCount += int(2 * p.mergeRate * float64(p.requestCount))
 	}
 	p.table = name + checker.TableMarker
 	for index := range DrawElement(r, 2, 3, 5) {

@@ -91,5 +91,6 @@ func drawThresholds(r Random, c *config.Config) {
 	c.MaxOutboxAge = DrawElement(r, 100*millisecond, time.Hour, c.MaxOutboxAge)
 	c.DuplicateDelay = DrawElement(r, 0, 20*millisecond, c.DuplicateDelay)
 	c.ProbeDelay = DrawElement(r, 0, 20*millisecond, c.ProbeDelay)
+	c.MergeDelay = DrawElement(r, millisecond, 100*millisecond, c.MergeDelay)
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
 }

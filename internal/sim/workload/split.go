@@ -11,7 +11,7 @@ import (
 
 // splitPartition splits the partition of an internal key, whatever its load: at
 // that key, or at a key in its head. The library's own policy would seldom cut
-// through a running transaction. It is the only request outside the public API.
+// through a running transaction. Only this request and the merge are outside the public API.
 func (e *execution) splitPartition(ctx context.Context) error {
 	instance := (*engine.Engine)(e.db)
 	return instance.RunOperation(ctx, "split", func(ctx context.Context) error {
@@ -39,5 +39,25 @@ func (e *execution) splitPartition(ctx context.Context) error {
 			return err
 		}
 		return nil // A flush has replaced the trees of view.
+	})
+}
+
+// mergePartition merges the partition of an internal key into its lower neighbor,
+// whatever the two hold. The library's own policy merges only idle, empty ones.
+func (e *execution) mergePartition(ctx context.Context) error {
+	const maxTryCount = 4 // An intent or a commit makes the head refuse.
+	instance := (*engine.Engine)(e.db)
+	return instance.RunOperation(ctx, "merge", func(ctx context.Context) error {
+		manager := instance.GetResolver().Manager
+		for range maxTryCount {
+			view, err := manager.LoadHead(ctx, e.request.SplitKey, manager.RequireFresh())
+			if err != nil {
+				return err
+			}
+			if view.CanFreeze() {
+				return manager.MergeHead(ctx, view)
+			}
+		}
+		return nil
 	})
 }

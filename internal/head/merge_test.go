@@ -1,0 +1,23 @@
+package head
+
+import (
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
+)
+
+// The attempt has committed in the upper head without writing there, and its append is still an intent in the lower.
+func TestCommittedAppendStaysVisibleToAppendersAfterAbsorb(t *testing.T) {
+	const prefix, timestamp = "ka/", 1000
+	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
+	owner := Owner{Attempt: Attempt{ID: [12]byte{1}, PrimaryKey: "kb"}}
+	lower.placeIntent(owner, []TentativeWrite{{Key: prefix, IsAppend: true}}, nil)
+	status := Status{Attempt: owner.Attempt, State: StateCommitted, Timestamp: timestamp}
+	upper.addVersions(nil, status)
+	upper.setStatus(status)
+
+	lower.absorbNeighbor(upper, 1)
+	if len(lower.GetRemoteAppenders(prefix, [12]byte{})) == 0 && lower.MaxCommitTimestamp < timestamp {
+		t.Errorf("MaxCommitTimestamp=%d and no remote appender, expected a bound of at least %d", lower.MaxCommitTimestamp, timestamp)
+	}
+}

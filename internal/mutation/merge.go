@@ -1,0 +1,80 @@
+package mutation
+
+// mergeMutations break the merge of two partitions.
+var mergeMutations = []Mutation{
+	{"frozen-head-applies-requests", scenarios, "TestMergerDies", []Edit{
+		{"internal/head/apply.go", ` || h.refusesRequest(r)`, ``},
+	}},
+	{"frozen-head-stays-current", scenarios, "TestMergerDies", []Edit{
+		{"internal/partition/routing.go", "err != nil || lower.Keys.End != view.Keys.Start {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen", "err != nil {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen"},
+	}},
+	{"frozen-head-trusts-cached-neighbor", scenarios, "TestMergerDies", []Edit{
+		{"internal/partition/routing.go", `lower, err := m.LoadHeadAt(ctx, position, freshness)`, `lower, err := m.LoadHeadAt(ctx, position, Freshness{})`},
+	}},
+	{"frozen-head-keeps-own-sequence", scenarios, "TestFrozenHeadDoesNotAnchorReadTransaction", []Edit{
+		{"internal/partition/routing.go", `frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt`, ``},
+	}},
+	{"freeze-with-intents", scenarios, "TestHeadWithIntentDoesNotFreeze", []Edit{
+		{"internal/head/merge.go", ` && len(h.Intents) == 0`, ``},
+	}},
+	{"freeze-with-uncreated-links", scenarios, "TestHeadWithUncreatedLinkDoesNotFreeze", []Edit{
+		{"internal/head/merge.go", ` && len(h.GetUncreatedLinks()) == 0`, ``},
+	}},
+	{"freeze-of-any-head", scenarios, "TestLateFreezeDoesNotFreezeAbsorber", []Edit{
+		{"internal/head/merge.go", `r.Edit.Head == GetID(h.Keys.Start) && `, ``},
+	}},
+	{"merge-keeps-lower-revision", scenarios, "TestReadIsValidatedAcrossMerge", []Edit{
+		{"internal/head/merge.go", `h.Revision = max(h.Revision, upper.Revision+1)`, ``},
+	}},
+	{"merge-keeps-lower-tree-version", scenarios, "TestFlushWhoseReplyIsLostBeforeMergeKeepsItsNodes", []Edit{
+		{"internal/head/merge.go", `h.TreeVersion = max(h.TreeVersion, upper.TreeVersion)`, ``},
+	}},
+	{"merge-keeps-lower-clock", scenarios, "TestMergeKeepsClockAndLastCommit", []Edit{
+		{"internal/head/merge.go", `h.Clock = max(h.Clock, upper.Clock)`, ``},
+	}},
+	{"merge-keeps-lower-last-commit", scenarios, "TestMergeKeepsClockAndLastCommit", []Edit{
+		{"internal/head/merge.go", `h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.MaxCommitTimestamp)`, ``},
+	}},
+	{"merge-hides-committed-append", heads, "TestCommittedAppendStaysVisibleToAppendersAfterAbsorb", []Edit{
+		{"internal/head/merge.go", `return upper.Keys.ContainsKey(in.PrimaryKey)`, `return false`},
+	}},
+	{"merge-keeps-lower-status-bound", scenarios, "TestStatusIsFoundAfterMerge", []Edit{
+		{"internal/head/merge.go", `h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)`, ``},
+	}},
+	{"merge-drops-statuses", scenarios, "TestCommitWhoseReplyIsLostBeforeMergeAppliesOnce", []Edit{
+		{"internal/head/merge.go", `h.Statuses = append(h.Statuses, upper.Statuses...)`, ``},
+	}},
+	{"merge-drops-fences", scenarios, "TestMergeKeepsFences", []Edit{
+		{"internal/head/merge.go", `h.raiseFences(upper.Fences)`, ``},
+	}},
+	{"merge-drops-history-buffer", scenarios, "TestMergeKeepsVersionsSnapshotsAndCursors", []Edit{
+		{"internal/partition/merge.go", `slices.Concat(lower.History, frozen.History)`, `slices.Clone(lower.History)`},
+	}},
+	{"merge-admits-earlier-requests", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/head/merge.go", `h.LowWatermark = h.Revision`, `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`},
+	}},
+	{"merge-keeps-holds", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/head/merge.go", `return status.State == StatePending`, `return false`},
+	}},
+	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/txn/attempt.go", `|| submission.MayApply() {`, `|| submission.MayApply() && result.Code != head.CodeWrongRange {`},
+	}},
+	{"early-commit-ignores-merge", scenarios, "TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions", []Edit{
+		{"internal/txn/early.go", `isMerged || `, `isMerged && false || `},
+	}},
+	{"base-revision-of-former-owner", "internal/txn", "TestPartWhoseViewWasSplitIsPlannedAgain", []Edit{
+		{"internal/txn/plan.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
+	}},
+	{"second-prewrite-extends-intent", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{
+		{"internal/head/apply.go", `len(writes) > 0 && h.HasWritesOf(r.Owner.ID)`, `false`},
+	}},
+	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
+		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
+	}},
+	{"join-keeps-overlapping-bounds", "internal/tree", "TestJoinedTreesStayValidAndShallow", []Edit{
+		{"internal/tree/join.go", `slices.Concat(trimmed[0][0], trimmed[1][1])`, `slices.Concat(lower, upper, trimmed[0][1])`},
+	}},
+	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
+		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},
+	}},
+}

@@ -1,0 +1,219 @@
+package partition
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/background"
+	"github.com/nuvola-fleet/ledger/internal/directory"
+	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// maxProposalCount bounds the merges that one instance runs in the background.
+	maxProposalCount = 32
+	// proposalBackoff is the pause after a failed merge. The credentials may be read-only.
+	proposalBackoff = time.Minute
+	// takeoverDelay is the mean time that a request waits for another instance to finish its merge.
+	takeoverDelay        = 600 * time.Millisecond
+	takeoverPollInterval = 20 * time.Millisecond
+)
+
+// merges is the merges that an instance works on, by the start key of the upper head.
+type merges struct {
+	mutex    sync.Mutex
+	proposed map[string]bool
+	// absorbing has a channel that is closed when the instance's try to finish the merge ends.
+	absorbing map[string]chan struct{}
+	failedAt  time.Time
+}
+
+// ProposeMerge merges view's head into its lower neighbor in the background, if it has no
+// commit for about MergeDelay. The caller has found that neither of them has a value.
+func (m *Manager) ProposeMerge(view *View) {
+	if m.Settings.MergeDelay == 0 || view.isCongested || view.IsActive() && !view.CanFreeze() {
+		return
+	}
+	start := strings.Clone(view.Keys.Start)
+	m.merges.mutex.Lock()
+	defer m.merges.mutex.Unlock()
+	if m.merges.proposed[start] || len(m.merges.proposed) >= maxProposalCount || time.Since(m.merges.failedAt) < proposalBackoff {
+		return
+	}
+	m.merges.proposed[start] = true
+	m.startLoggedTask("merge", view, func(ctx context.Context) (err error) {
+		defer func() {
+			m.merges.mutex.Lock()
+			defer m.merges.mutex.Unlock()
+			if delete(m.merges.proposed, start); err != nil {
+				m.merges.failedAt = time.Now()
+			}
+		}()
+		if err := background.SleepUnless(ctx, m.Settings.AddJitter(m.Settings.MergeDelay), m.Tasks.GetDraining()); err != nil || m.Tasks.IsDraining() {
+			return err
+		}
+		current, err := m.LoadHeadByStart(ctx, start)
+		if err != nil || view.IsActive() && !current.IsActive() {
+			return err // Another instance is merging it. If that dies, the next scan finds the frozen head.
+		}
+		return m.MergeHead(ctx, view)
+	})
+}
+
+// MergeHead merges view's head into its lower neighbor, unless it refuses to freeze.
+// A request to a frozen head finishes its merge, and so does the Freeze itself.
+func (m *Manager) MergeHead(ctx context.Context, view *View) error {
+	_, err := m.SubmitRequest(ctx, view, view.NewFreeze(m.Settings.GetWallMicros()))
+	return err
+}
+
+// finishMerge returns once the lower neighbor has absorbed frozen, or another call in this instance has tried that.
+// Unless this instance has frozen the head, it first gives the one that has the time to finish.
+func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) error {
+	start, done := frozen.Keys.Start, make(chan struct{})
+	m.merges.mutex.Lock()
+	outstanding := m.merges.absorbing[start]
+	if outstanding == nil {
+		m.merges.absorbing[start] = done
+	}
+	m.merges.mutex.Unlock()
+	if outstanding != nil {
+		return background.SleepUnless(ctx, maintenanceTimeout, outstanding)
+	}
+	defer func() {
+		m.merges.mutex.Lock()
+		defer m.merges.mutex.Unlock()
+		delete(m.merges.absorbing, start)
+		close(done)
+	}()
+	position := directory.Position{Key: start, IsBefore: true}
+	takeoverAt := time.Now().Add(m.ScaleDelay(m.Settings.AddJitter(takeoverDelay)))
+	for hasLost := false; ; {
+		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
+		switch {
+		case err != nil || lower.Keys.End != start:
+			return err
+		case !isOwn && time.Now().Before(takeoverAt):
+			err = background.SleepFor(ctx, takeoverPollInterval)
+		case !lower.IsActive():
+			err = m.finishMerge(ctx, lower, false)
+		case hasLost && !lower.HasFrozenNeighbor:
+			hasLost, err = false, m.CleanUpHead(ctx, lower, head.Edit{FrozenStart: start})
+		default:
+			hasLost = true
+			if err = m.absorbHead(ctx, lower, frozen); err != nil {
+				_, err = m.ReplaceStaleView(ctx, lower, lower.Keys.Start, err)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// absorbFrozenNeighbor is the maintenance of a head that has HasFrozenNeighbor.
+func (m *Manager) absorbFrozenNeighbor(ctx context.Context, view *View) error {
+	upper, err := m.LoadHeadByStart(ctx, view.Keys.End)
+	if err != nil || upper.Phase != head.PhaseFrozen {
+		return err
+	}
+	return m.absorbHead(ctx, view, upper)
+}
+
+// absorbHead tries once to extend lower over frozen. It flushes all buffers of both, so
+// that their tombstones leave the live tree together with the values that they delete.
+func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
+	editor, edit, separator := m.newEditor(lower), newEdit(lower), frozen.Keys.Start
+	joined := head.Piece{Start: lower.Keys.Start}
+	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			joined.LiveRoot, err = editor.JoinTrees(ctx, tree.SectionLive, lower.LiveRoot, frozen.LiveRoot, separator)
+		} else {
+			joined.HistoryRoot, err = editor.JoinTrees(ctx, tree.SectionHistory, lower.HistoryRoot, frozen.HistoryRoot, head.EscapeKey(separator))
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	absorbed := *frozen.Head
+	edit.Absorbed, absorbed.Live, absorbed.History = &absorbed, nil, nil
+	plan := head.FlushPlan{Live: slices.Concat(lower.Live, frozen.Live), History: slices.Concat(lower.History, frozen.History)}
+	if err := m.flushEntries(ctx, editor, edit, joined, plan); err != nil {
+		return err
+	}
+	installed, err := m.installEdit(ctx, lower, head.KindAbsorb, edit, editor)
+	if installed == nil {
+		return err
+	}
+	m.Telemetry.CountEvent(telemetry.MaintenanceMerge)
+	m.startLoggedTask("merge", lower, func(ctx context.Context) error {
+		if err := m.forwardHead(ctx, frozen, lower.Keys.Start); err != nil || m.SweepObjects == nil {
+			return err
+		}
+		if _, err := m.SweepObjects(ctx, frozen); err != nil {
+			return err
+		}
+		return m.sweepHead(ctx, installed)
+	})
+	return nil
+}
+
+// RetireHead completes the merge of the head at start, which is not active, and returns its last revision.
+func (m *Manager) RetireHead(ctx context.Context, start string) (*View, error) {
+	for {
+		view, err := m.LoadHeadByStart(ctx, start)
+		if err != nil || view.Phase != head.PhaseFrozen {
+			return view, err
+		}
+		owner, err := m.findSuccessor(ctx, view, m.RequireFresh())
+		if err == nil && owner.Keys.Start == start {
+			err = m.finishMerge(ctx, view, false)
+		} else if err == nil {
+			err = m.forwardHead(ctx, view, owner.Keys.Start)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// forwardHead drops the state of a frozen head that the head at absorber has absorbed.
+// That saves bytes and hops, and no result depends on it.
+func (m *Manager) forwardHead(ctx context.Context, frozen *View, absorber string) error {
+	_, _, err := m.SwapObject(ctx, storeio.Swap{
+		Name: m.GetHeadName(frozen.Keys.Start), Body: head.EncodeHead(frozen.MakeForwardingRecord(absorber)), ExpectedETag: frozen.ETag,
+	})
+	return err
+}
+
+// avoidUsedStarts returns separators for view at which no head has ever started, because
+// a frozen head stays frozen. One that was used gets a random suffix.
+func (m *Manager) avoidUsedStarts(ctx context.Context, view *View, separators []string) ([]string, error) {
+	if !view.HasAbsorbed {
+		return separators, nil
+	}
+	unused := slices.Clone(separators)
+	err := background.RunParallel(ctx, len(unused), func(ctx context.Context, index int) error {
+		_, err := m.GetObject(ctx, m.GetHeadName(unused[index]), objectstore.NoETag)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			return nil
+		}
+		var nonce [8]byte
+		m.Settings.FillRandom(nonce[:])
+		unused[index] = keyrange.ForKey(unused[index]).End + string(nonce[:])
+		m.Telemetry.CountEvent(telemetry.MaintenanceRenamed)
+		return err
+	})
+	slices.Sort(unused)
+	return slices.DeleteFunc(unused, func(start string) bool { return !view.Keys.ContainsKey(start) || !head.IsValidSeparator(start) }), err
+}

@@ -1,0 +1,18 @@
+package txn
+
+import (
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+func TestPartWhoseViewWasSplitIsPlannedAgain(t *testing.T) {
+	for end, expected := range map[string]bool{"kb": true, "kc": false} {
+		p := &part{view: &partition.View{Head: head.NewHead(keyrange.Range{Start: "k", End: end})}, span: keyrange.ForKey("kb")}
+		if isStale := hasLostKeys([]*part{p}); isStale != expected {
+			t.Errorf("end=%q: hasLostKeys=%t, expected %t", end, isStale, expected)
+		}
+	}
+}
