@@ -8,7 +8,7 @@ import (
 // restartOffset lets the operations of the previous phase end before a restart.
 const restartOffset = time.Second
 
-// startFaults kills instances and steps their clocks as the options prescribe.
+// startFaults kills instances and storage nodes, and steps clocks, as the options prescribe.
 func (d *driver) startFaults(ctx context.Context) {
 	acceptAll := func(*member) bool { return true }
 	boundaries := d.options.getBoundaries()
@@ -20,6 +20,13 @@ func (d *driver) startFaults(ctx context.Context) {
 		})
 		if phase.HasRestart {
 			d.startTicker(ctx, start+min(restartOffset, phase.Duration/2), 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
+		}
+		if phase.HasNodeLoss {
+			d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
+				if err := d.platform.cluster.replaceNode(ctx, d.startTime.Add(end)); err != nil && ctx.Err() == nil {
+					d.recorder.RecordViolation("node-loss in phase %s: %v", phase.Name, err)
+				}
+			})
 		}
 		if phase.KillPercentPerMinute == 0 {
 			continue

@@ -51,6 +51,7 @@ type Options struct {
 	StatusPlacement, Profile    string
 	Overrides                   []string
 	NodeCount, InstanceCPUCount int
+	NodeBandwidth               float64
 	CombinerCPUCount            int
 	InstanceMemoryMiB           int
 	ProfileDirectory            string
@@ -98,12 +99,13 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.Profile, "profile", o.Profile, "store profile: standard, realistic or none")
 	flags.StringArrayVar(&o.Overrides, "set", o.Overrides, "set a numeric, boolean or duration `Field=value` of the library's configuration")
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of storage nodes to start without --store")
+	flags.Float64Var(&o.NodeBandwidth, "node-bandwidth", o.NodeBandwidth, "limit the link of each of those nodes to `BYTES` per second under load (default: no limit)")
 	flags.IntVar(&o.InstanceCPUCount, "instance-cpus", o.InstanceCPUCount, "GOMAXPROCS of each instance")
 	flags.IntVar(&o.CombinerCPUCount, "combiner-cpus", o.CombinerCPUCount, "GOMAXPROCS of an instance while it is a combiner, if that exceeds --instance-cpus")
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU profile into `DIRECTORY`")
 
-	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart]`")
+	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss]`")
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
 	flags.IntVar(&o.MachineIndex, "machine-index", o.MachineIndex, "index of this machine, from 0")
@@ -135,6 +137,9 @@ func (o *Options) validateFields() error {
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},
 		{min(o.RecordCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB, o.CombinerCPUCount) >= 0, "a count must not be negative"},
 		{min(o.NodeCount, o.InstanceCPUCount) >= 1, "--nodes and --instance-cpus must be at least 1"},
+		{o.NodeBandwidth == 0 || isInRange(o.NodeBandwidth, 1e5, 1e12), "--node-bandwidth must be 0, or from 1e5 to 1e12"},
+		{o.StoreURL == "" || o.NodeBandwidth == 0 && o.countNodeLosses() == 0, "--node-bandwidth and node-loss require a local cluster, without --store"},
+		{o.NodeCount >= storecluster.MinNodeCountForWipe || o.countNodeLosses() == 0, "node-loss requires at least 3 --nodes"},
 		{cmp.Or(o.StatusPlacement, statusColocated) == statusColocated || o.StatusPlacement == statusDedicated, "--status must be colocated or dedicated"},
 		{0 <= o.MachineIndex && o.MachineIndex < o.MachineCount, "--machine-index must be from 0 to --machine-count minus 1"},
 		{o.MachineCount == 1 || o.StoreURL != "" && o.RunID != "", "--machine-count requires --store and --run-id"},

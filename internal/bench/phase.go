@@ -23,6 +23,8 @@ type Phase struct {
 	ClockSkew time.Duration
 	// HasRestart kills and replaces all instances near the start of the phase.
 	HasRestart bool
+	// HasNodeLoss kills a storage node at the start of the phase. An empty one replaces it at the end.
+	HasNodeLoss bool
 }
 
 // Phases is the value of the repeatable flag --phase.
@@ -34,7 +36,7 @@ func (*Phases) Type() string { return "phase" }
 // String implements pflag.Value.
 func (*Phases) String() string { return "" }
 
-// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart].
+// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss].
 func (p *Phases) Set(text string) (err error) {
 	phase, fields := Phase{Name: strconv.Itoa(len(*p) + 1), LoadFactor: 1}, strings.Split(text, ",")
 	phase.Duration, err = time.ParseDuration(strings.TrimSpace(fields[0]))
@@ -73,8 +75,10 @@ func (p *Phase) setField(field string) (err error) {
 		p.ClockSkew, err = time.ParseDuration(value)
 	case field == "restart":
 		p.HasRestart = true
+	case field == "node-loss":
+		p.HasNodeLoss = true
 	default:
-		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D or restart", field)
+		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D, restart or node-loss", field)
 	}
 	return err
 }
@@ -102,6 +106,15 @@ func (o *Options) getWindowDuration() time.Duration { return slices.Max(o.getBou
 
 func (o *Options) hasKills() bool {
 	return slices.ContainsFunc(o.Phases, func(phase Phase) bool { return phase.KillPercentPerMinute > 0 })
+}
+
+func (o *Options) countNodeLosses() (count int) {
+	for _, phase := range o.Phases {
+		if phase.HasNodeLoss {
+			count++
+		}
+	}
+	return count
 }
 
 func (o *Options) getMaxClockSkew() time.Duration {

@@ -23,7 +23,9 @@ type storeControl interface {
 type platform struct {
 	store objectstore.Store
 	// control is nil for a store that is not the stand-in.
-	control       storeControl
+	control storeControl
+	// cluster is nil unless the benchmark has started the storage nodes.
+	cluster       *localCluster
 	startInstance func(context.Context, InstanceSettings) (instance, error)
 	// startConcurrency is the number of instances that start at a time.
 	startConcurrency int
@@ -58,7 +60,8 @@ func openPlatform(ctx context.Context, options *Options, reporter Reporter) (_ p
 		return platform{}, nil, errors.Join(err, os.RemoveAll(directory))
 	}
 	closePlatform = func() error { return errors.Join(cluster.StopCluster(), os.RemoveAll(directory)) }
-	launcher.storeURL, result.control = cluster.GetURL(), cluster
+	result.cluster = &localCluster{Cluster: cluster, nodeBandwidth: options.NodeBandwidth}
+	launcher.storeURL, result.control = cluster.GetURL(), result.cluster
 	if result.store, err = openClusterStore(ctx, cluster); err != nil {
 		return platform{}, nil, errors.Join(err, closePlatform())
 	}

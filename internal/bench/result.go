@@ -187,7 +187,7 @@ func mergeResults(results []machineResult) (*report.Report, error) {
 		summary.AddPhase(report.PhaseSettings{
 			Name: phase.Name, StartSeconds: boundaries[index].Seconds(), DurationSeconds: phase.Duration.Seconds(),
 			LoadFactor: options.LoadFactor * phase.LoadFactor, KillPercentPerMinute: phase.KillPercentPerMinute,
-			ClockSkewSeconds: phase.ClockSkew.Seconds(), HasRestart: phase.HasRestart,
+			ClockSkewSeconds: phase.ClockSkew.Seconds(), HasRestart: phase.HasRestart, HasNodeLoss: phase.HasNodeLoss,
 		}, &merged.Phases[index], w.getShape(&phaseOptions).targets)
 	}
 	for _, name := range shape.mainOperations {

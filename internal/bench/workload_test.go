@@ -121,6 +121,8 @@ func TestInvalidOptionsNameTheirFlag(t *testing.T) {
 		"--profile":        func(o *Options) { o.Profile = "slow" },
 		"--run-id":         func(o *Options) { o.RunID = "../x" },
 		"--machine-count":  func(o *Options) { o.MachineCount = 2 },
+		"--node-bandwidth": func(o *Options) { o.NodeBandwidth, o.StoreURL = 1e6, "file:///data" },
+		"node-loss":        func(o *Options) { o.NodeCount, o.Phases = 2, parsePhases(t, "1s,node-loss") },
 		"--set":            func(o *Options) { o.Overrides = []string{"Logger=1"} },
 		"FlushSize":        func(o *Options) { o.Overrides = []string{"FlushSize=large"} },
 	} {

@@ -175,6 +175,13 @@ func (c *Client) PartitionNode(ctx context.Context, nodeIndex int) error {
 	return err
 }
 
+// ThrottleLink makes all traffic of a node share one queue of bytesPerSecond, until
+// its restart. A bytesPerSecond of zero removes the limit.
+func (c *Client) ThrottleLink(ctx context.Context, nodeIndex int, bytesPerSecond float64) error {
+	_, err := c.sendRequest(ctx, nodeIndex, http.MethodPut, control.LinkPath, fmt.Appendf(nil, "%g", bytesPerSecond))
+	return err
+}
+
 // HealPartitions ends PartitionNode on every reachable node.
 func (c *Client) HealPartitions(ctx context.Context) error {
 	_, err := c.callAllNodes(func(nodeIndex int) error {

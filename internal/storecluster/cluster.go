@@ -19,9 +19,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
 )
 
-// minNodeCountForWipe is the smallest cluster that keeps a majority of every
+// MinNodeCountForWipe is the smallest cluster that keeps a majority of every
 // shard's replicas when one disk is lost.
-const minNodeCountForWipe = 3
+const MinNodeCountForWipe = 3
 
 // loopbackObjectBandwidth is in bytes per second. The default is meant for a network.
 const loopbackObjectBandwidth = "1e9"
@@ -191,8 +191,8 @@ func (c *Cluster) RestartNode(ctx context.Context, nodeIndex int) error {
 // Call WaitUntilReady before the next WipeNode: a shard that has lost two of
 // its three disks stays unavailable.
 func (c *Cluster) WipeNode(ctx context.Context, nodeIndex int) error {
-	if len(c.addresses) < minNodeCountForWipe {
-		return fmt.Errorf("NodeCount=%d: wiping a node requires at least %d", len(c.addresses), minNodeCountForWipe)
+	if len(c.addresses) < MinNodeCountForWipe {
+		return fmt.Errorf("NodeCount=%d: wiping a node requires at least %d", len(c.addresses), MinNodeCountForWipe)
 	}
 	return c.changeNode(nodeIndex, func(*nodeProcess) error {
 		c.killNodeLocked(ctx, nodeIndex)

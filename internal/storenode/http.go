@@ -50,7 +50,7 @@ type requestHandler func(stream net.Conn, request *http.Request) reply
 
 // serveHTTP serves HTTP/1.1 until listener is closed. A request takes one read and
 // one write. http.Server takes two of each, and a second goroutine.
-func serveHTTP(listener net.Listener, handleRequest requestHandler) error {
+func serveHTTP(listener net.Listener, link *peer.Link, handleRequest requestHandler) error {
 	slots := make(chan struct{}, maxConnectionCount)
 	for {
 		slots <- struct{}{}
@@ -65,7 +65,7 @@ func serveHTTP(listener net.Listener, handleRequest requestHandler) error {
 			continue
 		}
 		go func() {
-			serveConnection(peer.NewStream(stream.(*net.TCPConn)), handleRequest)
+			serveConnection(link.NewStream(stream.(*net.TCPConn)), handleRequest)
 			_ = stream.Close()
 			<-slots
 		}()

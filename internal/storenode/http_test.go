@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/storenode/peer"
 )
 
 // echoPut answers a PUT of /echo with its body, and other requests without reading theirs.
@@ -25,7 +27,7 @@ func TestServerFramesRequestsAndResponses(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	go func() { _ = serveHTTP(listener, echoPut) }()
+	go func() { _ = serveHTTP(listener, &peer.Link{}, echoPut) }()
 	const get, put = "GET /other HTTP/1.1\r\n\r\n", "PUT /echo HTTP/1.1\r\nContent-Length: 3\r\n"
 	for name, test := range map[string]struct {
 		input string

@@ -121,7 +121,7 @@ func RunNode(ctx context.Context, options Options, onListening func()) error {
 		processID: rand.Text(),
 	}
 	failures := make(chan error, 2)
-	go func() { failures <- serveHTTP(listener, server.handleRequest) }()
+	go func() { failures <- serveHTTP(listener, store.GetLink(), server.handleRequest) }()
 	go func() { failures <- store.RunStore(ctx) }()
 	onListening()
 	if err := <-failures; ctx.Err() == nil {
@@ -155,6 +155,11 @@ func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 			n.store.SetIsolated(isIsolated)
 			return nil
 		})
+	case method == http.MethodPut && path == control.LinkPath:
+		return serveSetting(request, func(bytesPerSecond float64) error {
+			n.store.GetLink().SetBandwidth(bytesPerSecond)
+			return nil
+		})
 	default:
 		result := n.serveS3(request, arrivalTime)
 		result.penalties = n.store.ListPenalties()
@@ -163,7 +168,7 @@ func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 }
 
 // serveSetting passes the JSON body of request to applySetting.
-func serveSetting[Setting bool | control.Profile](request *http.Request, applySetting func(Setting) error) reply {
+func serveSetting[Setting bool | float64 | control.Profile](request *http.Request, applySetting func(Setting) error) reply {
 	const maxSettingSize = 1024
 	var setting Setting
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxSettingSize))

@@ -18,6 +18,7 @@ type PhaseSettings struct {
 	KillPercentPerMinute float64 `json:"kill_percent_per_minute,omitempty"`
 	ClockSkewSeconds     float64 `json:"clock_skew_s,omitempty"`
 	HasRestart           bool    `json:"has_restart,omitempty"`
+	HasNodeLoss          bool    `json:"has_node_loss,omitempty"`
 }
 
 // PhaseReport is the result of one phase.

@@ -27,6 +27,9 @@ const (
 	// IsolationPath accepts a PUT of a JSON boolean. An isolated node drops all
 	// peer traffic and still accepts clients.
 	IsolationPath = "/_node/isolation"
+	// LinkPath accepts a PUT of a JSON number: the bytes per second that all connections
+	// of the node share, or 0 for no limit.
+	LinkPath = "/_node/link"
 	// PeerPath upgrades a connection to the peer protocol.
 	PeerPath = "/_node/peer"
 )
@@ -156,6 +159,8 @@ func (a AddedLatency) GetQuantile(fraction float64) time.Duration {
 
 // NodeStatus is the state of one node process.
 type NodeStatus struct {
+	// LinkBytes counts the traffic of all connections, in both directions.
+	LinkBytes int64 `json:"link_bytes"`
 	// ProcessID is random for each start of a node. Counters start at zero.
 	ProcessID string `json:"process_id"`
 	// IsReady means that all replicas of the node are ready.

@@ -74,6 +74,9 @@ type Handler[Message any, Request, Response Payload] interface {
 
 // Transport is one node's end of all its connections.
 type Transport[Message any, Request, Response Payload] struct {
+	// Link carries these connections, and those of the node's clients.
+	Link Link
+
 	handler    Handler[Message, Request, Response]
 	nodeIndex  int
 	outbound   [][laneCount]atomic.Pointer[connection[Message, Request, Response]]
@@ -128,7 +131,7 @@ func (t *Transport[Message, Request, Response]) MaintainConnection(
 		return
 	}
 	client := &http.Client{Transport: &http.Transport{
-		DialContext:           dialStream,
+		DialContext:           t.Link.dialStream,
 		ResponseHeaderTimeout: dialTimeout,
 	}}
 	hasLoggedRefusal := false
@@ -157,12 +160,12 @@ func (t *Transport[Message, Request, Response]) serveOutbound(nodeIndex int, lan
 	outbound.CompareAndSwap(opened, nil)
 }
 
-func dialStream(ctx context.Context, network, address string) (net.Conn, error) {
+func (l *Link) dialStream(ctx context.Context, network, address string) (net.Conn, error) {
 	opened, err := (&net.Dialer{Timeout: dialTimeout, Control: ConfigureSocket}).DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	return NewStream(opened.(*net.TCPConn)), nil
+	return l.NewStream(opened.(*net.TCPConn)), nil
 }
 
 var errForbidden = errors.New("the peer has other credentials, or its clock differs by more than 15 minutes")

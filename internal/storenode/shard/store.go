@@ -176,6 +176,9 @@ func (s *Store) ListPenalties() []NodePenalty { return s.health.listPenalties() 
 // ClearPenalty forgets that this node has been slow.
 func (s *Store) ClearPenalty() { s.health.clearPenalty() }
 
+// GetLink returns the link of all the node's connections.
+func (s *Store) GetLink() *peer.Link { return &s.transport.Link }
+
 // SetIsolated cuts the node off from all other nodes, or ends that.
 func (s *Store) SetIsolated(isIsolated bool) { s.transport.SetIsolated(isIsolated) }
 
@@ -186,6 +189,7 @@ func (s *Store) GetStatus() control.NodeStatus {
 		IsReady:   len(replicas) == len(s.getReplicaNodes(0)) && s.countConnections(peer.LaneCalls) == len(s.replicas)-1,
 		Penalty:   findPenalty(s.ListPenalties(), s.options.NodeIndex),
 		DiskBytes: s.disk.GetSize(),
+		LinkBytes: s.GetLink().GetTotalBytes(),
 	}
 	for _, replica := range replicas {
 		replicaStatus := replica.getStatus()
