@@ -2,7 +2,6 @@ package storeio
 
 import (
 	"cmp"
-	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,56 +63,4 @@ func (c *Client) IsStoreOverloaded() bool { return c.getLatency.isInflated.Load(
 // getHedgeDelay returns how long to wait for a reply before sending another request.
 func (t *latencyTracker) getHedgeDelay(bodySize int) time.Duration {
 	return max(t.getQuantile()*9/8, minHedgeDelay) + time.Duration(bodySize)*time.Second/transferRate
-}
-
-// hedgeBudget limits hedges to a share of the replies. When a process or the
-// store is overloaded, every request is slow, and hedging them all would keep it so.
-type hedgeBudget struct{ debt atomic.Int64 }
-
-const (
-	repliesPerHedge = 16
-	maxHedgeBurst   = 16
-)
-
-func (b *hedgeBudget) addReply() {
-	if b.debt.Load() > 0 {
-		b.debt.Add(-1)
-	}
-}
-
-func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeBurst*repliesPerHedge }
-
-func (b *hedgeBudget) takeToken() bool {
-	if b.isExhausted() {
-		return false
-	}
-	b.debt.Add(repliesPerHedge)
-	return true
-}
-
-// The first of two GETs takes a fifth less time than one, and is almost never
-// lost. That is worth a request where an operation is about to be among the slowest.
-
-type startKey struct{}
-
-// maxLateness ends the duplication for an operation that is long by nature.
-const maxLateness = 4
-
-// MarkStart records that an operation begins, so that its GETs are duplicated once it is late.
-func MarkStart(ctx context.Context) context.Context {
-	return context.WithValue(ctx, startKey{}, time.Now())
-}
-
-// MarkUrgent duplicates the GETs of ctx from the start.
-func MarkUrgent(ctx context.Context) context.Context {
-	return context.WithValue(ctx, startKey{}, time.Time{})
-}
-
-func (c *Client) shouldDuplicate(ctx context.Context) bool {
-	startedAt, isMarked := ctx.Value(startKey{}).(time.Time)
-	if !isMarked || c.Settings.DuplicateDelay == 0 || c.hedges.isExhausted() {
-		return false
-	}
-	lateness := float64(time.Since(startedAt)) / float64(c.ScaleDelay(c.Settings.DuplicateDelay))
-	return startedAt.IsZero() || lateness >= 1 && lateness < maxLateness
 }

@@ -1,0 +1,33 @@
+package storeio
+
+import (
+	"context"
+	"time"
+)
+
+// The first of two GETs takes a fifth less time than one, and is almost never
+// lost. That is worth a request where an operation is about to be among the slowest.
+
+type startKey struct{}
+
+// maxLateness ends the duplication for an operation that is long by nature.
+const maxLateness = 4
+
+// MarkStart records that an operation begins, so that its GETs are duplicated once it is late.
+func MarkStart(ctx context.Context) context.Context {
+	return context.WithValue(ctx, startKey{}, time.Now())
+}
+
+// MarkUrgent duplicates the GETs of ctx from the start.
+func MarkUrgent(ctx context.Context) context.Context {
+	return context.WithValue(ctx, startKey{}, time.Time{})
+}
+
+func (c *Client) shouldDuplicate(ctx context.Context) bool {
+	startedAt, isMarked := ctx.Value(startKey{}).(time.Time)
+	if !isMarked || c.Settings.DuplicateDelay == 0 || c.hedges.isExhausted() {
+		return false
+	}
+	lateness := float64(time.Since(startedAt)) / float64(c.ScaleDelay(c.Settings.DuplicateDelay))
+	return startedAt.IsZero() || lateness >= 1 && lateness < maxLateness
+}

@@ -1,0 +1,203 @@
+package storeio
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/failure"
+	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	initialBackoff = 10 * time.Millisecond
+	maxBackoff     = time.Second
+	maxHedgeDelay  = 2 * time.Second
+	// overloadDelayCount is the count of hedge delays without a reply that counts as
+	// an overload signal. A congested object gets no hedge sooner.
+	overloadDelayCount = 4
+	// requestTimeout bounds one request, and so the hedges outstanding at once.
+	requestTimeout = 20 * time.Second
+)
+
+type reply struct {
+	object objectstore.Object
+	page   objectstore.ListPage
+	err    error
+	isPut  bool
+}
+
+// exchange is the requests of one operation. Several can be outstanding.
+type exchange struct {
+	client *Client
+	name   string
+	// requestContext outlives the operation, because cancelling an HTTP/1
+	// request closes its connection.
+	requestContext   context.Context
+	cancel           context.CancelFunc
+	replies          chan reply
+	outstandingCount int
+	timer            *time.Timer
+	hedgeDelay       time.Duration
+	backoff          time.Duration
+	lastError        error
+	sentAt           time.Time
+	// overloadAt is when the lack of any reply becomes an overload signal.
+	overloadAt    time.Time
+	overloadDelay time.Duration
+}
+
+func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
+	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	return &exchange{
+		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
+		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff, overloadDelay: overloadDelayCount * hedgeDelay,
+	}
+}
+
+// finishExchange gives outstanding requests one more hedge delay to complete.
+func (x *exchange) finishExchange() {
+	x.timer.Stop()
+	if x.outstandingCount == 0 {
+		x.cancel()
+		return
+	}
+	x.client.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer x.cancel()
+		x.timer.Reset(x.hedgeDelay)
+		defer x.timer.Stop()
+		for ; x.outstandingCount > 0; x.outstandingCount-- {
+			select {
+			case <-x.replies:
+			case <-x.timer.C:
+				return
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracker, call func(context.Context) reply) {
+	x.sentAt = time.Now()
+	if x.outstandingCount++; x.outstandingCount == 1 {
+		x.overloadAt = x.sentAt.Add(x.overloadDelay)
+	}
+	x.client.Telemetry.CountEvent(counter)
+	x.client.Tasks.StartGoroutine(func(context.Context) {
+		ctx, cancel := context.WithTimeout(x.requestContext, requestTimeout)
+		defer cancel()
+		sentAt := time.Now()
+		result := call(ctx)
+		if isDefinite(result.err) {
+			tracker.addSample(time.Since(sentAt))
+			x.client.hedges.addReply()
+			x.client.congestion.recordReply(x.name)
+		} else if errors.Is(result.err, objectstore.ErrThrottled) {
+			x.client.congestion.recordOverload(x.name, sentAt)
+		}
+		select {
+		case x.replies <- result:
+		case <-x.requestContext.Done():
+		}
+	})
+}
+
+func isDefinite(err error) bool {
+	return err == nil || errors.Is(err, objectstore.ErrNotModified) || errors.Is(err, objectstore.ErrNotFound) ||
+		errors.Is(err, objectstore.ErrPreconditionFailed)
+}
+
+// receiveReply returns the next definite reply, or isDue when it is time to send again.
+func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
+	for {
+		select {
+		case result = <-x.replies:
+			x.outstandingCount--
+			if isDefinite(result.err) {
+				return result, false, nil
+			}
+			if errors.Is(result.err, objectstore.ErrRejected) {
+				return result, false, &failure.ObjectError{Name: x.name, Err: result.err}
+			}
+			x.client.Telemetry.CountEvent(telemetry.StoreError)
+			x.lastError = result.err
+			x.scheduleRetry(result.isPut)
+		case <-x.timer.C:
+			x.timer.Reset(x.hedgeDelay)
+			x.hedgeDelay = min(2*x.hedgeDelay, max(maxHedgeDelay, x.hedgeDelay))
+			if x.outstandingCount == 0 || x.shouldHedge() {
+				x.client.Telemetry.CountEvent(telemetry.StoreHedge)
+				return result, true, nil
+			}
+		case <-interrupt:
+			return reply{err: errInterrupted}, false, nil
+		case <-ctx.Done():
+			if x.outstandingCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) && x.client.IsCongested(x.name) {
+				// Callers that have waited for their turn time out before a request is overdue.
+				x.client.congestion.recordOverload(x.name, x.sentAt)
+			}
+			return result, false, x.explainTimeout(ctx.Err())
+		case <-x.client.Tasks.GetContext().Done():
+			return result, false, failure.ErrClosed
+		}
+	}
+}
+
+var errInterrupted = errors.New("wait was interrupted")
+
+// shouldHedge reports whether to send another request beside those that have no reply yet.
+func (x *exchange) shouldHedge() bool {
+	isOverdue := !time.Now().Before(x.overloadAt)
+	if isOverdue {
+		x.client.congestion.recordOverload(x.name, x.sentAt)
+	}
+	return (isOverdue || !x.client.IsCongested(x.name)) && x.client.hedges.takeToken() || time.Since(x.sentAt) >= maxHedgeDelay
+}
+
+// scheduleRetry paces only GETs by the object's congestion: a PUT may be the flush or split that ends it.
+func (x *exchange) scheduleRetry(isPut bool) {
+	delay := x.client.Settings.AddJitter(x.backoff)
+	if !isPut {
+		delay = max(delay, x.client.congestion.getDelay(x.name))
+	}
+	x.timer.Reset(delay)
+	x.backoff = min(2*x.backoff, maxBackoff)
+}
+
+func (x *exchange) explainTimeout(cause error) error {
+	if x.lastError != nil {
+		// The store's error is text only: the cause is the end of the context.
+		cause = fmt.Errorf("%w (last store error: %s)", cause, x.lastError.Error())
+	}
+	return &failure.ObjectError{Name: x.name, Err: cause}
+}
+
+func (x *exchange) sendGet(cachedETag objectstore.ETag) {
+	x.client.congestion.recordGet(x.name)
+	x.sendRequest(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
+		object, err := x.client.store.GetObject(ctx, x.name, cachedETag)
+		return reply{object: object, err: err}
+	})
+}
+
+// repeatUntilReply calls send until a request has a definite reply.
+func (x *exchange) repeatUntilReply(ctx context.Context, send func()) reply {
+	defer x.finishExchange()
+	if err := ctx.Err(); err != nil {
+		return reply{err: err}
+	}
+	for {
+		send()
+		result, isDue, err := x.receiveReply(ctx, nil)
+		if err != nil {
+			return reply{err: err}
+		}
+		if !isDue {
+			return result
+		}
+	}
+}
+
