@@ -11,6 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/bench/report"
 	_ "github.com/nuvola-fleet/ledger/internal/racetest"
@@ -27,6 +29,9 @@ var (
 	virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
 	virtualCapacity     = flag.Float64("capacity", 0, "limit each prefix to this multiple of 5,500 requests/s and 225 MB/s, times -scale; 0 means no limit")
 	virtualExemptsPuts  = flag.Bool("exempt-puts", false, "with -capacity, delay and refuse only GETs and LISTs")
+	virtualServerCount  = flag.Int("servers", 0, "divide the prefixes among this many servers, which share -request-rate; 0 means no limit")
+	virtualRequestRate  = flag.Float64("request-rate", 0, "with -servers, the requests per second of all servers together")
+	virtualQueueDelay   = flag.Duration("queue-delay", 100*time.Millisecond, "with -servers, the queueing delay from which a server answers 503")
 )
 
 // The capacity of one prefix at scale 1: the GET rate that S3 documents, and
@@ -44,6 +49,16 @@ func newCapacityModel(factor, scale float64, exemptsPuts bool) func(prefix strin
 		return faultstore.Capacity{
 			RequestRate: share * prefixRequestRate, ByteRate: share * prefixByteRate,
 			Burst: 100 * time.Millisecond, MaxQueueDelay: 100 * time.Millisecond, ExemptsPuts: exemptsPuts,
+		}
+	}
+}
+
+// newServerModel returns the capacity of a store whose serverCount servers have equal shares of requestRate.
+func newServerModel(serverCount int, requestRate float64, maxQueueDelay time.Duration) func(prefix string) faultstore.Capacity {
+	return func(prefix string) faultstore.Capacity {
+		return faultstore.Capacity{
+			Server:      fmt.Sprint(xxhash.Sum64String(prefix) % uint64(serverCount)),
+			RequestRate: requestRate / float64(serverCount), Burst: 10 * time.Millisecond, MaxQueueDelay: maxQueueDelay,
 		}
 	}
 }
@@ -105,6 +120,9 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 		cluster := newVirtualCluster(t, options.Seed)
 		if *virtualCapacity > 0 {
 			cluster.getCapacity = newCapacityModel(*virtualCapacity, options.Scale, *virtualExemptsPuts)
+		}
+		if *virtualServerCount > 0 {
+			cluster.getCapacity = newServerModel(*virtualServerCount, *virtualRequestRate, *virtualQueueDelay)
 		}
 		if configure != nil {
 			configure(cluster)

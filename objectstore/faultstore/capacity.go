@@ -1,6 +1,7 @@
 package faultstore
 
 import (
+	"cmp"
 	"strings"
 	"time"
 )
@@ -16,6 +17,8 @@ type Capacity struct {
 	Burst, MaxQueueDelay time.Duration
 	// ExemptsPuts makes PUTs use capacity, but never wait or fail for lack of it.
 	ExemptsPuts bool
+	// Server, if set, makes all prefixes with this value share one backlog.
+	Server string
 }
 
 // SetCapacity limits later requests. getCapacity receives an object name up to
@@ -26,7 +29,7 @@ func (s *Store) SetCapacity(getCapacity func(prefix string) Capacity) {
 	s.getCapacity, s.backlogs = getCapacity, map[string]*backlog{}
 }
 
-// backlog is the admitted requests of one prefix.
+// backlog is the admitted requests of one prefix or server.
 type backlog struct {
 	endTime time.Time
 	// replySize is the size of the latest GET's body. It is charged to the next
@@ -42,10 +45,12 @@ func (s *Store) admitRequestLocked(name string, request Counts) (delay time.Dura
 		return 0, true
 	}
 	prefix := getPrefix(name)
-	capacity, queue := s.getCapacity(prefix), s.backlogs[prefix]
+	capacity := s.getCapacity(prefix)
+	owner := cmp.Or(capacity.Server, prefix)
+	queue := s.backlogs[owner]
 	if queue == nil {
 		queue = &backlog{}
-		s.backlogs[prefix] = queue
+		s.backlogs[owner] = queue
 	}
 	length := max(time.Until(queue.endTime), 0)
 	if request.PutCount == 0 || !capacity.ExemptsPuts {
