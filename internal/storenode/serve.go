@@ -77,8 +77,8 @@ func (n *node) serveS3(request *http.Request, arrivalTime time.Time) reply {
 	if failure != nil {
 		return newErrorReply(failure)
 	}
-	result, spread, isAdmitted := slowDownReply, 0, true
-	if counts.GetCount > 0 {
+	result, spread, isAdmitted := slowDownReply, 0, n.store.AdmitRequest(counts.PutCount > 0)
+	if isAdmitted && counts.GetCount > 0 {
 		clientSpread, _ := strconv.Atoi(request.Header.Get(control.SpreadHeader)) // Zero selects the default.
 		spread, isAdmitted = n.store.AdmitGet(parsed.name, clientSpread)
 	}

@@ -2,10 +2,12 @@ package storenode_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/storenode/control"
@@ -64,4 +66,32 @@ func TestSlowNodeLosesItsShardAndItsClients(t *testing.T) {
 	_, err := cluster.store.PutObject(newContext(t), "object", nil, objectstore.NoETag)
 	requireNoError(t, err)
 	requireNoError(t, stopThrottling())
+}
+
+func TestNodeWithOverloadedLinkRefusesRequestsUntilLoadEnds(t *testing.T) {
+	t.Parallel()
+	const clientCount, linkBandwidth = 16, 500e3
+	cluster := startCluster(t, 3, control.ProfileNone)
+	_, err := cluster.store.PutObject(newContext(t), "object", make([]byte, 20_000), objectstore.NoETag)
+	requireNoError(t, errors.Join(err, cluster.ThrottleLink(newContext(t), 1, linkBandwidth)))
+	getObject := func(ctx context.Context) error {
+		_, err := cluster.nodeStores[1].GetObject(ctx, "object", objectstore.NoETag)
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(newContext(t))
+	var clients sync.WaitGroup
+	for range clientCount {
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				if err := getObject(ctx); errors.Is(err, objectstore.ErrThrottled) {
+					cancel(err)
+				}
+			}
+		})
+	}
+	clients.Wait()
+	if cancel(nil); !errors.Is(context.Cause(ctx), objectstore.ErrThrottled) {
+		t.Fatalf("the load ended with %v, expected ErrThrottled", context.Cause(ctx))
+	}
+	retryUntilSuccess(t, getObject)
 }

@@ -26,8 +26,8 @@ const (
 	replicaCount = 3
 )
 
-// endpoint is the client and the health of one server. A 5xx status does not
-// count as a response, so a server that only fails is avoided too.
+// endpoint is the client and the health of one server. A 5xx status other than SlowDown
+// does not count as a response, so a server that only fails is avoided too.
 type endpoint struct {
 	client *bucketClient
 
@@ -190,17 +190,19 @@ func (s *endpointSet) findFallbackEndpointLocked(input *request, excluded []*end
 // recordResult ends a request. header is nil if there was no response.
 func (s *endpointSet) recordResult(target *endpoint, input *request, header http.Header, err error) {
 	statusCode, key := getStatusCode(err), input.getRoutingKey()
-	// A server that throttles one hot object is healthy.
-	hasResponse := err == nil || header[spreadHeader] != nil ||
-		statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError
+	hasResponse := err == nil || statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.recordHintsLocked(key, header, time.Now())
 	index := slices.Index(target.outstandingKeys, key)
 	target.outstandingKeys = slices.Delete(target.outstandingKeys, index, index+1)
-	if hasResponse {
+	switch {
+	case hasResponse:
 		target.unansweredCount, target.hasDialFailure, target.failedKey = 0, false, ""
-	} else if !errors.Is(err, context.Canceled) {
+	case isSlowDown(err):
+		// The server sheds load. Sending its requests through the other servers would only add to that.
+		target.unansweredCount, target.hasDialFailure, target.failedKey = 0, false, key
+	case !errors.Is(err, context.Canceled):
 		target.hasDialFailure, target.failedKey = target.hasDialFailure || isDialError(err), key
 	}
 }

@@ -183,3 +183,12 @@ func TestSpreadHintWidensGetsOfOneKeyUntilItExpires(t *testing.T) {
 		requireIndexes(t, "later GETs", completeRequests(set, get, nil), 0, 1, 2)
 	})
 }
+
+func TestEndpointThatShedsLoadKeepsItsRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := newSimulatedCluster(newResponseError(http.StatusServiceUnavailable, []byte("<Error><Code>SlowDown</Code></Error>")))
+		if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
+			t.Errorf("the endpoint got %d of 300 PUTs, expected 100", putCount)
+		}
+	})
+}

@@ -56,6 +56,12 @@ func getStatusCode(err error) int {
 	return 0
 }
 
+// isSlowDown reports whether a working server has refused a request. A 503 without that code may be a proxy's.
+func isSlowDown(err error) bool {
+	failure, matches := errors.AsType[*responseError](err)
+	return matches && failure.Code == "SlowDown"
+}
+
 // translateError wraps err in the objectstore error that it proves.
 func (s *Store) translateError(operation operation, key string, err error) error {
 	var statusCode int

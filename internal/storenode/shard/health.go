@@ -29,6 +29,8 @@ const (
 	endPenalty          = 10 * time.Millisecond
 	maxPenalty          = 250 * time.Millisecond
 	penaltyDecayPerTick = 0.995
+	// Beside a neighbor that refuses requests it halves in 0.3 s: that neighbor may be carrying this node's load.
+	reliefDecayPerTick = 0.9
 	// From severeDelay on, a node does not wait for its neighbor to publish the penalty.
 	severeDelay = 50 * time.Millisecond
 	// A neighbor has silentPenalty while a probe has been unanswered for silenceTimeout.
@@ -45,6 +47,8 @@ type probe struct {
 	ExcessDelay time.Duration
 	// DiskDelay is the duration of the sender's current or last log write.
 	DiskDelay time.Duration
+	// IsShedding means that the sender refuses a fifth of its reads or more because of its queueing delay.
+	IsShedding bool
 }
 
 // NodePenalty tells how much slower than its neighbors a node has lately been.
@@ -79,6 +83,7 @@ type healthMonitor struct {
 	// writeStartTime is zero between log writes.
 	writeStartTime time.Time
 	diskDelay      time.Duration
+	queue          queueMonitor
 }
 
 func newHealthMonitor(nodeIndex int, neighborNodes []int) *healthMonitor {
@@ -118,6 +123,7 @@ func (m *healthMonitor) finishProbe(nodeIndex int, answer *probe, roundTrip time
 	defer m.mutex.Unlock()
 	neighbor := m.neighbors[nodeIndex]
 	neighbor.unansweredSince, neighbor.lastRoundTrip, neighbor.received = time.Time{}, roundTrip, *answer
+	m.updateQueueDelayLocked(time.Now())
 }
 
 func (m *healthMonitor) answerProbe(input *probe) *probe {
@@ -130,7 +136,7 @@ func (m *healthMonitor) answerProbe(input *probe) *probe {
 }
 
 func (m *healthMonitor) newProbeLocked(receiverNode int) *probe {
-	output := &probe{SenderNode: m.nodeIndex, Penalties: m.penalties, DiskDelay: m.diskDelay}
+	output := &probe{SenderNode: m.nodeIndex, Penalties: m.penalties, DiskDelay: m.diskDelay, IsShedding: m.queue.isShedding()}
 	if !m.writeStartTime.IsZero() {
 		output.DiskDelay = max(m.diskDelay, time.Since(m.writeStartTime))
 	}
@@ -164,6 +170,7 @@ func (m *healthMonitor) updatePenalties(now time.Time, isConnected func(nodeInde
 	m.tickCount++
 	m.diskDelay /= 2 // A write that no other follows must not count for ever.
 	m.measureNeighborsLocked(now, isConnected)
+	m.updateQueueDelayLocked(now)
 	m.updateOwnPenaltyLocked()
 	m.penalties = nil
 	if m.penalty > 0 {
@@ -224,17 +231,20 @@ func (n *neighborHealth) getWait(now time.Time) time.Duration {
 
 func (m *healthMonitor) updateOwnPenaltyLocked() {
 	var highest, secondHighest time.Duration
-	threshold := minPenalty
+	threshold, decay := minPenalty, penaltyDecayPerTick
 	for nodeIndex, neighbor := range m.neighbors {
 		// A node that carries a slow neighbor's load passes it on only if it is much slower.
 		if findPenalty(neighbor.received.Penalties, nodeIndex) > 0 {
 			threshold = 2 * minPenalty
 		}
+		if neighbor.received.IsShedding && !neighbor.isSilent {
+			decay = reliefDecayPerTick
+		}
 		reported := neighbor.received.ExcessDelay
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
 	previous := m.penalty
-	if m.penalty = time.Duration(float64(m.penalty) * penaltyDecayPerTick); m.penalty < endPenalty {
+	if m.penalty = time.Duration(float64(m.penalty) * decay); m.penalty < endPenalty {
 		m.penalty = 0
 	}
 	if secondHighest >= threshold {

@@ -227,6 +227,12 @@ func (s *Store) routeRequest(ctx context.Context, input request, effectTime time
 		case len(s.replicas) > 1 && s.countConnections(peer.LaneControl) == 0, time.Now().After(deadline):
 			return nil, ErrUnavailable
 		}
+		if retryInterval == 2*minRetryInterval { // The first retry follows the leader, which may have moved.
+			if !s.retryingCounts[input.Shard].TryAcquire(1) {
+				return nil, ErrOverloaded
+			}
+			defer s.retryingCounts[input.Shard].Release(1)
+		}
 		// A leader refuses PUTs while it hands the shard over, and so do the others.
 		if leaderNode >= 0 && (leaderNode != nodeIndex || input.Put != nil && retryInterval < maxRetryInterval) {
 			nodeIndex = leaderNode

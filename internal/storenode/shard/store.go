@@ -67,7 +67,9 @@ type Store struct {
 	forwardedObjects *otter.Cache[string, disk.Object]
 	appendQueue      *queue[appendTask]
 	// routedBytes is indexed by shard, and counts the bodies in PutObject.
-	routedBytes    []*semaphore.Weighted
+	routedBytes []*semaphore.Weighted
+	// retryingCounts is indexed by shard, and counts the requests whose first try has failed.
+	retryingCounts []*semaphore.Weighted
 	executingBytes *semaphore.Weighted
 	// syncCount is the number of log syncs in the life of the data directory.
 	syncCount atomic.Uint64
@@ -102,6 +104,7 @@ func OpenStore(options Options) (*Store, error) {
 		forwardedObjects:  disk.NewObjectCache(forwardedObjectsSize),
 		appendQueue:       newQueue[appendTask](),
 		routedBytes:       make([]*semaphore.Weighted, nodeCount),
+		retryingCounts:    make([]*semaphore.Weighted, nodeCount),
 		executingBytes:    semaphore.NewWeighted(maxExecutingBytes),
 		failures:          make(chan error, 1),
 	}
@@ -110,6 +113,7 @@ func OpenStore(options Options) (*Store, error) {
 	for shard := range store.leaderHints {
 		store.leaderHints[shard].Store(int32(shard))
 		store.routedBytes[shard] = semaphore.NewWeighted(computeRoutedBytesPerNode(nodeCount))
+		store.retryingCounts[shard] = semaphore.NewWeighted(store.computeRetryingLimit(shard))
 	}
 	return store, store.loadIdentity()
 }
@@ -262,6 +266,9 @@ func (h peerHandler) HandleRequest(received *request) *response {
 	}
 	if received.Probe != nil {
 		return &response{Status: statusDone, Probe: h.health.answerProbe(received.Probe)}
+	}
+	if received.CatchUp == nil && !h.AdmitRequest(received.Put != nil) {
+		return &response{Status: statusOverloaded}
 	}
 	result := h.executeLocally(received)
 	if received.Get != nil && result.Status == statusDone {
