@@ -3,6 +3,7 @@ package ledger_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/config"
+	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -49,4 +51,48 @@ func TestProcessThatIsShortOfCPURefusesFurtherCalls(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The store refuses three of four requests, so a Commit that is sent often has no outcome by its deadline.
+func TestCommitToCongestedHeadIsRefusedBeforeItIsSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		profile := faultstore.Profile{MinLatency: 50 * time.Millisecond, MaxLatency: 50 * time.Millisecond}
+		store := faultstore.NewStore(memstore.NewStore(), profile, 1)
+		defer store.Close()
+		db := openInstance(t, store)
+		defer closeInstance(t, db)
+		setThrottleRate := func(rate float64) {
+			profile.ThrottleRate = rate
+			if err := store.SetProfile(profile); err != nil {
+				t.Fatal(err)
+			}
+		}
+		setThrottleRate(0.75)
+		const callCount = 200
+		var refusedKeys []string
+		unknownCount := 0
+		for index := range callCount {
+			ctx, cancel := context.WithTimeout(t.Context(), 800*time.Millisecond)
+			key := fmt.Sprint("key", index)
+			_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+				tx.PutValue(key, nil)
+				return nil
+			})
+			if cancel(); errors.Is(err, ledger.ErrUnknownOutcome) {
+				unknownCount++
+			} else if errors.Is(err, ledger.ErrRetryable) {
+				refusedKeys = append(refusedKeys, key)
+			}
+		}
+		if unknownCount > callCount/10 || len(refusedKeys) == 0 {
+			t.Errorf("unknownCount=%d refusedCount=%d, expected at most %d and some", unknownCount, len(refusedKeys), callCount/10)
+		}
+		setThrottleRate(0)
+		time.Sleep(time.Minute)
+		for _, key := range refusedKeys {
+			if _, err := db.GetValue(t.Context(), key); !errors.Is(err, ledger.ErrNotFound) {
+				t.Errorf("key=%q: err=%v after ErrRetryable, expected ErrNotFound", key, err)
+			}
+		}
+	})
 }

@@ -17,44 +17,48 @@ import (
 )
 
 const (
-	// minLimit operations always run, whoever uses the CPU.
-	minLimit = 24
-	// A probe that finds an overload lowers the limit, and any other raises it.
-	probeInterval    = 25 * time.Millisecond
-	limitStepDivisor = 8
-	// limitExpiry is the time after the last such probe at which the limit ends.
-	limitExpiry = time.Second
+	probeInterval = 25 * time.Millisecond
 	// If no operation ends for stallTimeout, the running ones are waiting for something
 	// other than the CPU, possibly for nested operations. The limit then rises.
 	stallTimeout = 2500 * time.Millisecond
 	// An operation waits for at most its remaining time divided by waitDivisor.
 	// Quicker refusals cost more CPU in retries than they save.
 	waitDivisor = 2
+	// The Controller sheds load for sheddingDuration after a wait has ended in a refusal.
+	sheddingDuration = time.Second
+	// Meanwhile an operation needs a remaining time of requiredTimeFactor mean
+	// durations, or of maxRequiredTime. The mean weights about durationSampleCount operations.
+	requiredTimeFactor  = 8
+	maxRequiredTime     = 2 * time.Second
+	durationSampleCount = 64
 )
 
-// Controller admits operations in order of arrival.
+// Controller admits operations in order of arrival, so that a closed loop of many workers
+// starves none. Once that order cannot serve all in time, it sheds load: it admits the
+// newest first, and none that would probably end by its deadline instead of an answer.
 type Controller struct {
-	tasks             *background.Group
-	maxDelay          time.Duration
-	isStoreOverloaded func() bool
+	tasks        *background.Group
+	maxDelay     time.Duration
+	getStoreLoad func() float64
 	// measureDelay takes probeInterval or longer, and returns the excess.
 	measureDelay func() time.Duration
 
-	mutex        sync.Mutex
-	runningCount int
-	limit        int
-	limitedUntil time.Time
-	isProbing    bool
+	mutex         sync.Mutex
+	runningCount  int
+	limit         concurrencyLimit
+	sheddingUntil time.Time
+	meanDuration  time.Duration
+	isProbing     bool
 	// hasFinished means that an operation has ended since the last probe.
 	hasFinished bool
 	// waiters has one chan struct{} per waiting operation. Closing it admits the operation.
 	waiters list.List
 }
 
-// NewController returns a Controller for which a scheduling delay of maxDelay means a shortage of CPU.
-// It has no goroutine while fewer than minLimit operations run.
-func NewController(tasks *background.Group, maxDelay time.Duration, isStoreOverloaded func() bool) *Controller {
-	return &Controller{tasks: tasks, maxDelay: maxDelay, isStoreOverloaded: isStoreOverloaded, measureDelay: measureSchedulingDelay}
+// NewController returns a Controller for which a scheduling delay of maxDelay means a shortage of CPU, and
+// a getStoreLoad of 1 an overloaded store. Without an overload it has no goroutine below minCPULimit operations.
+func NewController(tasks *background.Group, maxDelay time.Duration, getStoreLoad func() float64) *Controller {
+	return &Controller{tasks: tasks, maxDelay: maxDelay, getStoreLoad: getStoreLoad, measureDelay: measureSchedulingDelay, limit: newConcurrencyLimit()}
 }
 
 func measureSchedulingDelay() time.Duration {
@@ -64,83 +68,92 @@ func measureSchedulingDelay() time.Duration {
 	return time.Since(startedAt) - probeInterval
 }
 
-// AdmitOperation returns nil once an operation may run, and the caller then calls
-// FinishOperation. Any error is failure.ErrRetryable. ctx must have a deadline.
-func (c *Controller) AdmitOperation(ctx context.Context) error {
+// AdmitOperation returns the current time once an operation may run, and the caller then
+// passes that to FinishOperation. Any error is failure.ErrRetryable. ctx must have a deadline.
+func (c *Controller) AdmitOperation(ctx context.Context) (admittedAt time.Time, err error) {
+	now := time.Now()
 	c.mutex.Lock()
-	if c.runningCount >= minLimit && !c.isProbing {
+	defer c.mutex.Unlock()
+	c.limit.setStoreLoad(c.getStoreLoad())
+	if !c.isProbing && c.limit.needsProbes(c.runningCount) {
 		c.isProbing = true
 		c.tasks.StartGoroutine(c.adjustLimit)
 	}
 	if c.waiters.Len() == 0 && c.hasCapacityLocked() {
 		c.runningCount++
-		c.mutex.Unlock()
-		return nil
+		return now, nil
 	}
+	deadline, _ := ctx.Deadline()
+	timeout := deadline.Sub(now) / waitDivisor
+	if now.Before(c.sheddingUntil) {
+		timeout = min(timeout, deadline.Sub(now)-min(requiredTimeFactor*c.meanDuration, maxRequiredTime))
+	}
+	switch {
+	case timeout > 0 && c.waitForTurnLocked(ctx, timeout):
+		return time.Now(), nil
+	case ctx.Err() != nil:
+		return now, fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
+	case timeout > 0:
+		c.sheddingUntil = time.Now().Add(sheddingDuration)
+	}
+	return now, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
+}
+
+// waitForTurnLocked releases the mutex while it waits, and reports whether the operation was admitted.
+func (c *Controller) waitForTurnLocked(ctx context.Context, timeout time.Duration) bool {
 	admitted := make(chan struct{})
 	waiter := c.waiters.PushBack(admitted)
 	c.mutex.Unlock()
-
-	deadline, _ := ctx.Deadline()
-	waitContext, cancel := context.WithTimeout(ctx, time.Until(deadline)/waitDivisor)
-	defer cancel()
-	select {
-	case <-admitted:
-		return nil
-	case <-waitContext.Done():
-	}
+	_ = background.SleepUnless(ctx, timeout, admitted) // The state of admitted decides.
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
 	select {
 	case <-admitted:
-		return nil
+		return true
 	default:
+		c.waiters.Remove(waiter)
+		return false
 	}
-	if c.waiters.Remove(waiter); ctx.Err() != nil {
-		return fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
-	}
-	return fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
 }
 
 // FinishOperation ends an admitted operation.
-func (c *Controller) FinishOperation() {
+func (c *Controller) FinishOperation(admittedAt time.Time) {
+	duration := min(time.Since(admittedAt), maxRequiredTime)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount, c.hasFinished = c.runningCount-1, true
+	c.meanDuration += (duration - c.meanDuration) / durationSampleCount
 	c.admitWaitersLocked()
 }
 
-func (c *Controller) hasCapacityLocked() bool {
-	return c.runningCount < max(c.limit, minLimit) || time.Now().After(c.limitedUntil)
-}
+func (c *Controller) hasCapacityLocked() bool { return float64(c.runningCount+1) <= c.limit.value }
 
 func (c *Controller) admitWaitersLocked() {
 	for c.waiters.Len() > 0 && c.hasCapacityLocked() {
+		next := c.waiters.Front()
+		if time.Now().Before(c.sheddingUntil) {
+			next = c.waiters.Back()
+		}
 		c.runningCount++
-		close(c.waiters.Remove(c.waiters.Front()).(chan struct{}))
+		close(c.waiters.Remove(next).(chan struct{}))
 	}
 }
 
-// adjustLimit probes for an overload for as long as minLimit operations run.
+// adjustLimit probes for an overload for as long as that can change the limit.
 func (c *Controller) adjustLimit(ctx context.Context) {
 	progressAt := time.Now()
 	for isProbing := true; isProbing && ctx.Err() == nil; {
-		isOverloaded := c.measureDelay() >= c.maxDelay || c.isStoreOverloaded()
+		isShortOfCPU := c.measureDelay() >= c.maxDelay
 		c.mutex.Lock()
 		if c.hasFinished {
 			progressAt, c.hasFinished = time.Now(), false
 		}
-		if !isOverloaded || time.Since(progressAt) > stallTimeout {
-			c.limit = min(c.limit, 2*c.runningCount)
-			c.limit += max(c.limit, minLimit) / limitStepDivisor
-		} else {
-			if time.Now().After(c.limitedUntil) || c.limit > c.runningCount {
-				c.limit = c.runningCount
-			}
-			c.limit, c.limitedUntil = max(c.limit-c.limit/limitStepDivisor, minLimit), time.Now().Add(limitExpiry)
-		}
+		c.limit.setStoreLoad(c.getStoreLoad())
+		c.limit.applyProbe(probe{
+			isShortOfCPU: isShortOfCPU, isStalled: time.Since(progressAt) > stallTimeout,
+			runningCount: c.runningCount, waitingCount: c.waiters.Len(),
+		}, time.Now())
 		c.admitWaitersLocked()
-		c.isProbing = c.runningCount >= minLimit
+		c.isProbing = c.limit.needsProbes(c.runningCount)
 		isProbing = c.isProbing
 		c.mutex.Unlock()
 	}

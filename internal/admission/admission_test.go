@@ -20,7 +20,7 @@ type testProcess struct {
 	*Controller
 	t                                       *testing.T
 	delay                                   atomic.Int64
-	isStoreSlow                             atomic.Bool
+	getLoad                                 func() float64
 	operations                              sync.WaitGroup
 	activeCount, successCount, refusedCount atomic.Int64
 }
@@ -28,8 +28,8 @@ type testProcess struct {
 func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks := background.NewGroup()
-		p := &testProcess{t: t}
-		p.Controller = NewController(tasks, maxSchedulingDelay, p.isStoreSlow.Load)
+		p := &testProcess{t: t, getLoad: func() float64 { return 0 }}
+		p.Controller = NewController(tasks, maxSchedulingDelay, func() float64 { return p.getLoad() })
 		p.delay.Store(int64(delay))
 		p.measureDelay = func() time.Duration { return measureSchedulingDelay() + time.Duration(p.delay.Load()) }
 		script(p)
@@ -46,13 +46,14 @@ func (p *testProcess) startOperations(count int, timeout time.Duration) {
 		p.operations.Go(func() {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			defer cancel()
-			if err := p.AdmitOperation(ctx); err != nil {
+			admittedAt, err := p.AdmitOperation(ctx)
+			if err != nil {
 				if p.refusedCount.Add(1); !errors.Is(err, failure.ErrRetryable) || ctx.Err() != nil {
 					p.t.Errorf("err=%v ctx.Err()=%v, expected ErrRetryable before the deadline", err, ctx.Err())
 				}
 				return
 			}
-			defer p.FinishOperation()
+			defer p.FinishOperation(admittedAt)
 			p.activeCount.Add(1)
 			time.Sleep(operationDuration)
 			p.activeCount.Add(-1)
@@ -79,7 +80,7 @@ func TestProcessWithSpareCPUHasNoLimit(t *testing.T) {
 func TestStarvedProcessRefusesExcessAndRecovers(t *testing.T) {
 	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
 		p.startOperations(3000, time.Second)
-		p.requireActiveCount(minLimit, minLimit)
+		p.requireActiveCount(minCPULimit, minCPULimit)
 		if refusedCount := p.refusedCount.Load(); refusedCount < 1500 {
 			t.Errorf("refusedCount=%d, expected at least 1500", refusedCount)
 		}
@@ -89,14 +90,51 @@ func TestStarvedProcessRefusesExcessAndRecovers(t *testing.T) {
 	})
 }
 
-func TestOverloadedStoreLimitsProcessWithSpareCPU(t *testing.T) {
+func TestLimitFollowsCapacityOfStore(t *testing.T) {
 	runProcess(t, 0, func(p *testProcess) {
-		p.isStoreSlow.Store(true)
-		p.startOperations(1000, time.Second)
-		p.requireActiveCount(minLimit, minLimit)
-		p.isStoreSlow.Store(false)
-		p.startOperations(1500, time.Second)
+		var capacity atomic.Int64
+		p.getLoad = func() float64 { return float64(p.activeCount.Load()) / float64(capacity.Load()) }
+		for _, count := range []int64{40, 16} {
+			capacity.Store(count)
+			p.startOperations(10_000, time.Second)
+			p.requireActiveCount(count-2, count+1)
+		}
+		capacity.Store(1000)
+		p.startOperations(3000, time.Second)
 		p.requireActiveCount(99, 100)
+	})
+}
+
+func TestStoreThatIsSlowAtAnyLoadIsLimitedOnlyForAWhile(t *testing.T) {
+	runProcess(t, 0, func(p *testProcess) {
+		var load atomic.Int64
+		p.getLoad = func() float64 { return float64(load.Load()) }
+		for range 2 { // The store recovers in between, so the second slowdown is limited again.
+			load.Store(3)
+			p.startOperations(2000, time.Second)
+			p.requireActiveCount(minStoreLimit, minStoreLimit)
+			p.startOperations(5000, time.Second)
+			p.requireActiveCount(99, 100)
+			load.Store(0)
+			p.startOperations(2000, time.Second)
+		}
+	})
+}
+
+func TestSheddingProcessAdmitsOnlyNewOperationsWithEnoughTime(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		p.startOperations(4000, 4*time.Second)
+		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {
+			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
+			startedAt := time.Now()
+			admittedAt, err := p.AdmitOperation(ctx)
+			if cancel(); err == nil {
+				p.FinishOperation(admittedAt)
+			}
+			if wait := time.Since(startedAt); (err == nil) != isExpected || wait > operationDuration {
+				t.Errorf("timeout=%v: err=%v after %v, expected admission=%t within %v", timeout, err, wait, isExpected, operationDuration)
+			}
+		}
 	})
 }
 
@@ -116,10 +154,11 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 		runOperation = func(depth int) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
 			defer cancel()
-			if err := p.AdmitOperation(ctx); err != nil {
+			admittedAt, err := p.AdmitOperation(ctx)
+			if err != nil {
 				return err
 			}
-			defer p.FinishOperation()
+			defer p.FinishOperation(admittedAt)
 			if time.Sleep(operationDuration); depth == 0 {
 				return runOperation(depth + 1)
 			}

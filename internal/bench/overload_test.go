@@ -27,3 +27,27 @@ func TestEmptyDatabaseSplitsUnderLoadBeyondCapacity(t *testing.T) {
 		})
 	}
 }
+
+// The store has a quarter more capacity than the normal load needs, and gets three times its capacity.
+func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
+	const requestRate, normalPublishRate = 1150, 30
+	for name, maxQueueDelay := range map[string]time.Duration{"refusing": 100 * time.Millisecond, "queueing": 10 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := *NewOptions()
+			options.Workload, options.Scale, options.RecordCount = "fleet", 0.005, 1
+			options.Phases, options.WarmUp = parsePhases(t, "4s,load=3.75", "8s,load=3.75", "12s", "3s"), 4*time.Second
+			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
+				c.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, maxQueueDelay)
+			})
+			checkNoViolations(t, result)
+			publish := result.Phases[1].Operations["publish"]
+			if errors := publish.Errors; publish.RatePerS < normalPublishRate || errors[classRetryable] < 10*(errors[classTimeout]+errors[classUnknownOutcome]) {
+				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %d and mostly retryable errors", publish.RatePerS, errors, normalPublishRate)
+			}
+			if publish = result.Phases[3].Operations["publish"]; publish.SuccessRatio < 1 || publish.P50 > 250 {
+				t.Errorf("publish after the overload: successRatio=%g p50=%g ms, expected 1 and at most 250 ms", publish.SuccessRatio, publish.P50)
+			}
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/admission"
 	"github.com/nuvola-fleet/ledger/internal/background"
@@ -53,7 +54,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	resolver.SweepObjects = sweep.NewSweeper(resolver.Manager, sweep.InstanceCheckCount).SweepEpochs
-	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.IsStoreOverloaded)
+	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetStoreLoad)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
 
@@ -93,13 +94,26 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
-		if err := e.admission.AdmitOperation(ctx); err != nil {
-			e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
-			return err
+		startedAt := time.Now()
+		err := e.runAdmitted(ctx, run)
+		if errors.Is(err, failure.ErrRetryable) {
+			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
-		defer e.admission.FinishOperation()
-		return markRetryable(ctx, run(storeio.MarkStart(ctx)))
+		return err
 	})
+}
+
+// minRefusalTime keeps a caller that retries without a delay from spinning.
+const minRefusalTime = 10 * time.Millisecond
+
+func (e *Engine) runAdmitted(ctx context.Context, run func(context.Context) error) error {
+	admittedAt, err := e.admission.AdmitOperation(ctx)
+	if err != nil {
+		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
+		return err
+	}
+	defer e.admission.FinishOperation(admittedAt)
+	return markRetryable(ctx, run(storeio.MarkStart(ctx)))
 }
 
 // RunUnboundedOperation runs a scan or a wait. It has no default timeout, and Close ends it.

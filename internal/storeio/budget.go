@@ -26,3 +26,33 @@ func (b *hedgeBudget) takeToken() bool {
 	b.debt.Add(repliesPerHedge)
 	return true
 }
+
+// repeatBudget limits the third and later tries of operations. If a few of the store's
+// servers fail, they get all hedges and retries, and a share of all replies is several
+// times their normal load. So this budget is earned by the repeats that succeed.
+type repeatBudget struct{ debt atomic.Int64 }
+
+const (
+	// A repeat costs repeatCost, and an answer after one refunds twice that. The budget
+	// therefore lasts while half of the repeats succeed. Any other answer refunds 1.
+	repeatCost     = 256
+	maxRepeatBurst = 16
+)
+
+func (b *repeatBudget) addAnswer(wasRepeated bool) {
+	refund := int64(1)
+	if wasRepeated {
+		refund = 2 * repeatCost
+	}
+	if debt := b.debt.Load(); debt > 0 {
+		b.debt.Add(-min(debt, refund))
+	}
+}
+
+func (b *repeatBudget) takeToken() bool {
+	if b.debt.Load() >= maxRepeatBurst*repeatCost {
+		return false
+	}
+	b.debt.Add(repeatCost)
+	return true
+}

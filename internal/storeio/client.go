@@ -23,8 +23,11 @@ type Client struct {
 	startedAt                           time.Time
 	getLatency, putLatency, listLatency latencyTracker
 	hedges                              hedgeBudget
-	congestion                          congestionTable
-	hintClock                           hintClock
+	// Failing reads must not use up the repeats of writes, which finish work in progress.
+	readRepeats, writeRepeats repeatBudget
+	refusals                  refusalShare
+	congestion                congestionTable
+	hintClock                 hintClock
 }
 
 // NewClient returns a Client. The caller must call Close.

@@ -17,6 +17,8 @@ const (
 	// An object is no longer congested at maxGetRate, or congestionExpiry after its last GET was due.
 	maxGetRate       = 24
 	congestionExpiry = 2 * time.Second
+	// A write to a congested object takes as long as up to congestedWriteGetCount of its paced GETs.
+	congestedWriteGetCount = 16
 	// maxCongestedCount bounds the memory of congestionTable.
 	maxCongestedCount = 4096
 )
@@ -100,6 +102,16 @@ func (t *congestionTable) getDelay(name string) (delay time.Duration) {
 // IsCongested reports whether the store has recently refused requests for name, or left them unanswered.
 func (c *Client) IsCongested(name string) bool {
 	return c.congestion.updateObject(name, func(*congestion) {})
+}
+
+// EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
+func (c *Client) EstimateWriteTime(name string) time.Duration {
+	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
+	estimate := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), maxQuantile)
+	c.congestion.updateObject(name, func(state *congestion) {
+		estimate += time.Duration(congestedWriteGetCount / state.getRate * float64(time.Second))
+	})
+	return estimate
 }
 
 // WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A

@@ -47,13 +47,19 @@ type exchange struct {
 	// overloadAt is when the lack of any reply becomes an overload signal.
 	overloadAt    time.Time
 	overloadDelay time.Duration
+	// resendCount counts the hedges and retries.
+	resendCount int
+	repeats     *repeatBudget
+	// isSampled means that the first answer is yet to be added to Client.refusals.
+	isSampled, wasRefused bool
 }
 
-func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
+func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration, repeats *repeatBudget) *exchange {
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
 		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff, overloadDelay: overloadDelayCount * hedgeDelay,
+		repeats: repeats, isSampled: !c.IsCongested(name),
 	}
 }
 
@@ -117,18 +123,20 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		case result = <-x.replies:
 			x.outstandingCount--
 			if isDefinite(result.err) {
+				x.recordAnswer()
 				return result, false, nil
 			}
 			if errors.Is(result.err, objectstore.ErrRejected) {
 				return result, false, &failure.ObjectError{Name: x.name, Err: result.err}
 			}
 			x.client.Telemetry.CountEvent(telemetry.StoreError)
-			x.lastError = result.err
+			x.lastError, x.wasRefused = result.err, x.wasRefused || errors.Is(result.err, objectstore.ErrThrottled)
 			x.scheduleRetry(result.isPut)
 		case <-x.timer.C:
 			x.timer.Reset(x.hedgeDelay)
 			x.hedgeDelay = min(2*x.hedgeDelay, max(maxHedgeDelay, x.hedgeDelay))
-			if x.outstandingCount == 0 || x.shouldHedge() {
+			if x.shouldResend() {
+				x.resendCount++
 				x.client.Telemetry.CountEvent(telemetry.StoreHedge)
 				return result, true, nil
 			}
@@ -148,13 +156,31 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 
 var errInterrupted = errors.New("wait was interrupted")
 
-// shouldHedge reports whether to send another request beside those that have no reply yet.
-func (x *exchange) shouldHedge() bool {
-	isOverdue := !time.Now().Before(x.overloadAt)
+func (x *exchange) recordAnswer() {
+	x.repeats.addAnswer(x.resendCount > 1)
+	if x.isSampled {
+		x.client.refusals.addSample(x.wasRefused)
+	}
+	x.resendCount, x.isSampled = 0, false
+}
+
+// shouldResend reports whether to send a retry, or a hedge beside the requests that have no reply yet.
+func (x *exchange) shouldResend() bool {
+	isHedge := x.outstandingCount > 0
+	isOverdue := isHedge && !time.Now().Before(x.overloadAt)
 	if isOverdue {
 		x.client.congestion.recordOverload(x.name, x.sentAt)
 	}
-	return (isOverdue || !x.client.IsCongested(x.name)) && x.client.hedges.takeToken() || time.Since(x.sentAt) >= maxHedgeDelay
+	switch {
+	case time.Since(x.sentAt) >= maxHedgeDelay:
+		return true
+	case isHedge && !isOverdue && x.client.IsCongested(x.name):
+		return false
+	case x.resendCount > 0:
+		return x.repeats.takeToken()
+	default:
+		return !isHedge || x.client.hedges.takeToken()
+	}
 }
 
 // scheduleRetry paces only GETs by the object's congestion: a PUT may be the flush or split that ends it.
@@ -200,4 +226,3 @@ func (x *exchange) repeatUntilReply(ctx context.Context, send func()) reply {
 		}
 	}
 }
-

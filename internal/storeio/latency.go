@@ -27,8 +27,8 @@ const (
 type latencyTracker struct {
 	// quantile is 0 until the first estimate.
 	quantile atomic.Int64
-	// isInflated means that the median is far above the lowest one so far.
-	isInflated atomic.Bool
+	// median is the latest one, and inflatedMedian the one that would be far above the lowest so far.
+	median, inflatedMedian atomic.Int64
 
 	mutex       sync.Mutex
 	samples     [sampleWindow]time.Duration
@@ -52,13 +52,16 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 		if t.minMedian == 0 || median < t.minMedian {
 			t.minMedian = max(median, 1)
 		}
-		t.isInflated.Store(median >= max(minInflatedMedian, maxMedianRatio*t.minMedian))
+		t.median.Store(int64(median))
+		t.inflatedMedian.Store(int64(max(minInflatedMedian, maxMedianRatio*t.minMedian)))
 		t.quantile.Store(int64(max(min(tail, maxMedianRatio*median, maxQuantile), 1)))
 	}
 }
 
-// IsStoreOverloaded reports whether most GETs take so much longer than they used to that they probably wait in a queue.
-func (c *Client) IsStoreOverloaded() bool { return c.getLatency.isInflated.Load() }
+// getInflation is 1 or more if most requests take so much longer than they used to that they probably wait in a queue.
+func (t *latencyTracker) getInflation() float64 {
+	return float64(t.median.Load()) / float64(max(t.inflatedMedian.Load(), int64(minInflatedMedian)))
+}
 
 // getHedgeDelay returns how long to wait for a reply before sending another request.
 func (t *latencyTracker) getHedgeDelay(bodySize int) time.Duration {

@@ -22,6 +22,20 @@ func TestLatencyEstimateIsBoundedAfterProcessWasFrozen(t *testing.T) {
 	}
 }
 
+func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
+	const latency, freezeDuration = 50 * time.Millisecond, 3 * time.Minute
+	var client Client
+	for _, test := range []struct{ getLatency, expected time.Duration }{{freezeDuration, maxQuantile}, {latency, latency}} {
+		for range sampleWindow {
+			client.putLatency.addSample(freezeDuration)
+			client.getLatency.addSample(test.getLatency)
+		}
+		if estimate := client.EstimateWriteTime("object"); estimate != test.expected {
+			t.Errorf("getLatency=%v: estimate=%v, expected %v", test.getLatency, estimate, test.expected)
+		}
+	}
+}
+
 func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
 	const millisecond = time.Millisecond
 	for name, test := range map[string]struct {
@@ -39,8 +53,8 @@ func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
 				client.getLatency.addSample(latency)
 			}
 		}
-		if client.IsStoreOverloaded() != test.isExpected {
-			t.Errorf("%s: IsStoreOverloaded()=%v, expected %v", name, !test.isExpected, test.isExpected)
+		if (client.GetStoreLoad() >= 1) != test.isExpected {
+			t.Errorf("%s: GetStoreLoad()=%v, expected an overload: %v", name, client.GetStoreLoad(), test.isExpected)
 		}
 	}
 }

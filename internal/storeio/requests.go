@@ -15,8 +15,8 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 	if err := c.WaitUntilGetIsDue(ctx, name); err != nil {
 		return objectstore.Object{}, &failure.ObjectError{Name: name, Err: err}
 	}
-	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0))
-	isDuplicated := c.shouldDuplicate(ctx) && !c.IsCongested(name)
+	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0), &c.readRepeats)
+	isDuplicated := c.shouldDuplicate(ctx) && c.maySpeculate(name)
 	result := x.repeatUntilReply(ctx, func() {
 		if isDuplicated {
 			isDuplicated = false
@@ -36,7 +36,7 @@ func (c *Client) ListObjects(ctx context.Context, prefix string) (objects []obje
 // VisitObjects is ListObjects in the memory of one page.
 func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(objectstore.ObjectInfo)) error {
 	for token := ""; ; {
-		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0)), token
+		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0), &c.writeRepeats), token
 		result := x.repeatUntilReply(ctx, func() {
 			x.sendRequest(telemetry.StoreList, &c.listLatency, func(ctx context.Context) reply {
 				page, err := c.store.ListObjects(ctx, prefix, pageToken)
@@ -65,7 +65,7 @@ func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 // PutIdempotently sends a PUT until one copy succeeds or gets
 // objectstore.ErrPreconditionFailed. That error does not tell whose PUT won.
 func (c *Client) PutIdempotently(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	x := c.startExchange(ctx, name, c.putLatency.getHedgeDelay(len(body)))
+	x := c.startExchange(ctx, name, c.putLatency.getHedgeDelay(len(body)), &c.writeRepeats)
 	result := x.repeatUntilReply(ctx, func() { x.sendPut(body, expectedETag) })
 	return result.object.ETag, result.err
 }

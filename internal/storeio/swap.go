@@ -33,14 +33,14 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	if err := ctx.Err(); err != nil {
 		return current, false, err
 	}
-	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)))
+	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)), &c.writeRepeats)
 	defer x.finishExchange()
 	var probe <-chan time.Time
-	if swap.ProbeDelay > 0 && !c.IsCongested(swap.Name) {
+	if swap.ProbeDelay > 0 && c.maySpeculate(swap.Name) {
 		probe = time.After(swap.ProbeDelay)
 	}
 	probeCount := 0
-	if swap.IsUrgent && c.Settings.DuplicateDelay != 0 && !c.IsCongested(swap.Name) && c.hedges.takeToken() {
+	if swap.IsUrgent && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)

@@ -119,6 +119,9 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 		}
 		a.setPrimary(key, primary.view)
 	}
+	if err := a.checkTimeToCommit(ctx); err != nil {
+		return err
+	}
 	a.previous = newFootprint(all, a.owner.PrimaryKey, parts)
 
 	var shared []*part
@@ -170,6 +173,11 @@ func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*
 	request.RoutingKey, request.MinTimestamp, request.MaxTimestamp = a.owner.PrimaryKey, a.minTimestamp, head.MaxTimestamp
 	if len(a.owner.UnlockedReads) > 0 {
 		if err := a.validateUnlockedReads(ctx, request); err != nil {
+			return err
+		}
+	}
+	if a.early == nil || !a.early.mayApply {
+		if err := a.checkTimeToCommit(ctx); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,41 @@
+package storeio
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+const (
+	// overloadedShare of refused operations is a store load of 1.
+	overloadedShare = 0.25
+	// refusalSampleCount is about how many operations the share weights.
+	refusalSampleCount = 64
+	// From a store load of maxSpeculativeLoad, no duplicate or probe is sent.
+	maxSpeculativeLoad = 0.5
+)
+
+// refusalShare is the share of the answered operations that got HTTP 503 before their answer.
+// It leaves out an object that is congested or never answers: fewer calls would not help
+// that object, and would fail on the others.
+type refusalShare struct{ bits atomic.Uint64 }
+
+func (s *refusalShare) getShare() float64 { return math.Float64frombits(s.bits.Load()) }
+
+// addSample may lose a concurrent sample.
+func (s *refusalShare) addSample(wasRefused bool) {
+	share := s.getShare() * (1 - 1.0/refusalSampleCount)
+	if wasRefused {
+		share += 1.0 / refusalSampleCount
+	}
+	s.bits.Store(math.Float64bits(share))
+}
+
+// GetStoreLoad is 1 or more if the store as a whole seems overloaded, because it queues or refuses requests.
+func (c *Client) GetStoreLoad() float64 {
+	return max(c.getLatency.getInflation(), c.refusals.getShare()/overloadedShare)
+}
+
+// maySpeculate reports whether a request for name that only saves time is worth its load on the store.
+func (c *Client) maySpeculate(name string) bool {
+	return c.GetStoreLoad() < maxSpeculativeLoad && !c.IsCongested(name)
+}

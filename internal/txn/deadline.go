@@ -1,0 +1,22 @@
+package txn
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/failure"
+	"github.com/nuvola-fleet/ledger/internal/telemetry"
+)
+
+// checkTimeToCommit returns failure.ErrRetryable if a Commit would probably have no outcome
+// by the deadline of ctx. The attempt must not have sent anything that can commit it.
+func (a *attempt) checkTimeToCommit(ctx context.Context) error {
+	deadline, hasDeadline := ctx.Deadline()
+	required := a.EstimateWriteTime(a.GetHeadName(a.statusView.Keys.Start))
+	if !hasDeadline || time.Until(deadline) >= required {
+		return nil
+	}
+	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
+	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), time.Until(deadline).Round(time.Millisecond))
+}
