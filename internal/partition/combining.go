@@ -20,7 +20,7 @@ const (
 	repostDelay      = 700 * time.Millisecond
 	// A transaction between these ages is about to be among the slowest percent, so it
 	// is worth more polls and a second PUT. An older one waits for something else.
-	minLateAge, maxLateAge = 240 * time.Millisecond, 450 * time.Millisecond
+	minLateAge, maxLateAge = 215 * time.Millisecond, 450 * time.Millisecond
 	latePollDivisor        = 4
 	// Each poll of a large head costs more CPU than the milliseconds that it saves.
 	largeHeadSize   = 128 << 10

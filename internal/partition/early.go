@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/combine"
 	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/telemetry"
 )
 
@@ -15,8 +16,8 @@ import (
 
 const (
 	// earlyLead is how much sooner the result of an early Commit can appear.
-	earlyLead            = 70 * time.Millisecond
-	prerequisiteInterval = 15 * time.Millisecond
+	earlyLead            = 25 * time.Millisecond
+	prerequisiteInterval = 22 * time.Millisecond
 	prerequisiteTimeout  = 500 * time.Millisecond
 )
 
@@ -34,7 +35,7 @@ func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit he
 	ctx, cancel := context.WithTimeout(ctx, m.ScaleDelay(prerequisiteTimeout))
 	defer cancel()
 	prerequisite, results := commit.Prerequisite, make(chan head.Result, 1)
-	poll := func(context.Context) {
+	poll := func(ctx context.Context) {
 		if participant, err := m.LoadHead(ctx, prerequisite.RoutingKey, m.RequireFresh()); err == nil {
 			if result := participant.FindResult(prerequisite.RequestID); result != nil {
 				select {
@@ -45,10 +46,10 @@ func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit he
 			}
 		}
 	}
-	for interval := m.ScaleDelay(prerequisiteInterval); ; interval += interval / 4 {
-		if m.Tasks.StartGoroutine(poll); background.SleepFor(ctx, interval) != nil {
-			break
-		}
+	// The Prewrite has usually been applied by now, so the first poll is worth a duplicate.
+	m.Tasks.StartGoroutine(func(context.Context) { poll(storeio.MarkUrgent(ctx)) })
+	for interval := m.ScaleDelay(prerequisiteInterval); background.SleepFor(ctx, interval) == nil; interval += interval / 4 {
+		m.Tasks.StartGoroutine(func(context.Context) { poll(ctx) })
 	}
 	select {
 	case result := <-results:
