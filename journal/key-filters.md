@@ -28,3 +28,12 @@ The 200 hottest orgs at their full-load rates, by the method of `combined-commit
 
 The Prewrite is now sent after 49 ms instead of 87. I expected the commit to gain 28 ms and it gained 14: the Prewrite's result now
 waits for the Commit, which reaches the combiner after 107 ms, and the combiner's first GET of the slug head takes another 55.
+
+With the result due earlier, the extra requests of a combined commit moved too. Each row adds to the one above. The p97 here is about the p99 of the whole load.
+
+| Change | p50 / p97, ms | PUTs | GETs |
+| --- | --- | --- | --- |
+| Filters | 258 / 344 | 4.19 | 14.2 |
+| The sender's first poll 45 ms later | 263 / 344 | 4.20 | 13.5 |
+| The combiner sends its first GET of the slug head twice, and polls every 22 ms instead of 15 | 258 / 343 | 4.19 | 13.4 |
+| **A commit is late from 215 ms instead of 240** | 256 / 332 | 4.25 | 14.1 |

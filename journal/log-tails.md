@@ -34,3 +34,22 @@ yet it takes the appends. And with two logs, a full root may have no run of a qu
 | **Log tails in the root** | 54 / 137 | 167 / 240 | 98 / 157 | 138 / 228 | 172 / 320 | 2.46 |
 
 `history` gains because it also looks for the key in the live tree. Its own tree keeps one height: 64 pointers of an org are 64 logs, which no root holds.
+
+The price is that the old entries of a log share the root with the tails, so they reach each further level sooner. With three or more
+logs in one partition, only two or three keep their tails.
+
+## Leaves that end with a table
+
+The leaf with an org's newest configs also held its members, for good: an even split always left the end of one table with the start of the next. So each
+flush rewrote the members and evicted them from every cache. A leaf is now cut where a key family of at least half a leaf ends.
+`-scale=0.01 -read-factor=0.2 -warm-up=400s -duration=300s`, one run each; LISTs inflate the bill at this scale.
+
+| Records | Cuts | PUTs per commit | Bill, $ | Node GETs | `list` p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.8 million | Even | 3.81 | 23.27 | 13,772 | 87 |
+| | **At families** | 3.73 | 22.81 | 9,666 | 71 |
+| 20 million | Even | 3.81 | 23.24 | 14,743 | 87 |
+| | **At families** | 3.73 | 22.81 | 10,372 | 71 |
+
+Wrong guesses: a log does not end where the next pointer is taller, only where it is older; a carry in decimal keys left false tails in the
+middle of a log until that was fixed. And letting any single pointer move down first made 500 joined trees 14 levels deep instead of at most 8.

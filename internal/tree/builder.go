@@ -11,7 +11,7 @@ import (
 // maxPendingNodeCount is the count of inner nodes whose pointers a Builder may hold.
 const maxPendingNodeCount = 8
 
-// Builder builds a tree bottom-up from ascending entries. It holds one leaf and
+// Builder builds a tree bottom-up from ascending entries. It holds two leaves and
 // a bounded list of pointers. After an error the caller discards it.
 type Builder struct {
 	section   Section
@@ -19,6 +19,8 @@ type Builder struct {
 	newID     func(*Node) ObjectID
 	storeNode func(*Node) error
 
+	// previous is the entries of the last finished leaf.
+	previous  []Entry
 	entries   []Entry
 	leafSize  int
 	leafStart string
@@ -39,7 +41,7 @@ func (b *Builder) AddEntry(entry Entry) error {
 		if entry.Key <= previousKey {
 			return fmt.Errorf("%w: the key of a tree entry is not above that of the previous one", failure.ErrInvalidArgument)
 		}
-		if b.leafSize >= b.limits.LeafSize {
+		if b.leafSize >= b.limits.LeafSize || b.limits.endsKeyFamily(entry.Key, b.previous, b.entries) {
 			if err := b.finishLeaf(keyrange.FindSeparator(previousKey, entry.Key)); err != nil {
 				return err
 			}
@@ -64,7 +66,7 @@ func (b *Builder) FinishTree() (Root, error) {
 // selectFinalRun prefers the incomplete last node of a level, which leaves the tree as shallow as it can be.
 func (b *Builder) selectFinalRun() pointerRun {
 	for _, run := range slices.Backward(findPointerRuns(b.root, b.limits.findRetainedLeaves(b.section, b.root))) {
-		if run.start > 0 && b.root[run.start-1].Height > run.height {
+		if run.followsTallerNode(b.root) {
 			return run
 		}
 	}
@@ -73,6 +75,7 @@ func (b *Builder) selectFinalRun() pointerRun {
 
 func (b *Builder) finishLeaf(end string) error {
 	leaf, span := &Node{Entries: b.entries}, keyrange.Range{Start: b.leafStart, End: end}
+	b.previous = b.entries
 	b.entries, b.leafSize, b.leafStart = make([]Entry, 0, len(b.entries)+1), 0, end
 	pointer, err := b.addNode(leaf, span)
 	b.root = append(b.root, pointer)

@@ -153,15 +153,22 @@ func (e *Editor) addNodes(content Node, span keyrange.Range) []Pointer {
 	return pointers
 }
 
+// addLeaves divides content of two leaves or more at the ends of key families, and each part evenly.
 func (e *Editor) addLeaves(content Node, span keyrange.Range) []Pointer {
 	var pointers []Pointer
 	entries, remainingSize := content.Entries, getTotalSize(content.Entries)
-	for len(entries) > 0 {
-		targetSize, count := remainingSize/max(remainingSize/e.limits.LeafSize, 1), 0
-		for size := 0; size < targetSize; count++ {
-			size += entries[count].GetSize()
-			remainingSize -= entries[count].GetSize()
+	isDivided := remainingSize >= 2*e.limits.LeafSize
+	for partSize := 0; len(entries) > 0; {
+		if partSize == 0 {
+			if partSize = remainingSize; isDivided {
+				partSize = getTotalSize(entries[:e.limits.findFamilyEnd(entries)])
+			}
 		}
+		targetSize, size, count := partSize/max(partSize/e.limits.LeafSize, 1), 0, 0
+		for ; size < targetSize; count++ {
+			size += entries[count].GetSize()
+		}
+		partSize, remainingSize = partSize-size, remainingSize-size
 		leafSpan := span
 		if count < len(entries) {
 			span.Start = keyrange.FindSeparator(entries[count-1].Key, entries[count].Key)

@@ -11,18 +11,9 @@ import (
 // tail, the newest leaves, takes all of its writes and most of its reads, so it stays
 // in the root while the older leaves move down. See journal/log-tails.md.
 
-// followsInTime reports whether leaf holds mostly newer entries than the subtree before it.
-func followsInTime(previous, leaf *Pointer) bool {
-	return leaf.Height == 0 && leaf.MinTimestamp > previous.MinTimestamp/2+previous.MaxTimestamp/2+1
-}
-
-// startsKeyFamily reports whether root[index] shares a much longer prefix with its successor than with its predecessor.
-func startsKeyFamily(root Root, index int) bool {
-	const minDifference = 4
-	getSeparatorLength := func(index int) int {
-		return len(keyrange.FindSeparator(root[index-1].Keys.Start, root[index].Keys.Start))
-	}
-	return getSeparatorLength(index)+minDifference <= getSeparatorLength(index+1)
+// followsInTime reports whether next holds mostly newer entries than the subtree before it.
+func followsInTime(previous, next *Pointer) bool {
+	return next.MinTimestamp > previous.MinTimestamp/2+previous.MaxTimestamp/2+1
 }
 
 // findRetainedLeaves marks the leaves that should stay in the root, up to half of a full one:
@@ -41,7 +32,7 @@ func (l Limits) findRetainedLeaves(section Section, root Root) []bool {
 		return index > 0 && index < len(root) && followsInTime(&root[index-1], &root[index])
 	}
 	for last := range root {
-		if !isInLog(last) || isInLog(last+1) {
+		if root[last].Height > 0 || !isInLog(last) || isInLog(last+1) {
 			continue
 		}
 		retainLeaf(last + 1) // It may start with the newest entries.
@@ -66,6 +57,10 @@ type pointerRun struct{ start, end, height int }
 
 func (r pointerRun) getLength() int { return r.end - r.start }
 
+func (r pointerRun) followsTallerNode(root Root) bool {
+	return r.start > 0 && root[r.start-1].Height > r.height
+}
+
 // findPointerRuns returns the longest runs of root, without the pointers that isExcluded marks.
 func findPointerRuns(root Root, isExcluded []bool) (runs []pointerRun) {
 	for index := range root {
@@ -81,18 +76,19 @@ func findPointerRuns(root Root, isExcluded []bool) (runs []pointerRun) {
 	return runs
 }
 
-// selectRunToLower returns the pointers that should leave a root that is too long: the
-// longest run outside the retained leaves. A short run must not deepen the tree. If there is
-// no other, the result is a lowest run, so that the heights converge.
+// selectRunToLower returns the pointers that should leave a root that is too long: the longest
+// run outside the retained leaves. A short run must not deepen the tree. If there is no other,
+// the result is a lowest run, so that the heights converge, and preferably one that can join a node.
 func (l Limits) selectRunToLower(section Section, root Root) pointerRun {
-	maxHeight := root.GetDepth() - 1
-	runs := slices.DeleteFunc(findPointerRuns(root, l.findRetainedLeaves(section, root)), func(run pointerRun) bool {
+	maxHeight, runs := root.GetDepth()-1, findPointerRuns(root, l.findRetainedLeaves(section, root))
+	longRuns := slices.DeleteFunc(slices.Clone(runs), func(run pointerRun) bool {
 		return run.getLength() < 2 || run.height == maxHeight && run.getLength() < l.MaxRootFanout/4
 	})
-	if len(runs) == 0 {
-		return slices.MinFunc(findPointerRuns(root, nil), func(a, b pointerRun) int { return a.height - b.height })
+	if len(longRuns) > 0 {
+		return slices.MaxFunc(longRuns, func(a, b pointerRun) int { return a.getLength() - b.getLength() })
 	}
-	return slices.MaxFunc(runs, func(a, b pointerRun) int { return a.getLength() - b.getLength() })
+	runs = slices.DeleteFunc(runs, func(run pointerRun) bool { return !run.followsTallerNode(root) })
+	return slices.MinFunc(append(runs, findPointerRuns(root, nil)...), func(a, b pointerRun) int { return a.height - b.height })
 }
 
 // raiseChildren replaces inner nodes of the root by their children while those fill at most half of it.

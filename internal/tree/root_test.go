@@ -92,3 +92,26 @@ func TestRandomKeysKeepOneHeight(t *testing.T) {
 		}
 	}
 }
+
+func TestAppendsDoNotRewriteNextKeyFamily(t *testing.T) {
+	const loadedCount, batchSize = 30, 5
+	for name, logLength := range map[string]int{"built with the log": loadedCount, "built without it": 0} {
+		source := newMemorySource()
+		root := source.buildTree(t, smallLimits, logLength+batchSize, func(index int) Entry {
+			if index < logLength {
+				return newLogEntry("config", index)
+			}
+			return newRecord(agentCount + index)
+		})
+		for start := logLength; start < 10*loadedCount; start += batchSize {
+			entries := make([]Entry, batchSize)
+			for index := range entries {
+				entries[index] = newLogEntry("config", start+index)
+			}
+			memberLeaf := root[len(root)-1].ID
+			if root, _ = source.insertEntries(t, smallLimits, SectionLive, root, entries); start >= loadedCount && root[len(root)-1].ID != memberLeaf {
+				t.Fatalf("%s: the append at start=%d rewrote the members", name, start)
+			}
+		}
+	}
+}
