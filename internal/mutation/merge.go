@@ -20,6 +20,9 @@ var mergeMutations = []Mutation{
 	{"freeze-with-uncreated-links", scenarios, "TestHeadWithUncreatedLinkDoesNotFreeze", []Edit{
 		{"internal/head/merge.go", ` && len(h.GetUncreatedLinks()) == 0`, ``},
 	}},
+	{"uncreated-head-is-missing", scenarios, "TestUncreatedHeadIsFoundFromItsLowerNeighbor", []Edit{
+		{"internal/partition/routing.go", `if source.Parent >= source.Keys.Start {`, `if true {`},
+	}},
 	{"freeze-of-any-head", scenarios, "TestLateFreezeDoesNotFreezeAbsorber", []Edit{
 		{"internal/head/merge.go", `r.Edit.Head == GetID(h.Keys.Start) && `, ``},
 	}},

@@ -11,15 +11,21 @@ import (
 
 func withEarlyCommit(settings *config.Config) { settings.EarlyCommit = true }
 
-// runWithEarlyCommit runs script with a writer that knows that another instance
-// combines the partition of a. It posts the Commit of a transaction on a and b
-// before its Prewrite on b.
+// openEarlyWriter returns a writer that knows that another instance combines the
+// partition of a. It posts the Commit of a transaction on a and b before its Prewrite on b.
+func (c *cluster) openEarlyWriter() (writer, combiner *instance) {
+	c.t.Helper()
+	writer = c.openInstance(withCombining, withEarlyCommit, withLongExpiry)
+	combiner = c.electCombiner()
+	writer.commitValues("a/warm-up=1")
+	return writer, combiner
+}
+
+// runWithEarlyCommit runs script with the writer of openEarlyWriter.
 func runWithEarlyCommit(t *testing.T, prepare func(c *cluster), script func(c *cluster, writer *instance)) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		prepare(c)
-		writer := c.openInstance(withCombining, withEarlyCommit, withLongExpiry)
-		combiner := c.electCombiner()
-		writer.commitValues("a/warm-up=1")
+		writer, combiner := c.openEarlyWriter()
 		receivedCount := combiner.getCounter("combining:received")
 		script(c, writer)
 		writer.requireEvent("combining:early")
@@ -110,9 +116,7 @@ func TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome(t *testing.T) {
 // A hint outlives the head's cache entry, and is checked against the head before the Prewrite is sent.
 func TestEarlyCommitFromOutdatedHintIsDroppedAndCommitsOnce(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		writer := c.openInstance(withCombining, withEarlyCommit, withLongExpiry)
-		c.electCombiner()
-		writer.commitValues("a/warm-up=1")
+		writer, _ := c.openEarlyWriter()
 		time.Sleep(10 * time.Second)
 		c.operator.commitValues("a/cold=1") // The idle head leaves its group.
 		writer.startTransaction(incrementValues("a", "b")).requireCommit()

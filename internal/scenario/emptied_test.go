@@ -136,6 +136,32 @@ func TestOrphansOfMergedHeadAreReclaimed(t *testing.T) {
 	}
 }
 
+func TestGarbageCollectionFinishesMerge(t *testing.T) {
+	for _, putCount := range []int{afterFreeze, afterAbsorb} {
+		runScenario(t, []string{"b"}, func(c *cluster) {
+			c.operator.commitValues("b=1")
+			c.pauseMerge("b", putCount)
+			c.collectGarbage()
+			c.requirePhase(makeInternalKey("b"), head.PhaseForwarding)
+			c.requireValues("b=1")
+		})
+	}
+}
+
+// The absorber skips the revisions of thousands of epochs.
+func TestGarbageCollectionDoesNotListSkippedEpochs(t *testing.T) {
+	const maxListCount = 20
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		c.editHead("b", func(h *head.Head) { h.Revision, h.SweptRevision = 1<<20, 1<<20 })
+		c.mergeHead("b")
+		collector := c.openInstance()
+		requireNoError(c.t, getError(admin.CollectGarbage(c.t.Context(), collector.DB, admin.GCOptions{})))
+		if lists := collector.GetRequests(func(request scenario.Request) bool { return request.Method == scenario.MethodList }); len(lists) > maxListCount {
+			c.t.Errorf("listCount=%d, expected at most %d", len(lists), maxListCount)
+		}
+	})
+}
+
 // The verification reads one of the two heads before the merge, and the other after it.
 func TestVerifyIsSafeBesideMerge(t *testing.T) {
 	for _, lateKey := range []string{"a", "b"} {

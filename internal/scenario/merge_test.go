@@ -223,9 +223,7 @@ func TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge(t *testing.T) {
 // The writer's hint still says that a and b are in different heads.
 func TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		writer := c.openInstance(withCombining, withEarlyCommit, withLongExpiry)
-		c.electCombiner()
-		writer.commitValues("a/warm-up=1")
+		writer, _ := c.openEarlyWriter()
 		time.Sleep(6 * time.Second) // The writer's cached head expires.
 		c.mergeHead("b")
 		c.electCombiner()
@@ -290,14 +288,31 @@ func TestHeadWithIntentDoesNotFreeze(t *testing.T) {
 	})
 }
 
-// The heads at c and d exist only as initial states in the head at b.
+// splitWithoutCreating leaves heads at c and d that exist only as initial states in the head at b.
+func (c *cluster) splitWithoutCreating() {
+	c.t.Helper()
+	splitter, parentName := c.openInstance(), c.getHeadName("b")
+	splitter.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != parentName })
+	separators := []string{makeInternalKey("c"), makeInternalKey("d")}
+	requireNoError(c.t, splitter.getResolver().SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
+}
+
+// The reader knows the head at c, and a revision of its parent from before the split.
+func TestUncreatedHeadIsFoundFromItsLowerNeighbor(t *testing.T) {
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		c.operator.commitValues("d=1")
+		reader := c.openInstance()
+		reader.requireValues("d=1")
+		c.splitWithoutCreating()
+		reader.getResolver().Directory.AddStarts(c.loadHead("c").Keys.Start)
+		reader.requireValues("d=1")
+	})
+}
+
 func TestHeadWithUncreatedLinkDoesNotFreeze(t *testing.T) {
 	runScenario(t, []string{"b"}, func(c *cluster) {
 		c.operator.commitValues("d=1")
-		splitter, upperName := c.openInstance(), c.getHeadName("b")
-		splitter.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != upperName })
-		separators := []string{makeInternalKey("c"), makeInternalKey("d")}
-		requireNoError(c.t, splitter.getResolver().SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
+		c.splitWithoutCreating()
 		requireNoError(c.t, c.operator.mergeHead("b"))
 		c.requirePhase(makeInternalKey("b"), head.PhaseActive)
 		c.requireValues("d=1")
