@@ -56,9 +56,11 @@ var libraryMutations = []Mutation{
 	}},
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
 		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
+		acceptSecondPrewrite,
 	}},
 	{"prewrite-is-sent-again-across-split", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort", []Edit{
 		{"internal/txn/attempt.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
+		acceptSecondPrewrite,
 	}},
 	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
 		{"internal/head/status.go", `> uint64(maxHoldDuration.Microseconds())`, `>= 0`},

@@ -1,5 +1,8 @@
 package mutation
 
+// acceptSecondPrewrite removes a check that also stops a Prewrite that its sender has wrongly repeated.
+var acceptSecondPrewrite = Edit{"internal/head/apply.go", `len(writes) > 0 && h.HasWritesOf(r.Owner.ID)`, `false`}
+
 // mergeMutations break the merge of two partitions.
 var mergeMutations = []Mutation{
 	{"frozen-head-applies-requests", scenarios, "TestMergerDies", []Edit{
@@ -68,9 +71,7 @@ var mergeMutations = []Mutation{
 	{"base-revision-of-former-owner", "internal/txn", "TestPartWhoseViewWasSplitIsPlannedAgain", []Edit{
 		{"internal/txn/plan.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
 	}},
-	{"second-prewrite-extends-intent", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{
-		{"internal/head/apply.go", `len(writes) > 0 && h.HasWritesOf(r.Owner.ID)`, `false`},
-	}},
+	{"second-prewrite-extends-intent", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{acceptSecondPrewrite}},
 	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
 		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},

@@ -124,6 +124,7 @@ var modelMutations = []Mutation{
 	}},
 	{"retry-blocked-prewrite-with-new-id", scenarios, "TestBlockedPrewriteIsNotAppliedAgainFromOutbox", []Edit{
 		{"internal/partition/submission.go", `s.ticket = newTicket(s.request)`, `if s.ticket != nil && s.ticket.result.Code == head.CodeBlocked { renamed := *s.request; renamed.ID++; s.request = &renamed }; s.ticket = newTicket(s.request)`},
+		acceptSecondPrewrite,
 	}},
 	{"continue-one-get-read-at-clock", scenarios, "TestReadTransactionStaysConsistentAcrossReclaimedNode", []Edit{
 		{"internal/read/session.go", `p.isRetired, s.freshness.Sequence = true,`, `p.reads = nil; p.isRetired, s.freshness.Sequence = true,`},
