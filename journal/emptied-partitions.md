@@ -64,3 +64,7 @@ No step reads a clock, except to choose when to act.
   different heads. After their merge the flip took the wrong part, so an append was both prewritten and committed. It is now dropped.
 - I found items 5 and 7 by reading, not by a failure.
 - A first join grafted the shallower tree into the deeper one's edge. Roots with pointers of different heights made that a concatenation.
+- That concatenation made the depth linear in the count of splits and merges, which a review found. A cut leaves a node with few children at each
+  height, and eight tall pointers add a level. A history tree with the default limits, cut into 32 pieces and joined 300 times, was 27 levels deep
+  if joined in pairs. Joined one by one, it passed the height of 255 that the format can store, and was corrupt. The join now replaces the underfull
+  nodes beside the separator by their children, and both cases keep 2 levels.

@@ -76,7 +76,13 @@ var mergeMutations = []Mutation{
 		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},
 	{"join-keeps-overlapping-bounds", "internal/tree", "TestJoinedTreesStayValidAndShallow", []Edit{
-		{"internal/tree/join.go", `slices.Concat(trimmed[0][0], trimmed[1][1])`, `slices.Concat(lower, upper, trimmed[0][1])`},
+		{"internal/tree/join.go", `trimmed[side], separator`, `slices.Concat(roots[side], trimmed[1-side]), separator`},
+	}},
+	{"join-keeps-underfull-nodes", "internal/tree", "TestKeyShapesKeepTreeValidAndShallow", []Edit{
+		{"internal/tree/join.go", `root[index].Height == 0 ||`, `root[index].Height >= 0 ||`},
+	}},
+	{"absorb-drops-displaced-entries", scenarios, "TestMergeKeepsVersionsThatJoinDisplaces", []Edit{
+		{"internal/partition/merge.go", `joined.LiveRoot, edit.Displaced, err`, `joined.LiveRoot, _, err`},
 	}},
 	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
 		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},

@@ -70,6 +70,7 @@ func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 }
 
 // flushEntries inserts the entries of plan into the trees of piece, and records the result in edit.
+// edit.Displaced may already have entries that left the live tree.
 func (m *Manager) flushEntries(ctx context.Context, editor *tree.Editor, edit *head.Edit, piece head.Piece, plan head.FlushPlan) (err error) {
 	for _, entry := range plan.Live {
 		edit.Flushed = append(edit.Flushed, head.GetVersionKey(entry.Key, entry.Timestamp))
@@ -78,9 +79,11 @@ func (m *Manager) flushEntries(ctx context.Context, editor *tree.Editor, edit *h
 		edit.Flushed = append(edit.Flushed, entry.Key)
 	}
 	if len(plan.Live) > 0 {
-		if piece.LiveRoot, edit.Displaced, err = editor.InsertEntries(ctx, tree.SectionLive, piece.LiveRoot, plan.Live); err != nil {
+		var displaced []tree.Entry
+		if piece.LiveRoot, displaced, err = editor.InsertEntries(ctx, tree.SectionLive, piece.LiveRoot, plan.Live); err != nil {
 			return err
 		}
+		edit.Displaced = append(edit.Displaced, displaced...)
 	}
 	for index, entry := range edit.Displaced {
 		edit.Displaced[index] = head.MakeHistoryEntry(entry)

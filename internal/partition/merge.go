@@ -136,9 +136,9 @@ func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 	joined := head.Piece{Start: lower.Keys.Start}
 	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			joined.LiveRoot, err = editor.JoinTrees(ctx, tree.SectionLive, lower.LiveRoot, frozen.LiveRoot, separator)
+			joined.LiveRoot, edit.Displaced, err = editor.JoinTrees(ctx, tree.SectionLive, lower.LiveRoot, frozen.LiveRoot, separator)
 		} else {
-			joined.HistoryRoot, err = editor.JoinTrees(ctx, tree.SectionHistory, lower.HistoryRoot, frozen.HistoryRoot, head.EscapeKey(separator))
+			joined.HistoryRoot, _, err = editor.JoinTrees(ctx, tree.SectionHistory, lower.HistoryRoot, frozen.HistoryRoot, head.EscapeKey(separator))
 		}
 		return err
 	})

@@ -18,7 +18,7 @@ func TestJoinedTreesStayValidAndShallow(t *testing.T) {
 		upper, _ := source.insertEntries(t, limits, SectionHistory, nil, []Entry{entry})
 		editor := NewEditor(source, limits, source.createID)
 		var err error
-		root, err = editor.JoinTrees(t.Context(), SectionHistory, root, upper, entry.Key)
+		root, _, err = editor.JoinTrees(t.Context(), SectionHistory, root, upper, entry.Key)
 		mustSucceed(t, err)
 		source.applyEdit(t, editor)
 		expected = append(expected, entry)

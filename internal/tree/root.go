@@ -105,17 +105,21 @@ func (in *insertion) raiseChildren(ctx context.Context, root Root) (Root, error)
 		if index < 0 {
 			return root, nil
 		}
-		run := runs[index]
-		top, err := in.takeNodes(ctx, root[run.start:run.end])
-		if err != nil {
+		var err error
+		if root, err = in.raiseRun(ctx, root, runs[index].start, runs[index].end, keyrange.Range{}); err != nil {
 			return nil, err
 		}
-		children, err := in.insertIntoChildren(ctx, top.Children, top.Height-1, top.Entries, getSpan(root, run.start, run.end, keyrange.Range{}), true)
-		if err != nil {
-			return nil, err
-		}
-		root = slices.Concat(root[:run.start], children, root[run.end:])
 	}
+}
+
+// raiseRun replaces the inner nodes root[start:end], which have one height, by their children. root lies in span.
+func (in *insertion) raiseRun(ctx context.Context, root Root, start, end int, span keyrange.Range) (Root, error) {
+	top, err := in.takeNodes(ctx, root[start:end])
+	if err != nil {
+		return nil, err
+	}
+	children, err := in.insertIntoChildren(ctx, top.Children, top.Height-1, top.Entries, getSpan(root, start, end, span), true)
+	return slices.Concat(root[:start], children, root[end:]), err
 }
 
 // lowerPointers moves pointers into inner nodes until the root is within its limit.
