@@ -47,8 +47,9 @@ The mechanism merges any two neighbours, and the simulation makes it do so. Only
    merge it could, from an old outbox. So Absorb raises the watermark to its own revision and drops all holds. That needs a base revision at
    which the head owned the whole span, which the planner now checks. An early Commit extrapolates its base, so its sender now aborts it.
    Keeping a hold would also lower the horizon of the upper keys, whose large values may have been reclaimed.
-6. **Two participants can become one.** Their prewrites would extend one intent, and a reader of its first revision would see half of the
-   commit. The head rejects the second. A head with intents does not freeze, so no intents are united.
+6. **Two participants can become one.** A head then owns keys that the attempt writes later, and a reader of that revision would see half of the
+   commit. So a read counts an attempt as observed only within the span of the intent that it saw, and the head rejects a second Prewrite with
+   writes, which keeps that span complete. A head with intents does not freeze, so no intents are united.
 7. **Statuses** move to the absorber, where the watermark turns them into commit records. An intent's status object can thereby become
    its own head although it is committed. Appenders assume otherwise, so the last commit timestamp covers that case.
 8. **Nodes** stay reachable from the one head that owns their key. The join first cuts the bounds that reach across the separator. A frozen head
@@ -62,9 +63,61 @@ No step reads a clock, except to choose when to act.
 
 - I missed one case of item 6, and the simulation found it in seed 900144 of the first 1,500. An early Commit's hint said that two keys were in
   different heads. After their merge the flip took the wrong part, so an append was both prewritten and committed. It is now dropped.
+- My first answer to item 6 was the rejection alone, and it was pushed after 19,000 clean seeds. A second engineer's review showed that a split
+  after the merge sends the other Prewrite to a head without the intent: a read transaction returned half of a commit. The limit on what a
+  read has observed is the real fix.
+- The same review found that the takeover of a merge ran under its caller's deadline, so calls of 400 ms never finished one, and that
+  cycles of splits and merges made the trees deeper without bound.
 - I found items 5 and 7 by reading, not by a failure.
 - A first join grafted the shallower tree into the deeper one's edge. Roots with pointers of different heights made that a concatenation.
 - That concatenation made the depth linear in the count of splits and merges, which a review found. A cut leaves a node with few children at each
   height, and eight tall pointers add a level. A history tree with the default limits, cut into 32 pieces and joined 300 times, was 27 levels deep
   if joined in pairs. Joined one by one, it passed the height of 255 that the format can store, and was corrupt. The join now replaces the underfull
   nodes beside the separator by their children, and both cases keep 2 levels.
+
+## Tuning
+
+Every page of `churn` fails its second pass twice and ends at a timestamp, so it also advances the clock of each head that it passes. One run each:
+
+| Step | Duration | `list` p50 / p99, ms | GETs per page | Lost edits / merges |
+| --- | --- | --- | --- | --- |
+| Every request that meets a frozen head absorbs it at once | 120 s | 615 / 1,176 | | 502 / 198 |
+| Others wait 600 ms for the merger; Freeze puts the clock 1 s ahead | 120 s | 603 / 1,219 | 73 | 67 / 183 |
+| A frozen head confirms its clock; an empty merged head's clock stays 1 s ahead | 70 s | 571 / 934 | 68 | 37 / 102 |
+| And a read-ahead of 6 heads after an empty one (not kept) | 70 s | 553 / 884 | 70 | 31 / 95 |
+| A merge delay of 1 s instead of 2 s (**kept**) | 70 s | 551 / 856 | 60 | 50 / 97 |
+
+I first blamed the tail on the removed read-ahead. Timing the steps of slow pages put it in the PUTs that advance clocks.
+
+## Result
+
+`TestVirtual -workload=churn -scale=0.001 -duration=120s`, seeds 1 to 3, alternately at `6723aac` and `ceecb99`:
+
+| | Before | With merges |
+| --- | --- | --- |
+| GETs per page | 369, 370, 396 | 65, 66, 69 |
+| GETs per index page | 62, 59, 61 | 39, 40, 41 |
+| `list` p50, ms | 576, 573, 581 | 576, 572, 585 |
+| `list` p99, ms | 906, 892, 895 | 911, 908, 930 |
+| Dollars per million commits | 69.4, 72.4, 67.6 | 45.6, 44.9, 42.6 |
+| Dollars per million reads | 123, 122, 131 | 24, 24, 25 |
+| Live objects per MiB of versions | 172, 175, 169 | 126, 129, 139 |
+| Stored bytes per byte of versions | 0.71, 0.70, 0.70 | 0.76, 0.78, 0.83 |
+
+One run of 20 minutes at `ceecb99` had 1,076 splits and 1,893 merges, 67 GETs per page, `list` at 571 / 904 ms and a bill of 41.0:
+
+| Minutes | 0-2 | 2-4 | 8-10 | 14-16 | 18-20 |
+| --- | --- | --- | --- | --- | --- |
+| Median of each second's `list` p50, ms | 564 | 584 | 570 | 562 | 591 |
+| All GETs per second | 5,497 | 5,723 | 5,764 | 5,663 | 5,828 |
+| All PUTs per second | 814 | 849 | 853 | 789 | 841 |
+
+`fleet -scale=0.02 -records=1` makes no merge. In six runs each, the `publish` p99 was 308-356 ms before and 316-340 ms after. With `-empty`, 16
+seeds suggested a p50 that was 11 ms higher, with a standard error of 7. Another 26 seeds, with a variant that aborts less often, gave 252 ms before and
+249 ms after, so I took it for noise. `large-transaction` made no merge in one run.
+
+## What remains
+
+- A page is flat but not fast: its two failed passes and the timestamp take about 9 round trips.
+- Partitions that keep a few values do not merge, and nothing merges without a scan.
+- A merged head stays as a small object, so the count of objects follows the versions written and not the live set.

@@ -122,6 +122,17 @@ func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []t
 	return entries
 }
 
+// GetWriteSpan returns the smallest range with the versions that an intent with writes creates when it commits at timestamp.
+func (in *Intent) GetWriteSpan(timestamp uint64) keyrange.Range {
+	first := in.Writes[0].makeEntry(in.ID, timestamp).Key
+	last := first
+	for index := range in.Writes {
+		key := in.Writes[index].makeEntry(in.ID, timestamp).Key
+		first, last = min(first, key), max(last, key)
+	}
+	return keyrange.Range{Start: first, End: keyrange.ForKey(last).End}
+}
+
 // InvalidatesRead reports whether read can never be validated again, given that in is
 // an intent at revision and its attempt has committed at timestamp.
 func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {

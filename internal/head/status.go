@@ -49,7 +49,7 @@ const (
 	// already have committed at a higher timestamp. The retry looks those attempts up first.
 	ReasonAppendOrder
 	// ReasonSecondPrewrite rejects a Prewrite that would add to the writes of an intent, as after a
-	// merge of two participants. A reader of the earlier revision would see half of the commit.
+	// merge of two participants. Readers rely on an intent having every write within its span.
 	ReasonSecondPrewrite
 )
 

@@ -18,7 +18,7 @@ type Read struct {
 	Keys keyrange.Range
 	// Revision is the head revision that was read.
 	Revision uint64
-	// Observed lists the attempts whose intents were read as committed.
+	// Observed lists the attempts whose intents were read as committed, with all their writes in Keys.
 	Observed []tree.TransactionID
 	// IsChained marks a read of one key whose value came from the queued Commit
 	// of Observed[0]. It is valid if that attempt wrote the newest version.

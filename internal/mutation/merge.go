@@ -71,7 +71,14 @@ var mergeMutations = []Mutation{
 	{"base-revision-of-former-owner", "internal/txn", "TestPartWhoseViewWasSplitIsPlannedAgain", []Edit{
 		{"internal/txn/plan.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
 	}},
-	{"second-prewrite-extends-intent", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{acceptSecondPrewrite}},
+	{"second-prewrite-extends-intent", heads, "TestSecondPrewriteWithWritesIsRejected", []Edit{acceptSecondPrewrite}},
+	{"reader-combines-two-prewrites", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{
+		acceptSecondPrewrite,
+		{"internal/read/validate.go", `if bounds == span {`, `if true {`},
+	}},
+	{"observed-covers-whole-read", scenarios, "TestReadSeesWholeCommitAfterMergeAndSplitOfTwoParticipants", []Edit{
+		{"internal/read/validate.go", `if bounds == span {`, `if read.Keys.OverlapsRange(span) {`},
+	}},
 	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
 		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},

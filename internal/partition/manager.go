@@ -83,7 +83,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
 	m.hints, _ = lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
-	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]chan struct{}{}
+	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]*absorption{}
 	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
 }

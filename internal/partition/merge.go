@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/directory"
+	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -30,11 +31,16 @@ const (
 
 // merges is the merges that an instance works on, by the start key of the upper head.
 type merges struct {
-	mutex    sync.Mutex
-	proposed map[string]bool
-	// absorbing has a channel that is closed when the instance's try to finish the merge ends.
-	absorbing map[string]chan struct{}
+	mutex     sync.Mutex
+	proposed  map[string]bool
+	absorbing map[string]*absorption
 	failedAt  time.Time
+}
+
+// absorption is the task that finishes one merge. err is set before done is closed.
+type absorption struct {
+	done chan struct{}
+	err  error
 }
 
 // ProposeMerge merges view's head into its lower neighbor in the background, if it has no
@@ -76,25 +82,40 @@ func (m *Manager) MergeHead(ctx context.Context, view *View) error {
 	return err
 }
 
-// finishMerge returns once the lower neighbor has absorbed frozen, or another call in this instance has tried that.
-// Unless this instance has frozen the head, it first gives the one that has the time to finish.
+// finishMerge waits for a task that has frozen absorbed. The task outlives ctx, so that
+// callers with short deadlines make progress too. If it times out, the caller tries again.
 func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) error {
-	start, done := frozen.Keys.Start, make(chan struct{})
+	start := frozen.Keys.Start
 	m.merges.mutex.Lock()
-	outstanding := m.merges.absorbing[start]
-	if outstanding == nil {
-		m.merges.absorbing[start] = done
+	task := m.merges.absorbing[start]
+	if task == nil {
+		task = &absorption{done: make(chan struct{})}
+		m.merges.absorbing[start] = task
+		m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {
+			if err := m.runAbsorption(ctx, frozen, isOwn); m.Tasks.GetContext().Err() != nil {
+				task.err = failure.ErrClosed
+			} else if ctx.Err() == nil {
+				task.err = err
+			}
+			m.merges.mutex.Lock()
+			defer m.merges.mutex.Unlock()
+			delete(m.merges.absorbing, start)
+			close(task.done)
+		})
 	}
 	m.merges.mutex.Unlock()
-	if outstanding != nil {
-		return background.SleepUnless(ctx, maintenanceTimeout, outstanding)
+	select {
+	case <-task.done:
+		return task.err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	defer func() {
-		m.merges.mutex.Lock()
-		defer m.merges.mutex.Unlock()
-		delete(m.merges.absorbing, start)
-		close(done)
-	}()
+}
+
+// runAbsorption returns once the lower neighbor has absorbed frozen. Unless this
+// instance has frozen the head, it first gives the one that has the time to finish.
+func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
+	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
 	takeoverAt := time.Now().Add(m.ScaleDelay(m.Settings.AddJitter(takeoverDelay)))
 	for hasLost := false; ; {

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
 // GetReads returns what the session has read.
@@ -31,9 +32,33 @@ func (p *pin) getReads() (reads []head.Read) {
 			reads[count-1].Keys = reads[count-1].Keys.ExtendRange(keys)
 			continue
 		}
-		reads = append(reads, head.Read{Keys: keys, Revision: p.view.Revision, Observed: slices.Clip(p.observed)})
+		reads = append(reads, head.Read{Keys: keys, Revision: p.view.Revision})
+	}
+	for index, id := range p.observed {
+		reads = markObserved(reads, id, p.observedSpans[index])
 	}
 	return reads
+}
+
+// markObserved cuts reads at the bounds of span, and lists id as observed in the pieces inside it.
+//
+// After a merge, a head can own the keys of an attempt's other part, which may be written later and in
+// another head. The parts have disjoint spans, so validation notices those writes outside span.
+func markObserved(reads []head.Read, id tree.TransactionID, span keyrange.Range) []head.Read {
+	pieces := make([]head.Read, 0, len(reads)+2)
+	for _, read := range reads {
+		for _, bounds := range []keyrange.Range{{End: span.Start}, span, {Start: span.End}} {
+			piece := read
+			if piece.Keys = read.Keys.IntersectRange(bounds); piece.Keys.IsEmpty() {
+				continue
+			}
+			if bounds == span {
+				piece.Observed = append(slices.Clip(read.Observed), id)
+			}
+			pieces = append(pieces, piece)
+		}
+	}
+	return pieces
 }
 
 // canAnchor reports whether the session can be serialized at the instant of
