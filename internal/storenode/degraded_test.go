@@ -45,7 +45,7 @@ type scenario struct {
 	nodeCount int
 	// rate counts the operations per second on other objects, of which 10% are PUTs.
 	rate float64
-	// linkBandwidth is in bytes per second. Zero means that node 0 has no sharedLink.
+	// linkBandwidth is in bytes per second. Zero means that node 0 has no limit.
 	linkBandwidth float64
 	// isThrottled stops the process for 70% of the time.
 	isThrottled   bool
@@ -76,8 +76,7 @@ func BenchmarkDegraded(b *testing.B) {
 }
 
 func runScenario(b *testing.B, tested scenario) {
-	link := &sharedLink{bytesPerSecond: 1e9}
-	client, firstProcess := startLinkedCluster(b, link, tested)
+	client, firstProcess := startScenarioCluster(b, tested)
 	load := newOperationLoad(b, client.GetEndpoints())
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
@@ -87,7 +86,7 @@ func runScenario(b *testing.B, tested scenario) {
 	group.Go(func() { load.sendArrivals(tested.rate*0.9, "get", load.getRandomObject) })
 	group.Go(func() { load.sendArrivals(tested.rate*0.1, "put", load.putRandomObject) })
 	time.Sleep(settlingTime)
-	link.setBandwidth(tested.linkBandwidth)
+	requireNoError(b, client.ThrottleLink(ctx, 0, tested.linkBandwidth))
 	if tested.isThrottled {
 		go func() { _ = storecluster.ThrottleProcess(ctx, firstProcess) }() // It fails when the process is killed.
 	}
@@ -96,11 +95,16 @@ func runScenario(b *testing.B, tested scenario) {
 		group.Go(load.overwriteHotObject)
 	}
 	time.Sleep(time.Until(load.startTime))
-	linkBytes := link.getTotalBytes()
+	getLinkBytes := func() int64 {
+		status, err := client.GetNodeStatus(ctx, 0)
+		requireNoError(b, err)
+		return status.LinkBytes
+	}
+	linkBytes := getLinkBytes()
 	before, err := client.GetStatistics(ctx)
 	requireNoError(b, err)
 	time.Sleep(time.Until(load.endTime))
-	b.ReportMetric(float64(link.getTotalBytes()-linkBytes)/1e6/degradedDuration.Seconds(), "link-MB/s")
+	b.ReportMetric(float64(getLinkBytes()-linkBytes)/1e6/degradedDuration.Seconds(), "link-MB/s")
 	after, err := client.GetStatistics(ctx)
 	requireNoError(b, err)
 	if requests := after.Requests.SubtractCounts(before.Requests); len(before.UnreachableNodes) == 0 {
@@ -110,9 +114,8 @@ func runScenario(b *testing.B, tested scenario) {
 	load.reportMetrics(b)
 }
 
-// startLinkedCluster starts a cluster in which, if tested has a link, all traffic of
-// node 0 passes through link.
-func startLinkedCluster(b *testing.B, link *sharedLink, tested scenario) (client *storecluster.Client, firstProcess *os.Process) {
+// startScenarioCluster starts nodes that have two threads and the arguments of tested.
+func startScenarioCluster(b *testing.B, tested scenario) (client *storecluster.Client, firstProcess *os.Process) {
 	addresses := make([]string, tested.nodeCount)
 	for nodeIndex := range addresses {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.1.%d:0", nodeIndex+1))
@@ -120,17 +123,10 @@ func startLinkedCluster(b *testing.B, link *sharedLink, tested scenario) (client
 		addresses[nodeIndex] = listener.Addr().String()
 		listener.Close()
 	}
-	peersOfFirst, peersOfOthers := slices.Clone(addresses), slices.Clone(addresses)
-	if tested.linkBandwidth > 0 {
-		for nodeIndex, address := range addresses {
-			peersOfFirst[nodeIndex] = link.startProxy(b, address)
-		}
-		peersOfOthers[0] = peersOfFirst[0]
-	}
 	key := storenode.LoopbackCredentials
-	for nodeIndex, peers := range append([][]string{peersOfFirst}, slices.Repeat([][]string{peersOfOthers}, len(addresses)-1)...) {
+	for nodeIndex := range addresses {
 		command := exec.Command(binaryPath, "store", "node", "--exit-on-stdin-close", "--index", strconv.Itoa(nodeIndex),
-			"--peers", strings.Join(peers, ","), "--listen", addresses[nodeIndex], "--dir", b.TempDir())
+			"--peers", strings.Join(addresses, ","), "--listen", addresses[nodeIndex], "--dir", b.TempDir())
 		command.Args = append(command.Args, tested.nodeArguments...)
 		command.Env = slices.Concat([]string{"GOMAXPROCS=2"}, os.Environ(),
 			[]string{"AWS_ACCESS_KEY_ID=" + key.AccessKeyID, "AWS_SECRET_ACCESS_KEY=" + key.SecretAccessKey})
@@ -141,7 +137,7 @@ func startLinkedCluster(b *testing.B, link *sharedLink, tested scenario) (client
 			firstProcess = command.Process
 		}
 	}
-	client, err := storecluster.NewClient(storecluster.FormatStoreURL(peersOfOthers), key)
+	client, err := storecluster.NewClient(storecluster.FormatStoreURL(addresses), key)
 	requireNoError(b, err)
 	requireNoError(b, client.WaitUntilReady(newContext(b)))
 	return client, firstProcess

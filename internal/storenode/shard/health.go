@@ -29,8 +29,6 @@ const (
 	endPenalty          = 10 * time.Millisecond
 	maxPenalty          = 250 * time.Millisecond
 	penaltyDecayPerTick = 0.995
-	// Beside a neighbor that refuses requests it halves in 0.3 s: that neighbor may be carrying this node's load.
-	reliefDecayPerTick = 0.9
 	// From severeDelay on, a node does not wait for its neighbor to publish the penalty.
 	severeDelay = 50 * time.Millisecond
 	// A neighbor has silentPenalty while a probe has been unanswered for silenceTimeout.
@@ -47,8 +45,6 @@ type probe struct {
 	ExcessDelay time.Duration
 	// DiskDelay is the duration of the sender's current or last log write.
 	DiskDelay time.Duration
-	// IsShedding means that the sender refuses a fifth of its reads or more because of its queueing delay.
-	IsShedding bool
 }
 
 // NodePenalty tells how much slower than its neighbors a node has lately been.
@@ -78,6 +74,8 @@ type healthMonitor struct {
 	neighbors map[int]*neighborHealth
 	tickCount int
 	penalty   time.Duration
+	// isJoining means that a replica of this node is not yet a voter.
+	isJoining bool
 	// penalties lists the nonzero penalties. It is replaced, never modified.
 	penalties []NodePenalty
 	// writeStartTime is zero between log writes.
@@ -136,7 +134,7 @@ func (m *healthMonitor) answerProbe(input *probe) *probe {
 }
 
 func (m *healthMonitor) newProbeLocked(receiverNode int) *probe {
-	output := &probe{SenderNode: m.nodeIndex, Penalties: m.penalties, DiskDelay: m.diskDelay, IsShedding: m.queue.isShedding()}
+	output := &probe{SenderNode: m.nodeIndex, Penalties: m.penalties, DiskDelay: m.diskDelay}
 	if !m.writeStartTime.IsZero() {
 		output.DiskDelay = max(m.diskDelay, time.Since(m.writeStartTime))
 	}
@@ -173,7 +171,9 @@ func (m *healthMonitor) updatePenalties(now time.Time, isConnected func(nodeInde
 	m.updateQueueDelayLocked(now)
 	m.updateOwnPenaltyLocked()
 	m.penalties = nil
-	if m.penalty > 0 {
+	if m.isJoining {
+		m.penalties = append(m.penalties, NodePenalty{m.nodeIndex, silentPenalty})
+	} else if m.penalty > 0 {
 		m.penalties = append(m.penalties, NodePenalty{m.nodeIndex, m.penalty})
 	}
 	for nodeIndex, neighbor := range m.neighbors {
@@ -231,20 +231,17 @@ func (n *neighborHealth) getWait(now time.Time) time.Duration {
 
 func (m *healthMonitor) updateOwnPenaltyLocked() {
 	var highest, secondHighest time.Duration
-	threshold, decay := minPenalty, penaltyDecayPerTick
+	threshold := minPenalty
 	for nodeIndex, neighbor := range m.neighbors {
 		// A node that carries a slow neighbor's load passes it on only if it is much slower.
 		if findPenalty(neighbor.received.Penalties, nodeIndex) > 0 {
 			threshold = 2 * minPenalty
 		}
-		if neighbor.received.IsShedding && !neighbor.isSilent {
-			decay = reliefDecayPerTick
-		}
 		reported := neighbor.received.ExcessDelay
 		highest, secondHighest = max(highest, reported), max(secondHighest, min(highest, reported))
 	}
 	previous := m.penalty
-	if m.penalty = time.Duration(float64(m.penalty) * decay); m.penalty < endPenalty {
+	if m.penalty = time.Duration(float64(m.penalty) * penaltyDecayPerTick); m.penalty < endPenalty {
 		m.penalty = 0
 	}
 	if secondHighest >= threshold {
@@ -253,6 +250,13 @@ func (m *healthMonitor) updateOwnPenaltyLocked() {
 	if previous == 0 && m.penalty > 0 {
 		slog.Warn("this node is slow, and sheds its load", "excess_delay", secondHighest)
 	}
+}
+
+// setJoining keeps clients and leadership away from a node whose link is busy with its catch-up.
+func (m *healthMonitor) setJoining(isJoining bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isJoining = isJoining
 }
 
 func (m *healthMonitor) clearPenalty() {

@@ -79,3 +79,12 @@ func TestNodeWithStalledDiskGetsPenalty(t *testing.T) {
 	nodes.exchangeProbes(time.Second, func(int, int) bool { return false })
 	nodes.requirePenalty(t, "stalled disk", true)
 }
+
+func TestJoiningNodeHasPenaltyUntilItVotes(t *testing.T) {
+	nodes := newSimulatedNeighbors()
+	for _, isJoining := range []bool{true, false} {
+		nodes[0].setJoining(isJoining)
+		nodes.exchangeProbes(time.Second, func(int, int) bool { return false })
+		nodes.requirePenalty(t, "joining node", isJoining)
+	}
+}

@@ -234,6 +234,7 @@ func (r *replica) reconcileMembersLocked() {
 		hasCaughtUp := progress.RecentActive && progress.Match >= r.commitIndexAtReconcile
 		switch {
 		case !isMember:
+			r.log.discardFirstEntry()
 			r.proposeMemberChangeLocked(raftpb.ConfChangeAddLearnerNode, currentID)
 			return
 		case hasCaughtUp && progress.IsLearner:

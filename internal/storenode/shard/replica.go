@@ -213,6 +213,16 @@ func (r *replica) advanceClock(ctx context.Context) {
 	}
 }
 
+func (r *replica) isJoining() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return !r.isVoterLocked()
+}
+
+func (r *replica) isVoterLocked() bool {
+	return slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID)
+}
+
 func (r *replica) getStatus() control.ReplicaStatus {
 	usage := r.objects.GetUsage()
 	r.mutex.Lock()
@@ -221,7 +231,7 @@ func (r *replica) getStatus() control.ReplicaStatus {
 		Shard:        r.shard,
 		AppliedIndex: r.log.applied.GetIndex(),
 		IsLeader:     r.isLeader(),
-		IsReady:      r.isCurrent.Load() && r.leaderID.Load() != raft.None && slices.Contains(r.log.applied.GetConfState().GetVoters(), r.memberID),
+		IsReady:      r.isCurrent.Load() && r.leaderID.Load() != raft.None && r.isVoterLocked(),
 		Usage:        usage,
 	}
 }

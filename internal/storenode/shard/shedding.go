@@ -13,9 +13,7 @@ import (
 // barrier, and the retries of those reads then keep it full. See journal/store-stand-in.md.
 const (
 	// The share of refused reads rises from 0 to 1 between minSheddingDelay and maxSheddingDelay.
-	minSheddingDelay, maxSheddingDelay = 30 * time.Millisecond, 180 * time.Millisecond
-	// From reliefDelay on, a node asks its neighbors to take their load back.
-	reliefDelay = 2 * minSheddingDelay
+	minSheddingDelay, maxSheddingDelay = 50 * time.Millisecond, 200 * time.Millisecond
 	// putGrace is how much more delay a PUT tolerates. Its body has arrived already, and it completes work that reads began.
 	putGrace = 100 * time.Millisecond
 	// maxRoundTripAge is the age at which a round trip is no evidence, as on an isolated node.
@@ -49,8 +47,6 @@ func (m *healthMonitor) updateQueueDelayLocked(now time.Time) {
 	}
 	m.queue.delay.Store(int64(max(fastest-m.queue.minRoundTrip, 0)))
 }
-
-func (q *queueMonitor) isShedding() bool { return time.Duration(q.delay.Load()) > reliefDelay }
 
 func (q *queueMonitor) admitRequest(isPut bool) bool {
 	excess := time.Duration(q.delay.Load()) - minSheddingDelay

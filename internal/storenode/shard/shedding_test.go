@@ -38,20 +38,6 @@ func TestNodeRefusesRequestsByRoundTripOfFastestNeighbor(t *testing.T) {
 	}
 }
 
-func TestPenaltyEndsSoonBesideNeighborThatRefusesRequests(t *testing.T) {
-	for _, isShedding := range []bool{false, true} {
-		monitor := newHealthMonitor(1, []int{0})
-		monitor.penalty = maxPenalty
-		monitor.finishProbe(0, &probe{IsShedding: isShedding}, time.Millisecond)
-		for range 2 * time.Second / tickInterval {
-			monitor.updatePenalties(time.Now(), func(int) bool { return true })
-		}
-		if (monitor.penalty == 0) != isShedding {
-			t.Errorf("isShedding=%t: penalty=%v after 2 s", isShedding, monitor.penalty)
-		}
-	}
-}
-
 // The only node has not joined its shard, so it refuses every try.
 func TestNodeRetriesOnlyFewRequestsOfUnavailableShard(t *testing.T) {
 	store, err := OpenStore(Options{Addresses: []string{"127.0.0.1:1"}, Directory: t.TempDir()})

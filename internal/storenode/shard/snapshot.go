@@ -12,8 +12,12 @@ import (
 )
 
 const (
-	catchUpPageSize = 1 << 20
-	catchUpTimeout  = 30 * time.Second
+	// A page grows by minCatchUpPageSize. While the sender's queueing delay exceeds maxCatchUpDelay
+	// it halves, and a pause follows it, so that the catch-up yields to clients.
+	minCatchUpPageSize, maxCatchUpPageSize = 64 << 10, 1 << 20
+	maxCatchUpDelay                        = minSheddingDelay / 3
+	catchUpPause                           = 100 * time.Millisecond
+	catchUpTimeout                         = 30 * time.Second
 )
 
 // sendSnapshot catches up a follower that is behind the log in memory. It sends,
@@ -43,8 +47,9 @@ func (r *replica) streamSnapshot(ctx context.Context, snapshot *raftpb.Message) 
 		return answer.AppliedIndex, answer.Status == statusDone && r.isLeader()
 	}
 	afterIndex, isAccepted := sendStep(catchUpRequest{})
-	for firstName := ""; isAccepted; {
-		objects, err := r.objects.ReadChanges(afterIndex, firstName, catchUpPageSize)
+	for firstName, pageSize := "", 0; isAccepted; {
+		pageSize = r.store.paceCatchUp(pageSize)
+		objects, err := r.objects.ReadChanges(afterIndex, firstName, pageSize)
 		if err != nil {
 			r.store.reportFailure(fmt.Errorf("read shard %d for catch-up: %w", r.shard, err))
 			return false
@@ -57,6 +62,15 @@ func (r *replica) streamSnapshot(ctx context.Context, snapshot *raftpb.Message) 
 		_, isAccepted = sendStep(catchUpRequest{AfterIndex: afterIndex, Objects: objects})
 	}
 	return false
+}
+
+// paceCatchUp waits until the page after one of pageSize is due, and returns its size.
+func (s *Store) paceCatchUp(pageSize int) int {
+	if time.Duration(s.health.queue.delay.Load()) <= maxCatchUpDelay {
+		return min(pageSize+minCatchUpPageSize, maxCatchUpPageSize)
+	}
+	time.Sleep(catchUpPause)
+	return max(pageSize/2, minCatchUpPageSize)
 }
 
 // receiveSnapshot executes one step of sendSnapshot.

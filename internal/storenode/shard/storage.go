@@ -57,6 +57,14 @@ func (l *memoryLog) recordApplied(entries []*raftpb.Entry, members *raftpb.ConfS
 	}
 }
 
+// discardFirstEntry makes a new member catch up by snapshot. The log would send it
+// every overwritten body too, with maxInflightBytes queued ahead of clients' requests.
+func (l *memoryLog) discardFirstEntry() {
+	if firstIndex, _ := l.FirstIndex(); firstIndex <= l.applied.GetIndex() { // MemoryStorage returns no error.
+		_ = l.Compact(firstIndex)
+	}
+}
+
 // appendTask is a MsgStorageAppend of one replica.
 type appendTask struct {
 	replica *replica

@@ -152,6 +152,7 @@ func (s *Store) RunStore(ctx context.Context) error {
 		case err := <-s.failures:
 			return err
 		case <-time.After(tickInterval):
+			s.health.setJoining(slices.ContainsFunc(s.getLocalReplicas(), (*replica).isJoining))
 			s.health.updatePenalties(time.Now(), func(nodeIndex int) bool { return s.transport.IsConnected(nodeIndex, peer.LaneControl) })
 			for _, replica := range s.getLocalReplicas() {
 				replica.advanceClock(ctx)
