@@ -65,7 +65,8 @@ No step reads a clock, except to choose when to act.
   different heads. After their merge the flip took the wrong part, so an append was both prewritten and committed. It is now dropped.
 - My first answer to item 6 was the rejection alone, and it was pushed after 19,000 clean seeds. A second engineer's review showed that a split
   after the merge sends the other Prewrite to a head without the intent: a read transaction returned half of a commit. The limit on what a
-  read has observed is the real fix.
+  read has observed is the real fix. Its first version covered only the final key of an append, and not the range that the intent reserves, so
+  `WaitForChange` returned without a change in seed 901301.
 - The same review found that the takeover of a merge ran under its caller's deadline, so calls of 400 ms never finished one, and that
   cycles of splits and merges made the trees deeper without bound.
 - I found items 5 and 7 by reading, not by a failure.

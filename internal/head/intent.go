@@ -122,15 +122,20 @@ func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []t
 	return entries
 }
 
-// GetWriteSpan returns the smallest range with the versions that an intent with writes creates when it commits at timestamp.
-func (in *Intent) GetWriteSpan(timestamp uint64) keyrange.Range {
-	first := in.Writes[0].makeEntry(in.ID, timestamp).Key
-	last := first
+// GetWriteSpan returns the smallest range outside which HasWriteIn is false. The intent must have writes.
+func (in *Intent) GetWriteSpan() (span keyrange.Range) {
 	for index := range in.Writes {
-		key := in.Writes[index].makeEntry(in.ID, timestamp).Key
-		first, last = min(first, key), max(last, key)
+		write := &in.Writes[index]
+		keys := keyrange.ForKey(write.Key)
+		if write.IsAppend {
+			keys = getAppendRange(write.Key, 0)
+		}
+		if index == 0 {
+			span = keys
+		}
+		span = span.ExtendRange(keys)
 	}
-	return keyrange.Range{Start: first, End: keyrange.ForKey(last).End}
+	return span
 }
 
 // InvalidatesRead reports whether read can never be validated again, given that in is

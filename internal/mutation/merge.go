@@ -79,6 +79,9 @@ var mergeMutations = []Mutation{
 	{"observed-covers-whole-read", scenarios, "TestReadSeesWholeCommitAfterMergeAndSplitOfTwoParticipants", []Edit{
 		{"internal/read/validate.go", `if bounds == span {`, `if read.Keys.OverlapsRange(span) {`},
 	}},
+	{"observed-span-lacks-append-range", scenarios, "TestObservedAppendIsNoChange", []Edit{
+		{"internal/head/intent.go", `keys = getAppendRange(write.Key, 0)`, `keys = keyrange.ForKey(write.getRoutingKey())`},
+	}},
 	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
 		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},

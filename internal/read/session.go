@@ -55,7 +55,7 @@ type pin struct {
 	reads     []keyrange.Range
 	statuses  map[tree.TransactionID]head.Status
 	observed  []tree.TransactionID
-	// observedSpans covers, for each of observed, the versions that its intent in view creates.
+	// observedSpans covers, for each of observed, the writes of its intent in view.
 	observedSpans []keyrange.Range
 	// loadedAt follows the GET, and settledAt also every lookup that found a commit.
 	loadedAt, settledAt uint64
@@ -266,7 +266,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 	}
 	if p.statuses[in.ID] = status; status.State == head.StateCommitted {
 		p.observed, p.settledAt = append(p.observed, in.ID), s.reader.GetSequence()
-		p.observedSpans = append(p.observedSpans, in.GetWriteSpan(status.Timestamp))
+		p.observedSpans = append(p.observedSpans, in.GetWriteSpan())
 	}
 	return status, nil
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/scenario"
 )
 
@@ -55,5 +57,19 @@ func TestCallsWithShortDeadlinesFinishAbandonedMerge(t *testing.T) {
 		if !slices.Contains(errs, nil) {
 			c.t.Fatalf("none of %d calls committed, the last with err=%v", len(errs), errs[len(errs)-1])
 		}
+	})
+}
+
+// The intent covers more keys than the one that its append gets. None of them is a change.
+func TestObservedAppendIsNoChange(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.commitWithoutResolving(func(tx *ledger.Tx) error {
+			tx.AppendValue("log/", nil)
+			return nil
+		}, withDedicatedStatus, withLongExpiry)
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		err := read.Reader{Resolver: c.openInstance().getResolver()}.WaitForChange(ctx, keyrange.ForPrefix(makeInternalKey("log/")))
+		requireErrorIs(c.t, err, context.DeadlineExceeded)
 	})
 }
