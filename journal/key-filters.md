@@ -15,7 +15,8 @@ Prewrite, so the leaf was one of the five sequential requests that set the `publ
 | A filter in every pointer | An inner node of an index would grow by 100 KB, and an org's head by 1 KB in each of 64,000 polls per second |
 | **A filter in the root's pointers to leaves of small entries** | Chosen. One byte per key; 8 KB in a slug head at 2 billion records, in place of a leaf of 32 KiB |
 
-A partition of more than 32 leaves has none in its root, and gains nothing.
+A partition of more than 32 leaves has none in its root, and gains nothing. A leaf of more than 1,024 entries has none either: a review
+measured 52 KB of filters in a head of 13-byte keys, and the limit makes that 32 KiB at most.
 
 ## Measurements
 

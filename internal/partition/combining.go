@@ -18,10 +18,8 @@ const (
 	slowPollDelay    = 350 * time.Millisecond
 	slowPollInterval = 60 * time.Millisecond
 	repostDelay      = 700 * time.Millisecond
-	// A transaction between these ages is about to be among the slowest percent, so it
-	// is worth more polls and a second PUT. An older one waits for something else.
-	minLateAge, maxLateAge = 215 * time.Millisecond, 450 * time.Millisecond
-	latePollDivisor        = 4
+	// A late Commit polls latePollDivisor times as often.
+	latePollDivisor = 4
 	// Each poll of a large head costs more CPU than the milliseconds that it saves.
 	largeHeadSize   = 128 << 10
 	maxPollSlowdown = 2
@@ -129,11 +127,6 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	q.wait.polledAt = time.Now()
 	q.startReload(q.start)
 	return nil
-}
-
-func (q *queue) isLate(t *ticket) bool {
-	age := time.Duration(q.GetHintMicros()-t.request.Owner.Priority) * time.Microsecond
-	return t.request.Kind == head.KindCommit && age >= q.ScaleDelay(minLateAge) && age < q.ScaleDelay(maxLateAge)
 }
 
 func (t *ticket) withdrawPosting() {

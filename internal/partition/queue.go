@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/background"
 	"github.com/nuvola-fleet/ledger/internal/failure"
 	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/tree"
 )
@@ -23,10 +22,6 @@ const (
 	remoteTimeout = 3 * time.Second
 	// recheckInterval is how often a queue reloads a head on which its requests wait.
 	recheckInterval = 100 * time.Millisecond
-	// probeRate is the request rate from which a contended head is read again during a PUT.
-	probeRate = 1
-	// On a quiet head, a rival's PUT has usually landed before the own one is sent, so the probe can be earlier.
-	urgentProbeDivisor = 5
 	// After backoffConflictCount lost races, a writer backs off from conflictBackoff.
 	backoffConflictCount = 4
 	conflictBackoff      = 25 * time.Millisecond
@@ -198,17 +193,7 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 		return q.waitForProgress(ctx, tickets)
 	}
 
-	swap := storeio.Swap{Name: q.GetHeadName(q.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
-	swap.IsUrgent = view.Load.Group != 0 && slices.ContainsFunc(applied, q.isLate)
-	switch isUrgent := slices.ContainsFunc(applied, func(t *ticket) bool { return t.isUrgent }); {
-	case isUrgent && isWide:
-		// The slowest of many PUTs has usually lost a race or its reply, at any point of its round trip.
-		swap.ProbeDelay, swap.ProbeInterval = q.Settings.ProbeDelay/urgentProbeDivisor, q.Settings.ProbeDelay
-	case isWide || next.Load.ConflictScore > 0 && view.Load.Group == 0 && next.Load.GetRate() >= probeRate:
-		swap.ProbeDelay = q.Settings.ProbeDelay
-	case isUrgent:
-		swap.ProbeDelay = q.Settings.ProbeDelay / urgentProbeDivisor
-	}
+	swap := q.planSwap(view, next, applied, isWide)
 	sequence, requestedAt := q.GetSequence(), time.Now()
 	object, isOwn, err := q.SwapObject(ctx, swap)
 	var current *View

@@ -1,6 +1,7 @@
 package scenario_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -17,7 +18,7 @@ func (c *cluster) openWarmInstance(options ...ledger.Option) *instance {
 	return i
 }
 
-// The slug's partition has a tree, whose node is fetched beside the prewrite.
+// The slug's partition has a tree, whose filter shows that the slug is absent.
 func TestPublishTakesThreeRoundTrips(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("b/alpha=taken", "b/zeta=taken")
@@ -26,6 +27,9 @@ func TestPublishTakesThreeRoundTrips(t *testing.T) {
 		publish := joinClosures(insertValue("b/production", "a"), putValues("a/version/1=config", "a/active=1"), appendValue("a/audit", "event"))
 		requireEqual(c.t, "roundTripCount", measureRoundTrips(func() { writer.startTransaction(publish).requireCommit() }), 3)
 		time.Sleep(time.Second)
+		if nodeGets := writer.GetRequests(func(r scenario.Request) bool { return matchGet(r) && strings.Contains(r.Name, "/objects/") }); len(nodeGets) > 0 {
+			c.t.Errorf("nodeGetCount=%d, expected 0", len(nodeGets))
+		}
 		expectedPutCount := 3 // Prewrite, flip and resolve.
 		if writer.getResolver().Settings.DedicatedStatus {
 			expectedPutCount = 5
@@ -42,6 +46,24 @@ func TestCommitInOnePartitionTakesOnePut(t *testing.T) {
 		requireEqual(c.t, "roundTripCount", measureRoundTrips(func() { writer.startTransaction(copyValue("a1", "a2")).requireCommit() }), 2)
 		time.Sleep(time.Second)
 		requireEqual(c.t, "putCount", len(writer.GetRequests(matchPut)), 1)
+	})
+}
+
+// Two rivals write the head in turn, each just before the writer's PUT arrives.
+func TestSecondLostRaceCostsOneRoundTrip(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer, rivals := c.openWarmInstance(), []*instance{c.openWarmInstance(), c.openWarmInstance()}
+		for index, delay := range []time.Duration{0, 2 * scenario.RoundTrip} {
+			time.AfterFunc(delay, func() { rivals[index].startTransaction(putValues("a1=rival")) })
+		}
+		time.Sleep(scenario.RoundTrip / 5)
+		startedAt := time.Now()
+		writer.startTransaction(putValues("a2=own")).requireCommit()
+		requireEqual(c.t, "putCount", len(writer.GetRequests(matchPut)), 3)
+		// A GET, a lost PUT, a GET, a lost PUT beside its probe and the last PUT take 5.1 round trips.
+		if elapsed, expected := time.Since(startedAt), scenario.RoundTrip*21/4; elapsed > expected {
+			c.t.Errorf("the commit took %v, expected at most %v", elapsed, expected)
+		}
 	})
 }
 

@@ -19,8 +19,10 @@ type Swap struct {
 	ProbeDelay time.Duration
 	// ProbeInterval, if set, repeats that GET up to maxProbeCount times in all.
 	ProbeInterval time.Duration
-	// IsUrgent sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
-	IsUrgent bool
+	// DuplicatesPut sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
+	DuplicatesPut bool
+	// DuplicatesGet sends the GET after a refused PUT twice.
+	DuplicatesGet bool
 }
 
 const maxProbeCount = 3
@@ -40,7 +42,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		probe = time.After(swap.ProbeDelay)
 	}
 	probeCount := 0
-	if swap.IsUrgent && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
+	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
@@ -64,6 +66,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case result.isPut && result.err == nil:
 			return result.object, true, nil
 		case result.isPut:
+			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {
+				x.sendGet(swap.ExpectedETag)
+			}
 			isRefused = true
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))
 			x.sendGet(swap.ExpectedETag)

@@ -14,6 +14,8 @@ const (
 	// entries are mostly index entries, for which each insert looks up an absent key.
 	// Other leaves would add bytes to every read of their head, and rarely save a GET.
 	maxFilteredEntrySize = 160
+	// maxFilterSize bounds what a root of leaves with tiny entries adds to its head.
+	maxFilterSize = 1024
 )
 
 // Filter is a Bloom filter of the keys of a leaf. The empty Filter passes every key.
@@ -34,7 +36,8 @@ func getFilterBits(key string, size int) iter.Seq2[int, byte] {
 
 // newFilter returns the Filter for a root's pointer to node.
 func newFilter(node *Node) Filter {
-	if node.Section != SectionLive || node.Height > 0 || getTotalSize(node.Entries) > maxFilteredEntrySize*len(node.Entries) {
+	if node.Section != SectionLive || node.Height > 0 || len(node.Entries) > maxFilterSize ||
+		getTotalSize(node.Entries) > maxFilteredEntrySize*len(node.Entries) {
 		return ""
 	}
 	bits := make([]byte, len(node.Entries))

@@ -9,7 +9,7 @@ import (
 )
 
 func newIndexEntry(index int) Entry {
-	return Entry{Key: fmt.Sprintf("slug/%08d", 2*index), Value: "org-1234", Timestamp: 1}
+	return Entry{Key: fmt.Sprintf("slug/%08d", 2*index), Value: "org-1234/member/0123456789abcdef", Timestamp: 1}
 }
 
 func TestFilterSavesGetsOfAbsentKeys(t *testing.T) {
@@ -33,6 +33,8 @@ func TestFilterSavesGetsOfAbsentKeys(t *testing.T) {
 func TestOnlyRootPointersToSmallEntriesHaveFilters(t *testing.T) {
 	source := newMemorySource()
 	pointers := source.buildTree(t, defaultLimits, 500, newEvent)
+	tiny := source.buildTree(t, defaultLimits, 2000, func(index int) Entry { return Entry{Key: fmt.Sprintf("%04d", index)} })
+	pointers = append(pointers, tiny[0])
 	built := source.buildTree(t, smallLimits, 5000, newIndexEntry)
 	edited, _ := source.insertEntries(t, smallLimits, SectionLive, nil, source.scanEntries(t, built, ScanOptions{}, -1))
 	for _, root := range []Root{built, edited} {
