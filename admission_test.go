@@ -84,8 +84,8 @@ func TestCommitToCongestedHeadIsRefusedBeforeItIsSent(t *testing.T) {
 				refusedKeys = append(refusedKeys, key)
 			}
 		}
-		if unknownCount > callCount/10 || len(refusedKeys) == 0 {
-			t.Errorf("unknownCount=%d refusedCount=%d, expected at most %d and some", unknownCount, len(refusedKeys), callCount/10)
+		if unknownCount > callCount/50 || len(refusedKeys) == 0 {
+			t.Errorf("unknownCount=%d refusedCount=%d, expected at most %d and some", unknownCount, len(refusedKeys), callCount/50)
 		}
 		setThrottleRate(0)
 		time.Sleep(time.Minute)

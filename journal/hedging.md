@@ -34,3 +34,26 @@ A lookup was five round trips, p99 386 ms, with index partitions of 6,000 entrie
 seldom written does not split that far, so the benchmark now loads partitions of 200,000. A 2Q cache keeps their upper nodes,
 the leaf is fetched beside the head, and the second pass runs beside the last head's nodes. Together that gave 249 ms; I
 did not measure these changes apart.
+
+## Repeats to a failed subset
+
+One hedge per 16 replies is small for the store, and large for the few servers that get all of them. Retries after errors had no budget.
+`TestFailedSubsetOfObjectsGetsFewRepeatsAndDelaysNoOthers` reads 10,000 objects once each, of which 4% always fail:
+
+| Failure | Requests per failing read in 5 s, old | New | Lost GETs of healthy objects that got no hedge in time, of 38: old | New |
+| --- | --- | --- | --- | --- |
+| No reply | 3.3 | 3.1 | 31 | 0 |
+| HTTP 500 | 10.8 | 3.1 | 0 | 0 |
+| HTTP 503 | 8.1 | 3.1 | 0 | 0 |
+
+| Option | Verdict |
+| --- | --- |
+| Congestion per prefix instead of per object | Not built. An instance sees a cold prefix about once a minute, and does not know which prefixes share a server |
+| Fail the call after two tries | Not built. The caller retries, each time with two new tries |
+| A smaller share of all replies for third tries | Not built. Under 30% of random refusals, 9% of the requests need one |
+| **A budget that successful repeats earn** | Chosen. It lasts while half of them succeed, and ends when they are useless |
+
+Writes have their own budget, so that failing polls do not stall a combiner. A swap whose GETs are answered while its PUTs fail is
+limited only by its backoff. Where servers are overloaded but answer, the budget gains nothing: with 16 servers in virtual time
+(`overload.md`), 251-267 publishes per second without it and 256-273 with it, and fewer unknown outcomes without it (18-32 against 33-68).
+The price is a pause of 2 to 3 s between tries during a total outage.

@@ -59,8 +59,61 @@ same machines; a third run with the limit was stopped before its report.
 | Publishes answered in the next 45 s | 10%, 0.1%, 38% | 92%, 91% |
 | Seconds until under 1% fail | Over 45, over 45, 37 | 11, 11 |
 
-The objection still holds in part. A store that stays this slow for its own reasons gets 24 concurrent calls per instance, and further
-calls wait or are refused. Most failures are still timeouts and unknown outcomes, because a call that is admitted late has little time left.
+In that version, a store that stayed this slow for its own reasons got 24 concurrent calls per instance, and further
+calls waited or were refused. Most failures were still timeouts and unknown outcomes. The next section changes both.
+
+## Retryable errors at a steady rate
+
+`TestVirtual -workload=fleet -scale=0.02 -records=1 -warm-up=6s -servers=1 -request-rate=4400 -queue-delay=D -seed=N`, with phases of 3 s, 15 s
+at `load=` 1.7, 2.6 or 3.9, and 15 s. The normal load is 120 publishes per second, about three quarters of the capacity. With D = 100ms
+the store refuses, and with 10s it queues. Old is `f4b9701`. Ranges cover three seeds. "Retryable" leaves out calls that reached their deadline,
+although those match `ErrRetryable` too. Recovery is the time until every second has a `publish` p99 under 800 ms; a second has too few publishes
+for a stable p99 near 400.
+
+| Store, load over capacity | Publishes/s, old | New | Polls/s, old | New | Retryable share of failed publishes, old | New | Unknown outcomes, old | New | Recovery in s, old | New |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Queues, 1.3 | 154-158 | 168-171 | 1,968-2,058 | 1,763-1,805 | 12-16% | 99-100% | 375-406 | 0-2 | Over 15 | 5-6 |
+| Queues, 2 | 106-109 | 170 | 1,973-2,049 | 1,830-1,861 | 53-56% | 100% | 929-1,053 | 5-8 | Over 15 | 6-7 |
+| Queues, 3 | 83-90 | 175-186 | 2,060-2,159 | 1,835-1,944 | 68-72% | 100% | 1,300-1,504 | 6-12 | Over 15 | 8-10 |
+| Refuses, 1.3 | **201-204** | 184-185 | **2,148-2,181** | 1,942-1,979 | 0% | 99% | 44-50 | 1 | **1-3** | 4 |
+| Refuses, 2 | 192-201 | 194 | **2,975-2,988** | 2,073-2,127 | 0% | 99-100% | 750-876 | 3-5 | 7 | 5-7 |
+| Refuses, 3 | 160-165 | 195-200 | **3,690-3,737** | 2,120-2,147 | 0% | 100% | 1,253-1,404 | 4-9 | 9-10 | 7-8 |
+| 16 servers that refuse, 7,000 requests/s, `load=2.6` | 279-293 | 263-279 | 3,174-3,277 | 3,077-3,275 | 0% | 5-77% | 135-201 | 38-333 | 3-10 | 5-8 |
+
+The old code answers more polls where refusals are free, probably because its piled-up readers share GETs. It sends 7,600-17,600 requests per
+second for that, and the new code 5,200-5,500. **An overload of single servers still ends in unknown outcomes** (last row).
+
+| Change | What it gains by itself |
+| --- | --- |
+| The limit no longer ends 1 s after the last signal, which released all waiters at once. It moves by 3% per probe instead of 12%, and starts at the running count | Most of the "Queues" rows. A first version, which started at twice the running count and rose quickly after 2 s, had 131 publishes/s and 419 unknown outcomes at twice the capacity, against 173 and 11 (one run each, 4,600 requests/s) |
+| Refusals are a signal too | The "Refuses" rows: the old limit never acted there. A threshold of an eighth refused calls to healthy servers: 89% and 96% of the polls answered on 16 servers, against 99% with a quarter |
+| Newest first, once a wait has ended in a refusal | Recovery in 7-8 s instead of 9-11, for 4% fewer publishes ("Queues, 2") |
+| No duplicates or probes from half the overload threshold | 170-175 publishes/s instead of 163-169 ("Queues, 2") |
+| No Commit to a congested head without the time for 8 paced GETs | Within the noise on 16 servers: 14-103 unknown outcomes against 43-75 without it, and 268-278 publishes/s against 278-289. With 16 GETs, 33-68 and 256-273. On the stand-in, 168 of 197 unknown outcomes were sent to a congested head. With one key and 75% refusals, 24 of 200 calls were unknown without it and at most 1 with it |
+| A tolerance for a load that the lowest limit does not reduce | A store that is slow for its own reasons is limited for 3 s at 8 calls, instead of at 24 for ever. A decay of the lowest median was rejected: it would also accept a real queue, more with each period |
+
+Mistakes:
+
+- The estimate of a commit's time was the median PUT. After a pause of the process that was minutes, and refused commits add no sample, so
+  the instance never committed again. The simulation found it in 3 of 2,000 seeds.
+- A refusal without any request made a caller's retry loop spin. A retryable error now takes 10 ms.
+- A call with little time left was refused at once, which adds retries by its caller. It now waits, and is admitted last.
+
+### Instances without CPU
+
+`fleet --scale 0.02 --records 1` with the same phases. After the warm-up `taskset` moves the 12 instances to two cores, which hold about twice the
+normal load. Three runs each; the old ones ran some minutes earlier, on a shared machine.
+
+| `load=` | Publishes/s, old | New | Retryable share, old | New | Unknown outcomes, old | New | Recovery in s, old | New | Peak MiB, old | New |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 2.6 | 227-262 | 195-255 | 70-93% | 87-91% | 0-43 | 11-20 | 5 | 4-5 | 209 | 186 |
+| 4 | 171-280 | 146-196 | 61-87% | 71-83% | 1-126 | 3-15 | 5-8 | 5-6 | 222 | 190 |
+| 6 | 77-238 | 130-153 | 21-78% | 55-68% | 2-433 | 6-22 | 5-8 | 5-6 | 227 | 215 |
+
+The worst runs are better, but **the mean goodput is 5-25% lower, and I did not find the cause**. I guessed that a starved process measures a slow store
+and so falls to 8 calls; a floor of 24 in that case gave 141 and 160 publishes/s at `load=4`, against 220 and 136 for the old code, and was not kept.
+Goodput falls with the load in both, because a failing call is refused four or five times through the benchmark's pipe. The other failures
+are mostly timeouts, and at `load=6` also calls beyond the driver's limit per instance.
 
 ## A combiner without CPU
 

@@ -215,3 +215,51 @@ largest entries are context switches (15%), the log sync (12%) and the runtime's
 
 Pings matter only in a large cluster. Each node sent 10 per second to every other. Now only a connection that waits for an answer
 does. An idle node of 40 took 111 ms of CPU per second, and now takes 52; one of 100 takes 43.
+
+## A collapse of single shards
+
+After an overload and the loss of a node, 3 of 80 shards stayed unavailable (`full-load.md`). The clients' reports show 9,000 errors per
+second, and 71 of 81 sampled store errors were "this node cannot reach a majority". To reproduce it, every node got a link limit:
+
+```sh
+ledger bench fleet --scale 0.03 --records 1 --instances 54 --nodes 32 --node-bandwidth 7e6 --warm-up 6s --json \
+  --phase 5s,name=base --phase 10s,name=over,load=2 --phase 10s,name=after --phase 15s,name=loss,node-loss --phase 10s,name=replaced
+```
+
+The data was on tmpfs, and all processes shared 16 cores. With 18 instances the failures ended by themselves: a link's queue is at most one
+packet per connection, so **the collapse needs many clients**. That may be why a tenth of the scale never showed it. With 54 it persisted,
+with the same error text. The same load and node loss without an overload before failed no operation (one run), so the state is metastable.
+That the machines' queue was their tunnel remains an inference.
+
+A queue above 400 ms fails every read barrier. A node then tried each such read again for 3 s, and the clients hedged, retried and
+sent through other nodes, so the queue stayed full of requests that could not succeed.
+
+Percent of publishes answered, three runs each, alternating, apart from the last row. The database ID is random, so the busiest orgs land on other
+nodes in each run, and that dominates the differences between similar variants.
+
+| Variant | `over` | `after` | `loss` | `replaced` |
+| --- | --- | --- | --- | --- |
+| Old (`f4b9701`) | 81, 87, 89 | 76, 87, 84 | 82, 95, 87 | 82, 97, 97 |
+| The library's changes alone (`overload.md`) | 81, 81, 76 | 87, 76, 75 | 95, 78, 90 | 98, 79, 92 |
+| The store's alone: 503 from 30 ms of queueing, few retries per shard, `SlowDown` is a response | 98, 99.7, 90 | 100, 100, 99.3 | 99.9, 100, 100 | 95.5, 100, 100 |
+| Both (`3dab1fc`) | 97, 98.5, 99.9 | 99.9, 99.7, 100 | 100 | 96, 99.9, 99.8 |
+| **Both, from 50 ms, with a paced catch-up** | 98, 99.9, 99.97 | 99.95, 100, 100 | 100 | 99.6, 100, 99.5 |
+
+I expected the clients' hedges to be the main cause. **Limiting them cures nothing**: a store that queues without bound has no goodput
+to recover with. The three store changes were not measured apart.
+
+| Option | Verdict |
+| --- | --- |
+| A limit on requests in progress | Not built. A write to a socket succeeds at once, so the node does not see the requests that wait in its link |
+| **The fastest neighbor's probe** | Chosen. It crosses the link and the run queue, and one slow neighbor does not affect it |
+| Refuse PUTs as early as reads | Not built. The body has crossed the link already, and a refused PUT wastes the reads before it |
+| A penalty halves in 0.3 s beside a neighbor that refuses requests | Removed. Link counters showed a penalized node at 5% beside two saturated ones for 20 s, but two runs without it answered 99.7% and 100% in `after`, as with it |
+| Skip requests whose client has left | Not built. The queues are now too short to hold many |
+
+### The catch-up of an empty node
+
+The replacement was the worst phase left: 3 of 9 runs with the store's changes failed 3.5-4.5% of its publishes. A new member received the whole log, with
+4 MiB in flight per shard, which is 0.6 s of such a link. Sending a snapshot instead did not help by itself (90% answered, one run).
+Nor did a penalty for the joining node (80-99.9% on 12 nodes that lacked CPU). Pages that shrink and pause while the sender has a queue
+gave the last row above, together with those two. The p99 is still over 1 s for 2-7 s after the replacement starts. The time of a large
+catch-up was not measured again.

@@ -26,8 +26,8 @@ const (
 	waitDivisor = 2
 	// The Controller sheds load for sheddingDuration after a wait has ended in a refusal.
 	sheddingDuration = time.Second
-	// Meanwhile an operation needs a remaining time of requiredTimeFactor mean
-	// durations, or of maxRequiredTime. The mean weights about durationSampleCount operations.
+	// Meanwhile an operation is admitted last unless it has requiredTimeFactor mean
+	// durations or maxRequiredTime left. The mean weights about durationSampleCount operations.
 	requiredTimeFactor  = 8
 	maxRequiredTime     = 2 * time.Second
 	durationSampleCount = 64
@@ -35,7 +35,7 @@ const (
 
 // Controller admits operations in order of arrival, so that a closed loop of many workers
 // starves none. Once that order cannot serve all in time, it sheds load: it admits the
-// newest first, and none that would probably end by its deadline instead of an answer.
+// newest first, and last those that would probably reach their deadline before an answer.
 type Controller struct {
 	tasks        *background.Group
 	maxDelay     time.Duration
@@ -84,27 +84,25 @@ func (c *Controller) AdmitOperation(ctx context.Context) (admittedAt time.Time, 
 		return now, nil
 	}
 	deadline, _ := ctx.Deadline()
-	timeout := deadline.Sub(now) / waitDivisor
-	if now.Before(c.sheddingUntil) {
-		timeout = min(timeout, deadline.Sub(now)-min(requiredTimeFactor*c.meanDuration, maxRequiredTime))
-	}
 	switch {
-	case timeout > 0 && c.waitForTurnLocked(ctx, timeout):
+	case c.waitForTurnLocked(ctx, deadline.Sub(now)):
 		return time.Now(), nil
 	case ctx.Err() != nil:
 		return now, fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
-	case timeout > 0:
-		c.sheddingUntil = time.Now().Add(sheddingDuration)
 	}
+	c.sheddingUntil = time.Now().Add(sheddingDuration)
 	return now, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
 }
 
 // waitForTurnLocked releases the mutex while it waits, and reports whether the operation was admitted.
-func (c *Controller) waitForTurnLocked(ctx context.Context, timeout time.Duration) bool {
+func (c *Controller) waitForTurnLocked(ctx context.Context, remaining time.Duration) bool {
 	admitted := make(chan struct{})
 	waiter := c.waiters.PushBack(admitted)
+	if c.isSheddingLocked() && remaining < min(requiredTimeFactor*c.meanDuration, maxRequiredTime) {
+		c.waiters.MoveToFront(waiter)
+	}
 	c.mutex.Unlock()
-	_ = background.SleepUnless(ctx, timeout, admitted) // The state of admitted decides.
+	_ = background.SleepUnless(ctx, remaining/waitDivisor, admitted) // The state of admitted decides.
 	c.mutex.Lock()
 	select {
 	case <-admitted:
@@ -125,12 +123,14 @@ func (c *Controller) FinishOperation(admittedAt time.Time) {
 	c.admitWaitersLocked()
 }
 
+func (c *Controller) isSheddingLocked() bool { return time.Now().Before(c.sheddingUntil) }
+
 func (c *Controller) hasCapacityLocked() bool { return float64(c.runningCount+1) <= c.limit.value }
 
 func (c *Controller) admitWaitersLocked() {
 	for c.waiters.Len() > 0 && c.hasCapacityLocked() {
 		next := c.waiters.Front()
-		if time.Now().Before(c.sheddingUntil) {
+		if c.isSheddingLocked() {
 			next = c.waiters.Back()
 		}
 		c.runningCount++

@@ -121,7 +121,7 @@ func TestStoreThatIsSlowAtAnyLoadIsLimitedOnlyForAWhile(t *testing.T) {
 	})
 }
 
-func TestSheddingProcessAdmitsOnlyNewOperationsWithEnoughTime(t *testing.T) {
+func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
 	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
 		p.startOperations(4000, 4*time.Second)
 		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {

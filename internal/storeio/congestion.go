@@ -18,7 +18,7 @@ const (
 	maxGetRate       = 24
 	congestionExpiry = 2 * time.Second
 	// A write to a congested object takes as long as up to congestedWriteGetCount of its paced GETs.
-	congestedWriteGetCount = 16
+	congestedWriteGetCount = 8
 	// maxCongestedCount bounds the memory of congestionTable.
 	maxCongestedCount = 4096
 )
