@@ -263,3 +263,6 @@ The replacement was the worst phase left: 3 of 9 runs with the store's changes f
 Nor did a penalty for the joining node (80-99.9% on 12 nodes that lacked CPU). Pages that shrink and pause while the sender has a queue
 gave the last row above, together with those two. The p99 is still over 1 s for 2-7 s after the replacement starts. The time of a large
 catch-up was not measured again.
+
+`BenchmarkDegraded` now uses the same link limit instead of its own proxy. In one run of every scenario no other operation failed, the GET and PUT
+p99 were 80-82 ms, `hot` used 24 MB/s of the link, and `flood` answered 3,189 GETs/s.
