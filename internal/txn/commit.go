@@ -224,7 +224,7 @@ func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, sta
 func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Request) error {
 	a.Telemetry.CountEvent(telemetry.CommitUnlockedRead)
 	a.PrepareWrite(a.statusView, true)
-	for freshness := a.RequireFresh(); ; {
+	for freshness, isRepeated := a.RequireFresh(), false; ; isRepeated = true {
 		views, isValid, err := a.ValidateUnlockedReads(ctx, &a.owner, freshness)
 		if err != nil {
 			return err
@@ -252,6 +252,10 @@ func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Reques
 		})
 		if err != nil {
 			return err
+		}
+		if isRepeated {
+			// After an eviction the cache can be behind the head's queue, which then confirms the clock without I/O.
+			freshness = a.RequireFresh()
 		}
 	}
 }
