@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/codec"
+	"github.com/nuvola-fleet/ledger/internal/config"
 	"github.com/nuvola-fleet/ledger/internal/head"
 	"github.com/nuvola-fleet/ledger/internal/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/racetest"
@@ -79,6 +80,7 @@ func checkFixture(t *testing.T, path string) {
 	if _, committed, err := db.ResolveToken(t.Context(), fixture.Token); committed || err != nil {
 		t.Errorf("ResolveToken: committed=%t err=%v, expected an abort", committed, err)
 	}
+	checkLogTail(t, db)
 	collectGarbage(t, db, true)
 	for _, current := range []*ledger.DB{db, restoreDatabase(t, expected)} {
 		if member, err := membersByEmail.LoadRecord(t.Context(), current, "new@example.test"); err != nil || member.Key != "ada" {
@@ -98,6 +100,32 @@ func putMember(t *testing.T, db *ledger.DB, name, email string) error {
 		return nil
 	})
 	return err
+}
+
+const logTailKeyCount = 40
+
+func getLogTailKey(index int) string { return fmt.Sprintf("z/%04d", index) }
+
+// writeLogTail leaves a root with inner nodes, and leaves that have filters.
+func writeLogTail(t *testing.T, store objectstore.Store) {
+	db := openDatabase(t, store, useSmallThresholds, func(c *config.Config) { c.MaxRootFanout, c.ResidentSize = 4, 0 })
+	for index := range logTailKeyCount {
+		mustPutValue(t, db, getLogTailKey(index), []byte("event"))
+		time.Sleep(time.Second)
+	}
+	mustSucceed(t, db.Close(t.Context()))
+}
+
+func checkLogTail(t *testing.T, db *ledger.DB) {
+	_, view := loadView(t, db, getLogTailKey(0))
+	if root := view.LiveRoot; root.GetDepth() < 2 || root[len(root)-1].Filter == "" {
+		t.Errorf("root=%+v, expected an inner node and a last leaf with a filter", root)
+	}
+	for index := range logTailKeyCount {
+		if entry, err := db.GetEntry(t.Context(), getLogTailKey(index)); err != nil || string(entry.Value) != "event" {
+			t.Errorf("index=%d: value=%q err=%v, expected \"event\"", index, entry.Value, err)
+		}
+	}
 }
 
 // writeMergeStates leaves a forwarding record, and a frozen head that is not absorbed.
@@ -140,8 +168,9 @@ func writeFixture(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	manager, view := loadView(t, db, "")
-	mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l"}))
+	mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))
 	mustSucceed(t, db.Close(t.Context()))
+	writeLogTail(t, store)
 	writeMergeStates(t, store)
 
 	// One writer is cut off at its commit point, and one right after it.
