@@ -93,7 +93,8 @@ Four seeds had been too few to see an effect. The share of the publishes answere
 | **A namespace's congested only head splits at any rate** (kept) | 18 | 83% | 48% | 0 |
 | A congested head is full at 128 KiB (not kept; the row above has 88% on these seeds) | 9 | 90% | 80% | 0 |
 
-I expected the size limit to be the cure. Without the third row it made the mean worse, 69%.
+I expected the size limit to be the cure. Without the third row it made the mean worse, 69%. In three alternating series of nine new seeds, with
+the changes of `overload.md` too, 5 of 27 runs were below 10% before, and the worst run afterwards had 11%. So the stall is rarer, and not gone.
 
 At scale 0.05 with `-capacity=2` nothing failed. The p50 met its target from 20 s and the p99 from 50 s. The bill was 34 at
 10 s, 26 at 30 s, 23.5 at 55 s and 21.3-22.1 from 60 to 120 s. The excess is lost races, the splits themselves, and the LISTs of

@@ -1,7 +1,8 @@
 # The full load
 
-The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time (347 ms, with 15% of the reads) and
-at a tenth of the scale. It is **missed on real machines**: 491 ms over 10 minutes.
+The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time and
+at a tenth of the scale. It was **missed on real machines**: 491 ms over 10 minutes, at commit `52947d3`. The changes in
+[After the second run](#after-the-second-run) have not run on those machines.
 
 The sections before "The second run" describe commit `55ac414` and earlier ones.
 
@@ -136,11 +137,35 @@ level, which put a round trip on every publish.
 At 8 million records and scale 0.1 the change made no difference (353 ms and $20.9 either way). Over 15 virtual minutes at that density
 and scale 0.01, the PUTs per commit levelled off at 7% above those of the first 100 s.
 
+## After the second run
+
+The machine time was spent, so I needed a model of the machines. Virtual time with `-network-delay=6ms` reproduces their medians, and the misses
+that came from the tree's depth. It does not reproduce the part of the `publish` tail that came from CPU scheduling.
+
+| The old code; p99 in ms unless stated | Machines | Model |
+| --- | --- | --- |
+| Scale 1: `publish` p50 | 207 | 202 to 203 |
+| Scale 1: `publish` | 421 on the best client, 491 on all | 385 to 390 |
+| 50,000 records per org: `poll`, `list`, `history` | 208, 273, 281 | 202 to 203, 253 to 254, 272 to 279 |
+
+| Gap | Change | Entry |
+| --- | --- | --- |
+| Three shards never recovered | Reproduced on loopback: it needs many clients and a queue in the link. A storage node now refuses early. My reading above was half wrong, since limiting the clients' retries cures nothing by itself | `store-stand-in.md`, `hedging.md` |
+| An overload ended in unknown outcomes | A steadier limit on calls, which also follows refusals | `overload.md` |
+| A further tree level at 2 billion records | The newest leaves stay in the root | `log-tails.md` |
+| The bill | No node GET for a new slug, and no rewrite of the members with each flush | `key-filters.md`, `log-tails.md` |
+| The `publish` tail | The same filters, and quicker recovery from a lost race | `key-filters.md`, `lost-races.md` |
+| A first head that stayed full | It splits at any rate while the store refuses requests | `empty-start.md` |
+
+[Performance](../docs/performance.md#virtual-time) has the model's figures. Its p99 is now set by the combined commits, and by the 1.5% of the
+publishes that lose a request or its reply and so wait about 140 ms more. The machines were 31 to 106 ms above the model, so **I do not expect
+these changes alone to meet 400 ms on hosts that withhold CPU**. The median stays above 190 ms with such a network: three round trips of 56 ms, of which the
+first waits for the slower of two GETs, are 178 ms for the uncontended commits alone.
+
 ## What should come next
 
-1. Confirm and fix the collapse of single shards. A forwarding node retries a refused request for 3 s, and a client that finds the three
-   replicas busy sends to any other node, so nothing sheds that load. Bound both per shard, and keep each node's log and CPU figures.
-2. Repeat the empty start on a healthy store, and the overload with the present limit on calls.
-3. Measure on machines with dedicated cores, or on S3, and with 2 billion records.
-4. Keep the newest leaves of a large org directly under its head, which would save the reads a level.
-5. Send fewer bytes per poll: a head is about 10 KB, and a poll needs 32 bytes of it.
+1. Repeat the 10 minutes, the faults, the overload and the empty start on machines with dedicated cores, or on S3, and with 2 billion records.
+2. If the median still misses there, send the first two GETs of each commit twice (`UrgentRate=0`). That gained 14 ms for $1.42, and the bill now has more room.
+3. Hand a combiner's role over without a stall, so that it can leave a slow machine at a lower threshold.
+4. Send fewer bytes per poll: a head is about 10 KB, and a poll needs 32 bytes of it.
+5. Return the heads of idle combiner groups sooner. After an empty start their LISTs add about $0.90 for minutes.

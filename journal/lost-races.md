@@ -27,5 +27,8 @@ A lost race costs two round trips: the GET after the refusal, and the next PUT. 
 | The kept row, and such a PUT is sent twice | 331 | 0.08% | 20.38 |
 | The kept row, and probes whenever the head has an intent, whose Resolve is about to land | 334 | 0.14% | 20.06 |
 
+Three alternating series of three seeds, 60 s each, confirmed the sum of this and the filters: p99 359-367 ms and $20.14-20.32 before, 335-343 ms and
+$19.64-19.88 after. A few local runs had suggested that `hot-counter` got worse. Its p99 depends on four closures per run: 18 seeds each gave 335-453 and 338-467 ms.
+
 The kept row is nearly free, because it spends only on the 5% that have already lost. Requests with reads are left out: closures on one key lose most of their races,
 and `hot-closure` has only 3 requests per commit to spare.
