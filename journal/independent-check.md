@@ -4,15 +4,15 @@
 
 The simulation, `ledger chaos` and the benchmarks were written with the library, so they can share its blind spots. This check
 was written by a model that had written none of the code, from the requirements and the documents. Its client and checker are
-a separate Go module of about 1,250 lines, which is not in this repository. They use only the public packages and the command
+a separate Go module of about 1,400 lines, which is not in this repository. They use only the public packages and the command
 line, and nothing of `internal/checker`.
 
-**Result at 6fabe8f: no violation in 136,556 calls and 561 faults.** The check found one fault in the stand-in, which
-[put availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
+**Result at 8809aaa: no violation in 184,561 calls, 464 faults and 845 merges.** The review before those runs found
+[four faults in the library](#review-of-merges-trees-and-overload-control), which are fixed.
 
-After the last fixes, the library's author repeated two runs of 180 s with the unchanged client and checker, colocated and mixed.
-**At 7840205 they had no violation in 66,925 calls, 20,463 commits and 233 faults.** Neither had `ledger chaos --duration 4m --seed 3`,
-with 5,754 commits and 186 faults.
+At 6fabe8f there was no violation in 136,556 calls and 561 faults. That check found one fault in the stand-in, which
+[put availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
+The library's author repeated two runs at 7840205, without a violation in 66,925 calls and 233 faults.
 
 An earlier check, at d66aa76, had no violation in 91,299 calls and 361 faults. It led to one fault in the library, the order of
 appends. The model that found it wrote the fix. Another model extended the client and made the runs below.
@@ -72,6 +72,57 @@ A value names its call and carries what that run of the closure read, so the rea
 
 25 corruptions of a clean record show that the rules can fail, for example a lost write, a doubled add, a second owner, an
 inverted token, a stale read, half of a commit, a missed append and a repair that keeps an earlier run's value. The expected rule reported each, on two records.
+
+## Results at 8809aaa
+
+A model that had written none of the library extended the client. Each run has 64 of the general clients instead of 128, on 6 cores, and these:
+
+- Three ranges of 1,600 keys are filled for 16 s, emptied, and scanned for the rest of 42 s, so that they split, merge and split again. One client keeps
+  writing to them. A queue takes writes in a moving window and is deleted behind it. Two thirds of the deletions have a timeout of 100-300 ms.
+- Pages, read transactions, histories and `AsOf` reads at earlier timestamps cover those ranges. A cursor's pages are up to 4 s apart.
+- One log grows past 32 leaves. One range takes small unique keys, and inserts of keys that it already has.
+- Every eighth storage fault stops all nodes for 450 of every 520 ms, for 7 s, while each instance gets a burst of 100 calls.
+
+A run fails if it has no merge, no split, no call that admission refuses or no transaction that is refused as overloaded.
+
+| | Colocated | Dedicated | Half of each, with clock offsets |
+| --- | --- | --- | --- |
+| Calls / commits | 73,931 / 31,721 | 51,946 / 20,951 | 58,684 / 24,440 |
+| Faults | 153 | 163 | 148 |
+| Unknown outcomes, applied / absent | 961 / 391 | 145 / 54 | 472 / 282 |
+| Retryable errors of transactions, all absent | 2,824 | 4,354 | 3,362 |
+| Of those: refused by admission / for lack of time to commit | 590 / 950 | 503 / 889 | 473 / 917 |
+| Merges / splits / separators that had been used | 318 / 385 / 133 | 253 / 398 / 109 | 274 / 353 / 124 |
+| Reads of a frozen head / of a forwarding record | 4,513 / 3,833 | 3,350 / 2,883 | 1,810 / 3,558 |
+| Lookups that a filter answered / leaves retained in a root | 27,589 / 32 | 20,453 / 40 | 26,859 / 23 |
+| Seconds until every instance had committed again | 1.2 | 2.4 | 1.2 |
+| Violations | 0 | 0 | 0 |
+
+On the same commit, `ledger chaos --duration 5m --seed 1` had no violation in 26,332 calls, 7,310 commits and 237 faults, and none of 28,000
+simulation seeds from 1100000 failed. The rules still report all 25 corruptions of a record.
+
+**The check caught one of four planted bugs in merging**, in runs of 90 s with 64 to 72 merges. It found an Absorb that drops the upper head's history
+buffer, by seven rules. It missed one that drops the statuses (two runs), one that keeps the lower clock, and a read that takes a frozen head as current.
+My explanation, not tested: the policy merges only idle heads that scans have just written, so their statuses are pruned and their clocks agree, and a
+forwarding record soon replaces the frozen head. For those steps the evidence is the simulation, which merges any neighbours, and `internal/mutation`, which has all four.
+
+One rule changed. "A retry never fails on its own slug" assumed that an inserted key is never deleted, and reported a call that had correctly
+failed on an earlier owner. It now applies if the call that committed was the key's first writer, as it is for every slug. No second model has reviewed that.
+
+## Review of merges, trees and overload control
+
+The review read the library's changes from 964da21 to 8809aaa. The client above found none of these faults.
+
+| Fault | Found by | Fix |
+| --- | --- | --- |
+| **A read saw half of a commit.** It pinned a merged head with one of an attempt's two intents. After a split, the other was placed in another head, and validation ignored it as observed | Reading, then a scripted test | 705cd75: an observed attempt covers only the span of its intent |
+| **A tree gained a level with every few splits and merges**, and was corrupt from a height of 256 | A test of eight key shapes with cuts and joins | f65cea3; see [emptied-partitions.md](emptied-partitions.md) |
+| Calls with a deadline of 400 ms never got past a head whose merger had died, because each began the takeover delay again | Reading, then a scripted test | 705cd75: a background task finishes the merge |
+| The validation of unlocked reads looped without I/O. The head's queue confirmed a clock that the cached revision lacked, probably after an eviction | Simulation seed 1114158, one of 28,000 | 8809aaa: the third try sends a GET. Only that seed tests it |
+
+The first fix made `WaitForChange` return without a commit beside an unresolved append, in 7 of 12,000 seeds. 5362fbf corrected that.
+The filters of 50,000 entries of 14 bytes added 52 KB to a head, so a leaf of more than 1,024 entries now has none.
+Reading found no error that wrongly claims that nothing was committed.
 
 ## Results at 6fabe8f
 
@@ -211,7 +262,8 @@ A Go panic would have printed. The client now reports any such exit with its sta
 
 ## Not checked
 
-- Commits after 7840205. Those from 6fabe8f up to it were run, but only their author has read them.
+- Commits after 8809aaa. The model that found the faults of f65cea3 and 8809aaa wrote those fixes, and no other has read them.
+- Merges with read-only credentials, and repeated splits and merges of an empty range whose reads the store refuses.
 - Cut connections, network partitions, clock jumps and offsets above 5 minutes. Only the chaos run has them.
 - HTTP 503 for a hot object and the splits that it causes, and `Ledger-Spread`. No counter shows whether the runs reached them.
 - The waiting times and the minimum of admission, except by reading the code.
