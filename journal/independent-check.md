@@ -107,7 +107,7 @@ My explanation, not tested: the policy merges only idle heads that scans have ju
 forwarding record soon replaces the frozen head. For those steps the evidence is the simulation, which merges any neighbours, and `internal/mutation`, which has all four.
 
 One rule changed. "A retry never fails on its own slug" assumed that an inserted key is never deleted, and reported a call that had correctly
-failed on an earlier owner. It now applies if the call that committed was the key's first writer, as it is for every slug. No second model has reviewed that.
+failed on an earlier owner. It now applies if the call that committed was the key's first writer, as it is for every slug. A second model read that change, and found it as strict as before for keys that are never deleted. It also read the review's two fixes.
 
 ## Review of merges, trees and overload control
 

@@ -110,7 +110,10 @@ normal load. Three runs each; the old ones ran some minutes earlier, on a shared
 | 4 | 171-280 | 146-196 | 61-87% | 71-83% | 1-126 | 3-15 | 5-8 | 5-6 | 222 | 190 |
 | 6 | 77-238 | 130-153 | 21-78% | 55-68% | 2-433 | 6-22 | 5-8 | 5-6 | 227 | 215 |
 
-The worst runs are better, but **the mean goodput is 5-25% lower, and I did not find the cause**. I guessed that a starved process measures a slow store
+With `fleet --scale 0.1` at 2.5 times its rates on a whole machine, three alternating runs show no such loss: both versions answered every publish,
+with a p99 of 577-1,495 ms before and 452-561 ms after. That comparison includes the other changes since `7e1b512`.
+
+In the table, the worst runs are better, but **the mean goodput is 5-25% lower, and I did not find the cause**. I guessed that a starved process measures a slow store
 and so falls to 8 calls; a floor of 24 in that case gave 141 and 160 publishes/s at `load=4`, against 220 and 136 for the old code, and was not kept.
 Goodput falls with the load in both, because a failing call is refused four or five times through the benchmark's pipe. The other failures
 are mostly timeouts, and at `load=6` also calls beyond the driver's limit per instance.
