@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
-	_ "github.com/nuvola-fleet/ledger/internal/racetest"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )

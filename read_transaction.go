@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // Reader is the reads that *Tx and *ReadTx have in common. They use the context

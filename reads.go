@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
 // GetValue returns the value of key, or ErrNotFound.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/background"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )

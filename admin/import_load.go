@@ -7,14 +7,14 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/codec"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/load"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/tree"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -82,11 +82,11 @@ func (j *importJob) loadDatabase(ctx context.Context, client *storeio.Client) er
 	}
 	names := storeio.NewNames(record.databaseID)
 	starts, isStored := getStatusStarts(defaultStatusPartitionCount), map[string]bool{}
-	writers := map[string]*load.Writer{}
+	writers := map[string]*bulk.Writer{}
 	for _, keys := range []keyrange.Range{
 		{Start: keyrange.IdempotencyNamespace, End: keyrange.UserNamespace}, {Start: keyrange.UserNamespace, End: keyrange.TableNamespace}, {Start: keyrange.TableNamespace},
 	} {
-		writer := load.NewWriter(ctx, client, names, keys)
+		writer := bulk.NewWriter(ctx, client, names, keys)
 		defer writer.Close()
 		if err := writer.EnableResume(); err != nil {
 			return err

@@ -9,14 +9,14 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/config"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/load"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/tree"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -105,7 +105,7 @@ func (p *LoadPlan) LoadPartition(ctx context.Context, store objectstore.Store, i
 		return fmt.Errorf("%w: index=%d, the plan has %d partitions", ledger.ErrInvalidArgument, index, p.GetPartitionCount())
 	}
 	return useClient(ctx, store, options, func(client *storeio.Client) error {
-		writer := load.NewWriter(ctx, client, storeio.NewNames(p.DatabaseID), p.getInternalRange(index))
+		writer := bulk.NewWriter(ctx, client, storeio.NewNames(p.DatabaseID), p.getInternalRange(index))
 		defer writer.Close()
 		loadTime, previousKey := client.Settings.GetWallMicros(), ""
 		for record := range records {
@@ -121,7 +121,7 @@ func (p *LoadPlan) LoadPartition(ctx context.Context, store objectstore.Store, i
 	})
 }
 
-func addRecord(writer *load.Writer, record Record, loadTime uint64) error {
+func addRecord(writer *bulk.Writer, record Record, loadTime uint64) error {
 	if len(record.Versions) == 0 {
 		return fmt.Errorf("%w: the record has no version", ledger.ErrInvalidArgument)
 	}

@@ -24,7 +24,7 @@ Inner nodes carry a buffer (a B-epsilon tree). A flush rewrites the top node onl
 
 ## Measurements
 
-`go test ./internal/tree -run '^$' -bench WriteCost -benchtime 1x`. A model head flushes its largest runs at
+`go test ./internal/format/tree -run '^$' -bench WriteCost -benchtime 1x`. A model head flushes its largest runs at
 12 KiB until 6 KiB remain. A publish is a 1 KiB config version, a 200 B event and a superseded pointer.
 Figures are node PUTs per operation, reclamation included, over the second half of the partition's growth, with
 32 KiB leaves, fanout 128 and 16 root pointers. Depth did not vary with the buffer size.

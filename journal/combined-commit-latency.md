@@ -8,7 +8,7 @@ A run at `--scale 1` takes too long for a series of trials. The first 200 orgs o
 nearly all combined ones, so the trials ran only those, at their full-load rates. The p97 of this subset is about the p99 of the whole.
 
 ```sh
-go test ./internal/bench -timeout 0 -v -run TestVirtual -args -workload=fleet -scale=0.005 -records=1000000 -load-factor=53.7 \
+go test ./internal/lab/bench -timeout 0 -v -run TestVirtual -args -workload=fleet -scale=0.005 -records=1000000 -load-factor=53.7 \
   -instances=100 -slug-partitions=16000 -read-factor=0.1 -warm-up=24s -duration=15s -tick=1ms -network-delay=6ms
 ```
 

@@ -5,7 +5,7 @@
 The simulation, `ledger chaos` and the benchmarks were written with the library, so they can share its blind spots. This check
 was written by a model that had written none of the code, from the requirements and the documents. Its client and checker are
 a separate Go module of about 1,400 lines, which is not in this repository. They use only the public packages and the command
-line, and nothing of `internal/checker`.
+line, and nothing of `internal/lab/checker`.
 
 **Result at 8809aaa: no violation in 184,561 calls, 464 faults and 845 merges.** The review before those runs found
 [four faults in the library](#review-of-merges-trees-and-overload-control), which are fixed.
@@ -104,7 +104,7 @@ simulation seeds from 1100000 failed. The rules still report all 25 corruptions 
 **The check caught one of four planted bugs in merging**, in runs of 90 s with 64 to 72 merges. It found an Absorb that drops the upper head's history
 buffer, by seven rules. It missed one that drops the statuses (two runs), one that keeps the lower clock, and a read that takes a frozen head as current.
 My explanation, not tested: the policy merges only idle heads that scans have just written, so their statuses are pruned and their clocks agree, and a
-forwarding record soon replaces the frozen head. For those steps the evidence is the simulation, which merges any neighbours, and `internal/mutation`, which has all four.
+forwarding record soon replaces the frozen head. For those steps the evidence is the simulation, which merges any neighbours, and `internal/lab/mutation`, which has all four.
 
 One rule changed. "A retry never fails on its own slug" assumed that an inserted key is never deleted, and reported a call that had correctly
 failed on an earlier owner. It now applies if the call that committed was the key's first writer, as it is for every slug. A second model read that change, and found it as strict as before for keys that are never deleted. It also read the review's two fixes.
@@ -192,9 +192,9 @@ Reading found no schedule that doubles or loses a write.
 | It was applied, and a split moved its writes | The head no longer contains the span, and the attempt starts over |
 | A repair | A repaired part shares no head with an accepted one, and the new request validates its reads again |
 
-No test covered the split. Without `ContainsRange(p.span)`, the tests of `internal/scenario`, `internal/sim` (60 seeds), `internal/head`
+No test covered the split. Without `ContainsRange(p.span)`, the tests of `internal/lab/scenario`, `internal/lab/sim` (60 seeds), `internal/format/head`
 and the root package passed. A scripted schedule then placed a write twice, and the head read as `ErrCorrupt`. That schedule and
-seven others are now in `internal/scenario/resend_test.go`.
+seven others are now in `internal/lab/scenario/resend_test.go`.
 
 52947d3, 73a0aae and 0ea8901 change only when a GET or a call starts. 0ea8901 never forgets the lowest median, so by its code, a store
 that stays four times slower, and above 250 ms, keeps an instance near 24 concurrent calls until it restarts.
@@ -209,7 +209,7 @@ overlap, which a scripted test confirmed:
 2. B begins. Appends do not conflict, so B ignores the intent and takes the later of its wall clock and the head's clock.
 3. If A's timestamp is ahead of B's wall clock, the log is B, A. A fast clock causes that, and so does the lead of a shared head.
 
-No entry was lost, and consumers missed none. `internal/checker` had no rule for this order. With one, 4 of 300 seeds failed
+No entry was lost, and consumers missed none. `internal/lab/checker` had no rule for this order. With one, 4 of 300 seeds failed
 before the fix in 9315637, and none of 1,200 after it.
 
 | Option | Result |
@@ -249,7 +249,7 @@ straddle every separator. At 6fabe8f, these were imprecise:
 In the first trial run of the first check, an instance process ended without output, and that version of the client did not print its exit status.
 A Go panic would have printed. The client now reports any such exit with its status; none has occurred since.
 
-## Review of the corrections to `internal/checker`
+## Review of the corrections to `internal/lab/checker`
 
 [simulation.md](simulation.md) describes the first three; the fourth is 27da89e. After each, the checker is still as strict as the promises.
 

@@ -25,7 +25,7 @@ It was probably a combiner; I did not reproduce it.
 | --- | --- |
 | Refuse calls above a limit at once | Not built: a burst from one goroutine pool would fail |
 | Let the newest waiting call in first | Not built: in a closed loop, the oldest callers would starve |
-| Wait in order of arrival, for a quarter of the remaining time, and count a call for one second only | Built in commit `93c0040`, and then replaced by a limit that follows the scheduler's delay (`internal/admission`). The one second keeps a stalled partition or a nested call from blocking the rest |
+| Wait in order of arrival, for a quarter of the remaining time, and count a call for one second only | Built in commit `93c0040`, and then replaced by a limit that follows the scheduler's delay (`internal/engine/admission`). The one second keeps a stalled partition or a nested call from blocking the rest |
 | `GOMEMLIMIT=200MiB` | Chosen for the benchmark's instances. It is a setting of the process, so the library does not make it |
 
 `fleet --scale 0.01 --phase 3s --phase 20s,load=6 --phase 15s` on four cores of a busy machine, so the degree of overload

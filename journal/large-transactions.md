@@ -8,7 +8,7 @@ and so did one of two on a host that was short of CPU. All met the 30-key one.
 Figures are in ms. Unless marked as real, they are from virtual time, with 5 ms of network delay per request:
 
 ```sh
-go test ./internal/bench -v -run TestVirtual -args -workload=large-transaction -scale=0.0025 -warm-up=10s -duration=60s -network-delay=5ms -seed=101
+go test ./internal/lab/bench -v -run TestVirtual -args -workload=large-transaction -scale=0.0025 -warm-up=10s -duration=60s -network-delay=5ms -seed=101
 ```
 
 A run has about 240 and 30 large transactions, so its p99 is one burst of arrivals, and for 200 keys it is the maximum. The tables

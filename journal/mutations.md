@@ -13,14 +13,14 @@ exclusions, holds, rejections without a PUT, and early commits.
 | A mutation switch in the library, as in the model | Not built: 90 wrong branches would ship in the product |
 | Search and replace pairs, compiled with `go test -overlay` | Chosen. The source stays as it is. A default test of 0.1 s checks that each search text matches once |
 | The random simulation as the only detector | 1,000 seeds catch 70 of 90, and the 100 seeds of CI catch 58 |
-| One scripted schedule per mutation (`internal/scenario`, `internal/head`) | Chosen. They catch all 90, most in about 20 ms |
+| One scripted schedule per mutation (`internal/lab/scenario`, `internal/format/head`) | Chosen. They catch all 90, most in about 20 ms |
 
 Each mutation needs its own build, 8 to 14 s of CPU. That does not fit into CI's 15 minutes on 2 cores, so CI checks only the
 search texts. Run all of them after a change to the protocol:
 
 ```sh
-go test ./internal/mutation -timeout 0 -args -mutate
-go test ./internal/mutation -timeout 0 -v -args -simulation-seeds=1000
+go test ./internal/lab/mutation -timeout 0 -args -mutate
+go test ./internal/lab/mutation -timeout 0 -v -args -simulation-seeds=1000
 ```
 
 The last column below is the first failing seed of 1 to 1,000 at commit 89ced54, from one run. Seeds do not replay exactly, and

@@ -96,7 +96,7 @@ one of 30,000, so the long runs are not a formality.
 
 In three of the last four, injected pauses exceeded the simulation's 10-minute timeout for opening a database; it now retries.
 In seed 1087761, the checker counted a later delete that changed nothing, with a timestamp below a snapshot's, as part of that
-snapshot. The library's answer was right. The history is kept in `internal/checker/testdata`.
+snapshot. The library's answer was right. The history is kept in `internal/lab/checker/testdata`.
 
 The first three runs took 3.7 core-hours per 100,000 seeds on a busy machine, above the budget. The profile is flat: the library's
 goroutines, allocations and timers for about 3,000 store calls per seed.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	_ "github.com/nuvola-fleet/ledger/internal/racetest"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )

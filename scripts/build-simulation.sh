@@ -29,4 +29,4 @@ patch_runtime_file rand.go 's/^func rand() uint64 {/& if b := getg().bubble; b !
 patch_runtime_file proc.go 's/^const forcePreemptNS = .*/const forcePreemptNS = 10e9/'
 
 (IFS=,; echo "{\"Replace\": {${replacements[*]}}}") >"$overlay_directory/overlay.json"
-go test -c -overlay "$overlay_directory/overlay.json" -o "$output" "$@" ./internal/sim
+go test -c -overlay "$overlay_directory/overlay.json" -o "$output" "$@" ./internal/lab/sim

@@ -8,9 +8,9 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/internal/tree"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 // Counter is a declaration of 64-bit sums with keys of type K. A key has no record

@@ -3,7 +3,7 @@ package table
 import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 // Log is a declaration of immutable events of type V, in streams with keys of

@@ -3,8 +3,8 @@ package table
 import (
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // recordChange is the net effect of a run's writes on one record.

@@ -7,8 +7,8 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // Table is a declaration of records with keys of type K and values of type V. It is safe for concurrent use.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
 
 // Codec encodes and decodes the values of one key type. It is safe for concurrent use.

@@ -16,7 +16,7 @@ import (
 	"reflect"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger/internal/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
 
 // Tuple is a sequence of elements, such as Tuple{"acme", 42}.

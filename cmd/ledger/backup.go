@@ -10,7 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 func newExportCommand() *cobra.Command {

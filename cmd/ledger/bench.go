@@ -11,8 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/bench"
-	"github.com/nuvola-fleet/ledger/internal/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 

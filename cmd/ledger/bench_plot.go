@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
 func newBenchPlotCommand() *cobra.Command {

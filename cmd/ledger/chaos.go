@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/chaos"
+	"github.com/nuvola-fleet/ledger/internal/lab/chaos"
 )
 
 func newChaosCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-fleet/ledger/internal/chaos"
+	"github.com/nuvola-fleet/ledger/internal/lab/chaos"
 )
 
 func TestChaosOnLocalClusterHasNoViolation(t *testing.T) {

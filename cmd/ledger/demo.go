@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/bench"
-	"github.com/nuvola-fleet/ledger/internal/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
 const demoIntroduction = `Stateless instances publish and read configs, and share nothing but an object store.

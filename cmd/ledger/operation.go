@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 // operationKind is the field "op" of a line of ledger commit.

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/nuvola-fleet/ledger/internal/testserver"
+	"github.com/nuvola-fleet/ledger/internal/lab/testserver"
 )
 
 func TestDataCommandsOnS3Server(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/storecluster"
-	"github.com/nuvola-fleet/ledger/internal/storenode"
-	"github.com/nuvola-fleet/ledger/internal/storenode/control"
-	"github.com/nuvola-fleet/ledger/internal/storenode/shard"
+	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/shard"
 )
 
 func newStoreClusterCommand() *cobra.Command {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/nuvola-fleet/ledger/internal/storenode"
-	"github.com/nuvola-fleet/ledger/internal/storenode/control"
-	"github.com/nuvola-fleet/ledger/internal/storenode/shard"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/shard"
 )
 
 // nodeMemoryLimit makes the collector run early when full queues would double the heap.

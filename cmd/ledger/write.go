@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 const idempotencyFlagName = "idempotency-key"

@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 const (
@@ -77,13 +77,13 @@ func (q *queue) shouldPost(view *View, tickets []*ticket) bool {
 		q.wait.revision, q.wait.progressAt = view.Revision, time.Now()
 	}
 	route := q.combiner.GetRoute(view.Load.Group)
-	if route == combine.RouteCombiner {
+	if route == outbox.RouteCombiner {
 		return false
 	}
 	isWaitingMerge := func(t *ticket) bool {
 		return t.request.HasMerge() && time.Since(t.enqueuedAt) > q.ScaleDelay(mergeDelay)
 	}
-	if route == combine.RouteUnserved || view.RequestedAt.Sub(q.wait.progressAt) > q.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
+	if route == outbox.RouteUnserved || view.RequestedAt.Sub(q.wait.progressAt) > q.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
 		q.Telemetry.CountEvent(telemetry.CombineBypassed)
 		return false
 	}

@@ -4,11 +4,11 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
 )
 
 // An early Commit travels to the combiner while its Prewrite is in flight. The
@@ -22,13 +22,13 @@ const (
 )
 
 // PostEarlyCommit posts a Commit that has a Prerequisite. The caller withdraws the posting, or passes it to Submission.AdoptPosting.
-func (m *Manager) PostEarlyCommit(group uint64, request *head.Request) *combine.Posting {
+func (m *Manager) PostEarlyCommit(group uint64, request *head.Request) *outbox.Posting {
 	m.Telemetry.CountEvent(telemetry.CombineEarly)
 	return m.combiner.PostRequests(group, []*head.Request{request})[0]
 }
 
 // AdoptPosting makes the next SendRequest wait for an early Commit, instead of posting the same Commit again.
-func (s *Submission) AdoptPosting(posting *combine.Posting) { s.posting, s.mayApply = posting, true }
+func (s *Submission) AdoptPosting(posting *outbox.Posting) { s.posting, s.mayApply = posting, true }
 
 // completeEarlyCommit queues commit if its Prewrite succeeds in time. Otherwise its sender posts an ordinary Commit.
 func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit head.Request) {

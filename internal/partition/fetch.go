@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 // maxFetchCount bounds an instance's outstanding fetches of one head. It is 1

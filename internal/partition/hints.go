@@ -5,9 +5,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 const (
@@ -55,5 +55,5 @@ func (m *Manager) FindCombinedHead(ctx context.Context, key string) (hint Combin
 		return hint, false
 	}
 	hint, found = m.hints.Get(start)
-	return hint, found && hint.Keys.ContainsKey(key) && time.Since(hint.requestedAt) < maxHintAge && m.combiner.GetRoute(hint.Group) == combine.RouteOutbox
+	return hint, found && hint.Keys.ContainsKey(key) && time.Since(hint.requestedAt) < maxHintAge && m.combiner.GetRoute(hint.Group) == outbox.RouteOutbox
 }

@@ -13,12 +13,12 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -63,7 +63,7 @@ type Manager struct {
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
 
 	sequence atomic.Uint64
-	combiner *combine.Service
+	combiner *outbox.Service
 	hints    *lru.Cache[string, CombinedHead]
 	reads    readSample
 	merges   merges
@@ -84,7 +84,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	}
 	m.hints, _ = lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
 	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]*absorption{}
-	m.combiner = combine.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
+	m.combiner = outbox.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
 	return m
 }
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // maxQueuedCount bounds the requests that wait in one instance.
@@ -34,7 +34,7 @@ type Submission struct {
 	freshness Freshness
 	ticket    *ticket
 	mayApply  bool
-	posting   *combine.Posting
+	posting   *outbox.Posting
 	isUrgent  bool
 }
 
@@ -55,7 +55,7 @@ type ticket struct {
 	// nodes keeps what the request has needed, whatever the cache evicts.
 	nodes     map[tree.ObjectID]*tree.Node
 	nodeFetch *nodeFetch
-	posting   *combine.Posting
+	posting   *outbox.Posting
 
 	isFinished bool
 	result     Result

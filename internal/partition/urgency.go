@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 

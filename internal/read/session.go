@@ -8,15 +8,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/internal/tree"
 )
 
 // Reader is one instance's read path.

@@ -7,13 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // maxFutureTime is how far a requested timestamp may be ahead of every clock.

@@ -5,13 +5,13 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/directory"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // Options selects the state that a read sees. The zero value is the current state.

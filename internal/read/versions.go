@@ -4,9 +4,9 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // ScanVersions passes every version in keys up to timestamp to yield, deletions

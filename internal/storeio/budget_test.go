@@ -11,8 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/config"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 

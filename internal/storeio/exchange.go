@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // DatabaseID is a random ID. It is part of the name of every object but the

@@ -4,8 +4,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/head"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 func isAppend(write head.Write) bool { return write.Operation == head.OperationAppend }

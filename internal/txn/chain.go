@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/tree"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // turnTimeout bounds the wait for a turn, because its holder runs application code.

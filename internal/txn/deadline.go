@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/failure"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 // checkTimeToCommit returns failure.ErrRetryable if a Commit would probably have no outcome

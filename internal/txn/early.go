@@ -5,19 +5,19 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/background"
-	"github.com/nuvola-fleet/ledger/internal/combine"
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
 )
 
 // earlyCommit is a Commit that was posted before the attempt's only Prewrite. A
 // combiner applies it if, and only if, it reads a successful result under
 // prewriteID. That Prewrite must therefore leave no check to its sender.
 type earlyCommit struct {
-	posting    *combine.Posting
+	posting    *outbox.Posting
 	prewriteID uint64
 	// hot is the part in the Commit, and rest the items of the Prewrite.
 	hot  *part

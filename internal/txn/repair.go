@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/head"
-	"github.com/nuvola-fleet/ledger/internal/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 const (

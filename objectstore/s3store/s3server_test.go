@@ -10,7 +10,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
-	"github.com/nuvola-fleet/ledger/internal/testserver"
+	"github.com/nuvola-fleet/ledger/internal/lab/testserver"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/conformance"
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"

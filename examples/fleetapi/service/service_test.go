@@ -18,7 +18,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
-	_ "github.com/nuvola-fleet/ledger/internal/racetest"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )

@@ -1,0 +1,71 @@
+package jsonl
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"testing/iotest"
+
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+)
+
+func readKeys(input io.Reader) (keys []string, err error) {
+	type line struct{ Key string }
+	err = ReadLines(input, func(decoded *line) error {
+		keys = append(keys, decoded.Key)
+		return nil
+	})
+	return keys, err
+}
+
+func TestReadLinesAcceptsOrdinaryFiles(t *testing.T) {
+	const clean = `{"key":"é"}` + "\n" + `{"key":"\ud83d\ude00\\ud800"}` + "\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, input := range map[string]string{
+		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": utf16, "no final newline": strings.TrimSpace(clean),
+		"CRLF and blank lines": "\r\n" + strings.ReplaceAll(clean, "\n", " \r\n\t\r\n"), "upper case": strings.ReplaceAll(clean, "key", "KEY"),
+	} {
+		if keys, err := readKeys(strings.NewReader(input)); err != nil || !slices.Equal(keys, []string{"é", `😀\ud800`}) {
+			t.Errorf("%s: keys=%q err=%v", name, keys, err)
+		}
+	}
+}
+
+func TestReadLinesNamesBadLine(t *testing.T) {
+	for _, text := range []string{
+		`{"key":"a"`, `{"key":"a"},`, `{"key":"a"}{"key":"b"}`, `{"key":1}`, `{"kye":"a"}`, `null`, `[{"key":"a"}]`,
+		"{\"key\":\"\xe9\"}", `{"key":"\ud800"}`, `{"key":"\uDC00\uD800"}`,
+		`{"key":"a","key":"b"}`, `{"key":null, "KEY":"b"}`, `{"key":"a","k\u0065y":"a"}`,
+	} {
+		if _, err := readKeys(strings.NewReader("{}\n\n" + text)); !errors.Is(err, failure.ErrInvalidArgument) || !strings.HasPrefix(err.Error(), "line 3: ") {
+			t.Errorf("text=%q: err=%v, expected ErrInvalidArgument in line 3", text, err)
+		}
+	}
+	if _, err := readKeys(strings.NewReader("{}\n" + strings.Repeat("x", maxLineSize+1))); !errors.Is(err, failure.ErrTooLarge) || !strings.HasPrefix(err.Error(), "line 2: ") {
+		t.Errorf("err=%v, expected ErrTooLarge in line 2", err)
+	}
+}
+
+func TestReadLinesReportsReadErrorInsteadOfPartialLine(t *testing.T) {
+	if _, err := readKeys(io.MultiReader(strings.NewReader(`{"key":"a`), iotest.ErrReader(io.ErrClosedPipe))); !errors.Is(err, io.ErrClosedPipe) {
+		t.Fatalf("err=%v, expected the read error", err)
+	}
+}
+
+func TestReadLinesFindsNoRepeatedFieldInsideValues(t *testing.T) {
+	type line struct {
+		Key    string
+		Nested struct{ Key string }
+	}
+	const text = `{"key":"\"key\":}\\", "nested" : {"key":"{"}}`
+	if err := ReadLines(strings.NewReader(text), func(*line) error { return nil }); err != nil {
+		t.Fatalf("text=%s: %v", text, err)
+	}
+}

@@ -1,0 +1,49 @@
+package outbox
+
+import (
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// content is an outbox or, without entries, a lease.
+type content struct {
+	// owner is an instance ID, or 0 if the object is free.
+	owner uint64
+	// nonce keeps a body from repeating.
+	nonce, wallTime uint64
+	entries         []entry
+}
+
+// entry is a posted request. An owner's serial numbers ascend.
+type entry struct {
+	serial  uint64
+	request *head.Request
+}
+
+func (s *Service) encodeContent(kind codec.Kind, owner uint64, entries []entry) []byte {
+	var e codec.Encoder
+	e.PutUint(owner)
+	e.PutUint(s.Settings.GetRandom())
+	e.PutUint(s.GetHintMicros())
+	codec.PutList(&e, entries, func(e *codec.Encoder, posted entry) {
+		e.PutUint(posted.serial)
+		head.PutRequest(e, posted.request)
+	})
+	return codec.SealEnvelope(kind, e.Bytes)
+}
+
+// decodeContent returns a free object for a body that it cannot read. Outboxes
+// and leases hold nothing that their owners do not send again.
+func decodeContent(kind codec.Kind, body []byte) content {
+	d, err := codec.OpenEnvelope(kind, body)
+	if err != nil {
+		return content{}
+	}
+	decoded := content{d.GetUint(), d.GetUint(), d.GetUint(), codec.GetList(d, func(d *codec.Decoder) entry {
+		return entry{d.GetUint(), head.GetRequest(d)}
+	})}
+	if d.FinishDecoding() != nil {
+		return content{}
+	}
+	return decoded
+}

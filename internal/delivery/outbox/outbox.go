@@ -1,0 +1,219 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// slotExpiry is the age of its last PUT at which a slot counts as free.
+	slotExpiry    = 5 * time.Minute
+	outboxTimeout = 5 * time.Second
+	// maxProbeRounds is the count of rounds after which an instance takes the least recently used slot that it saw.
+	maxProbeRounds = 4
+)
+
+// probeBounds lists, per probe, the bound of a random slot. Low slots are
+// preferred, which keeps a LIST short, and all slots fit in one LIST page.
+var probeBounds = [...]uint64{8, 32, 128, 512, 1000, 1000, 1000}
+
+// wideProbeCount is the count of probeBounds that cover all slots.
+const wideProbeCount = 3
+
+// outbox is the instance's outbox in one group.
+type outbox struct {
+	postings   []*Posting
+	lastSerial uint64
+	isDirty    bool
+	isWriting  bool
+	// name and eTag belong to the goroutine that writes. name is empty without a slot.
+	name string
+	eTag objectstore.ETag
+	// number is that of the slot. hasLostSlot means that another instance has taken one. Both belong to the same goroutine.
+	number      uint64
+	hasLostSlot bool
+	// hasSlot is a copy of name != "" for the other goroutines.
+	hasSlot bool
+}
+
+// Posting is a request in an outbox.
+type Posting struct {
+	entry
+	group    *group
+	PostedAt time.Time
+}
+
+// GetGroup returns the group of the outbox.
+func (p *Posting) GetGroup() uint64 { return p.group.number }
+
+// WithdrawRequest leaves the request out of later versions of the outbox. It may still be applied.
+func (p *Posting) WithdrawRequest() {
+	p.group.updateState(func() {
+		p.group.outbox.postings = slices.DeleteFunc(p.group.outbox.postings, func(other *Posting) bool { return other == p })
+	})
+}
+
+// PostRequests adds requests to the outbox of a group, and makes sure that the group has a combiner.
+func (s *Service) PostRequests(number uint64, requests []*head.Request) []*Posting {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.hasPosted.Store(true)
+	g, postings := s.getGroupLocked(number), make([]*Posting, len(requests))
+	for index, request := range requests {
+		s.Telemetry.CountEvent(telemetry.CombinePosted)
+		g.outbox.lastSerial++
+		postings[index] = &Posting{entry{g.outbox.lastSerial, request}, g, time.Now()}
+	}
+	g.outbox.postings, g.outbox.isDirty = append(g.outbox.postings, postings...), true
+	g.startWritingLocked()
+	if !g.isWatching {
+		g.isWatching = true
+		s.Tasks.StartGoroutine(g.watchLease)
+	}
+	return postings
+}
+
+// PrepareOutbox finds a slot ahead of the first posting.
+func (s *Service) PrepareOutbox(number uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if g := s.getGroupLocked(number); !g.outbox.hasSlot && g.role == nil {
+		g.startWritingLocked()
+	}
+}
+
+// NoticeGroup is PrepareOutbox for a group that the instance has only seen in a
+// head. It does nothing until the instance has posted, since that may never write.
+func (s *Service) NoticeGroup(number uint64) {
+	if s.hasPosted.Load() {
+		s.PrepareOutbox(number)
+	}
+}
+
+func (g *group) startWritingLocked() {
+	if !g.outbox.isWriting {
+		g.outbox.isWriting = true
+		g.Tasks.StartGoroutine(g.writeOutbox)
+	}
+}
+
+// writeOutbox keeps one PUT in flight until the stored outbox has every posting.
+func (g *group) writeOutbox(ctx context.Context) {
+	for isDone := false; !isDone; {
+		stepContext, cancel := context.WithTimeout(ctx, outboxTimeout)
+		err := g.writeOutboxOnce(stepContext)
+		if err != nil {
+			g.logFailure(stepContext, "write outbox", err) // Senders post again.
+		}
+		cancel()
+		g.updateState(func() {
+			isDone = err != nil || !g.outbox.isDirty
+			g.outbox.isWriting, g.outbox.hasSlot = !isDone, g.outbox.name != ""
+		})
+	}
+}
+
+func (g *group) writeOutboxOnce(ctx context.Context) error {
+	box := &g.outbox
+	isNew := box.name == ""
+	if isNew {
+		if err := g.findSlot(ctx); err != nil {
+			return err
+		}
+	}
+	var entries []entry
+	g.updateState(func() {
+		for _, posting := range box.postings {
+			entries = append(entries, posting.entry)
+		}
+		box.isDirty = false
+	})
+	if len(entries) == 0 && !isNew { // An empty outbox keeps others from choosing the slot.
+		return nil
+	}
+	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)
+	current, isOwn, err := g.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
+	if err != nil {
+		if ctx.Err() == nil {
+			box.name = ""
+		}
+		return err
+	}
+	if box.eTag = current.ETag; !isOwn {
+		if decodeContent(codec.KindOutbox, current.Body).owner != g.instanceID {
+			box.name, box.hasLostSlot = "", true
+		}
+		g.updateState(func() { box.isDirty = true })
+	} else if number := box.number; isNew {
+		g.ownedSlot.Store(&number)
+	}
+	return nil
+}
+
+type slot struct {
+	number uint64
+	name   string
+	eTag   objectstore.ETag
+	// wallTime is that of the slot's last PUT, or 0.
+	wallTime uint64
+}
+
+// selectProbes returns the slots to probe. Hundreds of instances enter a new group at
+// once, and would all race for the low slots. So an instance first tries the slot that
+// it has in another group, and after a lost race only draws from all slots.
+func (g *group) selectProbes(round int) (slots []slot) {
+	bounds, owned := probeBounds[:], g.ownedSlot.Load()
+	if owned != nil && round == 0 && !g.outbox.hasLostSlot {
+		return []slot{{number: *owned}}
+	}
+	if owned != nil || g.outbox.hasLostSlot {
+		bounds = bounds[len(bounds)-wideProbeCount:]
+	}
+	for _, bound := range bounds {
+		slots = append(slots, slot{number: g.Settings.GetRandom() % bound})
+	}
+	return slots
+}
+
+// findSlot probes random slots in parallel and takes the first free one. If two
+// instances take the same slot, the one whose PUT fails looks again.
+func (g *group) findSlot(ctx context.Context) error {
+	var seen []slot
+	for round := range maxProbeRounds {
+		slots := g.selectProbes(round)
+		for index := range slots {
+			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), slots[index].number)
+		}
+		err := background.RunParallel(ctx, len(slots), func(ctx context.Context, index int) error {
+			object, err := g.GetObject(ctx, slots[index].name, objectstore.NoETag)
+			if errors.Is(err, objectstore.ErrNotFound) {
+				return nil
+			}
+			slots[index].eTag, slots[index].wallTime = object.ETag, decodeContent(codec.KindOutbox, object.Body).wallTime
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		expiredAt := g.GetHintMicros() - min(g.GetHintMicros(), uint64(slotExpiry.Microseconds()))
+		if index := slices.IndexFunc(slots, func(s slot) bool { return s.wallTime <= expiredAt }); index >= 0 {
+			seen = slots[index : index+1]
+			break
+		}
+		seen = append(seen, slots...)
+	}
+	oldest := slices.MinFunc(seen, func(first, second slot) int { return cmp.Compare(first.wallTime, second.wallTime) })
+	g.outbox.number, g.outbox.name, g.outbox.eTag = oldest.number, oldest.name, oldest.eTag
+	return nil
+}

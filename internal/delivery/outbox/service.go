@@ -1,0 +1,120 @@
+// Package outbox carries requests for hot heads to the one instance that writes
+// them (flat combining), through the store alone.
+//
+// A hot head names a group. Each instance has one outbox object per group. The
+// group's combiner lists the outboxes, reads the changed ones and applies their
+// requests. Writers find their results in the head.
+//
+// All of this may lose, repeat or delay a request, and two instances may both act
+// as a group's combiner. That costs time only: safety comes from head.ApplyRequest.
+package outbox
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// Sink queues other instances' requests, in order. Heads read before roleStartedAt are probably stale.
+type Sink func(ctx context.Context, requests []*head.Request, roleStartedAt time.Time)
+
+// Service is one instance's outboxes and combiner roles.
+type Service struct {
+	*storeio.Client
+	names      storeio.Names
+	instanceID uint64
+	sink       Sink
+	// onChange is called when a group's Route may have changed.
+	onChange  func()
+	hasPosted atomic.Bool
+	// ownedSlot is the slot that the instance last wrote in any group, or nil.
+	ownedSlot atomic.Pointer[uint64]
+
+	mutex  sync.Mutex
+	groups map[uint64]*group
+	// starvedAt is when the instance last resigned for lack of CPU.
+	starvedAt time.Time
+}
+
+// group is the instance's state for one combiner group. Service.mutex guards it.
+type group struct {
+	*Service
+	number uint64
+	outbox outbox
+	// role is set while this instance is the combiner.
+	role       *role
+	isWatching bool
+	// unservedAt is when an instance that declines the role last found no combiner.
+	unservedAt time.Time
+}
+
+// NewService returns a Service. It sends no request until something is posted.
+func NewService(client *storeio.Client, names storeio.Names, sink Sink, onChange func()) *Service {
+	return &Service{Client: client, names: names, instanceID: client.Settings.GetRandom() | 1, sink: sink, onChange: onChange, groups: map[uint64]*group{}}
+}
+
+func (s *Service) getGroupLocked(number uint64) *group {
+	g := s.groups[number]
+	if g == nil {
+		g = &group{Service: s, number: number}
+		s.groups[number] = g
+	}
+	return g
+}
+
+// Route is how a request reaches the heads of a group.
+type Route int
+
+// Routes.
+const (
+	// RouteOutbox means that another instance is, or may be, the combiner.
+	RouteOutbox Route = iota
+	// RouteCombiner means that this instance is the combiner.
+	RouteCombiner
+	// RouteUnserved means that there is no combiner and this instance will not become it.
+	RouteUnserved
+)
+
+const unservedMemory = 500 * time.Millisecond
+
+// GetRoute returns the current route for a group.
+func (s *Service) GetRoute(number uint64) Route {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	switch g := s.getGroupLocked(number); {
+	case g.role != nil:
+		return RouteCombiner
+	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < unservedMemory:
+		return RouteUnserved
+	}
+	return RouteOutbox
+}
+
+// IsCombiner reports whether this instance is the combiner of any group.
+func (s *Service) IsCombiner() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, g := range s.groups {
+		if g.role != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Service) updateState(change func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	change()
+}
+
+// logFailure reports an error after which writers fall back to their own PUTs.
+func (g *group) logFailure(ctx context.Context, step string, err error) {
+	if ctx.Err() == nil {
+		g.Settings.Logger.WarnContext(ctx, "ledger: combining failed", "step", step, "group", g.number, "error", err)
+	}
+}

@@ -1,0 +1,77 @@
+// Package codec implements the versioned, checksummed envelope of every stored
+// object, and the primitive encodings inside it.
+package codec
+
+import (
+	"encoding/binary"
+	"fmt"
+	"hash/crc32"
+	"unsafe"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+)
+
+// Kind identifies the type of an envelope's payload.
+type Kind byte
+
+// Payload types.
+const (
+	KindDescriptor    Kind = 'D'
+	KindDirectoryPage Kind = 'P'
+	KindHead          Kind = 'H'
+	KindNode          Kind = 'N'
+	KindValue         Kind = 'V'
+	KindReclaimed     Kind = 'X'
+	KindOutbox        Kind = 'O'
+	KindLease         Kind = 'L'
+	KindProbe         Kind = 'B'
+	KindImport        Kind = 'I'
+	KindCursor        Kind = 'C'
+	KindToken         Kind = 'T'
+)
+
+const (
+	// FormatVersion is the version that this release writes, and the highest that it reads.
+	FormatVersion = 1
+	// MaxPayloadSize bounds the memory that decompression allocates.
+	MaxPayloadSize = 64 << 20
+
+	magic        = "LG"
+	headerSize   = len(magic) + 2
+	checksumSize = 4
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+// SealEnvelope returns magic, version, kind, the compressed payload and a CRC-32C of all four.
+func SealEnvelope(kind Kind, payload []byte) []byte {
+	body := append(make([]byte, 0, len(payload)*3/4+minCompressedSize), magic...)
+	body = appendCompressed(append(body, FormatVersion, byte(kind)), payload)
+	return binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, checksumTable))
+}
+
+// OpenEnvelope verifies body and returns a Decoder for its payload. The error is
+// ErrCorrupt, ErrNewerFormat or, if a node or value was expected, ErrReclaimed.
+func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
+	end := len(body) - checksumSize
+	if end < headerSize || string(body[:len(magic)]) != magic {
+		return nil, fmt.Errorf("%w: %d bytes without an envelope header", failure.ErrCorrupt, len(body))
+	}
+	if crc32.Checksum(body[:end], checksumTable) != binary.LittleEndian.Uint32(body[end:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch", failure.ErrCorrupt)
+	}
+	switch version, kind := body[2], Kind(body[3]); {
+	case version > FormatVersion:
+		return nil, fmt.Errorf("%w: version %d, this release reads up to %d", failure.ErrNewerFormat, version, FormatVersion)
+	case kind == KindReclaimed && (expectedKind == KindNode || expectedKind == KindValue):
+		return nil, failure.ErrReclaimed
+	case kind != expectedKind || version == 0:
+		return nil, fmt.Errorf("%w: kind %q version %d, expected kind %q", failure.ErrCorrupt, kind, version, expectedKind)
+	}
+	payload, err := decompressPayload(body[headerSize:end])
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", failure.ErrCorrupt, err)
+	}
+	// payload has no other reference, so it is immutable from here on.
+	return NewDecoder(unsafe.String(unsafe.SliceData(payload), len(payload))), nil
+}

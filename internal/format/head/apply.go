@@ -1,0 +1,286 @@
+package head
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// Environment is the input of ApplyRequest besides the head and the request.
+type Environment struct {
+	// Nodes must not block. Any error that it returns gives CodeNeedsNodes.
+	Nodes    tree.Source
+	Settings *config.Config
+	// WallTime goes into hints only.
+	WallTime uint64
+}
+
+// FindOutcome returns what h says about r without applying it. It returns
+// CodeNotApplied if r still has to be applied.
+func (h *Head) FindOutcome(r *Request) Outcome {
+	if !h.Keys.ContainsKey(r.RoutingKey) || h.refusesRequest(r) {
+		return Outcome{Code: CodeWrongRange}
+	}
+	switch r.Kind {
+	case KindCommit, KindAbort, KindHold:
+		status := h.findStatus(r.Owner.Attempt)
+		if status != nil && (status.State != StatePending || r.Kind == KindHold) {
+			return Outcome{Code: CodeDone, Status: *status, Rejection: status.Rejection}
+		}
+		if status == nil && r.Owner.BaseRevision < h.LowWatermark {
+			return Outcome{Code: CodeBelowWatermark}
+		}
+	case KindPrewrite, KindInstallFlush, KindSplit, KindAbsorb:
+		if result := h.FindResult(r.ID); result != nil {
+			return Outcome{Code: CodeDone, MinTimestamp: result.MinTimestamp, Rejection: result.Rejection}
+		}
+		if r.BaseRevision < h.LowWatermark {
+			return Outcome{Code: CodeBelowWatermark}
+		}
+	default:
+		if h.isSatisfied(r) {
+			return Outcome{Code: CodeDone}
+		}
+	}
+	if r.Kind == KindPrewrite || r.Kind == KindCommit {
+		if !h.Keys.ContainsRange(r.Span) {
+			return Outcome{Code: CodeWrongRange}
+		}
+		if blocker := h.findBlocker(r); blocker != nil {
+			return Outcome{Code: CodeBlocked, Blocker: blocker.Owner}
+		}
+	}
+	return Outcome{}
+}
+
+// isSatisfied reports whether a request that is idempotent by itself, and so
+// needs neither a result nor the watermark, would change nothing.
+func (h *Head) isSatisfied(r *Request) bool {
+	switch r.Kind {
+	case KindResolve:
+		in := h.FindIntent(r.Status.ID)
+		return in == nil || in.Attempt != r.Status.Attempt
+	case KindAdvanceClock:
+		return h.Clock >= r.MinTimestamp
+	case KindRaiseFence:
+		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence.Prefix) < fence.Version })
+	case KindFreeze:
+		return !h.acceptsFreeze(r)
+	default:
+		return !h.needsCleanUp(r.Edit)
+	}
+}
+
+// ApplyRequest applies r to h, which must come from MakeNextRevision. If it
+// reports a change, the outcome holds only once h is stored.
+func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Environment) (outcome Outcome, changed bool) {
+	if outcome = h.FindOutcome(r); outcome.Code != CodeNotApplied {
+		return outcome, false
+	}
+	outcome.Code = CodeDone
+	switch r.Kind {
+	case KindPrewrite:
+		outcome = h.applyPrewrite(ctx, r, environment)
+	case KindCommit:
+		outcome = h.applyCommit(ctx, r, environment)
+	case KindAbort:
+		outcome.Status = Status{Attempt: r.Owner.Attempt, State: StateAborted}
+		h.finishAttempt(outcome.Status)
+	case KindHold:
+		outcome.Status = Status{Attempt: r.Owner.Attempt, Timestamp: environment.WallTime}
+		h.setStatus(outcome.Status)
+	case KindResolve:
+		h.resolveIntent(r.Status)
+	case KindAdvanceClock:
+		h.Clock = max(r.MinTimestamp, r.Timestamp)
+		if h.Load.IsShared() {
+			h.Load.addSharedScore(1)
+		}
+	case KindRaiseFence:
+		h.raiseFences(r.Fences)
+	case KindFreeze:
+		h.Phase, h.Clock = PhaseFrozen, max(h.Clock, r.Timestamp)
+	case KindInstallFlush, KindSplit, KindAbsorb:
+		outcome.Rejection = h.applyEdit(r, environment)
+	case KindCleanUp, kindCount:
+		h.cleanUp(r.Edit)
+		h.Load.releaseClaim()
+	}
+	return outcome, outcome.Code == CodeDone
+}
+
+func (h *Head) applyPrewrite(ctx context.Context, r *Request, environment *Environment) Outcome {
+	writes, outcome := h.evaluateRequest(ctx, r, environment)
+	if outcome.Code != CodeDone {
+		return outcome
+	}
+	if len(writes) > 0 && h.HasWritesOf(r.Owner.ID) {
+		outcome.Rejection = Rejection{Reason: ReasonSecondPrewrite}
+	}
+	if outcome.Rejection.Reason == ReasonNone {
+		locks := slices.Clip(r.Locks)
+		for _, read := range r.Reads {
+			locks = append(locks, Lock{Keys: read.Keys})
+		}
+		h.recordLoad(r, environment)
+		h.placeIntent(r.Owner, writes, locks)
+		outcome.MinTimestamp = h.Clock + 1
+	}
+	h.Results = append(h.Results, Result{r.ID, r.BaseRevision, outcome.MinTimestamp, outcome.Rejection})
+	return outcome
+}
+
+func (h *Head) applyCommit(ctx context.Context, r *Request, environment *Environment) Outcome {
+	writes, outcome := h.evaluateRequest(ctx, r, environment)
+	if outcome.Code != CodeDone {
+		return outcome
+	}
+	timestamp := max(min(r.Timestamp, r.MaxTimestamp), r.MinTimestamp, h.Clock+1)
+	if outcome.Rejection.Reason == ReasonNone && timestamp > r.MaxTimestamp {
+		outcome.Rejection.Reason = ReasonTimestampBound
+	}
+	if outcome.Rejection.Reason == ReasonNone && !r.IsAppendOrdered && slices.ContainsFunc(r.Writes, func(w Write) bool {
+		return w.Operation == OperationAppend && len(h.GetRemoteAppenders(w.Key, r.Owner.ID)) > 0
+	}) {
+		outcome.Rejection.Reason = ReasonAppendOrder
+	}
+	outcome.Status = Status{Attempt: r.Owner.Attempt, State: StateAborted, Rejection: outcome.Rejection}
+	if outcome.Rejection.Reason == ReasonNone {
+		outcome.Status.State, outcome.Status.Timestamp = StateCommitted, timestamp
+		h.recordLoad(r, environment)
+		h.addVersions(writes, outcome.Status)
+		if h.Load.IsShared() {
+			// Transactions that read this version without a lock must fit between it and the clock.
+			h.Clock += sharedClockHeadroom
+		}
+	}
+	h.finishAttempt(outcome.Status)
+	return outcome
+}
+
+// finishAttempt records a final status and resolves the attempt's intent in this head.
+func (h *Head) finishAttempt(status Status) {
+	h.setStatus(status)
+	h.resolveIntent(status)
+}
+
+// evaluateRequest checks the fences, reads and conditions of r, in that order,
+// and computes the values to write. It continues past a missing node, so that
+// one round of fetches serves all keys.
+func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Environment) ([]TentativeWrite, Outcome) {
+	if r.Prerequisite.RequestID != 0 || slices.ContainsFunc(r.Writes, func(w Write) bool {
+		return w.Operation == OperationMerge && environment.Settings.MergeFunctions[w.Merge] == nil
+	}) {
+		return nil, Outcome{Code: CodeUnsupported}
+	}
+	if h.IsOverloaded(r, environment.Settings) {
+		return nil, Outcome{Code: CodeOverloaded}
+	}
+	if fence, violated := h.FindViolatedFence(r.Fences); violated {
+		return nil, Outcome{Code: CodeDone, Rejection: Rejection{Reason: ReasonFenced, Key: fence.Prefix}}
+	}
+	needsNodes := false
+	for _, read := range r.Reads {
+		changed, err := h.HasChanged(ctx, environment.Nodes, read)
+		if needsNodes = needsNodes || err != nil; changed {
+			return nil, Outcome{Code: CodeDone, Rejection: Rejection{Reason: ReasonStaleRead, Key: read.Keys.Start}}
+		}
+	}
+	var writes []TentativeWrite
+	var firstRejection Rejection
+	for rest := r.Writes; len(rest) > 0; {
+		count := CountWritesToKey(rest)
+		write, rejection, err := h.evaluateKey(ctx, r, rest[:count], environment)
+		needsNodes, writes, rest = needsNodes || err != nil, append(writes, write), rest[count:]
+		if firstRejection.Reason == ReasonNone {
+			firstRejection = rejection
+		}
+	}
+	if needsNodes {
+		return nil, Outcome{Code: CodeNeedsNodes}
+	}
+	return writes, Outcome{Code: CodeDone, Rejection: firstRejection}
+}
+
+// maxLockSize is the size of other attempts' locks at which a head refuses prewrites.
+const maxLockSize = 4 << 20
+
+// IsOverloaded reports whether h is too large to take the writes and locks of r.
+func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
+	return len(r.Writes) > 0 && h.GetWriteSize() > settings.MaxHeadSize || r.Kind == KindPrewrite && h.getLockSize(r.Owner.ID) > maxLockSize
+}
+
+func (h *Head) getLockSize(excluded tree.TransactionID) (size int) {
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != excluded {
+			for _, lock := range in.Locks {
+				size += len(lock.Keys.Start) + len(lock.Keys.End)
+			}
+		}
+	}
+	return size
+}
+
+// CountWritesToKey returns the count of leading writes that make one version.
+func CountWritesToKey(writes []Write) int {
+	count := 1
+	for count < len(writes) && writes[count].Key == writes[0].Key &&
+		writes[0].Operation != OperationAppend && writes[count].Operation != OperationAppend {
+		count++
+	}
+	return count
+}
+
+// evaluateKey evaluates all writes of r to one key. A Prewrite checks a leading
+// insert against the buffer only. Its sender checks the tree afterwards, while
+// the intent keeps the key from changing.
+func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, environment *Environment) (TentativeWrite, Rejection, error) {
+	first := &writes[0]
+	entry, found := h.FindBufferedVersion(first.Key)
+	if !found && !first.IsUnconditional() && (r.Kind != KindPrewrite || first.Operation != OperationInsert) {
+		var err error
+		if entry, found, err = h.FindVersion(ctx, environment.Nodes, first.Key); err != nil {
+			return TentativeWrite{}, Rejection{}, err
+		}
+	}
+	value := AbsentValue
+	if found {
+		value = Value{entry.Value, entry.Flags}
+	}
+	for index := range writes {
+		var rejection Rejection
+		if value, rejection = EvaluateWrite(&writes[index], value, environment.Settings.MergeFunctions); rejection.Reason != ReasonNone {
+			return TentativeWrite{}, rejection, nil
+		}
+	}
+	if r.hasReadOf(first.Key) {
+		value.Flags |= FlagReadModifyWrite
+	}
+	return TentativeWrite{
+		Key: first.Key, Value: value.Bytes, Flags: value.Flags, Sequence: first.Sequence,
+		IsAppend:    first.Operation == OperationAppend,
+		IsStackable: r.IsStackable && first.IsUnconditional(),
+	}, Rejection{}, nil
+}
+
+func (r *Request) hasReadOf(key string) bool {
+	return slices.ContainsFunc(r.Reads, func(read Read) bool { return read.Keys.ContainsKey(key) })
+}
+
+func (h *Head) getFenceVersion(prefix string) uint64 {
+	for _, fence := range h.Fences {
+		if fence.Prefix == prefix {
+			return fence.Version
+		}
+	}
+	return 0
+}
+
+func (h *Head) raiseFences(fences []Fence) {
+	for _, fence := range fences {
+		fence.Version = max(fence.Version, h.getFenceVersion(fence.Prefix))
+		h.Fences = append(slices.DeleteFunc(h.Fences, func(other Fence) bool { return other.Prefix == fence.Prefix }), fence)
+	}
+}

@@ -1,0 +1,228 @@
+package head
+
+import (
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// getNumbers lists the numeric fields of h in stored order.
+func (h *Head) getNumbers() [22]*uint64 {
+	load := &h.Load
+	return [...]*uint64{
+		&h.Revision, &h.LowWatermark, &h.Clock, &h.MaxCommitTimestamp, &h.TreeVersion, &h.FlushedStatusBound, &h.SweptRevision,
+		&load.MeanInterval, &load.UpdatedAt, &load.ConflictScore, &load.SharedScore, &load.Group, &load.LastGroup,
+		&load.SampledAt, &load.RequestCount, &load.InsertCount, &load.Countdown, &load.Generation, &load.ParentRate,
+		&load.ClaimedAt, &load.ClaimRevision, &load.ClaimCount,
+	}
+}
+
+// EncodeHead returns the stored form of h.
+func EncodeHead(h *Head) []byte {
+	e := &codec.Encoder{Bytes: make([]byte, 0, h.GetWriteSize()+64*len(h.Statuses)+4096)}
+	e.PutRange(h.Keys)
+	e.PutString(h.OriginalEnd)
+	e.PutString(h.Parent)
+	e.PutByte(byte(h.Phase))
+	e.PutString(h.Absorber)
+	e.PutBool(h.HasAbsorbed)
+	e.PutBool(h.HasFrozenNeighbor)
+	for _, number := range h.getNumbers() {
+		e.PutUint(*number)
+	}
+	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
+		e.PutString(link.Start)
+		e.PutString(link.InitialState)
+	})
+	codec.PutList(e, h.Checkpoints, func(e *codec.Encoder, checkpoint Checkpoint) {
+		e.PutDelta(checkpoint.Revision, h.Revision)
+		e.PutDelta(checkpoint.WallTime, h.Load.UpdatedAt)
+	})
+	codec.PutList(e, h.Intents, putIntent)
+	codec.PutList(e, h.Results, func(e *codec.Encoder, result Result) {
+		e.PutUint(result.RequestID)
+		e.PutDelta(result.BaseRevision, h.Revision)
+		e.PutDelta(result.MinTimestamp, h.Clock)
+		putRejection(e, result.Rejection)
+	})
+	codec.PutList(e, h.Statuses, func(e *codec.Encoder, status Status) { putStatus(e, status, h.Clock) })
+	codec.PutList(e, h.Fences, putFence)
+	codec.PutList(e, h.Garbage, func(e *codec.Encoder, garbage Garbage) {
+		tree.PutObjectID(e, garbage.ID)
+		e.PutDelta(garbage.WallTime, h.Load.UpdatedAt)
+	})
+	codec.PutList(e, h.Load.Samples, (*codec.Encoder).PutRange)
+	tree.PutRoot(e, h.LiveRoot)
+	tree.PutRoot(e, h.HistoryRoot)
+	tree.PutEntries(e, h.Live)
+	tree.PutEntries(e, h.History)
+	return codec.SealEnvelope(codec.KindHead, e.Bytes)
+}
+
+// DecodeHead reads what EncodeHead wrote for the head that starts at start. It
+// also returns an estimate of the head's memory size.
+func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) {
+	d, err := codec.OpenEnvelope(codec.KindHead, body)
+	if err != nil {
+		return nil, 0, err
+	}
+	payloadSize := d.GetRemainingSize()
+	h = &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
+	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
+	for _, number := range h.getNumbers() {
+		*number = d.GetUint()
+	}
+	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
+	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {
+		return Checkpoint{d.GetDelta(h.Revision), d.GetDelta(h.Load.UpdatedAt)}
+	})
+	h.Intents = codec.GetList(d, getIntent)
+	h.Results = codec.GetList(d, func(d *codec.Decoder) Result {
+		return Result{d.GetUint(), d.GetDelta(h.Revision), d.GetDelta(h.Clock), getRejection(d)}
+	})
+	h.Statuses = codec.GetList(d, func(d *codec.Decoder) Status { return getStatus(d, h.Clock) })
+	h.Fences = codec.GetList(d, getFence)
+	h.Garbage = codec.GetList(d, func(d *codec.Decoder) Garbage {
+		return Garbage{tree.GetObjectID(d), d.GetDelta(h.Load.UpdatedAt)}
+	})
+	h.Load.Samples = codec.GetList(d, (*codec.Decoder).GetRange)
+	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)
+	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
+	if h.Keys.Start != start || h.Keys.IsEmpty() {
+		d.RecordError("the key range belongs to another head")
+	}
+	if h.Phase > PhaseForwarding || !h.IsActive() && h.Absorber >= start {
+		d.RecordError("invalid merge phase")
+	}
+	if err := d.FinishDecoding(); err != nil {
+		return nil, 0, err
+	}
+	const recordSize, fixedSize = 96, 2048
+	return h, payloadSize + recordSize*(len(h.Live)+len(h.History)+len(h.Statuses)+len(h.Results)) + fixedSize, nil
+}
+
+// DecodeAnyHead is DecodeHead for a head whose start key is not known.
+func DecodeAnyHead(body []byte) (*Head, error) {
+	d, err := codec.OpenEnvelope(codec.KindHead, body)
+	if err != nil {
+		return nil, err
+	}
+	h, _, err := DecodeHead(d.GetRange().Start, body)
+	return h, err
+}
+
+// PutTransactionID appends id.
+func PutTransactionID(e *codec.Encoder, id tree.TransactionID) { e.PutFixed(id[:]) }
+
+// GetTransactionID reads what PutTransactionID wrote.
+func GetTransactionID(d *codec.Decoder) (id tree.TransactionID) {
+	d.GetFixed(id[:])
+	return id
+}
+
+// PutAttempt appends attempt.
+func PutAttempt(e *codec.Encoder, attempt Attempt) {
+	PutTransactionID(e, attempt.ID)
+	e.PutString(attempt.PrimaryKey)
+	e.PutUint(attempt.BaseRevision)
+}
+
+// GetAttempt reads what PutAttempt wrote.
+func GetAttempt(d *codec.Decoder) Attempt {
+	return Attempt{GetTransactionID(d), d.GetString(), d.GetUint()}
+}
+
+func putRejection(e *codec.Encoder, rejection Rejection) {
+	e.PutByte(byte(rejection.Reason))
+	if rejection.Reason != ReasonNone {
+		e.PutString(rejection.Key)
+		e.PutString(rejection.Message)
+	}
+}
+
+func getRejection(d *codec.Decoder) (rejection Rejection) {
+	if rejection.Reason = Reason(d.GetByte()); rejection.Reason != ReasonNone {
+		rejection.Key, rejection.Message = d.GetString(), d.GetString()
+	}
+	return rejection
+}
+
+func putStatus(e *codec.Encoder, status Status, clock uint64) {
+	PutAttempt(e, status.Attempt)
+	e.PutByte(byte(status.State))
+	putRejection(e, status.Rejection)
+	e.PutDelta(status.Timestamp, clock)
+}
+
+func getStatus(d *codec.Decoder, clock uint64) Status {
+	status := Status{Attempt: GetAttempt(d), State: State(d.GetByte()), Rejection: getRejection(d), Timestamp: d.GetDelta(clock)}
+	if status.State > StateAborted {
+		d.RecordError("unknown transaction state")
+	}
+	return status
+}
+
+func putFence(e *codec.Encoder, fence Fence) {
+	e.PutString(fence.Prefix)
+	e.PutUint(fence.Version)
+}
+
+func getFence(d *codec.Decoder) Fence { return Fence{d.GetString(), d.GetUint()} }
+
+func putLock(e *codec.Encoder, lock Lock) {
+	e.PutRange(lock.Keys)
+	e.PutBool(lock.IsExclusive)
+	e.PutBool(lock.IsAdvisory)
+}
+
+func getLock(d *codec.Decoder) Lock { return Lock{d.GetRange(), d.GetBool(), d.GetBool()} }
+
+func putRead(e *codec.Encoder, read Read) {
+	e.PutRange(read.Keys)
+	e.PutUint(read.Revision)
+	codec.PutList(e, read.Observed, PutTransactionID)
+	e.PutBool(read.IsChained)
+}
+
+func getRead(d *codec.Decoder) Read {
+	return Read{d.GetRange(), d.GetUint(), codec.GetList(d, GetTransactionID), d.GetBool()}
+}
+
+func putOwner(e *codec.Encoder, owner Owner) {
+	PutAttempt(e, owner.Attempt)
+	e.PutUint(owner.Priority)
+	e.PutDelta(owner.CreatedAt, owner.Priority)
+	e.PutUint(owner.Expiry)
+	codec.PutList(e, owner.Participants, (*codec.Encoder).PutString)
+	codec.PutList(e, owner.UnlockedReads, putRead)
+}
+
+func getOwner(d *codec.Decoder) Owner {
+	owner := Owner{Attempt: GetAttempt(d), Priority: d.GetUint()}
+	owner.CreatedAt, owner.Expiry = d.GetDelta(owner.Priority), d.GetUint()
+	owner.Participants = codec.GetList(d, (*codec.Decoder).GetString)
+	owner.UnlockedReads = codec.GetList(d, getRead)
+	return owner
+}
+
+func putIntent(e *codec.Encoder, in Intent) {
+	putOwner(e, in.Owner)
+	e.PutUint(in.MinTimestamp)
+	codec.PutList(e, in.Writes, func(e *codec.Encoder, write TentativeWrite) {
+		e.PutString(write.Key)
+		e.PutString(write.Value)
+		e.PutByte(byte(write.Flags))
+		e.PutBool(write.IsAppend)
+		e.PutUint(write.Sequence)
+		e.PutBool(write.IsStackable)
+	})
+	codec.PutList(e, in.Locks, putLock)
+}
+
+func getIntent(d *codec.Decoder) Intent {
+	in := Intent{Owner: getOwner(d), MinTimestamp: d.GetUint()}
+	in.Writes = codec.GetList(d, func(d *codec.Decoder) TentativeWrite {
+		return TentativeWrite{d.GetString(), d.GetString(), tree.Flags(d.GetByte()), d.GetBool(), d.GetUint(), d.GetBool()}
+	})
+	in.Locks = codec.GetList(d, getLock)
+	return in
+}

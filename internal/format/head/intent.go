@@ -1,0 +1,275 @@
+package head
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// Attempt identifies one try to commit a transaction, and its status object:
+// the head that owns PrimaryKey.
+type Attempt struct {
+	ID           tree.TransactionID
+	PrimaryKey   string
+	BaseRevision uint64
+}
+
+// Owner is what an intent tells others about its attempt.
+type Owner struct {
+	Attempt
+	// Priority is the wall time at which the transaction's first attempt started. Lower wins.
+	Priority uint64
+	// CreatedAt is a wall time, and Expiry a duration, in microseconds.
+	CreatedAt, Expiry uint64
+	// Participants has a key of each partition with intents, up to a limit.
+	Participants []string
+	// UnlockedReads are reads that the attempt validates by GET instead of
+	// locking them. It is serialized before any later write to them, so whoever
+	// relies on it being pending must first check that they are unchanged.
+	UnlockedReads []Read
+}
+
+// HasPriorityOver reports whether o wins a conflict with other.
+func (o *Owner) HasPriorityOver(other *Owner) bool {
+	if o.Priority != other.Priority {
+		return o.Priority < other.Priority
+	}
+	return slices.Compare(o.ID[:], other.ID[:]) < 0
+}
+
+// WideParticipantCount is the count of participants from which an attempt is wide.
+const WideParticipantCount = 8
+
+// IsWide reports whether o has so many participants that its prewrites take several round trips.
+func (o *Owner) IsWide() bool { return len(o.Participants) >= WideParticipantCount }
+
+// Intent is all tentative writes and locks of one attempt in one partition. Its
+// slices are never modified in place.
+type Intent struct {
+	Owner
+	MinTimestamp uint64
+	Writes       []TentativeWrite
+	Locks        []Lock
+}
+
+// TentativeWrite is an evaluated write that becomes a version if its attempt commits.
+type TentativeWrite struct {
+	// Key is the prefix if IsAppend is set.
+	Key, Value string
+	Flags      tree.Flags
+	IsAppend   bool
+	Sequence   uint64
+	// IsStackable marks an unconditional write that only a Commit on this same
+	// head can apply. That head's clock orders several of them on one key.
+	IsStackable bool
+}
+
+// Lock keeps other attempts from writing Keys and, if it is exclusive, from
+// locking or validating them. Readers ignore locks.
+type Lock struct {
+	Keys        keyrange.Range
+	IsExclusive bool
+	// IsAdvisory marks a lock that a retry takes before it reads. No result depends
+	// on it, so it is placed behind existing intents and keeps only later ones out.
+	IsAdvisory bool
+}
+
+func (w *TentativeWrite) getRoutingKey() string {
+	if w.IsAppend {
+		return w.Key + appendMarker
+	}
+	return w.Key
+}
+
+func (w *TentativeWrite) overlapsRange(keys keyrange.Range, minTimestamp uint64) bool {
+	if w.IsAppend {
+		return keys.EndsAfter(w.Key) && getAppendRange(w.Key, minTimestamp).OverlapsRange(keys)
+	}
+	return keys.ContainsKey(w.Key)
+}
+
+func (w *TentativeWrite) makeEntry(id tree.TransactionID, timestamp uint64) tree.Entry {
+	entry := tree.Entry{Key: w.Key, Value: w.Value, Flags: w.Flags, Timestamp: timestamp, Transaction: id}
+	if w.IsAppend {
+		entry.Key = GetAppendKey(w.Key, timestamp, id, w.Sequence)
+	}
+	return entry
+}
+
+// HasWriteIn reports whether the intent may create a version in keys.
+func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
+}
+
+// HasAppendIn reports whether the intent may append in keys.
+func (in *Intent) HasAppendIn(keys keyrange.Range) bool {
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.overlapsRange(keys, in.MinTimestamp) })
+}
+
+// IsStackable reports whether other attempts may write the intent's keys before it commits.
+func (in *Intent) IsStackable() bool {
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsStackable })
+}
+
+// GetEntries returns the versions in keys that the intent creates when it commits at timestamp.
+func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []tree.Entry) {
+	for index := range in.Writes {
+		if entry := in.Writes[index].makeEntry(in.ID, timestamp); keys.ContainsKey(entry.Key) {
+			entries = append(entries, entry)
+		}
+	}
+	return entries
+}
+
+// GetWriteSpan returns the smallest range outside which HasWriteIn is false. The intent must have writes.
+func (in *Intent) GetWriteSpan() (span keyrange.Range) {
+	for index := range in.Writes {
+		write := &in.Writes[index]
+		keys := keyrange.ForKey(write.Key)
+		if write.IsAppend {
+			keys = getAppendRange(write.Key, 0)
+		}
+		if index == 0 {
+			span = keys
+		}
+		span = span.ExtendRange(keys)
+	}
+	return span
+}
+
+// InvalidatesRead reports whether read can never be validated again, given that in is
+// an intent at revision and its attempt has committed at timestamp.
+func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
+	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && len(in.GetEntries(read.Keys, timestamp)) > 0
+}
+
+// FindIntent returns the intent of an attempt, or nil.
+func (h *Head) FindIntent(id tree.TransactionID) *Intent {
+	for index := range h.Intents {
+		if h.Intents[index].ID == id {
+			return &h.Intents[index]
+		}
+	}
+	return nil
+}
+
+// HasWritesOf reports whether an attempt has tentative writes in h.
+func (h *Head) HasWritesOf(id tree.TransactionID) bool {
+	in := h.FindIntent(id)
+	return in != nil && len(in.Writes) > 0
+}
+
+// GetRemoteAppenders returns the attempts, except excluded, that have an intent to append to
+// prefix and a status object other than h. They may have committed above the clock of h.
+func (h *Head) GetRemoteAppenders(prefix string, excluded tree.TransactionID) (owners []Owner) {
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != excluded && !h.Keys.ContainsKey(in.PrimaryKey) &&
+			slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.Key == prefix }) {
+			owners = append(owners, in.Owner)
+		}
+	}
+	return owners
+}
+
+// HasWideLocks reports whether a wide attempt holds locks in h.
+func (h *Head) HasWideLocks() bool {
+	return slices.ContainsFunc(h.Intents, func(in Intent) bool { return in.IsWide() && len(in.Locks) > 0 })
+}
+
+// FindWriter returns an intent that writes key or locks it exclusively, or nil.
+func (h *Head) FindWriter(key string) *Intent {
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.conflictsWithLock(Lock{Keys: keyrange.ForKey(key)}) {
+			return in
+		}
+	}
+	return nil
+}
+
+// findBlocker returns another attempt's intent that conflicts with r, or nil.
+func (h *Head) findBlocker(r *Request) *Intent {
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != r.Owner.ID && in.conflictsWith(r, h.Clock+1) {
+			return in
+		}
+	}
+	return nil
+}
+
+func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
+	for _, read := range r.Reads {
+		if in.conflictsWithLock(Lock{Keys: read.Keys}) {
+			return true
+		}
+	}
+	if slices.ContainsFunc(r.Locks, in.conflictsWithLock) {
+		return true
+	}
+	canStack := r.IsStackable && slices.EqualFunc(in.UnlockedReads, r.Owner.UnlockedReads,
+		func(first, second Read) bool { return first.Keys == second.Keys })
+	for index := range r.Writes {
+		write := &r.Writes[index]
+		target := TentativeWrite{Key: write.Key, IsAppend: write.Operation == OperationAppend}
+		if slices.ContainsFunc(in.Locks, func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
+			return true
+		}
+		if !target.IsAppend && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
+			isStacked := canStack && other.IsStackable && write.IsUnconditional()
+			return !other.IsAppend && other.Key == write.Key && !isStacked
+		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (in *Intent) conflictsWithLock(lock Lock) bool {
+	return !lock.IsAdvisory && in.HasWriteIn(lock.Keys) || slices.ContainsFunc(in.Locks, func(other Lock) bool {
+		return (lock.IsExclusive || other.IsExclusive) && (!lock.IsAdvisory || other.IsAdvisory) && other.Keys.OverlapsRange(lock.Keys)
+	})
+}
+
+// GetWritersAhead returns the other attempts whose intents precede the advisory locks of id.
+func (h *Head) GetWritersAhead(id tree.TransactionID, locks []Lock) (owners []Owner) {
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != id && slices.ContainsFunc(locks, func(lock Lock) bool { return in.HasWriteIn(lock.Keys) }) {
+			owners = append(owners, in.Owner)
+		}
+	}
+	return owners
+}
+
+// placeIntent adds writes and locks to the attempt's intent.
+func (h *Head) placeIntent(owner Owner, writes []TentativeWrite, locks []Lock) {
+	in := h.FindIntent(owner.ID)
+	if in == nil {
+		h.Intents = append(h.Intents, Intent{})
+		in = &h.Intents[len(h.Intents)-1]
+	}
+	*in = Intent{owner, h.Clock + 1, slices.Concat(in.Writes, writes), slices.Concat(in.Locks, locks)}
+}
+
+// resolveIntent turns an attempt's intent into versions, or drops it.
+func (h *Head) resolveIntent(status Status) {
+	in := h.FindIntent(status.ID)
+	if in == nil || in.Attempt != status.Attempt {
+		return
+	}
+	if status.State == StateCommitted {
+		h.addVersions(in.Writes, status)
+	}
+	h.Intents = slices.DeleteFunc(h.Intents, func(other Intent) bool { return other.ID == status.ID })
+}
+
+// restrictIntents returns the parts of intents that are in keys.
+func restrictIntents(intents []Intent, keys keyrange.Range) (restricted []Intent) {
+	for _, in := range intents {
+		in.Writes = slices.DeleteFunc(slices.Clone(in.Writes), func(w TentativeWrite) bool { return !keys.ContainsKey(w.getRoutingKey()) })
+		in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !keys.OverlapsRange(lock.Keys) })
+		if len(in.Writes)+len(in.Locks) > 0 {
+			restricted = append(restricted, in)
+		}
+	}
+	return restricted
+}

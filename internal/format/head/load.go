@@ -1,0 +1,174 @@
+package head
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// Load holds hints about a head's traffic. They decide when to combine, split
+// and flush, and never affect a result. Times are in microseconds, by the hint clocks of the writers.
+type Load struct {
+	// MeanInterval is a moving average of the time between write requests, the
+	// last of which was applied at UpdatedAt. It is 0 before the first.
+	MeanInterval, UpdatedAt uint64
+	// ConflictScore is the count of PUTs until the last lost race is forgotten.
+	ConflictScore uint64
+	// SharedScore rises with read-only requests and falls with writes.
+	SharedScore uint64
+	// Group is the combiner group that writes the head, or 0 if writers do so themselves.
+	// LastGroup is the one that it last left.
+	Group, LastGroup uint64
+
+	Sampling
+
+	// ClaimedAt is when an instance took on the next flush or split, which it
+	// plans from ClaimRevision. ClaimCount counts claims since the last success.
+	ClaimedAt, ClaimRevision, ClaimCount uint64
+}
+
+const (
+	microsPerSecond = float64(time.Second / time.Microsecond)
+
+	maxInterval         = uint64(10 * microsPerSecond)
+	intervalSmoothing   = 8
+	conflictMemory      = 96
+	combineConflicts    = 3
+	claimTimeout        = uint64(2 * microsPerSecond)
+	maxClaimDoublings   = 4
+	sharedThreshold     = 16
+	maxSharedScore      = 48
+	sharedWritePenalty  = 4
+	sharedClockHeadroom = uint64(0.1 * microsPerSecond)
+)
+
+// GetRate returns the write requests per second.
+func (l *Load) GetRate() float64 {
+	if l.MeanInterval == 0 {
+		return 0
+	}
+	return microsPerSecond / float64(l.MeanInterval)
+}
+
+// GetLatestHintTime returns the latest time at which h is known to have been written.
+func (h *Head) GetLatestHintTime() uint64 {
+	if count := len(h.Checkpoints); count > 0 {
+		return max(h.Load.UpdatedAt, h.Checkpoints[count-1].WallTime)
+	}
+	return h.Load.UpdatedAt
+}
+
+// IsShared reports whether transactions mostly read this head without writing
+// it, so that their read locks would be most of its load.
+func (l *Load) IsShared() bool { return l.SharedScore >= sharedThreshold }
+
+func (l *Load) addSharedScore(delta int64) {
+	l.SharedScore = uint64(min(max(int64(l.SharedScore)+delta, 0), maxSharedScore))
+}
+
+// recordLoad counts a Prewrite or Commit that is about to take effect.
+func (h *Head) recordLoad(r *Request, environment *Environment) {
+	load := &h.Load
+	switch {
+	case len(r.Writes) > 0:
+		load.addSharedScore(-sharedWritePenalty)
+	case r.Kind == KindPrewrite && len(r.Reads) > 0 && load.ConflictScore > 0:
+		load.addSharedScore(1)
+	}
+	if len(r.Locks) > 0 || h.isSerialUpdate(r) {
+		return
+	}
+	interval := min(GetDistance(environment.WallTime, load.UpdatedAt), maxInterval)
+	if load.MeanInterval == 0 {
+		load.MeanInterval = interval
+	}
+	load.MeanInterval = max((load.MeanInterval*(intervalSmoothing-1)+interval)/intervalSmoothing, 1)
+	load.UpdatedAt = environment.WallTime
+	load.sampleRequest(r, environment)
+}
+
+// isSerialUpdate reports whether r reads and rewrites the head's newest version.
+// Such requests cannot share a PUT, so they are no reason to combine or split.
+func (h *Head) isSerialUpdate(r *Request) bool {
+	return len(r.Reads) > 0 && slices.ContainsFunc(r.Writes, func(write Write) bool {
+		entry, found := h.FindBufferedVersion(write.Key)
+		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && r.hasReadOf(write.Key)
+	})
+}
+
+// RecordLostRace makes the head count as contended.
+func (l *Load) RecordLostRace() { l.ConflictScore = conflictMemory }
+
+// RecordPut updates the hints for a PUT whose requests lost conflictCount races.
+// It moves the head into or out of a combiner group.
+func (l *Load) RecordPut(settings *config.Config, wallTime uint64, conflictCount int) {
+	if conflictCount > 0 || l.Group != 0 {
+		l.RecordLostRace()
+	} else if l.ConflictScore > 0 {
+		l.ConflictScore--
+	}
+	if settings.CombineRate == 0 {
+		l.Group = 0
+		return
+	}
+	entryInterval := uint64(microsPerSecond / settings.CombineRate)
+	isIdle := GetDistance(wallTime, l.UpdatedAt) > 8*entryInterval
+	switch {
+	case l.Group != 0 && (l.MeanInterval > 2*entryInterval || isIdle):
+		l.Group, l.LastGroup = 0, l.Group
+	case l.Group == 0 && !settings.DeclineCombinerRole && (conflictCount >= combineConflicts || conflictCount > 0 && !isIdle && l.MeanInterval <= entryInterval):
+		l.Group, l.MeanInterval, l.UpdatedAt = max(l.LastGroup, 1), min(l.MeanInterval, entryInterval), wallTime
+	}
+}
+
+// getShare returns the hints of the piece of a split that owns keys.
+func (l *Load) getShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
+	share := *l
+	rate := l.getSampledRate(environment.WallTime)
+	if rate == 0 {
+		share.MeanInterval = min(l.MeanInterval*uint64(pieceCount), maxInterval)
+	} else {
+		share.MeanInterval = max(uint64(min(microsPerSecond/(rate*l.getSampledShare(keys)), float64(maxInterval))), 1)
+	}
+	share.Sampling = Sampling{Generation: l.getGeneration(environment.WallTime) + 1, ParentRate: uint64(math.Ceil(rate))}
+	if share.GetRate() < environment.Settings.CombineRate/2 {
+		share.Group = 0
+	}
+	return share
+}
+
+func (l *Load) isClaimed(wallTime uint64) bool {
+	return l.ClaimCount > 0 && GetDistance(wallTime, l.ClaimedAt) < claimTimeout<<min(l.ClaimCount-1, maxClaimDoublings)
+}
+
+func (l *Load) releaseClaim() { l.ClaimedAt, l.ClaimRevision, l.ClaimCount = 0, 0, 0 }
+
+// ClaimMaintenance reports whether the writer of this revision has to flush,
+// split, or finish a split or a merge, and if so records that, so that others do not.
+func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
+	if !h.IsActive() {
+		return false
+	}
+	needsSplit := len(h.PlanSplit(settings, wallTime)) > 0
+	if !needsSplit && h.Load.hasSampled(settings.SplitRequestCount, settings, wallTime) {
+		h.Load.restartSampling(settings, wallTime)
+	}
+	if h.Load.isClaimed(wallTime) {
+		return false
+	}
+	if !needsSplit && !h.HasFrozenNeighbor && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
+		h.Load.releaseClaim()
+		return false
+	}
+	h.Load.ClaimedAt, h.Load.ClaimRevision = wallTime, h.Revision
+	h.Load.ClaimCount++
+	return true
+}
+
+// GetUncreatedLinks returns the links that still hold an initial state.
+func (h *Head) GetUncreatedLinks() []Link {
+	return slices.DeleteFunc(slices.Clone(h.Links), func(link Link) bool { return link.InitialState == "" })
+}

@@ -1,0 +1,247 @@
+package head
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+const (
+	maxPieceCount = 64
+	// The root of a deep tree does not show how its entries are spread over the pieces.
+	maxDeepPieceCount = 8
+	// Every piece inherits all results, and the split's PUT holds all pieces.
+	maxInheritedResultCount = 16384
+	// Each generation up to maxUrgencyGeneration divides the counts of requests and
+	// entries that a split needs by urgencyPerGeneration.
+	urgencyPerGeneration, maxUrgencyGeneration = 4, 2
+	// A split has a fixed cost, so one that comes before SplitRequestCount has at least
+	// minEarlyPieceCount pieces, from at least minEarlyRequestCount requests.
+	minEarlyPieceCount   = 4
+	minEarlyRequestCount = 12
+	// From firstSplitRate requests per second, the only head of a namespace splits even between the keys of each request.
+	firstSplitRate = 32
+	readPieceCount = 8
+)
+
+type sample struct {
+	span  keyrange.Range
+	order int
+}
+
+// PlanSplit returns the ascending separators at which h should split, if any.
+// A head splits only if writers have raced for it, because one writer's
+// requests share PUTs anyway.
+func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
+	if separators := h.planWideSplit(settings); len(separators) > 0 {
+		return separators
+	}
+	if h.Load.ConflictScore == 0 || !h.Load.hasSampled(min(minEarlyRequestCount, settings.SplitRequestCount), settings, wallTime) {
+		return nil
+	}
+	generation := min(h.Load.getGeneration(wallTime), maxUrgencyGeneration)
+	urgency := math.Pow(urgencyPerGeneration, float64(generation))
+	pieceCount := h.getPieceCount(settings, wallTime, urgency)
+	if pieceCount < 2 {
+		return nil
+	}
+	samples := make([]sample, len(h.Load.Samples))
+	for index, span := range h.Load.Samples {
+		samples[index] = sample{span, index}
+	}
+	separators := findSeparators(sortSamples(samples), pieceCount)
+	if len(separators) > 0 || !h.holdsManyEntities(samples, settings, wallTime) {
+		return h.joinSmallPieces(separators, float64(settings.SplitEntryCount)/4/urgency)
+	}
+	// Each request spans two key families, such as an org and a slug. Once those
+	// are apart, each family can split by itself. An overloaded new database cannot wait for that.
+	if !h.ownsNamespace() || generation < maxUrgencyGeneration {
+		pieceCount = 2
+	}
+	var bounds []sample
+	for _, s := range samples {
+		bounds = append(bounds, sample{keyrange.ForKey(s.span.Start), s.order}, sample{keyrange.Range{Start: s.span.End, End: s.span.End}, s.order})
+	}
+	return findSeparators(sortSamples(slices.DeleteFunc(bounds, func(s sample) bool { return !h.Keys.ContainsKey(s.span.Start) })), pieceCount)
+}
+
+// getPieceCount returns how many pieces the load and the entries of h justify.
+//
+// Partitions merge only once they are empty, so a burst must leave pieces of half SplitEntryCount
+// entries. But a new range under sustained load would take minutes to fill those,
+// so urgency divides that limit.
+func (h *Head) getPieceCount(settings *config.Config, wallTime uint64, urgency float64) int {
+	load, rate := &h.Load, h.Load.getSampledRate(wallTime)
+	pieceCount := int(min(
+		2*rate/settings.SplitRate, 2*urgency*float64(h.getEntryCount())/float64(settings.SplitEntryCount),
+		maxPieceCount, 2+maxInheritedResultCount/float64(len(h.Results)+1)))
+	if h.LiveRoot.GetDepth() > 1 {
+		pieceCount = min(pieceCount, maxDeepPieceCount)
+	}
+	if load.RequestCount < settings.SplitRequestCount &&
+		(pieceCount < minEarlyPieceCount || urgency*float64(load.RequestCount) < float64(settings.SplitRequestCount)) {
+		return 0
+	}
+	return min(pieceCount, max(len(load.Samples)/2, 2))
+}
+
+// getEntryCount estimates the keys that h holds or, in a dedicated status object, the commit records.
+func (h *Head) getEntryCount() uint64 {
+	if h.holdsStatuses() {
+		return h.HistoryRoot.GetEntryCount() + uint64(len(h.History))
+	}
+	count := h.LiveRoot.GetEntryCount()
+	h.visitBufferedKeys(func(string) { count++ })
+	return count
+}
+
+// visitBufferedKeys calls visit for each key that has a value in the live buffer, or that an intent inserts.
+func (h *Head) visitBufferedKeys(visit func(key string)) {
+	for index := range h.Live {
+		if !h.Live[index].IsTombstone() {
+			visit(h.Live[index].Key)
+		}
+	}
+	for index := range h.Intents {
+		for _, write := range h.Intents[index].Writes {
+			if write.Flags&(tree.FlagUpdated|tree.FlagTombstone) == 0 {
+				visit(write.Key)
+			}
+		}
+	}
+}
+
+func (h *Head) ownsNamespace() bool {
+	return len(h.Keys.Start) == len(keyrange.UserNamespace) && len(h.Keys.End) <= len(keyrange.UserNamespace)
+}
+
+func (h *Head) holdsStatuses() bool { return strings.HasPrefix(h.Keys.Start, keyrange.StatusNamespace) }
+
+// joinSmallPieces drops separators until each piece has an estimated minEntryCount
+// entries. The load can be concentrated where a large head has few.
+func (h *Head) joinSmallPieces(separators []string, minEntryCount float64) (kept []string) {
+	if h.holdsStatuses() {
+		return separators
+	}
+	findPiece := func(key string) int {
+		return sort.Search(len(separators), func(index int) bool { return separators[index] > key })
+	}
+	counts := make([]float64, len(separators)+1)
+	h.visitBufferedKeys(func(key string) { counts[findPiece(key)]++ })
+	for _, pointer := range h.LiveRoot {
+		overlapping := counts[findPiece(pointer.Keys.Start):]
+		if pointer.Keys.End != "" {
+			overlapping = counts[findPiece(pointer.Keys.Start) : findPiece(pointer.Keys.End)+1]
+		}
+		for index := range overlapping {
+			overlapping[index] += float64(pointer.EntryCount) / float64(len(overlapping))
+		}
+	}
+	for index, separator := range separators {
+		if counts[index] >= minEntryCount {
+			kept = append(kept, separator)
+		} else {
+			counts[index+1] += counts[index]
+		}
+	}
+	if counts[len(separators)] < minEntryCount && len(kept) > 0 {
+		return kept[:len(kept)-1]
+	}
+	return kept
+}
+
+// PlanReadSplit returns the ascending separators that divide the reads of keys, which
+// are in the order of their reads. The part of h that is being written stays whole,
+// because only the spans of the writes show where it can be cut.
+func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime uint64) []string {
+	isWritten := func(string) bool { return false }
+	if len(h.Live) > 0 && h.Load.GetRate() >= settings.SplitRate && GetDistance(wallTime, h.Load.UpdatedAt) < maxInterval {
+		isWritten = keyrange.ForKey(h.Live[0].Key).ExtendRange(keyrange.ForKey(h.Live[len(h.Live)-1].Key)).ContainsKey
+	}
+	var samples []sample
+	for index, key := range keys {
+		if h.Keys.ContainsKey(key) && !isWritten(key) {
+			samples = append(samples, sample{keyrange.ForKey(key), index})
+		}
+	}
+	if 2*len(samples) < len(keys) {
+		return nil
+	}
+	return slices.DeleteFunc(findSeparators(sortSamples(samples), readPieceCount), isWritten)
+}
+
+func sortSamples(samples []sample) []sample {
+	slices.SortStableFunc(samples, func(first, second sample) int { return strings.Compare(first.span.Start, second.span.Start) })
+	return samples
+}
+
+// holdsManyEntities reports whether a split is worth making transactions span
+// two partitions: the sorted samples start at many keys, and the head has either
+// no room for its small updated values or most of a combiner's capacity. A head
+// that owns a whole namespace is unlikely to be one entity, and needs less load.
+func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wallTime uint64) bool {
+	startCount := len(slices.CompactFunc(slices.Clone(samples), func(first, second sample) bool { return first.span.Start == second.span.Start }))
+	residentSize := 0
+	for index := range h.Live {
+		if CanBeResident(&h.Live[index]) {
+			residentSize += h.Live[index].GetSize()
+		}
+	}
+	minRate := settings.GroupRate
+	if h.ownsNamespace() && h.Load.isCongested() {
+		minRate = 0 // The requests that the store lets through say nothing about the load.
+	} else if h.ownsNamespace() {
+		minRate = min(minRate, firstSplitRate)
+	}
+	return 4*startCount > len(samples) && h.Load.RequestCount >= settings.SplitRequestCount &&
+		(residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate)
+}
+
+// findSeparators divides sorted samples into at most pieceCount pieces. It picks a separator that
+// no sample straddles, and recurses into both sides with their shares of pieceCount. It prefers
+// a short separator, which is likely a boundary between the application's entities.
+func findSeparators(samples []sample, pieceCount int) []string {
+	if pieceCount < 2 || len(samples) < 2 {
+		return nil
+	}
+	best, bestIndex, bestCost := "", 0, 0
+	margin := max(len(samples)/8, 1)
+	covered := samples[0].span
+	for index := 1; index <= len(samples)-margin; index++ {
+		next := samples[index].span
+		if index >= margin && covered.End != "" && covered.End < next.Start {
+			separator := keyrange.FindSeparator(covered.End, next.Start)
+			imbalance := max(2*index-len(samples), len(samples)-2*index)
+			cost := len(separator)*len(samples) + 2*imbalance
+			if (best == "" || cost < bestCost) && IsValidSeparator(separator) && areConcurrent(samples[:index], samples[index:]) {
+				best, bestIndex, bestCost = separator, index, cost
+			}
+		}
+		covered = covered.ExtendRange(next)
+	}
+	if best == "" {
+		return nil
+	}
+	lowerCount := min(max((pieceCount*bestIndex+len(samples)/2)/len(samples), 1), pieceCount-1)
+	return slices.Concat(findSeparators(samples[:bestIndex], lowerCount), []string{best}, findSeparators(samples[bestIndex:], pieceCount-lowerCount))
+}
+
+// areConcurrent reports whether the two sets of samples interleave in time. If
+// they do not, the load moves through the key space and a split would not divide it.
+func areConcurrent(lower, upper []sample) bool {
+	invertedCount := 0
+	for _, first := range lower {
+		for _, second := range upper {
+			if first.order > second.order {
+				invertedCount++
+			}
+		}
+	}
+	pairCount := len(lower) * len(upper)
+	return 5*min(invertedCount, pairCount-invertedCount) >= pairCount
+}

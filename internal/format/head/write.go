@@ -1,0 +1,148 @@
+package head
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strconv"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// Operation is the type of a Write.
+type Operation byte
+
+// Operations. Each is data, so that any instance can evaluate it.
+const (
+	OperationPut Operation = iota
+	OperationDelete
+	OperationInsert
+	OperationCompareAndSet
+	OperationAdd
+	OperationMerge
+	OperationAppend
+	operationCount
+)
+
+// MaxMergeSize limits the value, the operand and the result of a merge function.
+const MaxMergeSize = 4 << 10
+
+// Write is one operation on one key.
+type Write struct {
+	Operation Operation
+	// Key is the prefix of an append.
+	Key string
+	// Value is the new value or a merge's operand. If IsExternal is set, it is an encoded Reference.
+	Value      string
+	IsExternal bool
+
+	Expected                Digest // OperationCompareAndSet
+	Delta, Minimum, Maximum int64  // OperationAdd
+	Merge                   config.MergeID
+	Sequence                uint64 // OperationAppend
+}
+
+// GetRoutingKey returns a key of the partition that w writes.
+func (w *Write) GetRoutingKey() string {
+	if w.Operation == OperationAppend {
+		return w.Key + appendMarker
+	}
+	return w.Key
+}
+
+// IsUnconditional reports whether w does not depend on the current value.
+func (w *Write) IsUnconditional() bool {
+	return w.Operation == OperationPut || w.Operation == OperationDelete || w.Operation == OperationAppend
+}
+
+// Value is the state of a key. It is absent if Flags has tree.FlagTombstone.
+type Value struct {
+	Bytes string
+	Flags tree.Flags
+}
+
+// AbsentValue is the state of a key that has no value.
+var AbsentValue = Value{Flags: tree.FlagTombstone}
+
+// Exists reports whether the key has a value.
+func (v Value) Exists() bool { return v.Flags&tree.FlagTombstone == 0 }
+
+func (v Value) isExternal() bool { return v.Flags&tree.FlagExternal != 0 }
+
+func (v Value) hasDigest(digest Digest) bool {
+	if v.isExternal() {
+		reference, err := DecodeReference(v.Bytes)
+		return err == nil && reference.Digest == digest
+	}
+	return v.Exists() && sha256.Sum256([]byte(v.Bytes)) == digest
+}
+
+// EvaluateWrite returns the value after w, or why w fails. functions must
+// contain the function of a merge.
+func EvaluateWrite(w *Write, current Value, functions map[config.MergeID]config.MergeFunction) (Value, Rejection) {
+	next := Value{Bytes: w.Value, Flags: tree.FlagUpdated}
+	if w.IsExternal {
+		next.Flags |= tree.FlagExternal
+	}
+	var message string
+	switch w.Operation {
+	case OperationDelete:
+		next = AbsentValue
+	case OperationInsert, OperationAppend:
+		if w.Operation == OperationInsert && current.Exists() {
+			return current, Rejection{Reason: ReasonKeyExists, Key: w.Key}
+		}
+		next.Flags &^= tree.FlagUpdated
+	case OperationCompareAndSet:
+		if !current.hasDigest(w.Expected) {
+			message = "the value differs from the expected value"
+		}
+	case OperationAdd:
+		next.Bytes, message = evaluateAdd(w, current)
+	case OperationMerge:
+		next.Bytes, message = evaluateMerge(w, current, functions[w.Merge])
+	case OperationPut, operationCount:
+	}
+	if message != "" {
+		return current, Rejection{ReasonConditionFailed, w.Key, message}
+	}
+	return next, Rejection{}
+}
+
+func evaluateAdd(w *Write, current Value) (value, message string) {
+	var number int64
+	if current.Exists() {
+		var err error
+		if number, err = strconv.ParseInt(current.Bytes, 10, 64); err != nil || current.isExternal() {
+			return "", "the value is not a decimal 64-bit integer"
+		}
+	}
+	sum := number + w.Delta
+	switch {
+	case (sum > number) != (w.Delta > 0):
+		return "", "the sum overflows a 64-bit integer"
+	case sum < w.Minimum || sum > w.Maximum:
+		return "", fmt.Sprintf("the sum is outside [%d, %d]", w.Minimum, w.Maximum)
+	}
+	return strconv.FormatInt(sum, 10), ""
+}
+
+func evaluateMerge(w *Write, current Value, function config.MergeFunction) (value, message string) {
+	if current.isExternal() {
+		return "", fmt.Sprintf("the value exceeds the merge limit of %d bytes", MaxMergeSize)
+	}
+	// The function may run in a combiner, on behalf of another instance.
+	defer func() {
+		if cause := recover(); cause != nil {
+			value, message = "", fmt.Sprintf("merge function %q panicked: %.200s", w.Merge.Name, fmt.Sprint(cause))
+		}
+	}()
+	result, err := function([]byte(current.Bytes), current.Exists(), []byte(w.Value))
+	switch {
+	case err != nil:
+		return "", fmt.Sprintf("merge function %q: %.200s", w.Merge.Name, err.Error())
+	case len(result) > MaxMergeSize:
+		return "", fmt.Sprintf("merge function %q returned %d bytes, above the limit of %d", w.Merge.Name, len(result), MaxMergeSize)
+	}
+	return string(result), ""
+}

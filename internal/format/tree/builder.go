@@ -1,0 +1,108 @@
+package tree
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// maxPendingNodeCount is the count of inner nodes whose pointers a Builder may hold.
+const maxPendingNodeCount = 8
+
+// Builder builds a tree bottom-up from ascending entries. It holds two leaves and
+// a bounded list of pointers. After an error the caller discards it.
+type Builder struct {
+	section   Section
+	limits    Limits
+	newID     func(*Node) ObjectID
+	storeNode func(*Node) error
+
+	// previous is the entries of the last finished leaf.
+	previous  []Entry
+	entries   []Entry
+	leafSize  int
+	leafStart string
+	// root holds the pointers that have no parent yet.
+	root Root
+}
+
+// NewBuilder returns a Builder that passes each finished node first to newID,
+// which may derive the ID from the content, and then to storeNode.
+func NewBuilder(section Section, limits Limits, newID func(*Node) ObjectID, storeNode func(*Node) error) *Builder {
+	return &Builder{section: section, limits: limits.normalizeLimits(), newID: newID, storeNode: storeNode}
+}
+
+// AddEntry appends entry, whose key must be above all previous keys.
+func (b *Builder) AddEntry(entry Entry) error {
+	if count := len(b.entries); count > 0 {
+		previousKey := b.entries[count-1].Key
+		if entry.Key <= previousKey {
+			return fmt.Errorf("%w: the key of a tree entry is not above that of the previous one", failure.ErrInvalidArgument)
+		}
+		if b.leafSize >= b.limits.LeafSize || b.limits.endsKeyFamily(entry.Key, b.previous, b.entries) {
+			if err := b.finishLeaf(keyrange.FindSeparator(previousKey, entry.Key)); err != nil {
+				return err
+			}
+		}
+	}
+	b.entries, b.leafSize = append(b.entries, entry), b.leafSize+entry.GetSize()
+	return nil
+}
+
+// FinishTree stores the remaining nodes and returns the root.
+func (b *Builder) FinishTree() (Root, error) {
+	if len(b.entries) == 0 {
+		return nil, nil
+	}
+	err := b.finishLeaf("")
+	for err == nil && len(b.root) > b.limits.MaxRootFanout {
+		err = b.lowerRun(b.selectFinalRun())
+	}
+	return b.root, err
+}
+
+// selectFinalRun prefers the incomplete last node of a level, which leaves the tree as shallow as it can be.
+func (b *Builder) selectFinalRun() pointerRun {
+	for _, run := range slices.Backward(findPointerRuns(b.root, b.limits.findRetainedLeaves(b.section, b.root))) {
+		if run.followsTallerNode(b.root) {
+			return run
+		}
+	}
+	return b.limits.selectRunToLower(b.section, b.root)
+}
+
+func (b *Builder) finishLeaf(end string) error {
+	leaf, span := &Node{Entries: b.entries}, keyrange.Range{Start: b.leafStart, End: end}
+	b.previous = b.entries
+	b.entries, b.leafSize, b.leafStart = make([]Entry, 0, len(b.entries)+1), 0, end
+	pointer, err := b.addNode(leaf, span)
+	b.root = append(b.root, pointer)
+	for err == nil && len(b.root) > maxPendingNodeCount*max(b.limits.MaxFanout, b.limits.MaxRootFanout) {
+		run := b.limits.selectRunToLower(b.section, b.root)
+		run.end = min(run.end, run.start+b.limits.MaxFanout)
+		err = b.lowerRun(run)
+	}
+	return err
+}
+
+// lowerRun gives the pointers of run as few parents as possible.
+func (b *Builder) lowerRun(run pointerRun) error {
+	var parents []Pointer
+	for children := range slices.Chunk(b.root[run.start:run.end], b.limits.MaxFanout) {
+		parent, err := b.addNode(&Node{Height: run.height + 1, Children: removeFilters(children)}, keyrange.Range{})
+		if err != nil {
+			return err
+		}
+		parents = append(parents, parent)
+	}
+	b.root = slices.Replace(b.root, run.start, run.end, parents...)
+	return nil
+}
+
+func (b *Builder) addNode(node *Node, span keyrange.Range) (Pointer, error) {
+	node.Section = b.section
+	node.ID = b.newID(node)
+	return newPointer(node, span), b.storeNode(node)
+}

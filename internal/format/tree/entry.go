@@ -1,0 +1,123 @@
+// Package tree implements the immutable, copy-on-write buffered tree below a
+// head. An inner node holds child pointers and a buffer of entries that have
+// not moved down yet, so a flush usually writes one node. On the path to a key,
+// a higher entry is newer than a lower one.
+package tree
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+)
+
+// TransactionID identifies one attempt to commit a transaction.
+type TransactionID [12]byte
+
+// Flags describe an Entry.
+type Flags byte
+
+// Entry flags. The tree interprets only FlagTombstone.
+const (
+	// FlagTombstone marks a deletion.
+	FlagTombstone Flags = 1 << iota
+	// FlagExternal means that Value is a reference to a separate object.
+	FlagExternal
+	// FlagUpdated marks a write that may have replaced a value, as opposed to
+	// an insert or an append. A head keeps such entries if they are small.
+	FlagUpdated
+)
+
+// Entry is one version of a key.
+type Entry struct {
+	Key, Value string
+	// Timestamp is the commit timestamp. It is unique per key.
+	Timestamp uint64
+	// EndTimestamp is 0 in the live tree. In the history tree it is at or above
+	// the timestamp at which the version stopped being current.
+	EndTimestamp uint64
+	// Revision is the revision of the head that added the version, or 0.
+	Revision    uint64
+	Transaction TransactionID
+	Flags       Flags
+}
+
+// IsTombstone reports whether e is a deletion.
+func (e *Entry) IsTombstone() bool { return e.Flags&FlagTombstone != 0 }
+
+// GetSize estimates the encoded size of e.
+func (e *Entry) GetSize() int { return len(e.Key) + len(e.Value) + 24 }
+
+// PutEntries appends entries. Numbers are deltas from the preceding entry.
+func PutEntries(e *codec.Encoder, entries []Entry) {
+	e.PutUint(uint64(len(entries)))
+	var timestamp, revision uint64
+	for index := range entries {
+		entry := &entries[index]
+		e.PutByte(byte(entry.Flags))
+		e.PutString(entry.Key)
+		e.PutString(entry.Value)
+		e.PutDelta(entry.Timestamp, timestamp)
+		e.PutDelta(entry.Revision, revision)
+		e.PutBool(entry.EndTimestamp != 0)
+		if entry.EndTimestamp != 0 {
+			e.PutDelta(entry.EndTimestamp, entry.Timestamp)
+		}
+		e.PutFixed(entry.Transaction[:])
+		timestamp, revision = entry.Timestamp, entry.Revision
+	}
+}
+
+// GetEntries reads what PutEntries wrote. The keys must be strictly ascending.
+func GetEntries(d *codec.Decoder) []Entry {
+	entries := make([]Entry, d.GetCount(6+len(TransactionID{})))
+	var timestamp, revision uint64
+	for index := range entries {
+		entry := &entries[index]
+		entry.Flags, entry.Key, entry.Value = Flags(d.GetByte()), d.GetString(), d.GetString()
+		timestamp, revision = d.GetDelta(timestamp), d.GetDelta(revision)
+		entry.Timestamp, entry.Revision = timestamp, revision
+		if d.GetBool() {
+			entry.EndTimestamp = d.GetDelta(timestamp)
+		}
+		d.GetFixed(entry.Transaction[:])
+		if index > 0 && entry.Key <= entries[index-1].Key {
+			d.RecordError("entry keys are not ascending")
+			return nil
+		}
+	}
+	return entries
+}
+
+// HeadID identifies a head. It is a hash of the head's start key.
+type HeadID [8]byte
+
+// ObjectID identifies a write-once object: a node or an external value.
+type ObjectID struct {
+	// Head and BaseRevision are those of the request that installs the object.
+	Head         HeadID
+	BaseRevision uint64
+	Nonce        [8]byte
+}
+
+// PutObjectID appends id.
+func PutObjectID(e *codec.Encoder, id ObjectID) {
+	e.PutFixed(id.Head[:])
+	e.PutUint(id.BaseRevision)
+	e.PutFixed(id.Nonce[:])
+}
+
+// GetObjectID reads what PutObjectID wrote.
+func GetObjectID(d *codec.Decoder) (id ObjectID) {
+	d.GetFixed(id.Head[:])
+	id.BaseRevision = d.GetUint()
+	d.GetFixed(id.Nonce[:])
+	return id
+}
+
+// Source provides nodes. It is safe for concurrent use.
+type Source interface {
+	// GetCachedNode returns the node without I/O, or nil.
+	GetCachedNode(id ObjectID) *Node
+	// GetNode returns the node, from the store if necessary.
+	GetNode(ctx context.Context, id ObjectID) (*Node, error)
+}

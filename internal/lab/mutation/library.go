@@ -1,0 +1,180 @@
+package mutation
+
+// libraryMutations break the optimizations, and the other checks that a promise depends on.
+var libraryMutations = []Mutation{
+	{"unlocked-read-skips-validation", scenarios, "TestUnlockedReadIsValidatedAfterPrewrites", []Edit{
+		{"internal/txn/commit.go", `if !isValid {`, `if !isValid && false {`},
+	}},
+	{"unlocked-read-ignores-intents", scenarios, "TestUnlockedReadIsInvalidatedByIntent", []Edit{
+		{"internal/conflict/status.go", `return in.HasWriteIn(read.Keys) &&`, `return false &&`},
+	}},
+	{"reader-trusts-pending-unlocked-read", scenarios, "TestReaderAbortsAttemptWhoseUnlockedReadChanged", []Edit{
+		{"internal/conflict/status.go", `err != nil || isValid ||`, `err != nil || isValid || true ||`},
+	}},
+	{"unlocked-read-has-no-upper-bound", scenarios, "TestUnlockedReaderCommitsBelowLaterWrite", []Edit{
+		{"internal/format/head/apply.go", `timestamp := max(min(r.Timestamp, r.MaxTimestamp),`, `unbounded := *r; unbounded.MaxTimestamp = MaxTimestamp; r = &unbounded; timestamp := max(r.Timestamp,`},
+	}},
+	{"commit-exceeds-upper-bound", scenarios, "TestUnlockedReaderIsAbortedWhenPushedPastLaterWrite", []Edit{
+		{"internal/format/head/apply.go", `&& timestamp > r.MaxTimestamp`, `&& false`},
+	}},
+	{"unlocked-read-has-no-lower-bound", scenarios, "TestUnlockedReaderCommitsAboveVersionThatItRead", []Edit{
+		{"internal/txn/commit.go", `newest+1`, `min(newest, 0)`},
+	}},
+	{"lower-bound-ignores-intent", scenarios, "TestUnlockedReaderCommitsAboveIntentThatItRead", []Edit{
+		{"internal/txn/commit.go", `newest+1`, `min(newest, view.MaxCommitTimestamp)+1`},
+	}},
+	{"stack-on-other-unlocked-reads", scenarios, "TestWriteDoesNotStackOnAttemptWithOtherUnlockedReads", []Edit{
+		{"internal/format/head/intent.go", `return first.Keys == second.Keys`, `return true`},
+	}},
+	{"history-trusts-stacked-intent", scenarios, "TestHistoryIncludesVersionStackedAfterItsHeadWasRead", []Edit{
+		{"internal/read/history.go", `return errStalePin`, `_ = errStalePin`},
+	}},
+	{"chained-read-skips-validation", scenarios, "TestChainedClosureRerunsIfItsPredecessorFails", []Edit{
+		{"internal/format/head/versions.go", `if read.IsChained {`, `if read.IsChained { return false, nil`},
+	}},
+	{"chained-read-returns-closure-error", scenarios, "TestClosureErrorIsNotBasedOnChainedValue", []Edit{
+		{"internal/txn/run.go", `c.membership.isSuspended = true`, `isValid = true`},
+	}},
+	{"chained-read-answers-version-read", scenarios, "TestVersionReadInChainHasItsTimestamp", []Edit{
+		{"internal/txn/transaction.go", `mayChain && t.readFromChain`, `t.readFromChain`},
+	}},
+	{"skip-deferred-insert-check", scenarios, "TestInsertFindsKeyInTree", []Edit{
+		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},
+	}},
+	{"check-insert-before-prewrite", scenarios, "TestInsertFindsKeyFlushedAfterItsHeadWasRead", []Edit{
+		{"internal/txn/attempt.go", `inserted := getInsertedKeys(p.writes)`, `inserted, planned := getInsertedKeys(p.writes), p.view`},
+		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
+	}},
+	{"cursor-ignores-exclusions", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
+		{"internal/read/merge.go", ` && !slices.Contains(s.Excluded, entry.Transaction)`, ` && (true || slices.Contains(s.Excluded, entry.Transaction))`},
+	}},
+	{"cursor-keeps-stable-timestamp", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
+		{"internal/read/page.go", `snapshot.StableTimestamp = min(snapshot.StableTimestamp, in.MinTimestamp-1)`, ``},
+	}},
+	{"cursor-in-one-head-accepts-committed-intent", scenarios, "TestCursorInOneHeadIncludesCommittedIntent", []Edit{
+		{"internal/read/page.go", ` || len(p.observed) > 0`, ``},
+	}},
+	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
+		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
+		acceptSecondPrewrite,
+	}},
+	{"prewrite-is-sent-again-across-split", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort", []Edit{
+		{"internal/txn/attempt.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
+		acceptSecondPrewrite,
+	}},
+	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
+		{"internal/format/head/status.go", `> uint64(maxHoldDuration.Microseconds())`, `>= 0`},
+	}},
+	{"hold-ignores-watermark", heads, "TestLateHoldDoesNotReviveAbortedAttempt", []Edit{
+		{"internal/format/head/apply.go", `status == nil && r.Owner.BaseRevision < h.LowWatermark`, `status == nil && r.Owner.BaseRevision < h.LowWatermark && r.Kind != KindHold`},
+	}},
+	{"held-attempt-reads-as-aborted", scenarios, "TestHeldAttemptCanBeAbortedBelowWatermark", []Edit{
+		{"internal/format/head/status.go", `if status := h.findStatus(attempt); status != nil {`, `if status := h.findStatus(attempt); status != nil && status.State != StatePending {`},
+	}},
+	{"reclaim-ignores-hold", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
+		{"internal/format/head/head.go", `horizon = min(horizon, status.BaseRevision)`, ``},
+	}},
+	{"reclaim-ignores-intents", scenarios, "TestGarbageCollectionKeepsValueOfUnresolvedIntent", []Edit{
+		{"internal/partition/sweep/reachability.go", `slices.ContainsFunc(owner.Intents, isTentative)`, `false && slices.ContainsFunc(owner.Intents, isTentative)`},
+	}},
+	{"reject-without-put-despite-copy", scenarios, "TestRejectedRequestDoesNotApplyFromOutboxLater", []Edit{
+		{"internal/partition/queue.go", `head.ReasonNone && !t.mayApply &&`, `head.ReasonNone && !t.isRemote &&`},
+	}},
+	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
+		{"internal/partition/queue.go", `changed && len(applied) == 0 &&`, `changed &&`},
+	}},
+	{"reject-without-put-on-any-head", scenarios, "TestConditionIsNotRejectedOnHeadOlderThanReads", []Edit{
+		{"internal/partition/queue.go", `!outcome.Rejection.IsCondition() ||`, `true ||`},
+	}},
+	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
+		{"internal/partition/early.go", `participant.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.FindResult(prerequisite.RequestID), &head.Result{}); true`},
+		{"internal/partition/early.go", `import (`, `import ("cmp"`},
+	}},
+	{"early-commit-ignores-rejection", scenarios, "TestEarlyCommitDoesNotApplyAfterRejectedPrewrite", []Edit{
+		{"internal/partition/early.go", `result.Rejection.Reason == head.ReasonNone`, `true`},
+	}},
+	{"early-commit-ignores-participant-clock", scenarios, "TestEarlyCommitIsAboveParticipantClock", []Edit{
+		{"internal/partition/early.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
+	}},
+	{"early-commit-skips-insert-check", scenarios, "TestEarlyCommitDoesNotClaimSlugThatIsInTree", []Edit{
+		{"internal/txn/early.go", `a.checkAbsence(ctx, p.view, inserted) != nil`, `false`},
+	}},
+	{"early-insert-check-is-not-validated", scenarios, "TestEarlyCommitDoesNotClaimSlugFlushedAfterItsCheck", []Edit{
+		{"internal/txn/early.go", `range inserted {`, `range inserted[:0] {`},
+	}},
+	{"early-commit-is-treated-as-unsent", scenarios, "TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome", []Edit{
+		{"internal/txn/early.go", `a.early == nil || !a.early.mayApply`, `true`},
+	}},
+	{"reject-without-put-despite-early-copy", scenarios, "TestRejectedCommitDoesNotApplyFromEarlyCopyLater", []Edit{
+		{"internal/partition/early.go", `s.mayApply = posting, true`, `s.mayApply = posting, false`},
+	}},
+	{"index-fetch-trusts-cached-head", scenarios, "TestIndexLookupDoesNotUseCachedHeadThatLacksVersion", []Edit{
+		{"internal/read/snapshot.go", `view.Clock >= reference.Timestamp && `, ``},
+	}},
+	{"scan-resumes-at-first-position", scenarios, "TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode", []Edit{
+		{"internal/read/scan.go", `s.usePinAt(ctx, walk.getPosition,`, `s.usePin(ctx, walk.getPosition(),`},
+	}},
+	{"skip-append-push", scenarios, "TestConsumerThatPagesByLastKeyMissesNoAppend", []Edit{
+		{"internal/read/scan.go", `s.needsSnapshot = true`, ``},
+	}},
+	{"append-conflicts-with-no-read", scenarios, "TestRangeReadConflictsWithTentativeAppend", []Edit{
+		{"internal/format/head/intent.go", `return keys.EndsAfter(w.Key) &&`, `return false &&`},
+	}},
+	{"validation-skips-live-tree", scenarios, "TestRangeReadDetectsPhantom", []Edit{
+		{"internal/format/head/versions.go", `source, h.LiveRoot, read.Keys,`, `source, nil, read.Keys,`},
+	}},
+	{"validation-skips-history-tree", scenarios, "TestAbsentPresentAbsentFailsValidation", []Edit{
+		{"internal/format/head/versions.go", `source, h.HistoryRoot, historyKeys,`, `source, nil, historyKeys,`},
+	}},
+	{"closure-error-skips-validation", scenarios, "TestClosureErrorIsReturnedOnlyFromConsistentReads", []Edit{
+		{"internal/txn/run.go", `isValid, err = t.session.ValidateReads(ctx)`, `isValid = true`},
+	}},
+	{"commit-record-is-dropped", scenarios, "TestTokenOfCommittedTransactionResolvesMuchLater", []Edit{
+		{"internal/format/head/status.go", `h.addHistoryEntries(records)`, `_ = records`},
+	}},
+	{"status-lookup-skips-tree", scenarios, "TestIntentIsReadAsCommittedAfterItsStatusSankIntoTree", []Edit{
+		{"internal/format/head/status.go", `attempt.BaseRevision < h.FlushedStatusBound`, `false`},
+	}},
+	{"status-is-found-by-id-only", scenarios, "TestAlteredTokenCannotAbortCommittedTransaction", []Edit{
+		{"internal/format/head/status.go", `h.Statuses[index].Attempt == attempt`, `h.Statuses[index].ID == attempt.ID`},
+	}},
+	{"token-is-resolved-without-abort", scenarios, "TestResolvedTokenKeepsLateFlipFromCommitting", []Edit{
+		{"internal/txn/token.go", `status, _, err := r.AbortAttempt(ctx, attempt)`, `status, err := r.PushAttempt(ctx, attempt, 0)`},
+	}},
+	{"retry-skips-idempotency-record", scenarios, "TestIdempotentRetryReturnsFirstResultMuchLater", []Edit{
+		{"internal/txn/run.go", `if !record.IsTombstone() {`, `if false {`},
+	}},
+	{"flush-ignores-tree-version", scenarios, "TestOnlyFirstOfTwoConcurrentFlushesIsInstalled", []Edit{
+		{"internal/format/head/edit.go", ` || edit.TreeVersion != h.TreeVersion`, ``},
+	}},
+	{"plan-loads-head-per-operation", scenarios, "TestOperationsOnOneKeyStayTogetherAcrossSplit", []Edit{
+		{"internal/txn/plan.go", `hasSharedHead(parts) || `, ``},
+	}},
+	{"repair-keeps-changed-writes", scenarios, "TestRerunWithOtherWritesStartsNewAttempt", []Edit{
+		{"internal/txn/repair.go", `return rest, slices.Equal(`, `return rest, true || slices.Equal(`},
+	}},
+	{"repair-accepts-unlocked-read", scenarios, "TestRerunWithOtherReadsStartsNewAttempt", []Edit{
+		{"internal/txn/repair.go", `!isLocked || read.Revision < revision`, `isLocked && read.Revision < revision`},
+	}},
+	{"blocked-prewrite-is-given-up", scenarios, "TestPrewriteBehindCommittedReadIsNotRepaired", []Edit{
+		{"internal/format/head/intent.go", `len(in.GetEntries(read.Keys, timestamp)) > 0`, `true`},
+	}},
+	{"observed-blocker-invalidates-read", scenarios, "TestPrewriteBehindObservedWriteIsNotRepaired", []Edit{
+		{"internal/format/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},
+	}},
+	{"slow-get-replaces-cached-head", scenarios, "TestSlowGetReplyDoesNotReplaceNewerCachedHead", []Edit{
+		{"internal/partition/manager.go", `view = selectLaterView(cached, view)`, `_ = cached`},
+	}},
+	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
+		{"internal/partition/fetch.go", ` && freshness.acceptsRequest(outstanding.sequence, outstanding.requestedAt)`, ``},
+	}},
+	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
+		{"internal/format/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},
+	}},
+	{"skip-checksum", scenarios, "TestDamagedObjectGivesErrorThatNamesIt", []Edit{
+		{"internal/format/codec/envelope.go", `if crc32.Checksum(body[:end], checksumTable) !=`, `if false && crc32.Checksum(body[:end], checksumTable) !=`},
+	}},
+	{"skip-store-probe", scenarios, "TestStoreThatIgnoresConditionsIsRefused", []Edit{
+		{"internal/partition/directory/descriptor.go", `err != nil || index < 0`, `err != nil || index < 0 || true`},
+	}},
+}

@@ -1,0 +1,100 @@
+package mutation
+
+// acceptSecondPrewrite removes a check that also stops a Prewrite that its sender has wrongly repeated.
+var acceptSecondPrewrite = Edit{"internal/format/head/apply.go", `len(writes) > 0 && h.HasWritesOf(r.Owner.ID)`, `false`}
+
+// mergeMutations break the merge of two partitions.
+var mergeMutations = []Mutation{
+	{"frozen-head-applies-requests", scenarios, "TestMergerDies", []Edit{
+		{"internal/format/head/apply.go", ` || h.refusesRequest(r)`, ``},
+	}},
+	{"frozen-head-stays-current", scenarios, "TestMergerDies", []Edit{
+		{"internal/partition/routing.go", "err != nil || lower.Keys.End != view.Keys.Start {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen", "err != nil {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen"},
+	}},
+	{"frozen-head-trusts-cached-neighbor", scenarios, "TestMergerDies", []Edit{
+		{"internal/partition/routing.go", `lower, err := m.LoadHeadAt(ctx, position, freshness)`, `lower, err := m.LoadHeadAt(ctx, position, Freshness{})`},
+	}},
+	{"frozen-head-keeps-own-sequence", scenarios, "TestFrozenHeadDoesNotAnchorReadTransaction", []Edit{
+		{"internal/partition/routing.go", `frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt`, ``},
+	}},
+	{"freeze-with-intents", scenarios, "TestHeadWithIntentDoesNotFreeze", []Edit{
+		{"internal/format/head/merge.go", ` && len(h.Intents) == 0`, ``},
+	}},
+	{"freeze-with-uncreated-links", scenarios, "TestHeadWithUncreatedLinkDoesNotFreeze", []Edit{
+		{"internal/format/head/merge.go", ` && len(h.GetUncreatedLinks()) == 0`, ``},
+	}},
+	{"uncreated-head-is-missing", scenarios, "TestUncreatedHeadIsFoundFromItsLowerNeighbor", []Edit{
+		{"internal/partition/routing.go", `if source.Parent >= source.Keys.Start {`, `if true {`},
+	}},
+	{"freeze-of-any-head", scenarios, "TestLateFreezeDoesNotFreezeAbsorber", []Edit{
+		{"internal/format/head/merge.go", `r.Edit.Head == GetID(h.Keys.Start) && `, ``},
+	}},
+	{"merge-keeps-lower-revision", scenarios, "TestReadIsValidatedAcrossMerge", []Edit{
+		{"internal/format/head/merge.go", `h.Revision = max(h.Revision, upper.Revision+1)`, ``},
+	}},
+	{"merge-keeps-lower-tree-version", scenarios, "TestFlushWhoseReplyIsLostBeforeMergeKeepsItsNodes", []Edit{
+		{"internal/format/head/merge.go", `h.TreeVersion = max(h.TreeVersion, upper.TreeVersion)`, ``},
+	}},
+	{"merge-keeps-lower-clock", scenarios, "TestMergeKeepsClockAndLastCommit", []Edit{
+		{"internal/format/head/merge.go", `h.Clock = max(h.Clock, upper.Clock)`, ``},
+	}},
+	{"merge-keeps-lower-last-commit", scenarios, "TestMergeKeepsClockAndLastCommit", []Edit{
+		{"internal/format/head/merge.go", `h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.MaxCommitTimestamp)`, ``},
+	}},
+	{"merge-hides-committed-append", heads, "TestCommittedAppendStaysVisibleToAppendersAfterAbsorb", []Edit{
+		{"internal/format/head/merge.go", `return upper.Keys.ContainsKey(in.PrimaryKey)`, `return false`},
+	}},
+	{"merge-keeps-lower-status-bound", scenarios, "TestStatusIsFoundAfterMerge", []Edit{
+		{"internal/format/head/merge.go", `h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)`, ``},
+	}},
+	{"merge-drops-statuses", scenarios, "TestCommitWhoseReplyIsLostBeforeMergeAppliesOnce", []Edit{
+		{"internal/format/head/merge.go", `h.Statuses = append(h.Statuses, upper.Statuses...)`, ``},
+	}},
+	{"merge-drops-fences", scenarios, "TestMergeKeepsFences", []Edit{
+		{"internal/format/head/merge.go", `h.raiseFences(upper.Fences)`, ``},
+	}},
+	{"merge-drops-history-buffer", scenarios, "TestMergeKeepsVersionsSnapshotsAndCursors", []Edit{
+		{"internal/partition/merge.go", `slices.Concat(lower.History, frozen.History)`, `slices.Clone(lower.History)`},
+	}},
+	{"merge-admits-earlier-requests", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/format/head/merge.go", `h.LowWatermark = h.Revision`, `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`},
+	}},
+	{"merge-keeps-holds", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
+	}},
+	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/txn/attempt.go", `|| submission.MayApply() {`, `|| submission.MayApply() && result.Code != head.CodeWrongRange {`},
+	}},
+	{"early-commit-ignores-merge", scenarios, "TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions", []Edit{
+		{"internal/txn/early.go", `isMerged || `, `isMerged && false || `},
+	}},
+	{"base-revision-of-former-owner", "internal/txn", "TestPartWhoseViewWasSplitIsPlannedAgain", []Edit{
+		{"internal/txn/plan.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
+	}},
+	{"second-prewrite-extends-intent", heads, "TestSecondPrewriteWithWritesIsRejected", []Edit{acceptSecondPrewrite}},
+	{"reader-combines-two-prewrites", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{
+		acceptSecondPrewrite,
+		{"internal/read/validate.go", `if bounds == span {`, `if true {`},
+	}},
+	{"observed-covers-whole-read", scenarios, "TestReadSeesWholeCommitAfterMergeAndSplitOfTwoParticipants", []Edit{
+		{"internal/read/validate.go", `if bounds == span {`, `if read.Keys.OverlapsRange(span) {`},
+	}},
+	{"observed-span-lacks-append-range", scenarios, "TestObservedAppendIsNoChange", []Edit{
+		{"internal/format/head/intent.go", `keys = getAppendRange(write.Key, 0)`, `keys = keyrange.ForKey(write.getRoutingKey())`},
+	}},
+	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
+		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
+	}},
+	{"join-keeps-overlapping-bounds", "internal/format/tree", "TestJoinedTreesStayValidAndShallow", []Edit{
+		{"internal/format/tree/join.go", `trimmed[side], separator`, `slices.Concat(roots[side], trimmed[1-side]), separator`},
+	}},
+	{"join-keeps-underfull-nodes", "internal/format/tree", "TestKeyShapesKeepTreeValidAndShallow", []Edit{
+		{"internal/format/tree/join.go", `root[index].Height == 0 ||`, `root[index].Height >= 0 ||`},
+	}},
+	{"absorb-drops-displaced-entries", scenarios, "TestMergeKeepsVersionsThatJoinDisplaces", []Edit{
+		{"internal/partition/merge.go", `joined.LiveRoot, edit.Displaced, err`, `joined.LiveRoot, _, err`},
+	}},
+	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
+		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},
+	}},
+}

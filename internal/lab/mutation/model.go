@@ -1,0 +1,141 @@
+package mutation
+
+// Packages that hold the tests.
+const (
+	scenarios = "internal/lab/scenario"
+	heads     = "internal/format/head"
+)
+
+// modelMutations break the steps of the basic protocol: commit, validation, snapshots, flush, split and reclamation.
+var modelMutations = []Mutation{
+	{"skip-advance-clock", scenarios, "TestReadAtTimestampIsRepeatable", []Edit{
+		{"internal/read/snapshot.go", `for err == nil && view.Clock < timestamp {`, `for false {`},
+	}},
+	{"skip-advance-clock-at-open", scenarios, "TestCursorExcludesCommitsThatStartAfterItOpened", []Edit{
+		{"internal/read/snapshot.go", `rest.Start, snapshot.Timestamp)`, `rest.Start, 0)`},
+	}},
+	{"flip-ignores-append-intents", heads, "TestCommitBesideRemoteAppendIsRejectedUnlessOrdered", []Edit{
+		{"internal/format/head/apply.go", `outcome.Rejection.Reason = ReasonAppendOrder`, `_ = ReasonAppendOrder`},
+	}},
+	{"ordered-flip-skips-lookups", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
+		{"internal/txn/append.go", `RunParallel(ctx, len(appends),`, `RunParallel(ctx, 0,`},
+	}},
+	{"prewrite-ignores-committed-appends", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
+		{"internal/txn/append.go", `a.raiseMinTimestamp(status.Timestamp + 1)`, `_ = status`},
+	}},
+	{"skip-push", scenarios, "TestSnapshotPushesPendingWriter", []Edit{
+		{"internal/conflict/status.go", `|| view.Clock >= timestamp {`, `|| true {`},
+	}},
+	{"skip-read-locks", scenarios, "TestReadLockPreventsWriteSkew", []Edit{
+		{"internal/format/head/apply.go", `locks = append(locks, Lock{Keys: read.Keys})`, `_ = read`},
+	}},
+	{"skip-deduplication-of-commit", heads, "TestReplayedCommitAppliesOnce", []Edit{
+		{"internal/format/head/apply.go", `(status.State != StatePending || r.Kind == KindHold)`, `(status.State == StateAborted || r.Kind != KindCommit)`},
+	}},
+	{"skip-deduplication-of-prewrite", heads, "TestReplayedPrewritePlacesNoSecondIntent", []Edit{
+		{"internal/format/head/apply.go", `h.FindResult(r.ID); result != nil {`, `h.FindResult(r.ID); result != nil && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},
+	}},
+	{"skip-second-read", scenarios, "TestReadTransactionRepeatsAfterCommitBetweenItsReads", []Edit{
+		{"internal/read/validate.go", `s.snapshot != nil || len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
+	}},
+	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
+		{"internal/partition/queue.go", `if current.FindOutcome(t.request).Code == head.CodeNotApplied {`, `if t.request.Kind == head.KindCommit && !t.mayApply { t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: current}, nil) } else if current.FindOutcome(t.request).Code == head.CodeNotApplied {`},
+	}},
+	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
+		{"internal/txn/attempt.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
+	}},
+	{"skip-watermark-check-of-commit", scenarios, "TestPausedWriterResumesAfterAbortRecordIsPruned", []Edit{
+		{"internal/format/head/apply.go", `status == nil && r.Owner.BaseRevision < h.LowWatermark`, `status == nil && r.Owner.BaseRevision < h.LowWatermark && (r.Kind != KindCommit || slices.ContainsFunc(h.History, func(e tree.Entry) bool { return e.Transaction == r.Owner.ID }))`},
+	}},
+	{"skip-watermark-check-of-prewrite", heads, "TestReplayedPrewritePlacesNoSecondIntent", []Edit{
+		{"internal/format/head/apply.go", `if r.BaseRevision < h.LowWatermark {`, `if r.BaseRevision < h.LowWatermark && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},
+	}},
+	{"treat-watermark-as-abort", scenarios, "TestCommittedStatusOutlivesWatermarkWhileOwnerIsInDoubt", []Edit{
+		{"internal/txn/attempt.go", `result.Code == head.CodeBelowWatermark || submission.MayApply()`, `result.Code != head.CodeBelowWatermark && submission.MayApply()`},
+	}},
+	{"ignore-participant-clocks", scenarios, "TestCommitTimestampIsAboveParticipantClocks", []Edit{
+		{"internal/txn/attempt.go", `max(a.minTimestamp, result.MinTimestamp)`, `a.minTimestamp`},
+	}},
+	{"release-read-lock-without-clock", scenarios, "TestWriteIsOrderedAfterCommittedReadLock", []Edit{
+		{"internal/format/head/intent.go", `if status.State == StateCommitted {`, `if status.State == StateCommitted && len(in.Writes) > 0 {`},
+	}},
+	{"accept-committed-intent-in-one-get", scenarios, "TestCommittedIntentInOneGetNeedsSecondPass", []Edit{
+		{"internal/read/validate.go", `len(anchor.observed) == 0 && `, ``},
+	}},
+	{"open-snapshot-without-intents", scenarios, "TestSnapshotContainsAcknowledgedCommitThatIsStillAnIntent", []Edit{
+		{"internal/read/snapshot.go", `timestamps[index] = status.Timestamp`, ``},
+	}},
+	{"split-drops-results", scenarios, "TestOutcomeOfAmbiguousPutSurvivesSplit", []Edit{
+		{"internal/format/head/edit.go", `child := *h`, `child := *h; child.Results = nil`},
+	}},
+	{"split-drops-statuses", scenarios, "TestOutcomeOfAmbiguousPutSurvivesSplit", []Edit{
+		{"internal/format/head/edit.go", `child := *h`, `child := *h; child.Statuses = nil`},
+	}},
+	{"split-resets-clock", scenarios, "TestSplitKeepsClock", []Edit{
+		{"internal/format/head/edit.go", `child := *h`, `child := *h; child.Clock = 0`},
+	}},
+	{"drop-buffer-by-timestamp", scenarios, "TestFlushKeepsVersionThatResolvedWhileItRan", []Edit{
+		{"internal/format/head/edit.go", `return flushed[GetVersionKey(entry.Key, entry.Timestamp)]`, `return slices.ContainsFunc(historyKeys, func(key string) bool { name, isVersion := ParseHistoryKey(key); return isVersion && key >= GetVersionKey(name, entry.Timestamp) })`},
+	}},
+	{"reclaim-node-without-watermark", scenarios, "TestGarbageCollectionIsSafeBesidePausedFlush", []Edit{
+		{"internal/partition/sweep/reachability.go", `node.ID.BaseRevision >= p.view.GetReclaimHorizon()`, `false`},
+	}},
+	{"reclaim-value-without-watermark", scenarios, "TestGarbageCollectionIsSafeBesidePausedUpload", []Edit{
+		{"internal/partition/sweep/reachability.go", `id.BaseRevision >= owner.GetReclaimHorizon() || `, ``},
+	}},
+	{"prune-abort-by-sender-revision", heads, "TestAbortedAttemptNeverCommits", []Edit{
+		{"internal/format/head/status.go", `case status.BaseRevision >= h.LowWatermark:`, `case status.BaseRevision >= h.LowWatermark+4 || status.BaseRevision >= h.LowWatermark && status.State != StateAborted:`},
+	}},
+	{"abort-ignores-attempt-revision", heads, "TestCommittedAttemptIsNeverAborted", []Edit{
+		{"internal/format/head/apply.go", `status == nil && r.Owner.BaseRevision < h.LowWatermark`, `status == nil && r.Owner.BaseRevision < h.LowWatermark && r.Kind != KindAbort`},
+	}},
+	{"commit-checks-only-reads", scenarios, "TestCommitIsBlockedByIntentOnKeyThatItWrites", []Edit{
+		{"internal/format/head/intent.go", `canStack := `, `if r.Kind == KindCommit { return false }; canStack := `},
+	}},
+	{"reclaim-checks-only-owner", scenarios, "TestGarbageCollectionKeepsObjectsThatSplitMovedToAnotherHead", []Edit{
+		{"internal/partition/sweep/reachability.go", `p.manager.LoadHead(ctx, key, freshness)`, `p.manager.LoadHead(ctx, p.view.Keys.Start, freshness)`},
+	}},
+	{"install-flush-on-new-head", heads, "TestEditForAnotherHeadIsRejected", []Edit{
+		{"internal/format/head/edit.go", `edit.Head != GetID(h.Keys.Start) || `, ``},
+	}},
+	{"second-read-reuses-status", scenarios, "TestSecondPassLooksUpPendingStatusAgain", []Edit{
+		{"internal/read/validate.go", `return in.ID == s.own || `, `return slices.ContainsFunc(s.pins, func(p *pin) bool { _, isKnown := p.statuses[in.ID]; return isKnown }) || in.ID == s.own || `},
+	}},
+	{"second-read-ignores-tombstones", scenarios, "TestSecondPassDetectsKeyThatWasCreatedAndDeleted", []Edit{
+		{"internal/format/head/versions.go", `entry.Revision > read.Revision &&`, `entry.Revision > read.Revision && !entry.IsTombstone() &&`},
+	}},
+	{"validate-by-head-clock", scenarios, "TestValidationDetectsIntentThatResolvesBelowClock", []Edit{
+		{"internal/format/head/versions.go", `entry.Revision > read.Revision &&`, `entry.Timestamp > read.Revision &&`},
+		{"internal/read/validate.go", `Revision: p.view.Revision`, `Revision: p.view.Clock`},
+	}},
+	{"validate-by-max-timestamp", scenarios, "TestValidationDetectsIntentThatResolvesBelowClock", []Edit{
+		{"internal/format/head/versions.go", `entry.Revision > read.Revision &&`, `entry.Timestamp > read.Revision &&`},
+		{"internal/read/validate.go", `Revision: p.view.Revision`, `Revision: p.view.MaxCommitTimestamp`},
+	}},
+	{"status-lookup-ignores-range", scenarios, "TestStatusIsReadFromHeadThatOwnsPrimaryKeyNow", []Edit{
+		{"internal/conflict/status.go", `view, err := r.LoadHead(ctx, attempt.PrimaryKey, freshness)`, `start, _ := r.Directory.FindStart(ctx, directory.Position{Key: attempt.PrimaryKey}); view, err := r.LoadHead(ctx, start, freshness)`},
+		{"internal/conflict/status.go", `import (`, `import ("github.com/nuvola-fleet/ledger/internal/partition/directory"`},
+	}},
+	{"apply-part-of-spanning-request", scenarios, "TestRequestThatSpansSplitIsRefusedWhole", []Edit{
+		{"internal/format/head/apply.go", `!h.Keys.ContainsRange(r.Span)`, `false`},
+	}},
+	{"split-keeps-range-lock-at-start-key", scenarios, "TestRangeLockCoversBothSidesOfSplit", []Edit{
+		{"internal/format/head/intent.go", `return !keys.OverlapsRange(lock.Keys)`, `return !keys.ContainsKey(lock.Keys.Start)`},
+	}},
+	{"retry-blocked-prewrite-with-new-id", scenarios, "TestBlockedPrewriteIsNotAppliedAgainFromOutbox", []Edit{
+		{"internal/partition/submission.go", `s.ticket = newTicket(s.request)`, `if s.ticket != nil && s.ticket.result.Code == head.CodeBlocked { renamed := *s.request; renamed.ID++; s.request = &renamed }; s.ticket = newTicket(s.request)`},
+		acceptSecondPrewrite,
+	}},
+	{"continue-one-get-read-at-clock", scenarios, "TestReadTransactionStaysConsistentAcrossReclaimedNode", []Edit{
+		{"internal/read/session.go", `p.isRetired, s.freshness.Sequence = true,`, `p.reads = nil; p.isRetired, s.freshness.Sequence = true,`},
+	}},
+	{"open-snapshot-without-tree", scenarios, "TestSnapshotContainsAcknowledgedCommitThatIsFlushed", []Edit{
+		{"internal/read/snapshot.go", `return slices.Max(append(timestamps, segment.View.MaxCommitTimestamp))`, `for _, entry := range segment.View.Live { timestamps = append(timestamps, entry.Timestamp) }; return slices.Max(append(timestamps, 0))`},
+	}},
+	{"view-skips-intents-above-timestamp", scenarios, "TestTimestampReadIncludesAcknowledgedCommitInNewPartition", []Edit{
+		{"internal/read/snapshot.go", `if required > timestamp {`, `if required > timestamp && view.MaxCommitTimestamp > timestamp {`},
+	}},
+	{"index-fetch-ignores-intents", scenarios, "TestIndexLookupAgreesWithRecordAtEveryStepOfCommit", []Edit{
+		{"internal/read/snapshot.go", `view.FindIntent(reference.Transaction); in != nil`, `view.FindIntent(reference.Transaction); false`},
+	}},
+}

@@ -1,0 +1,92 @@
+package mutation
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var (
+	isMutating = flag.Bool("mutate", false, "build each mutation and require that its test fails")
+	seedCount  = flag.Int("simulation-seeds", 0, "run up to this many seeds of the simulation on each mutation, and log the first that fails")
+)
+
+func getModuleRoot(t *testing.T) string {
+	t.Helper()
+	root, err := filepath.Abs("../../..")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return root
+}
+
+func hasTest(t *testing.T, directory, name string) bool {
+	t.Helper()
+	paths, err := filepath.Glob(filepath.Join(directory, "*_test.go"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return slices.ContainsFunc(paths, func(path string) bool {
+		content, err := os.ReadFile(path)
+		return err == nil && strings.Contains(string(content), "\nfunc "+name+"(")
+	})
+}
+
+// runMutated returns the output of go test for a build that has m.
+func runMutated(t *testing.T, m Mutation, directory string, arguments ...string) string {
+	t.Helper()
+	overlay, err := m.WriteOverlay(getModuleRoot(t), t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "./" + directory}, arguments...)...)
+	command.Dir = getModuleRoot(t)
+	command.Env = append(os.Environ(), "GOMAXPROCS=1") // The subtests use the other cores.
+	output, _ := command.CombinedOutput()              // A failed build has the same exit status as a failed test.
+	return string(output)
+}
+
+func TestMutations(t *testing.T) {
+	for _, m := range slices.Concat(modelMutations, libraryMutations, mergeMutations) {
+		t.Run(m.Name, func(t *testing.T) {
+			t.Parallel()
+			if _, err := m.ApplyEdits(getModuleRoot(t)); err != nil {
+				t.Fatal(err)
+			}
+			if !hasTest(t, filepath.Join(getModuleRoot(t), m.Package), m.Test) {
+				t.Fatalf("package %s has no %s", m.Package, m.Test)
+			}
+			if *isMutating {
+				output := runMutated(t, m, m.Package, "-timeout=2m", "-run=^"+m.Test+"$")
+				if t.Logf("%.1500s", output); !strings.Contains(output, "--- FAIL: "+m.Test+" ") {
+					t.Errorf("%s did not fail", m.Test)
+				}
+			}
+			if *seedCount > 0 {
+				t.Log("simulation: " + runSimulation(t, m))
+			}
+		})
+	}
+}
+
+var failedSeedPattern = regexp.MustCompile(`seed (\d+) failed.*\s+(.*)`)
+
+// runSimulation describes the first seed that fails. A mutation may need a rarer schedule than any seed has.
+func runSimulation(t *testing.T, m Mutation) string {
+	t.Helper()
+	output := runMutated(t, m, "internal/lab/sim", "-v", "-timeout=0", "-run=^TestSimulation$", "-args",
+		fmt.Sprintf("-seeds=%d", *seedCount), "-workers=1", "-max-failures=1", "-output-directory="+t.TempDir())
+	if match := failedSeedPattern.FindStringSubmatch(output); match != nil {
+		return fmt.Sprintf("seed %s failed: %.200s", match[1], match[2])
+	}
+	if !strings.Contains(output, ": 0 failed") {
+		t.Fatalf("the simulation did not run:\n%s", output)
+	}
+	return fmt.Sprintf("%d seeds passed", *seedCount)
+}

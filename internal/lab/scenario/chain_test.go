@@ -1,0 +1,104 @@
+package scenario_test
+
+import (
+	"fmt"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// appendSuffix returns a closure that reads key and rewrites it with suffix added.
+func appendSuffix(key, suffix string) closure {
+	return func(tx *ledger.Tx) error {
+		value, err := tx.GetValue(key)
+		tx.PutValue(key, append(value, suffix...))
+		return err
+	}
+}
+
+// startChain returns a call that has lost one race for a=0x, and whose second
+// Commit is held. Later closures of writer read a from that Commit.
+func startChain(c *cluster, writer *instance) (*call, *scenario.Rule) {
+	c.t.Helper()
+	c.operator.commitValues("a=0")
+	match := c.matchHead(scenario.MethodPut, "a")
+	rules, runCount := make(chan *scenario.Rule, 1), 0
+	first := writer.startTransaction(joinClosures(appendSuffix("a", "1"), func(*ledger.Tx) error {
+		switch runCount++; runCount {
+		case 1:
+			c.operator.commitTransaction(appendSuffix("a", "x"))
+		case 2:
+			rules <- writer.HoldRequests(match)
+		}
+		return nil
+	}))
+	rule := waitForChannel(c.t, "second run", rules)
+	c.waitForMatch(rule)
+	return first, rule
+}
+
+func TestChainedClosuresCommitInOrder(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance()
+		first, put := startChain(c, writer)
+		second := writer.startTransaction(appendSuffix("a", "2"))
+		time.Sleep(2 * scenario.RoundTrip)
+		writer.requireEvent("attempts:chained")
+		put.ReleaseRequests()
+		first.requireCommit()
+		second.requireCommit()
+		requireEqual(c.t, "runCount", second.runCount, 1)
+		c.requireHistory("a", "0", "0x", "0x1", "0x12")
+	})
+}
+
+func TestChainedClosureRerunsIfItsPredecessorFails(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance()
+		first, put := startChain(c, writer)
+		second := writer.startTransaction(appendSuffix("a", "2"))
+		time.Sleep(2 * scenario.RoundTrip)
+		writer.requireEvent("attempts:chained")
+		c.operator.commitTransaction(appendSuffix("a", "y"))
+		put.ReleaseRequests()
+		first.requireCommit()
+		second.requireCommit()
+		if state := c.operator.scanDatabase(); state != "a=0xy12" && state != "a=0xy21" {
+			c.t.Fatalf("state=%q, expected each suffix once, after y", state)
+		}
+	})
+}
+
+func TestClosureErrorIsNotBasedOnChainedValue(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance()
+		startChain(c, writer)
+		_, err := writer.RunTransaction(c.t.Context(), func(tx *ledger.Tx) error {
+			value, err := tx.GetValue("a")
+			return fmt.Errorf("read %s, %w", value, err)
+		})
+		writer.requireEvent("attempts:chained")
+		requireEqual(c.t, "err", err.Error()[:len("read 0x,")], "read 0x,")
+	})
+}
+
+// A queued Commit has no timestamp yet, so it cannot answer a read of the version.
+func TestVersionReadInChainHasItsTimestamp(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance()
+		first, put := startChain(c, writer)
+		second := writer.startTransaction(func(tx *ledger.Tx) error {
+			entry, err := tx.GetEntry("a")
+			tx.PutValue("a", strconv.AppendUint(nil, uint64(entry.Timestamp), 10))
+			return err
+		})
+		time.Sleep(2 * scenario.RoundTrip)
+		put.ReleaseRequests()
+		previous := first.requireCommit()
+		second.requireCommit()
+		c.requireValues(fmt.Sprintf("a=%d", previous.Timestamp))
+	})
+}

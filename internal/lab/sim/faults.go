@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+)
+
+// faultProfile is the faults of one seed. A rate is a probability per store call.
+type faultProfile struct {
+	// Faults of the call itself.
+	lostRequestRate, lostReplyRate, lateRequestRate, slowReplyRate float64
+	conflictRate, throttleRate, serverErrorRate                    float64
+	// Faults that the call starts. A slow object delays one instance's calls for it.
+	pauseRate, disconnectRate, killRate, clockJumpRate, slowObjectRate float64
+	// flipDelayRate is per attempt. Its intents stay pending while its process runs on.
+	flipDelayRate float64
+	// mergerKillRate is per PUT that freezes or absorbs a head. Its sender dies once it has landed.
+	mergerKillRate float64
+
+	// maxDelay bounds pauses, disconnections and the delay of late requests.
+	maxDelay time.Duration
+	// maxClockOffset bounds the error of each wall clock.
+	maxClockOffset time.Duration
+	// minLatency bounds from below the mean latency that each instance draws. A
+	// fast instance commits several times within one call of a slow one.
+	minLatency time.Duration
+	// ignoresCachedETag makes the store answer a conditional GET with the body.
+	ignoresCachedETag bool
+}
+
+const maxLatency = 80 * time.Millisecond
+
+func drawFaultProfile(r workload.Random) faultProfile {
+	scale := workload.DrawElement(r, 0.1, 0.3, 1, 1)
+	return faultProfile{
+		lostRequestRate: r.DrawRate(0.03 * scale),
+		lostReplyRate:   r.DrawRate(0.08 * scale),
+		lateRequestRate: r.DrawRate(0.08 * scale),
+		slowReplyRate:   r.DrawRate(0.1 * scale),
+		conflictRate:    r.DrawRate(0.05 * scale),
+		throttleRate:    r.DrawRate(0.03 * scale),
+		serverErrorRate: r.DrawRate(0.08 * scale),
+
+		pauseRate:      r.DrawRate(0.04 * scale),
+		disconnectRate: r.DrawRate(0.005 * scale),
+		killRate:       r.DrawRate(0.01 * scale),
+		clockJumpRate:  r.DrawRate(0.02 * scale),
+		slowObjectRate: r.DrawRate(0.2 * scale),
+		flipDelayRate:  workload.DrawElement(r, 0, 0.1, 0.3, 0.7),
+		mergerKillRate: workload.DrawElement(r, 0, 0.1, 0.4),
+
+		maxDelay:          workload.DrawElement(r, 300*time.Millisecond, time.Second, 3*time.Second, 10*time.Second, 3*time.Minute),
+		maxClockOffset:    workload.DrawElement(r, 0, 100*time.Millisecond, 5*time.Second, time.Hour, time.Hour),
+		minLatency:        workload.DrawElement(r, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
+		ignoresCachedETag: r.DrawBool(0.2),
+	}
+}
+
+func (f *faultProfile) drawDelay(r workload.Random) time.Duration {
+	return r.DrawDuration(50*time.Millisecond, f.maxDelay)
+}
+
+func (f *faultProfile) drawClockOffset(r workload.Random) time.Duration {
+	return time.Duration((2*r.Float64() - 1) * float64(f.maxClockOffset))
+}

@@ -1,0 +1,167 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+)
+
+const (
+	openTimeout  = 10 * time.Minute
+	closeTimeout = 10 * time.Second
+	maxFlipDelay = 1500 * time.Millisecond
+)
+
+// process is one life of an instance, and its connection to the store.
+type process struct {
+	simulation    *simulation
+	instanceIndex int
+	// number counts the processes of the simulation.
+	number      int
+	seed        uint64
+	meanLatency time.Duration
+	clockOffset atomic.Int64
+
+	// lifetime ends when the process is killed.
+	lifetime context.Context
+	kill     context.CancelFunc
+	// opened is closed after db and openErr are set.
+	opened  chan struct{}
+	db      *ledger.DB
+	openErr error
+
+	randomMutex sync.Mutex
+	random      workload.Random
+
+	// simulation.mutex guards the following fields.
+	callCounts              map[uint32]uint64
+	pauseEnd, disconnectEnd time.Time
+	slowObjectEnds          map[string]time.Time
+}
+
+func (p *process) String() string {
+	return fmt.Sprintf("instance %d (process %d)", p.instanceIndex, p.number)
+}
+
+// maxOpenAttempts exceeds 1 because consecutive injected pauses can exceed openTimeout.
+const maxOpenAttempts = 3
+
+// startProcessLocked starts the process that serves instanceIndex from now on.
+func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Option) *process {
+	r := workload.NewRandom(s.seed, streamProcess+uint64(s.processCount))
+	p := &process{
+		simulation: s, instanceIndex: instanceIndex, number: s.processCount,
+		seed: r.Uint64(), meanLatency: r.DrawDuration(s.faults.minLatency, maxLatency), random: r,
+		opened: make(chan struct{}), callCounts: map[uint32]uint64{}, slowObjectEnds: map[string]time.Time{},
+	}
+	p.clockOffset.Store(int64(s.faults.drawClockOffset(r)))
+	p.lifetime, p.kill = context.WithCancel(context.Background())
+	s.processCount++
+	s.processes[instanceIndex] = p
+
+	options = append(s.getInstanceOptions(instanceIndex), append(options, func(c *config.Config) {
+		c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(p.clockOffset.Load())) }
+		c.GetRandom = p.getRandom
+		c.BeforeFlip = p.delayFlip
+		c.Logger = s.logger.With(slog.Int("process", p.number))
+	})...)
+	s.goroutines.Go(func() {
+		defer close(p.opened)
+		time.Sleep(p.drawTimerOffset())
+		for range maxOpenAttempts {
+			ctx, cancel := context.WithTimeout(p.lifetime, openTimeout)
+			p.db, p.openErr = ledger.OpenDatabase(ctx, p, options...)
+			cancel()
+			if !errors.Is(p.openErr, context.DeadlineExceeded) {
+				return
+			}
+		}
+	})
+	return p
+}
+
+func (p *process) getRandom() uint64 {
+	p.randomMutex.Lock()
+	defer p.randomMutex.Unlock()
+	return p.random.Uint64()
+}
+
+// delayFlip may suspend an attempt between its prewrites and its commit point.
+func (p *process) delayFlip(ctx context.Context) error {
+	s, r := p.simulation, workload.NewRandom(p.seed, p.getRandom())
+	s.mutex.Lock()
+	isDelayed := s.isInjectingFaults && s.drawFaultLocked(r, s.faults.flipDelayRate, "flip_delay")
+	s.mutex.Unlock()
+	if isDelayed {
+		_ = background.SleepFor(ctx, r.DrawDuration(p.meanLatency, maxFlipDelay)) // The flip reports the end of ctx.
+	}
+	return nil
+}
+
+// drawTimerOffset separates timers that would otherwise fire in random order.
+func (p *process) drawTimerOffset() time.Duration {
+	return time.Duration(p.getRandom() % uint64(time.Millisecond))
+}
+
+// replaceProcessLocked kills p and starts its instance again.
+func (s *simulation) replaceProcessLocked(p *process) {
+	s.traceEvent("%v is killed", p)
+	p.kill()
+	s.goroutines.Go(func() { p.closeDatabase(p.lifetime) })
+	s.startProcessLocked(p.instanceIndex)
+}
+
+// closeDatabase ends the process and adds its counters to the simulation's.
+func (p *process) closeDatabase(ctx context.Context) {
+	defer p.kill()
+	if <-p.opened; p.openErr != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	_ = p.db.Close(ctx) // The error says that background work was cancelled, which is safe.
+	stats := p.db.GetStats()
+
+	s := p.simulation
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for name, count := range stats.Counters {
+		s.counters[counterLibraryPrefix+name] += count
+	}
+}
+
+// ExecuteRequest implements workload.Cluster.
+func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request) checker.Response {
+	p := s.getProcess(instanceIndex)
+	<-p.opened
+	p.waitWhilePaused()
+	var response checker.Response
+	if p.openErr != nil {
+		response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + p.openErr.Error()}
+	} else {
+		s.traceEvent("%v begins request %d", p, request.ID)
+		response = workload.ExecuteRequest(p.lifetime, p, p.db, request)
+		p.waitWhilePaused()
+	}
+	if p.lifetime.Err() != nil {
+		response = checker.Response{Status: checker.StatusLost}
+	}
+	s.traceEvent("%v ends request %d: %s %s", p, request.ID, response.Status, response.Error)
+	return response
+}
+
+func (s *simulation) getProcess(instanceIndex int) *process {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.processes[instanceIndex]
+}

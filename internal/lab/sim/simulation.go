@@ -1,0 +1,175 @@
+// Package sim runs the real library with several instances in one process, in
+// virtual time, under faults that a seed selects, and checks the clients' history.
+//
+//	go test ./internal/lab/sim -args -seeds=100000 -first-seed=1
+//
+// docs/guarantees.md describes the flags and how to replay a failure.
+package sim
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+const (
+	meanRequestCount = 80
+	// idleTime outlasts every late request and all background work.
+	idleTime = 10 * time.Minute
+	// maxBackgroundTime is how long after the last client call the instances may use the store.
+	maxBackgroundTime = 5 * time.Minute
+)
+
+// Prefixes of the names in Result.Counters, besides those of checker.Report.
+const (
+	counterFaultPrefix   = "fault/"
+	counterLibraryPrefix = "library/"
+	counterStorePrefix   = "store/"
+)
+
+// Streams of workload.NewRandom.
+const (
+	streamSetup = iota
+	streamProcess
+)
+
+// Result is the outcome of one seed.
+type Result struct {
+	Violations []checker.Violation
+	Counters   map[string]uint64
+	History    []*checker.Operation
+}
+
+type simulation struct {
+	seed       uint64
+	store      *memstore.Store
+	faults     faultProfile
+	profile    *workload.Profile
+	logger     *slog.Logger
+	startTime  time.Time
+	goroutines sync.WaitGroup
+
+	traceMutex sync.Mutex
+	trace      io.Writer
+
+	mutex             sync.Mutex
+	isInjectingFaults bool
+	processes         []*process // By instance index.
+	processCount      int
+	lastCallTime      time.Time
+	counters          map[string]uint64
+	violations        []checker.Violation
+}
+
+// RunSeed runs one simulation. If trace is not nil, it receives every store call
+// and the library's log. A panic or a leaked goroutine in the library ends the process.
+func RunSeed(t *testing.T, seed uint64, trace io.Writer) Result {
+	t.Helper()
+	s := &simulation{seed: seed, trace: trace, logger: slog.New(slog.DiscardHandler), counters: map[string]uint64{}}
+	if trace != nil {
+		s.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	var history []*checker.Operation
+	synctest.Test(t, func(*testing.T) { history = s.runPhases() })
+
+	report := checker.CheckHistory(history, 1)
+	maps.Copy(s.counters, report.Counters)
+	return Result{Violations: append(report.Violations, s.violations...), Counters: s.counters, History: history}
+}
+
+func (s *simulation) runPhases() []*checker.Operation {
+	r := workload.NewRandom(s.seed, streamSetup)
+	s.startTime, s.store, s.faults = time.Now(), memstore.NewStore(), drawFaultProfile(r)
+	instanceCount := r.DrawInt(2, 6)
+	s.profile = workload.DrawProfile(r, "", meanRequestCount)
+	driver := workload.NewDriver(s, instanceCount, s.seed)
+	settings := config.NewConfig()
+	for _, option := range s.getInstanceOptions(0) {
+		option(settings)
+	}
+	s.traceEvent("%d instances, faults %+v, settings of instance 0 %+v", instanceCount, s.faults, settings)
+
+	// Otherwise the instances race to create a database of one partition.
+	if r.DrawBool(0.8) {
+		if err := workload.CreateDatabase(context.Background(), s.store, s.seed, s.profile.DrawBoundaries(r)); err != nil {
+			s.violations = append(s.violations, checker.Violation{Rule: checker.RuleError, Message: "creation of the database: " + err.Error()})
+		}
+	}
+
+	s.mutex.Lock()
+	s.isInjectingFaults = true
+	s.processes = make([]*process, instanceCount+1)
+	for instanceIndex := range instanceCount {
+		s.startProcessLocked(instanceIndex)
+	}
+	s.mutex.Unlock()
+	driver.RunProfile(context.Background(), s.profile)
+
+	s.stopFaults()
+	driver.RunRecovery()
+	s.checkIdleInstances()
+	for instanceIndex := range instanceCount {
+		s.getProcess(instanceIndex).closeDatabase(context.Background())
+	}
+	time.Sleep(replyTimeout)
+
+	// A cold instance that applies no other's requests reads the final state.
+	s.mutex.Lock()
+	reader := s.startProcessLocked(instanceCount, ledger.WithoutCreate(), ledger.WithoutCombinerRole())
+	s.mutex.Unlock()
+	driver.ReadFinalState(instanceCount)
+	reader.closeDatabase(context.Background())
+	time.Sleep(replyTimeout)
+	s.goroutines.Wait()
+	return driver.GetHistory()
+}
+
+func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
+	return append(workload.GetInstanceOptions(s.seed, instanceIndex), s.profile.AdjustSettings)
+}
+
+// stopFaults returns when no process is paused. Clock offsets and late requests remain.
+func (s *simulation) stopFaults() {
+	s.traceEvent("faults stop")
+	s.mutex.Lock()
+	s.isInjectingFaults = false
+	s.mutex.Unlock()
+	for instanceIndex := range len(s.processes) - 1 {
+		s.getProcess(instanceIndex).waitWhilePaused()
+	}
+}
+
+// checkIdleInstances checks that background work ends.
+func (s *simulation) checkIdleInstances() {
+	idleStart := time.Now()
+	time.Sleep(idleTime)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if backgroundTime := s.lastCallTime.Sub(idleStart); backgroundTime > maxBackgroundTime {
+		s.violations = append(s.violations, checker.Violation{
+			Rule: checker.RuleProgress, Message: fmt.Sprintf("an instance called the store %v after the last client call", backgroundTime),
+		})
+	}
+}
+
+// drawFaultLocked decides whether a fault occurs, and counts it.
+func (s *simulation) drawFaultLocked(r workload.Random, rate float64, name string) bool {
+	if !r.DrawBool(rate) {
+		return false
+	}
+	s.counters[counterFaultPrefix+name]++
+	s.traceEvent("fault: %s", name)
+	return true
+}

@@ -1,0 +1,63 @@
+package workload
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// splitPartition splits the partition of an internal key, whatever its load: at
+// that key, or at a key in its head. The library's own policy would seldom cut
+// through a running transaction. Only this request and the merge are outside the public API.
+func (e *execution) splitPartition(ctx context.Context) error {
+	instance := (*engine.Engine)(e.db)
+	return instance.RunOperation(ctx, "split", func(ctx context.Context) error {
+		manager, separator := instance.GetResolver().Manager, e.request.SplitKey
+		view, err := manager.LoadHead(ctx, separator, manager.RequireFresh())
+		if err != nil {
+			return err
+		}
+		candidates := []string{separator}
+		for _, entry := range view.Live {
+			candidates = append(candidates, entry.Key)
+		}
+		for _, intent := range view.Intents {
+			for _, write := range intent.Writes {
+				candidates = append(candidates, write.Key)
+			}
+		}
+		if separator == view.Keys.Start || e.request.ID%2 == 0 {
+			separator = candidates[e.request.ID/2%len(candidates)]
+		}
+		if separator <= view.Keys.Start || !head.IsValidSeparator(separator) {
+			return nil
+		}
+		if err := manager.SplitHead(ctx, view, []string{separator}); !errors.Is(err, failure.ErrReclaimed) {
+			return err
+		}
+		return nil // A flush has replaced the trees of view.
+	})
+}
+
+// mergePartition merges the partition of an internal key into its lower neighbor,
+// whatever the two hold. The library's own policy merges only idle, empty ones.
+func (e *execution) mergePartition(ctx context.Context) error {
+	const maxTryCount = 4 // An intent or a commit makes the head refuse.
+	instance := (*engine.Engine)(e.db)
+	return instance.RunOperation(ctx, "merge", func(ctx context.Context) error {
+		manager := instance.GetResolver().Manager
+		for range maxTryCount {
+			view, err := manager.LoadHead(ctx, e.request.SplitKey, manager.RequireFresh())
+			if err != nil {
+				return err
+			}
+			if view.CanFreeze() {
+				return manager.MergeHead(ctx, view)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,160 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// Names of the objects that have no database ID.
+const (
+	// DescriptorName holds the database ID and the list of directory pages.
+	DescriptorName = "descriptor"
+	// witnessName is created after the descriptor. It tells a lost descriptor from an empty store.
+	witnessName = "descriptor-created"
+	probeName   = "probe"
+)
+
+// OpenDirectory reads the descriptor, after creating the database if the
+// settings allow that. It refuses a store that ignores conditional writes.
+func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, error) {
+	var descriptor listing
+	var isMissing bool
+	steps := []func(context.Context) error{
+		func(ctx context.Context) (err error) {
+			descriptor, err = findDescriptor(ctx, client)
+			if isMissing = errors.Is(err, failure.ErrDatabaseNotFound); isMissing && client.Settings.CreateIfMissing {
+				return nil
+			}
+			return err
+		},
+		func(ctx context.Context) error { return ProbeStore(ctx, client) },
+	}
+	var err error
+	if client.Settings.CreateIfMissing {
+		err = background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) })
+	} else if err = steps[0](ctx); err == nil {
+		err = steps[1](ctx) // Not in parallel: the probe would write to a location that has no database.
+	}
+	if err == nil && isMissing {
+		descriptor, err = createEmptyDatabase(ctx, client)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return newDirectory(client, descriptor), nil
+}
+
+// CheckDatabaseExists reports whether the store holds a database.
+func CheckDatabaseExists(ctx context.Context, client *storeio.Client) (bool, error) {
+	_, err := findDescriptor(ctx, client)
+	if errors.Is(err, failure.ErrDatabaseNotFound) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func findDescriptor(ctx context.Context, client *storeio.Client) (listing, error) {
+	object, err := client.GetObject(ctx, DescriptorName, objectstore.NoETag)
+	if err == nil {
+		return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		if _, err = client.GetObject(ctx, witnessName, objectstore.NoETag); err == nil {
+			return readDescriptor(ctx, client)
+		}
+	}
+	if errors.Is(err, objectstore.ErrNotFound) {
+		err = failure.ErrDatabaseNotFound
+	}
+	return listing{}, err
+}
+
+func readDescriptor(ctx context.Context, client *storeio.Client) (listing, error) {
+	object, err := client.GetRequiredObject(ctx, DescriptorName)
+	if err != nil {
+		return listing{}, err
+	}
+	return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
+}
+
+// ProbeStore sends PUTs whose conditions are false, and returns ErrUnsafeStore if
+// the store accepts one. Once the probe object exists, that takes one round trip.
+// A store that rejects all PUTs passes: credentials may be read-only.
+func ProbeStore(ctx context.Context, client *storeio.Client) error {
+	const wrongETag = `"00000000000000000000000000000000"`
+	conditions := []objectstore.ETag{objectstore.NoETag, wrongETag}
+	// The first round may create the object, and some stores accept any If-Match on a missing one.
+	for round := 0; ; round++ {
+		accepted := make([]bool, len(conditions))
+		err := background.RunParallel(ctx, len(conditions), func(ctx context.Context, index int) error {
+			_, err := client.PutIdempotently(ctx, probeName, codec.SealEnvelope(codec.KindProbe, nil), conditions[index])
+			if accepted[index] = err == nil; errors.Is(err, objectstore.ErrPreconditionFailed) || errors.Is(err, objectstore.ErrRejected) {
+				return nil
+			}
+			return err
+		})
+		index := slices.Index(accepted, true)
+		if err != nil || index < 0 {
+			return err
+		}
+		if round > 0 {
+			return fmt.Errorf("%w: it accepted a PUT of %q with a false %s condition",
+				failure.ErrUnsafeStore, probeName, []string{"If-None-Match", "If-Match"}[index])
+		}
+	}
+}
+
+func createEmptyDatabase(ctx context.Context, client *storeio.Client) (listing, error) {
+	var id storeio.DatabaseID
+	client.Settings.FillRandom(id[:])
+	starts := []string{"", keyrange.StatusNamespace, keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
+	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+		keys := keyrange.Range{Start: starts[index]}
+		if index+1 < len(starts) {
+			keys.End = starts[index+1]
+		}
+		return client.CreateObject(ctx, storeio.NewNames(id).GetHeadName(head.GetID(keys.Start)), head.EncodeHead(head.NewHead(keys)))
+	})
+	if err != nil {
+		return listing{}, err
+	}
+	return createDescriptor(ctx, client, id, starts)
+}
+
+// CreateDatabase makes a database visible whose heads, with the ascending start
+// keys starts, all exist. starts[0] is "". It returns ErrKeyExists if the store
+// holds another database.
+func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string) error {
+	descriptor, err := createDescriptor(ctx, client, id, starts)
+	if err == nil && descriptor.databaseID != id {
+		err = fmt.Errorf("%w: the store already holds a database", failure.ErrKeyExists)
+	}
+	return err
+}
+
+// createDescriptor returns the stored descriptor, which is another instance's if that came first.
+func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string) (listing, error) {
+	pages := slices.Collect(slices.Chunk(starts, max(client.Settings.DirectoryPageSize/2, 1)))
+	descriptor := listing{databaseID: id, starts: getFirstStarts(pages)}
+	if err := createPages(ctx, client, storeio.NewNames(id), pages, ""); err != nil {
+		return listing{}, err
+	}
+	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, descriptor)})
+	if err == nil {
+		err = client.CreateObject(ctx, witnessName, codec.SealEnvelope(codec.KindProbe, nil))
+	}
+	if err != nil {
+		return listing{}, err
+	}
+	return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
+}

@@ -1,0 +1,311 @@
+// Package directory creates and opens a database, and maps keys to heads.
+//
+// A head is named by its start key, which never changes, and its object is never
+// removed. The directory is a set of such keys, and any set is correct: a missing key
+// costs a hop along a split link, and that of a merged head a hop to its absorber.
+package directory
+
+import (
+	"context"
+	"iter"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+const (
+	// After prefetchThreshold pages were needed, the instance loads the rest, up to maxPrefetchedPages.
+	prefetchThreshold  = 4
+	maxPrefetchedPages = 256
+	prefetchBatchSize  = 8
+)
+
+// Directory is an instance's copy of the pages that it has needed.
+type Directory struct {
+	Names  storeio.Names
+	client *storeio.Client
+
+	mutex      sync.RWMutex
+	descriptor listing
+	// pages has one element for each of descriptor.starts.
+	pages       []*page
+	loadedCount int
+	// unpublished has start keys from this instance's splits that the stored pages may lack.
+	unpublished                 []string
+	isPublishing, isPrefetching bool
+	// removed has start keys of merged heads, which links and stored pages may still list.
+	removed *simplelru.LRU[string, struct{}]
+}
+
+// page is what the instance knows of one page's range. Directory.mutex guards it.
+type page struct {
+	// starts has the start keys of heads that are known to exist. It is replaced, never modified.
+	starts []string
+	// loadedAt is zero until the page, or the one that it was split from, has been read.
+	loadedAt time.Time
+	// firstLoad is closed when the outstanding first read ends.
+	firstLoad                            chan struct{}
+	isRefreshing, isRepairing, isPruning bool
+}
+
+func newDirectory(client *storeio.Client, descriptor listing) *Directory {
+	d := &Directory{Names: storeio.NewNames(descriptor.databaseID), client: client, descriptor: descriptor}
+	d.removed, _ = simplelru.NewLRU[string, struct{}](maxRemovedCount, nil) // Fails only for a size below 1.
+	for _, start := range descriptor.starts {
+		d.pages = append(d.pages, &page{starts: []string{start}})
+	}
+	return d
+}
+
+// Position is a point in the key space: Key or, if IsBefore is set, just below Key.
+type Position struct {
+	Key      string
+	IsBefore bool
+}
+
+// IsAtOrAfter reports whether p is in a range that starts at start and has no end.
+func (p Position) IsAtOrAfter(start string) bool {
+	return p.Key > start || p.Key == start && !p.IsBefore
+}
+
+// IsIn reports whether p is in keys.
+func (p Position) IsIn(keys keyrange.Range) bool {
+	return p.IsAtOrAfter(keys.Start) && (keys.End == "" || !p.IsAtOrAfter(keys.End))
+}
+
+// findFloor returns the index of the last of starts that is at or before p.
+func findFloor(starts []string, p Position) int {
+	index, found := slices.BinarySearch(starts, p.Key)
+	if found && !p.IsBefore {
+		return index
+	}
+	return max(index-1, 0)
+}
+
+func (d *Directory) findPageLocked(p Position) *page {
+	return d.pages[findFloor(d.descriptor.starts, p)]
+}
+
+// selectPagesLocked returns the pages whose ranges overlap keys.
+func (d *Directory) selectPagesLocked(keys keyrange.Range) []*page {
+	return d.pages[findFloor(d.descriptor.starts, Position{Key: keys.Start}):][:len(selectStarts(d.descriptor.starts, keys))]
+}
+
+// FindStart returns the start key of the closest known head at or before p.
+func (d *Directory) FindStart(ctx context.Context, p Position) (string, error) {
+	for {
+		d.mutex.RLock()
+		owner := d.findPageLocked(p)
+		starts, isLoaded := owner.starts, !owner.loadedAt.IsZero()
+		d.mutex.RUnlock()
+		if isLoaded {
+			return starts[findFloor(starts, p)], nil
+		}
+		if err := d.loadPageOnce(ctx, owner); err != nil {
+			return "", err
+		}
+	}
+}
+
+// ListStarts returns keys.Start and every known start key above it in keys.
+func (d *Directory) ListStarts(ctx context.Context, keys keyrange.Range) ([]string, error) {
+	if err := d.loadPages(ctx, d.getUnloadedPages(keys)); err != nil {
+		return nil, err
+	}
+	starts := d.listKnownStarts(keys, false, math.MaxInt)
+	starts[0] = keys.Start
+	return starts, nil
+}
+
+// ListNextStarts returns, without I/O, the start keys of up to count known heads
+// that overlap keys, in scan order, except the first.
+func (d *Directory) ListNextStarts(keys keyrange.Range, reverse bool, count int) []string {
+	return d.listKnownStarts(keys, reverse, count+1)[1:]
+}
+
+// listKnownStarts returns the start keys of 1 to count known heads that overlap keys, in scan order.
+func (d *Directory) listKnownStarts(keys keyrange.Range, reverse bool, count int) (starts []string) {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	for _, overlapping := range iterateInOrder(d.selectPagesLocked(keys), reverse) {
+		for _, start := range iterateInOrder(selectStarts(overlapping.starts, keys), reverse) {
+			if starts = append(starts, start); len(starts) == count {
+				return starts
+			}
+		}
+	}
+	return starts
+}
+
+func iterateInOrder[T any](elements []T, reverse bool) iter.Seq2[int, T] {
+	if reverse {
+		return slices.Backward(elements)
+	}
+	return slices.All(elements)
+}
+
+// ReadAllStarts reads every page. It returns the start keys that are known then, and
+// the error of each page that could not be read.
+func (d *Directory) ReadAllStarts(ctx context.Context) (starts []string, pageErrors []error) {
+	pages := d.getUnloadedPages(keyrange.Range{})
+	pageErrors = make([]error, len(pages))
+	_ = background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error {
+		pageErrors[index] = d.loadPageOnce(ctx, pages[index])
+		return nil
+	})
+	return d.listKnownStarts(keyrange.Range{}, false, math.MaxInt), slices.DeleteFunc(pageErrors, func(err error) bool { return err == nil })
+}
+
+// selectStarts returns the start keys whose ranges overlap keys.
+func selectStarts(starts []string, keys keyrange.Range) []string {
+	starts = starts[findFloor(starts, Position{Key: keys.Start}):]
+	if keys.End != "" {
+		starts = starts[:findFloor(starts, Position{keys.End, true})+1]
+	}
+	return starts
+}
+
+func (d *Directory) getUnloadedPages(keys keyrange.Range) []*page {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return slices.DeleteFunc(slices.Clone(d.selectPagesLocked(keys)), func(p *page) bool { return !p.loadedAt.IsZero() })
+}
+
+func (d *Directory) loadPages(ctx context.Context, pages []*page) error {
+	return background.RunParallel(ctx, len(pages), func(ctx context.Context, index int) error { return d.loadPageOnce(ctx, pages[index]) })
+}
+
+// loadPageOnce reads p unless it has been read. Concurrent calls share a GET.
+func (d *Directory) loadPageOnce(ctx context.Context, p *page) error {
+	for {
+		d.mutex.Lock()
+		start, isLoaded, outstanding := p.starts[0], !p.loadedAt.IsZero(), p.firstLoad
+		if !isLoaded && outstanding == nil {
+			p.firstLoad = make(chan struct{})
+		}
+		d.mutex.Unlock()
+		if isLoaded {
+			return nil
+		}
+		if outstanding == nil {
+			_, err := d.loadPage(ctx, start)
+			d.updateState(func() {
+				close(p.firstLoad)
+				p.firstLoad = nil
+			})
+			return err
+		}
+		select {
+		case <-outstanding:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (d *Directory) updateState(change func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	change()
+}
+
+// loadPage reads a page, and the descriptor too if the page has been split.
+func (d *Directory) loadPage(ctx context.Context, start string) (listing, error) {
+	name := d.Names.GetPageName(head.GetID(start))
+	object, err := d.client.GetRequiredObject(ctx, name)
+	if err != nil {
+		return listing{}, err
+	}
+	stored, err := decodeListing(codec.KindDirectoryPage, name, start, object)
+	if err != nil {
+		return listing{}, err
+	}
+	if stored.end != "" && d.getPageRange(start).EndsAfter(stored.end) {
+		descriptor, err := readDescriptor(ctx, d.client)
+		if err != nil {
+			return listing{}, err
+		}
+		d.setDescriptor(descriptor)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.addStartsLocked(stored.starts)
+	loaded := d.findPageLocked(Position{Key: start})
+	if loaded.loadedAt.IsZero() {
+		d.loadedCount++
+	}
+	loaded.loadedAt = time.Now()
+	if d.loadedCount >= prefetchThreshold && !d.isPrefetching {
+		d.isPrefetching = true
+		d.client.Tasks.StartGoroutine(d.prefetchPages)
+	}
+	return stored, nil
+}
+
+// addStartsLocked adds ascending start keys to their pages.
+func (d *Directory) addStartsLocked(starts []string) {
+	for len(starts) > 0 {
+		owner := d.findPageLocked(Position{Key: starts[0]})
+		count := len(selectStarts(starts, d.getPageRangeLocked(starts[0])))
+		if unknown := slices.DeleteFunc(excludeStarts(starts[:count], owner.starts), d.removed.Contains); len(unknown) > 0 {
+			for index, start := range unknown {
+				unknown[index] = strings.Clone(start) // Not a part of a head's or page's payload.
+			}
+			owner.starts = mergeStarts(owner.starts, unknown)
+		}
+		starts = starts[count:]
+	}
+}
+
+func (d *Directory) prefetchPages(ctx context.Context) {
+	pages := d.getUnloadedPages(keyrange.Range{})
+	for batch := range slices.Chunk(pages[:min(len(pages), maxPrefetchedPages)], prefetchBatchSize) {
+		if d.loadPages(ctx, batch) != nil {
+			return // A call that needs the page reports the error.
+		}
+	}
+}
+
+// getPageRange returns the keys of the known page that contains key.
+func (d *Directory) getPageRange(key string) keyrange.Range {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	return d.getPageRangeLocked(key)
+}
+
+func (d *Directory) getPageRangeLocked(key string) keyrange.Range {
+	index := findFloor(d.descriptor.starts, Position{Key: key})
+	keys := keyrange.Range{Start: d.descriptor.starts[index]}
+	if index+1 < len(d.descriptor.starts) {
+		keys.End = d.descriptor.starts[index+1]
+	}
+	return keys
+}
+
+func (d *Directory) setDescriptor(descriptor listing) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if descriptor.databaseID != d.Names.ID || descriptor.revision <= d.descriptor.revision {
+		return
+	}
+	for _, start := range excludeStarts(descriptor.starts, d.descriptor.starts) {
+		index := findFloor(d.descriptor.starts, Position{Key: start})
+		lower := d.pages[index]
+		count, _ := slices.BinarySearch(lower.starts, start)
+		upper := &page{starts: mergeStarts(lower.starts[count:], []string{start}), loadedAt: lower.loadedAt}
+		lower.starts = lower.starts[:count]
+		d.pages = slices.Insert(d.pages, index+1, upper)
+		d.descriptor.starts = mergeStarts(d.descriptor.starts, []string{start})
+	}
+	d.descriptor.revision, d.descriptor.eTag = descriptor.revision, descriptor.eTag
+}

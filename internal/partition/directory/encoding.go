@@ -1,0 +1,69 @@
+package directory
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// listing is the content of the descriptor, where starts names the pages, or of
+// a page, where starts names the heads below end.
+type listing struct {
+	databaseID storeio.DatabaseID
+	revision   uint64
+	end        string
+	starts     []string
+	eTag       objectstore.ETag
+}
+
+func encodeListing(kind codec.Kind, content listing) []byte {
+	var e codec.Encoder
+	e.PutFixed(content.databaseID[:])
+	e.PutUint(content.revision)
+	e.PutString(content.end)
+	codec.PutList(&e, content.starts, (*codec.Encoder).PutString)
+	return codec.SealEnvelope(kind, e.Bytes)
+}
+
+// decodeListing decodes an object whose first start must be firstStart.
+func decodeListing(kind codec.Kind, name, firstStart string, object objectstore.Object) (listing, error) {
+	content := listing{eTag: object.ETag}
+	d, err := codec.OpenEnvelope(kind, object.Body)
+	if err == nil {
+		d.GetFixed(content.databaseID[:])
+		content.revision, content.end, content.starts = d.GetUint(), d.GetString(), codec.GetList(d, (*codec.Decoder).GetString)
+		if len(content.starts) == 0 || content.starts[0] != firstStart || !slices.IsSorted(content.starts) {
+			d.RecordError("invalid start keys")
+		}
+		err = d.FinishDecoding()
+	}
+	if err != nil {
+		return listing{}, &failure.ObjectError{Name: name, Err: err}
+	}
+	return content, nil
+}
+
+// mergeStarts returns the union of two ascending lists. It modifies neither.
+func mergeStarts(first, second []string) []string {
+	merged := make([]string, 0, len(first)+len(second))
+	for _, start := range second {
+		count, found := slices.BinarySearch(first, start)
+		if merged, first = append(merged, first[:count]...), first[count:]; !found {
+			merged = append(merged, start)
+		}
+	}
+	return append(merged, first...)
+}
+
+// excludeStarts returns the elements of starts that the ascending list excluded lacks.
+func excludeStarts(starts, excluded []string) (rest []string) {
+	for _, start := range starts {
+		if _, found := slices.BinarySearch(excluded, start); !found {
+			rest = append(rest, start)
+		}
+	}
+	return rest
+}

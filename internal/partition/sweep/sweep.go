@@ -1,0 +1,287 @@
+// Package sweep reclaims the write-once objects that no head ever referenced:
+// those of crashed flushes, of aborted attempts and of late PUTs.
+//
+// An object is reclaimed only if, in this order:
+//  1. its base revision is below the reclaim horizon of the head that could
+//     install it, so that no request can add a reference to it; and
+//  2. it is unreachable from the head that owns its key.
+//
+// Neither condition depends on a clock.
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// maxEpochCount bounds the epochs that one flush sweeps.
+	maxEpochCount = 8
+	// A sweep of more than maxListedEpochCount epochs lists all of the head's objects instead.
+	// Most such epochs are empty, because a merge has skipped their revisions.
+	maxListedEpochCount = 64
+	// InstanceCheckCount is the maxCheckCount of sweeps that run beside an application.
+	InstanceCheckCount = 8
+)
+
+var markerSize = int64(len(codec.SealEnvelope(codec.KindReclaimed, nil)))
+
+// Sweeper sweeps the partitions of one database. It is safe for concurrent use.
+type Sweeper struct {
+	manager    *partition.Manager
+	checkSlots *semaphore.Weighted
+}
+
+// NewSweeper returns a Sweeper that holds at most maxCheckCount objects in memory.
+func NewSweeper(manager *partition.Manager, maxCheckCount int64) *Sweeper {
+	return &Sweeper{manager: manager, checkSlots: semaphore.NewWeighted(maxCheckCount)}
+}
+
+// Report counts the objects of one sweep, markers excluded.
+type Report struct {
+	ListedCount, ReclaimedCount, ReclaimedSize int64
+	// DeferredCount counts objects that a request in progress may still install.
+	DeferredCount int64
+	// Faults are the objects that were kept because they, or the nodes above them, are corrupt.
+	Faults []error
+}
+
+// pass is one sweep of the objects written for one head.
+type pass struct {
+	*Sweeper
+	view *partition.View
+
+	mutex  sync.Mutex
+	report Report
+	// sweptRevision is at most the base revision of every deferred object.
+	sweptRevision uint64
+}
+
+// SweepEpochs sweeps the epochs that are entirely below view's reclaim horizon,
+// and returns the new SweptRevision. It sends no request until an epoch has ended,
+// which the last one of a frozen head has.
+func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64, error) {
+	end := min(view.GetReclaimHorizon()/storeio.EpochSize, view.SweptRevision/storeio.EpochSize+maxEpochCount) * storeio.EpochSize
+	if !view.IsActive() {
+		end = view.Revision + 1
+	}
+	if end <= view.SweptRevision {
+		return view.SweptRevision, nil
+	}
+	p := &pass{Sweeper: s, view: view, sweptRevision: end}
+	err := p.sweepRevisions(ctx, view.SweptRevision, end)
+	for _, fault := range p.report.Faults {
+		s.manager.Settings.Logger.ErrorContext(ctx, "ledger: sweep found a corrupt object", "error", fault)
+	}
+	return p.sweptRevision, err
+}
+
+// SweepHead sweeps the objects of view's head from its SweptRevision on, or all of
+// them, and reclaims the replaced nodes that the head lists.
+func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bool) (Report, error) {
+	p := &pass{Sweeper: s, view: view, sweptRevision: view.GetReclaimHorizon()}
+	var err error
+	if isFull {
+		err = p.sweepPrefix(ctx, s.manager.Directory.Names.GetObjectPrefix(head.GetID(view.Keys.Start)), 0)
+	} else {
+		err = p.sweepRevisions(ctx, view.SweptRevision, view.Revision+1)
+	}
+	if err != nil || !view.IsActive() {
+		return p.report, err
+	}
+	edit := head.Edit{}
+	// A PUT pays off only if it saves the next sweep a request.
+	if p.report.ListedCount > 0 || p.sweptRevision/storeio.EpochSize > view.SweptRevision/storeio.EpochSize {
+		edit.SweptRevision = p.sweptRevision
+	}
+	if len(p.view.Garbage) > 0 {
+		if edit.Reclaimed, err = p.reclaimReplacedNodes(ctx); err != nil {
+			return p.report, err
+		}
+	}
+	return p.report, s.manager.CleanUpHead(ctx, view, edit)
+}
+
+// reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
+func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
+	settings, garbage := p.manager.Settings, p.view.Garbage
+	if head.GetDistance(p.manager.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
+		if err := background.SleepFor(ctx, settings.ReclaimDelay); err != nil {
+			return nil, err
+		}
+	}
+	ids := make([]tree.ObjectID, len(garbage))
+	return ids, background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		ids[index] = garbage[index].ID
+		object, err := p.manager.GetObject(ctx, p.manager.Directory.Names.GetObjectName(ids[index]), objectstore.NoETag)
+		if errors.Is(err, objectstore.ErrNotFound) || err == nil && int64(len(object.Body)) == markerSize {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		return p.reclaimObject(ctx, ids[index], object)
+	})
+}
+
+// sweepRevisions sweeps the epochs that overlap the base revisions [start, end).
+func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
+	if end > start+maxListedEpochCount*storeio.EpochSize {
+		return p.sweepPrefix(ctx, p.manager.Directory.Names.GetObjectPrefix(head.GetID(p.view.Keys.Start)), start)
+	}
+	for ; start < end; start += storeio.EpochSize - start%storeio.EpochSize {
+		if err := p.sweepPrefix(ctx, p.manager.Directory.Names.GetEpochPrefix(head.GetID(p.view.Keys.Start), start), start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint64) error {
+	var objects []tree.ObjectID
+	headID := head.GetID(p.view.Keys.Start)
+	err := p.manager.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
+		if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision {
+			objects = append(objects, id)
+		}
+	})
+	if err != nil || len(objects) == 0 {
+		return err
+	}
+	p.report.ListedCount += int64(len(objects))
+	installed := p.findInstalledNodes(ctx, minRevision)
+	objects = slices.DeleteFunc(objects, func(id tree.ObjectID) bool { return installed[id] })
+	return p.sweepObjects(ctx, objects)
+}
+
+// findInstalledNodes returns nodes that the head is known to have installed, which
+// saves a GET for each. A node is never older than its children, so it reads only
+// the inner nodes from minRevision on. One that is unreadable only shortens the result.
+func (p *pass) findInstalledNodes(ctx context.Context, minRevision uint64) map[tree.ObjectID]bool {
+	installed := map[tree.ObjectID]bool{}
+	for _, garbage := range p.view.Garbage {
+		installed[garbage.ID] = true
+	}
+	for pointers := slices.Concat(p.view.LiveRoot, p.view.HistoryRoot); len(pointers) > 0; {
+		var innerIDs []tree.ObjectID
+		for _, pointer := range pointers {
+			if pointer.ID.BaseRevision >= minRevision && !installed[pointer.ID] {
+				if installed[pointer.ID] = true; pointer.Height > 0 {
+					innerIDs = append(innerIDs, pointer.ID)
+				}
+			}
+		}
+		children := make([]tree.Root, len(innerIDs))
+		_ = background.RunParallel(ctx, len(innerIDs), func(ctx context.Context, index int) error {
+			if node, err := p.manager.Objects.GetNode(ctx, innerIDs[index]); err == nil {
+				children[index] = node.Children
+			}
+			return nil
+		})
+		pointers = slices.Concat(children...)
+	}
+	return installed
+}
+
+// sweepObjects checks objects. If the horizon of an idle head keeps one from being
+// reclaimed, it raises that horizon and checks the object again.
+func (p *pass) sweepObjects(ctx context.Context, objects []tree.ObjectID) error {
+	blocked, err := p.checkObjects(ctx, objects)
+	if err != nil || len(blocked) == 0 {
+		return err
+	}
+	if err := p.raiseHorizons(ctx, blocked); err != nil {
+		return err
+	}
+	if p.view, err = p.manager.LoadHeadByStart(ctx, p.view.Keys.Start); err != nil {
+		return err
+	}
+	objects = nil
+	for _, object := range blocked {
+		objects = append(objects, object.id)
+	}
+	blocked, err = p.checkObjects(ctx, objects)
+	for _, object := range blocked {
+		p.report.DeferredCount++
+		p.sweptRevision = min(p.sweptRevision, object.id.BaseRevision)
+	}
+	return err
+}
+
+// blockedObject is an unreachable object that the head of blocker may still install.
+type blockedObject struct {
+	id      tree.ObjectID
+	blocker *partition.View
+}
+
+func (p *pass) checkObjects(ctx context.Context, objects []tree.ObjectID) (blocked []blockedObject, err error) {
+	freshness := p.manager.RequireFresh() // After p.view was read, as condition 2 requires.
+	err = background.RunParallel(ctx, len(objects), func(ctx context.Context, index int) error {
+		if err := p.checkSlots.Acquire(ctx, 1); err != nil {
+			return err
+		}
+		defer p.checkSlots.Release(1)
+		blocker, err := p.checkObject(ctx, objects[index], freshness)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if errors.Is(err, failure.ErrCorrupt) {
+			p.report.Faults, err = append(p.report.Faults, err), nil
+		} else if blocker != nil {
+			blocked = append(blocked, blockedObject{objects[index], blocker})
+		}
+		return err
+	})
+	return blocked, err
+}
+
+func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objectstore.Object) error {
+	if err := p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.report.ReclaimedCount++
+	p.report.ReclaimedSize += int64(len(object.Body))
+	return nil
+}
+
+// raiseHorizons writes revisions to the blocking heads until their horizons pass the
+// objects, as other traffic would. It gives up on a hold or a flush in progress.
+func (p *pass) raiseHorizons(ctx context.Context, blocked []blockedObject) error {
+	slices.SortStableFunc(blocked, func(first, second blockedObject) int {
+		return cmp.Or(strings.Compare(first.blocker.Keys.Start, second.blocker.Keys.Start), cmp.Compare(second.id.BaseRevision, first.id.BaseRevision))
+	})
+	newest := slices.CompactFunc(slices.Clone(blocked), func(first, second blockedObject) bool { return first.blocker.Keys.Start == second.blocker.Keys.Start })
+	const stepsPerRetention = 8
+	settings := p.manager.Settings
+	return background.RunParallel(ctx, len(newest), func(ctx context.Context, index int) (err error) {
+		view := newest[index].blocker
+		for range settings.RetainedRevisionCount + 3*stepsPerRetention {
+			if view.LowWatermark > newest[index].id.BaseRevision {
+				break
+			}
+			if err := background.SleepFor(ctx, settings.ResultRetention/stepsPerRetention); err != nil {
+				return err
+			}
+			if view, err = p.manager.AdvanceClock(ctx, view, view.Keys.Start, view.Clock+1); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
