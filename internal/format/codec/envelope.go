@@ -32,7 +32,7 @@ const (
 
 const (
 	// FormatVersion is the version that this release writes, and the highest that it reads.
-	FormatVersion = 1
+	FormatVersion = 2
 	// MaxPayloadSize bounds the memory that decompression allocates.
 	MaxPayloadSize = 64 << 20
 
@@ -73,5 +73,5 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 		return nil, fmt.Errorf("%w: %w", failure.ErrCorrupt, err)
 	}
 	// payload has no other reference, so it is immutable from here on.
-	return NewDecoder(unsafe.String(unsafe.SliceData(payload), len(payload))), nil
+	return &Decoder{rest: unsafe.String(unsafe.SliceData(payload), len(payload)), version: body[2]}, nil
 }

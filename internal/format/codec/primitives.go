@@ -58,12 +58,16 @@ func PutList[T any](e *Encoder, items []T, putItem func(*Encoder, T)) {
 // Decoder reads primitives. Its strings share the payload's memory. After the
 // first failure every method returns a zero value, and FinishDecoding reports the failure.
 type Decoder struct {
-	rest string
-	err  error
+	rest    string
+	err     error
+	version byte
 }
 
 // NewDecoder returns a Decoder for payload.
-func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload} }
+func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload, version: FormatVersion} }
+
+// GetVersion returns the format version of the payload.
+func (d *Decoder) GetVersion() int { return int(d.version) }
 
 // GetRemainingSize returns the count of unread bytes.
 func (d *Decoder) GetRemainingSize() int { return len(d.rest) }
