@@ -14,6 +14,7 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
+    - depguard
     - durationcheck
     - errname
     - errorlint
@@ -35,6 +36,85 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard:
+      # Dependencies point down the table in docs/architecture.md.
+      rules:
+        library:
+          files: ["!$test", "!**/internal/lab/**", "!**/cmd/**"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/lab
+        base:
+          files: ["**/internal/base/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/format
+            - pkg: github.com/nuvola-fleet/ledger/internal/policy
+            - pkg: github.com/nuvola-fleet/ledger/internal/storeio
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        format:
+          files: ["**/internal/format/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/policy
+            - pkg: github.com/nuvola-fleet/ledger/internal/storeio
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        policy:
+          files: ["**/internal/policy/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/storeio
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        storeio:
+          files: ["**/internal/storeio/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        delivery:
+          files: ["**/internal/delivery/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        partition:
+          files: ["**/internal/partition/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        conflict:
+          files: ["**/internal/conflict/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        read:
+          files: ["**/internal/read/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        txn:
+          files: ["**/internal/txn/**", "!$test"]
+          deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
     exhaustive:
       default-signifies-exhaustive: true
     govet:

@@ -49,5 +49,5 @@ type Stats struct {
 // GetStats returns the instance's current statistics.
 func (db *DB) GetStats() Stats {
 	resolver := db.getEngine().GetResolver()
-	return Stats{IsCombiner: resolver.IsCombiner(), CacheSize: resolver.GetCacheSize(), Counters: resolver.Telemetry.GetCounters()}
+	return Stats{IsCombiner: resolver.Partitions.IsCombiner(), CacheSize: resolver.Partitions.GetCacheSize(), Counters: resolver.Telemetry.GetCounters()}
 }

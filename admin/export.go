@@ -56,7 +56,7 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 	encoder, progress := jsonl.NewEncoder(output), newProgressCounter(options.OnProgress, "records exported", 0)
 	err = (*engine.Engine)(db).RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
 		if options.AsOf == 0 {
-			snapshot, err := job.reader.OpenSnapshot(ctx, keys, job.reader.RequireFresh())
+			snapshot, err := job.reader.OpenSnapshot(ctx, keys, job.reader.Partitions.RequireFresh())
 			if err != nil {
 				return err
 			}
@@ -96,7 +96,7 @@ type chunk struct {
 // exportRange passes the lines of keys to write, in order. It reads several
 // partitions at once, because each costs a few round trips however small it is.
 func (j *exportJob) exportRange(ctx context.Context, keys keyrange.Range, write func(*chunk) error) error {
-	starts, err := j.reader.Directory.ListStarts(ctx, keys)
+	starts, err := j.reader.Partitions.Directory.ListStarts(ctx, keys)
 	if err != nil {
 		return err
 	}

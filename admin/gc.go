@@ -50,7 +50,7 @@ type GCReport struct {
 // It is safe beside writers and open cursors, and drops no committed version. It
 // keeps corrupt objects, and reports them in an ErrCorrupt after it has finished.
 func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCReport, error) {
-	manager := (*engine.Engine)(db).GetResolver().Manager
+	manager := (*engine.Engine)(db).GetResolver().Partitions
 	c := &collection{
 		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), isFull: options.Full,
 		progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
@@ -109,7 +109,7 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 // sweepRemainingHeads sweeps the merged heads to which no link leads any more.
 func (c *collection) sweepRemainingHeads(ctx context.Context) error {
 	var names []string
-	err := c.manager.VisitObjects(ctx, c.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
+	err := c.manager.Store.VisitObjects(ctx, c.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
 		if !c.sweptNames[info.Name] {
 			names = append(names, info.Name)
 		}
@@ -118,7 +118,7 @@ func (c *collection) sweepRemainingHeads(ctx context.Context) error {
 		return err
 	}
 	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
-		object, err := c.manager.GetRequiredObject(ctx, names[index])
+		object, err := c.manager.Store.GetRequiredObject(ctx, names[index])
 		if err != nil {
 			return err
 		}

@@ -98,8 +98,8 @@ type IntentInfo struct {
 // InspectDatabase reads every head once and changes nothing, so it does not resolve the
 // intents that it reports. The heads are not read at one instant.
 func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection, err error) {
-	manager := (*engine.Engine)(db).GetResolver().Manager
-	reader := headReader{manager.Client, manager.Directory.Names}
+	manager := (*engine.Engine)(db).GetResolver().Partitions
+	reader := headReader{manager.Store, manager.Directory.Names}
 	var mutex sync.Mutex
 	err = (*engine.Engine)(db).RunUnboundedOperation(ctx, "inspect", func(ctx context.Context) error {
 		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
@@ -112,7 +112,7 @@ func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection,
 			if err != nil {
 				return nil, err
 			}
-			wallTime := manager.GetHintMicros()
+			wallTime := manager.Store.GetHintMicros()
 			described := Inspection{Partitions: []PartitionInfo{describePartition(stored, wallTime)}}
 			for index := range stored.Intents {
 				described.Intents = append(described.Intents, describeIntent(stored.name, &stored.Intents[index], wallTime))

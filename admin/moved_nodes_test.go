@@ -20,7 +20,7 @@ import (
 
 func loadView(t *testing.T, db *ledger.DB, key string) (*partition.Manager, *partition.View) {
 	t.Helper()
-	manager := (*engine.Engine)(db).GetResolver().Manager
+	manager := (*engine.Engine)(db).GetResolver().Partitions
 	view, err := manager.LoadHead(t.Context(), keyrange.UserNamespace+key, manager.RequireFresh())
 	mustSucceed(t, err)
 	return manager, view
@@ -54,7 +54,7 @@ func TestValueIgnoresClockOfHeadThatDoesNotOwnItsKey(t *testing.T) {
 			id := manager.Objects.NewID(view, view.Revision)
 			_, err := manager.Objects.PutValue(t.Context(), id, view, &head.Write{Key: key})
 			mustSucceed(t, err)
-			object, err := manager.GetRequiredObject(t.Context(), manager.Directory.Names.GetObjectName(id))
+			object, err := manager.Store.GetRequiredObject(t.Context(), manager.Directory.Names.GetObjectName(id))
 			mustSucceed(t, err)
 			if value, err := head.DecodeExternalValue(object.Body); err != nil || value.MinTimestamp != expected {
 				t.Errorf("key=%q: value=%+v err=%v, expected MinTimestamp=%d", key, value, err, expected)

@@ -83,7 +83,7 @@ type backfill struct {
 // getCheckpointKey includes the database ID, because a copy that was restored from
 // a snapshot may have a checkpoint and lack commits that preceded it.
 func (b backfill) getCheckpointKey() string {
-	databaseID := b.engine.GetResolver().Directory.Names.ID
+	databaseID := b.engine.GetResolver().Partitions.Directory.Names.ID
 	return keyrange.TableNamespace + checkpointTag + idCodec.EncodeKey(b.index.stored.ID) + string(databaseID[:])
 }
 
@@ -224,7 +224,7 @@ func (b backfill) resolveVersions(ctx context.Context, records []tree.Entry) err
 	resolver := b.engine.GetResolver()
 	return background.RunParallel(ctx, len(records), func(ctx context.Context, position int) error {
 		record := &records[position]
-		view, err := resolver.LoadHead(ctx, record.Key, partition.Freshness{})
+		view, err := resolver.Partitions.LoadHead(ctx, record.Key, partition.Freshness{})
 		if err != nil {
 			return err
 		}

@@ -142,7 +142,7 @@ func closeIndex(ctx context.Context, e *engine.Engine, prefix string, version ui
 		return 0, err
 	}
 	err = runStep(ctx, e, func(ctx context.Context) error {
-		segments, err := e.GetResolver().LoadRange(ctx, keyrange.ForPrefix(prefix), e.GetResolver().RequireFresh())
+		segments, err := e.GetResolver().Partitions.LoadRange(ctx, keyrange.ForPrefix(prefix), e.GetResolver().Partitions.RequireFresh())
 		for _, segment := range segments {
 			maxClock = max(maxClock, segment.View.Clock)
 		}
@@ -214,7 +214,7 @@ func raiseFence(ctx context.Context, e *engine.Engine, prefix string, version ui
 func settleIntents(ctx context.Context, e *engine.Engine, keys keyrange.Range) error {
 	resolver := e.GetResolver()
 	return runStep(ctx, e, func(ctx context.Context) error {
-		segments, err := resolver.LoadRange(ctx, keys, resolver.RequireFresh())
+		segments, err := resolver.Partitions.LoadRange(ctx, keys, resolver.Partitions.RequireFresh())
 		if err != nil {
 			return err
 		}
@@ -235,7 +235,7 @@ func openSnapshot(ctx context.Context, e *engine.Engine, ranges ...keyrange.Rang
 	timestamps := make([]uint64, len(ranges))
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) error {
 		return runStep(ctx, e, func(ctx context.Context) error {
-			snapshot, err := e.GetReader().OpenSnapshot(ctx, ranges[index], e.GetResolver().RequireFresh())
+			snapshot, err := e.GetReader().OpenSnapshot(ctx, ranges[index], e.GetResolver().Partitions.RequireFresh())
 			if err == nil {
 				timestamps[index] = snapshot.Timestamp
 			}

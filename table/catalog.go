@@ -126,7 +126,7 @@ func getCatalogCache(e *engine.Engine) *catalogCache {
 
 // cacheCatalog returns the newer of c and the cached catalog, and caches that.
 func cacheCatalog(e *engine.Engine, c *catalog) *catalog {
-	c.loadedAt, c.loadedSequence = time.Now(), e.GetResolver().GetSequence()
+	c.loadedAt, c.loadedSequence = time.Now(), e.GetResolver().Partitions.GetSequence()
 	for cache := getCatalogCache(e); ; {
 		cached := cache.newest.Load()
 		if cached != nil && cached.Version >= c.Version {

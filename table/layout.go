@@ -165,7 +165,7 @@ func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Sou
 	}
 	for width := 1; !scan.Keys.IsEmpty() && len(entries) < scan.Limit; width = min(2*width, maxListWidth) {
 		var pieces []keyrange.Range
-		pieces, scan.Keys = cutPieces(scan, e.GetResolver().Directory.ListNextStarts(scan.Keys, scan.Reverse, width), width)
+		pieces, scan.Keys = cutPieces(scan, e.GetResolver().Partitions.Directory.ListNextStarts(scan.Keys, scan.Reverse, width), width)
 		pages := make([][]tree.Entry, len(pieces))
 		err := background.RunParallel(ctx, len(pieces), func(ctx context.Context, index int) (err error) {
 			pages[index], err = l.walkParents(ctx, source, read.Scan{Keys: pieces[index], Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
@@ -241,7 +241,7 @@ func (l layout) visitPages(ctx context.Context, e *engine.Engine, snapshot *read
 	for isLimited, pageSize := scan.Limit > 0, 2*minPageSize; !isLimited || scan.Limit > 0; {
 		session := e.GetReader().NewSnapshotSession(snapshot, nil)
 		if snapshot == nil {
-			session = e.GetReader().NewSession(e.GetResolver().RequireFresh(), tree.TransactionID{})
+			session = e.GetReader().NewSession(e.GetResolver().Partitions.RequireFresh(), tree.TransactionID{})
 		}
 		if isLimited {
 			pageSize = min(pageSize, scan.Limit)

@@ -209,7 +209,7 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 	}
 	snapshot := r.options.AsOf
 	if snapshot == nil {
-		if snapshot, err = e.GetReader().OpenSnapshot(ctx, r.scan.Keys, e.GetResolver().RequireFresh()); err != nil {
+		if snapshot, err = e.GetReader().OpenSnapshot(ctx, r.scan.Keys, e.GetResolver().Partitions.RequireFresh()); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func (r *Resolver) pollStatus(ctx context.Context, attempt head.Attempt, interva
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	interval = r.ScaleDelay(interval)
+	interval = r.Store.ScaleDelay(interval)
 	replies, outstandingCount := make(chan reply, maxPollCount), 0
 	startPoll := func() {
 		outstandingCount++

@@ -12,18 +12,23 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 const finalStatusCacheSize = 4096
 
 // Resolver is one instance's access to the status of attempts.
 type Resolver struct {
-	*partition.Manager
+	instance.Services
+	Store      *storeio.Client
+	Partitions *partition.Manager
+
 	finalStatuses *lru.Cache[head.Attempt, head.Status]
 
 	mutex sync.Mutex
@@ -33,7 +38,7 @@ type Resolver struct {
 
 // NewResolver returns a Resolver that cleans up the abandoned intents that manager loads.
 func NewResolver(manager *partition.Manager) *Resolver {
-	r := &Resolver{Manager: manager, suspects: map[tree.TransactionID]bool{}}
+	r := &Resolver{Services: manager.Services, Store: manager.Store, Partitions: manager, suspects: map[tree.TransactionID]bool{}}
 	r.finalStatuses, _ = lru.New[head.Attempt, head.Status](finalStatusCacheSize) // Fails only for a size below 1.
 	manager.OnHeadLoaded = r.noticeExpiredIntents
 	return r
@@ -54,8 +59,8 @@ func (r *Resolver) IsKnownFinal(attempt head.Attempt) bool { return r.finalStatu
 
 // readStatus returns the status of attempt in view, which owns its primary key, or in a later view.
 func (r *Resolver) readStatus(ctx context.Context, view *partition.View, attempt head.Attempt) (status head.Status, source *partition.View, err error) {
-	err = r.ReadTrees(ctx, view, attempt.PrimaryKey, func(view *partition.View) (err error) {
-		status, err = view.GetStatus(ctx, r.Objects, attempt)
+	err = r.Partitions.ReadTrees(ctx, view, attempt.PrimaryKey, func(view *partition.View) (err error) {
+		status, err = view.GetStatus(ctx, r.Partitions.Objects, attempt)
 		source = view
 		return err
 	})
@@ -68,7 +73,7 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 		return status, nil, nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-	view, err := r.LoadHead(ctx, attempt.PrimaryKey, freshness)
+	view, err := r.Partitions.LoadHead(ctx, attempt.PrimaryKey, freshness)
 	if err != nil {
 		return head.Status{}, nil, err
 	}
@@ -78,7 +83,7 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 // GetStatus returns the status of the owner of an intent in holder. A pending
 // attempt was not serialized before the time at which holder was current.
 func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner *head.Owner) (status head.Status, err error) {
-	freshness := r.RequireFresh()
+	freshness := r.Partitions.RequireFresh()
 	isValid := true
 	err = background.RunParallel(ctx, 1+min(len(owner.UnlockedReads), 1), func(ctx context.Context, index int) (err error) {
 		switch {
@@ -107,17 +112,17 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 	changed := make([]bool, len(views))
 	err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
 		read := owner.UnlockedReads[index]
-		view, err := r.LoadHead(ctx, read.Keys.Start, freshness)
+		view, err := r.Partitions.LoadHead(ctx, read.Keys.Start, freshness)
 		if err != nil {
 			return err
 		}
-		return r.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) (err error) {
+		return r.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) (err error) {
 			views[index] = view
 			changed[index] = !view.Keys.ContainsRange(read.Keys) || slices.ContainsFunc(view.Intents, func(in head.Intent) bool {
 				return in.HasWriteIn(read.Keys) && !slices.Contains(read.Observed, in.ID)
 			})
 			if !changed[index] {
-				changed[index], err = view.HasChanged(ctx, r.Objects, read)
+				changed[index], err = view.HasChanged(ctx, r.Partitions.Objects, read)
 			}
 			return err
 		})
@@ -133,7 +138,7 @@ func (r *Resolver) PushAttempt(ctx context.Context, attempt head.Attempt, timest
 		return status, err
 	}
 	r.Telemetry.CountEvent(telemetry.IntentPushed)
-	if view, err = r.AdvanceClock(ctx, view, attempt.PrimaryKey, timestamp); err != nil {
+	if view, err = r.Partitions.AdvanceClock(ctx, view, attempt.PrimaryKey, timestamp); err != nil {
 		return status, err
 	}
 	status, _, err = r.readStatus(ctx, view, attempt)
@@ -149,7 +154,7 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 	}
 	r.Telemetry.CountEvent(telemetry.IntentAborted)
 	request := &head.Request{Kind: head.KindAbort, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}}
-	result, err := r.SubmitRequest(ctx, view, request)
+	result, err := r.Partitions.SubmitRequest(ctx, view, request)
 	if err != nil {
 		return status, false, err
 	}
@@ -160,7 +165,7 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 // NewResolution returns the Submission that applies a final status to the intent in key's head.
 func (r *Resolver) NewResolution(key string, status head.Status) *partition.Submission {
 	status.Rejection = head.Rejection{}
-	return r.NewSubmission(&head.Request{Kind: head.KindResolve, RoutingKey: key, Status: status}, partition.Freshness{})
+	return r.Partitions.NewSubmission(&head.Request{Kind: head.KindResolve, RoutingKey: key, Status: status}, partition.Freshness{})
 }
 
 // StartResolving queues the resolution of an attempt's intent in view's head
@@ -174,7 +179,7 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 			return // Whoever finds the intent later resolves it.
 		}
 		keys.Start = result.View.Keys.End
-		if view, err := r.LoadHead(ctx, keys.Start, r.RequireFresh()); err == nil {
+		if view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh()); err == nil {
 			r.StartResolving(view, keys, status)
 		}
 	})
@@ -187,10 +192,10 @@ const resolveDelay = 400 * time.Millisecond
 // would lose races against all those PUTs. It reloads the head, which they may have resolved.
 func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
 	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-		if background.SleepUnless(ctx, r.ScaleDelay(resolveDelay), r.Tasks.GetDraining()) != nil {
+		if background.SleepUnless(ctx, r.Store.ScaleDelay(resolveDelay), r.Tasks.GetDraining()) != nil {
 			return
 		}
-		if view, err := r.LoadHead(ctx, keys.Start, r.RequireFresh()); err == nil {
+		if view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh()); err == nil {
 			r.StartResolving(view, keys, status)
 		}
 	})

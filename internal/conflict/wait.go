@@ -28,7 +28,7 @@ const (
 // only once it has a hold. It records that when it waits for an older attempt, as
 // the youngest member of every deadlock does.
 func (r *Resolver) WaitForBlocker(ctx context.Context, waiter, blocker *head.Owner) (head.Status, error) {
-	woundAt := time.Now().Add(r.ScaleDelay(woundDelay))
+	woundAt := time.Now().Add(r.Store.ScaleDelay(woundDelay))
 	return r.waitForAttempt(ctx, blocker, getPollInterval(waiter.IsWide()), func(pending head.Status) bool {
 		if blocker.IsWide() {
 			return waiter.HasPriorityOver(blocker) && pending.IsHold()
@@ -44,7 +44,7 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 	var mutex sync.Mutex
 	seen := map[tree.TransactionID]bool{}
 	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-		view, err := r.LoadHead(ctx, keys[index], freshness)
+		view, err := r.Partitions.LoadHead(ctx, keys[index], freshness)
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func toDuration(micros uint64) time.Duration { return time.Duration(micros) * ti
 
 // getAge returns the age of owner's intents by this instance's hint clock. It may be negative.
 func (r *Resolver) getAge(owner *head.Owner) time.Duration {
-	return toDuration(r.GetHintMicros() - owner.CreatedAt)
+	return toDuration(r.Store.GetHintMicros() - owner.CreatedAt)
 }
 
 // noticeExpiredIntents starts the cleanup of intents that look abandoned. Many
@@ -118,7 +118,7 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 			ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 			defer cancel()
 			if err := r.cleanUpIntent(ctx, view.Keys.Start, &owner); err != nil && ctx.Err() == nil && !r.Tasks.IsDraining() {
-				r.Settings.Logger.WarnContext(ctx, "ledger: cleanup of an abandoned intent failed", "head", r.GetHeadName(view.Keys.Start), "error", err)
+				r.Settings.Logger.WarnContext(ctx, "ledger: cleanup of an abandoned intent failed", "head", r.Partitions.GetHeadName(view.Keys.Start), "error", err)
 			}
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
@@ -144,7 +144,7 @@ func (r *Resolver) cleanUpIntent(ctx context.Context, start string, owner *head.
 	if err := background.SleepFor(ctx, toDuration(owner.Expiry)); err != nil {
 		return err
 	}
-	view, err := r.LoadHead(ctx, start, r.RequireFresh())
+	view, err := r.Partitions.LoadHead(ctx, start, r.Partitions.RequireFresh())
 	if err != nil || view.FindIntent(owner.ID) == nil {
 		return err
 	}
@@ -169,10 +169,10 @@ func (r *Resolver) ClearIntent(ctx context.Context, view *partition.View, owner 
 
 func (r *Resolver) startResolvingParticipants(owner *head.Owner, status head.Status) {
 	r.Telemetry.CountEvent(telemetry.IntentAbandoned)
-	freshness := r.RequireFresh()
+	freshness := r.Partitions.RequireFresh()
 	for _, key := range owner.Participants {
 		r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			if view, err := r.LoadHead(ctx, key, freshness); err == nil {
+			if view, err := r.Partitions.LoadHead(ctx, key, freshness); err == nil {
 				r.StartResolving(view, keyrange.ForKey(key), status)
 			}
 		})

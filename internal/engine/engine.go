@@ -53,7 +53,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 		return nil, err
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
-	resolver.SweepObjects = sweep.NewSweeper(resolver.Manager, sweep.InstanceCheckCount).SweepEpochs
+	resolver.Partitions.SweepObjects = sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount).SweepEpochs
 	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetStoreLoad)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
@@ -62,7 +62,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 func (e *Engine) GetResolver() *conflict.Resolver { return e.resolver }
 
 // GetReader returns the read path.
-func (e *Engine) GetReader() read.Reader { return read.Reader{Resolver: e.resolver} }
+func (e *Engine) GetReader() read.Reader { return read.NewReader(e.resolver) }
 
 // GetRunner returns the write path.
 func (e *Engine) GetRunner() *txn.Runner { return e.runner }
@@ -71,7 +71,7 @@ func (e *Engine) GetRunner() *txn.Runner { return e.runner }
 func (e *Engine) Close(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)
 	defer cancel()
-	return e.resolver.Close(ctx)
+	return e.resolver.Store.Close(ctx)
 }
 
 func applyDefaultTimeout(ctx context.Context, settings *config.Config) (context.Context, context.CancelFunc) {
@@ -156,14 +156,14 @@ func (e *Engine) RaiseFence(ctx context.Context, prefix string, version uint64) 
 }
 
 func (e *Engine) raiseFenceIn(ctx context.Context, keys keyrange.Range, fence head.Fence) error {
-	segments, err := e.resolver.LoadRange(ctx, keys, e.resolver.RequireFresh())
+	segments, err := e.resolver.Partitions.LoadRange(ctx, keys, e.resolver.Partitions.RequireFresh())
 	if err != nil {
 		return err
 	}
 	return background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
 		rest := segments[index].Keys
 		request := &head.Request{Kind: head.KindRaiseFence, RoutingKey: rest.Start, Fences: []head.Fence{fence}}
-		result, err := e.resolver.SubmitRequest(ctx, segments[index].View, request)
+		result, err := e.resolver.Partitions.SubmitRequest(ctx, segments[index].View, request)
 		if err != nil || result.View.Keys.ContainsRange(rest) {
 			return err
 		}

@@ -56,7 +56,7 @@ func (r *Run) finishRun(err error) error {
 func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func(options read.Options, start func(*Run)) error) error {
 	for {
 		var last *Run
-		sequence := e.resolver.GetSequence()
+		sequence := e.resolver.Partitions.GetSequence()
 		err := call(options, func(run *Run) {
 			run.Context, run.Engine, run.Options, run.StartSequence, last = ctx, e, options, sequence, run
 		})

@@ -81,9 +81,9 @@ func (q *queue) shouldPost(view *View, tickets []*ticket) bool {
 		return false
 	}
 	isWaitingMerge := func(t *ticket) bool {
-		return t.request.HasMerge() && time.Since(t.enqueuedAt) > q.ScaleDelay(mergeDelay)
+		return t.request.HasMerge() && time.Since(t.enqueuedAt) > q.Store.ScaleDelay(mergeDelay)
 	}
-	if route == outbox.RouteUnserved || view.RequestedAt.Sub(q.wait.progressAt) > q.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
+	if route == outbox.RouteUnserved || view.RequestedAt.Sub(q.wait.progressAt) > q.Store.ScaleDelay(stallDelay) || slices.ContainsFunc(tickets, isWaitingMerge) {
 		q.Telemetry.CountEvent(telemetry.CombineBypassed)
 		return false
 	}
@@ -99,7 +99,7 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	var unposted []*ticket
 	var requests []*head.Request
 	for _, t := range tickets {
-		if t.posting == nil || t.posting.GetGroup() != view.Load.Group || time.Since(t.posting.PostedAt) > q.ScaleDelay(repostDelay) {
+		if t.posting == nil || t.posting.GetGroup() != view.Load.Group || time.Since(t.posting.PostedAt) > q.Store.ScaleDelay(repostDelay) {
 			t.withdrawPosting()
 			t.mayApply, t.wasSent = true, true
 			unposted, requests = append(unposted, t), append(requests, t.request)
@@ -119,7 +119,7 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 		} else if q.isLate(t) {
 			interval = time.Duration(float64(interval) * slowdown / latePollDivisor)
 		}
-		delay = min(delay, max(resultDelay-time.Since(t.enqueuedAt), q.ScaleDelay(interval)-time.Since(q.wait.polledAt)))
+		delay = min(delay, max(resultDelay-time.Since(t.enqueuedAt), q.Store.ScaleDelay(interval)-time.Since(q.wait.polledAt)))
 	}
 	if delay > 0 {
 		return background.SleepUnless(ctx, delay, q.wake)

@@ -32,7 +32,7 @@ func (s *Submission) AdoptPosting(posting *outbox.Posting) { s.posting, s.mayApp
 
 // completeEarlyCommit queues commit if its Prewrite succeeds in time. Otherwise its sender posts an ordinary Commit.
 func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit head.Request) {
-	ctx, cancel := context.WithTimeout(ctx, m.ScaleDelay(prerequisiteTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.Store.ScaleDelay(prerequisiteTimeout))
 	defer cancel()
 	prerequisite, results := commit.Prerequisite, make(chan head.Result, 1)
 	poll := func(ctx context.Context) {
@@ -48,7 +48,7 @@ func (m *Manager) completeEarlyCommit(ctx context.Context, view *View, commit he
 	}
 	// The Prewrite has usually been applied by now, so the first poll is worth a duplicate.
 	m.Tasks.StartGoroutine(func(context.Context) { poll(storeio.MarkUrgent(ctx)) })
-	for interval := m.ScaleDelay(prerequisiteInterval); background.SleepFor(ctx, interval) == nil; interval += interval / 4 {
+	for interval := m.Store.ScaleDelay(prerequisiteInterval); background.SleepFor(ctx, interval) == nil; interval += interval / 4 {
 		m.Tasks.StartGoroutine(func(context.Context) { poll(ctx) })
 	}
 	select {

@@ -106,8 +106,8 @@ func (m *Manager) runFetch(ctx context.Context, start string, fetches *headFetch
 
 func (m *Manager) waitUntilFetchIsDue(ctx context.Context, name string, fetches *headFetches) error {
 	for {
-		if count := fetches.outstandingCount.Load(); count == 0 || count < maxFetchCount && !m.IsCongested(name) {
-			return m.WaitUntilGetIsDue(ctx, name)
+		if count := fetches.outstandingCount.Load(); count == 0 || count < maxFetchCount && !m.Store.IsCongested(name) {
+			return m.Store.WaitUntilGetIsDue(ctx, name)
 		}
 		select {
 		case <-fetches.ended:

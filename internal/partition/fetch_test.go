@@ -104,7 +104,7 @@ func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 						t.Errorf("failureCount=%d after the overload, expected 0", failureCount)
 					}
 				}
-				if m.IsCongested(m.GetHeadName(keyrange.UserNamespace)) {
+				if m.Store.IsCongested(m.GetHeadName(keyrange.UserNamespace)) {
 					t.Error("the head is still congested 3 s after the overload")
 				}
 			})

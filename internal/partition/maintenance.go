@@ -154,7 +154,7 @@ func (m *Manager) SplitHead(ctx context.Context, view *View, separators []string
 func (m *Manager) installEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor) (*View, error) {
 	nodes := editor.GetNewNodes()
 	edit.Replaced = editor.GetReplacedNodes()
-	wallTime := m.GetHintMicros()
+	wallTime := m.Store.GetHintMicros()
 	for _, garbage := range view.Garbage {
 		if head.GetDistance(wallTime, garbage.WallTime) > uint64((m.Settings.ReclaimDelay*5/4).Microseconds()) && len(edit.Reclaimed) < maxReclaimCount {
 			edit.Reclaimed = append(edit.Reclaimed, garbage.ID)

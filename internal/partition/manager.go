@@ -14,6 +14,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -52,7 +53,8 @@ func (f Freshness) acceptsRequest(sequence uint64, requestedAt time.Time) bool {
 
 // Manager is one instance's access to all partitions.
 type Manager struct {
-	*storeio.Client
+	instance.Services
+	Store     *storeio.Client
 	Directory *directory.Directory
 	Objects   *Objects
 	// OnHeadLoaded, if set, sees each head with intents that a GET returns, or that
@@ -79,7 +81,7 @@ type Manager struct {
 func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	headBudget := client.Settings.CacheSize / 3
 	m := &Manager{
-		Client: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
+		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
 	m.hints, _ = lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
@@ -119,7 +121,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 	if cached != nil {
 		cachedETag = cached.ETag
 	}
-	object, err := m.GetObject(ctx, name, cachedETag)
+	object, err := m.Store.GetObject(ctx, name, cachedETag)
 	var view *View
 	switch {
 	case cached != nil && (errors.Is(err, objectstore.ErrNotModified) || err == nil && object.ETag == cachedETag):
@@ -134,7 +136,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		}
 		m.learnLinks(view)
 	}
-	view.Sequence, view.RequestedAt, view.isCongested = own.sequence, own.requestedAt, m.IsCongested(name)
+	view.Sequence, view.RequestedAt, view.isCongested = own.sequence, own.requestedAt, m.Store.IsCongested(name)
 	if view = m.storeView(view); view.HasAbsorbed && view.IsActive() {
 		m.Directory.RemoveStarts(view.Keys)
 	}
@@ -155,7 +157,7 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 		return nil, failure.NewCorruptionError(m.GetHeadName(start),
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
-	m.ObserveHintMicros(decoded.GetLatestHintTime())
+	m.Store.ObserveHintMicros(decoded.GetLatestHintTime())
 	return &View{Head: decoded, ETag: object.ETag, memorySize: memorySize}, nil
 }
 

@@ -117,7 +117,7 @@ func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) err
 func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
 	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
-	takeoverAt := time.Now().Add(m.ScaleDelay(m.Settings.AddJitter(takeoverDelay)))
+	takeoverAt := time.Now().Add(m.Store.ScaleDelay(m.Settings.AddJitter(takeoverDelay)))
 	for hasLost := false; ; {
 		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
 		switch {
@@ -211,7 +211,7 @@ func (m *Manager) RetireHead(ctx context.Context, start string) (*View, error) {
 // forwardHead drops the state of a frozen head that the head at absorber has absorbed.
 // That saves bytes and hops, and no result depends on it.
 func (m *Manager) forwardHead(ctx context.Context, frozen *View, absorber string) error {
-	_, _, err := m.SwapObject(ctx, storeio.Swap{
+	_, _, err := m.Store.SwapObject(ctx, storeio.Swap{
 		Name: m.GetHeadName(frozen.Keys.Start), Body: head.EncodeHead(frozen.MakeForwardingRecord(absorber)), ExpectedETag: frozen.ETag,
 	})
 	return err
@@ -225,7 +225,7 @@ func (m *Manager) avoidUsedStarts(ctx context.Context, view *View, separators []
 	}
 	unused := slices.Clone(separators)
 	err := background.RunParallel(ctx, len(unused), func(ctx context.Context, index int) error {
-		_, err := m.GetObject(ctx, m.GetHeadName(unused[index]), objectstore.NoETag)
+		_, err := m.Store.GetObject(ctx, m.GetHeadName(unused[index]), objectstore.NoETag)
 		if errors.Is(err, objectstore.ErrNotFound) {
 			return nil
 		}

@@ -108,7 +108,7 @@ func (q *queue) takeTickets() (*View, []*ticket) {
 	}
 	q.queuedCount -= len(q.tickets)
 	q.tickets = slices.DeleteFunc(q.tickets, func(t *ticket) bool {
-		isOver := t.isFinished || isClosed(t.cancelled) || t.isRemote && time.Since(t.enqueuedAt) > q.ScaleDelay(remoteTimeout)
+		isOver := t.isFinished || isClosed(t.cancelled) || t.isRemote && time.Since(t.enqueuedAt) > q.Store.ScaleDelay(remoteTimeout)
 		if isOver {
 			t.withdrawPosting()
 		}
@@ -146,7 +146,7 @@ func (q *queue) settleTickets(view *View, tickets []*ticket) []*ticket {
 			blocked = append(blocked, t)
 		case outcome.Code != head.CodeNotApplied:
 			t.finishTicket(Result{Outcome: outcome, View: view}, nil)
-		case time.Since(t.enqueuedAt) > q.ScaleDelay(overloadTimeout) && view.IsOverloaded(t.request, q.Settings):
+		case time.Since(t.enqueuedAt) > q.Store.ScaleDelay(overloadTimeout) && view.IsOverloaded(t.request, q.Settings):
 			t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeOverloaded}, View: view}, nil)
 		case t.request.Kind == head.KindResolve:
 			resolves = append(resolves, t)
@@ -161,7 +161,7 @@ func (q *queue) settleTickets(view *View, tickets []*ticket) []*ticket {
 // the outcomes from the revision that results, whoever wrote it, so a lost reply,
 // a lost race and a success all take the same path.
 func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) error {
-	wallTime := q.GetHintMicros()
+	wallTime := q.Store.GetHintMicros()
 	next, applied, isOverloaded := q.applyTickets(ctx, view, tickets, wallTime)
 	conflictCount, ignoredCount := 0, 0
 	isWide := view.Load.Group == 0 && (view.HasWideLocks() || next.HasWideLocks())
@@ -180,7 +180,7 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	if len(applied) == 0 && !isOverloaded {
 		return q.waitForProgress(ctx, tickets)
 	}
-	if q.IsCongested(q.GetHeadName(q.start)) {
+	if q.Store.IsCongested(q.GetHeadName(q.start)) {
 		next.Load.RecordCongestion()
 	}
 	next.Load.RecordPut(q.Settings, wallTime, conflictCount)
@@ -195,7 +195,7 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 
 	swap := q.planSwap(view, next, applied, isWide)
 	sequence, requestedAt := q.GetSequence(), time.Now()
-	object, isOwn, err := q.SwapObject(ctx, swap)
+	object, isOwn, err := q.Store.SwapObject(ctx, swap)
 	var current *View
 	if err == nil {
 		// Decoding its own PUT too keeps a cached head from retaining the payloads of all earlier ones.

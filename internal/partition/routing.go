@@ -140,7 +140,7 @@ func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source 
 
 // createLinkedHead creates the head of a split from the state that its parent holds.
 func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
-	return m.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
+	return m.Store.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
 }
 
 // LoadHeadByStart returns a fresh view of the head that starts at start, in any phase.

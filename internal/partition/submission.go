@@ -158,7 +158,7 @@ func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.R
 func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
 	if view.Clock < timestamp {
 		// A cached revision is often behind a clock that needs no PUT.
-		current, err := m.LoadHead(ctx, key, Freshness{MaxAge: m.ScaleDelay(maxWriteBaseAge)})
+		current, err := m.LoadHead(ctx, key, Freshness{MaxAge: m.Store.ScaleDelay(maxWriteBaseAge)})
 		if err != nil {
 			return nil, err
 		}

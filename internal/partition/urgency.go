@@ -23,8 +23,8 @@ const (
 )
 
 func (q *queue) hasAgeFrom(t *ticket, minAge time.Duration) bool {
-	age := time.Duration(q.GetHintMicros()-t.request.Owner.Priority) * time.Microsecond
-	return age >= q.ScaleDelay(minAge) && age < q.ScaleDelay(maxLateAge)
+	age := time.Duration(q.Store.GetHintMicros()-t.request.Owner.Priority) * time.Microsecond
+	return age >= q.Store.ScaleDelay(minAge) && age < q.Store.ScaleDelay(maxLateAge)
 }
 
 func (q *queue) isLate(t *ticket) bool {

@@ -56,9 +56,9 @@ func (s *Session) visitHistory(ctx context.Context, p *pin, scan HistoryScan, vi
 	if historyKeys.IsEmpty() {
 		return nil
 	}
-	older := tree.NewScanner(ctx, s.reader.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Reverse: scan.Reverse, ExpectedCount: scan.Limit})
+	older := tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Reverse: scan.Reverse, ExpectedCount: scan.Limit})
 	defer older.Close()
-	live := tree.NewScanner(ctx, s.reader.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: 1})
+	live := tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: 1})
 	defer live.Close()
 	recent, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {

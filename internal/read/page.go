@@ -53,7 +53,7 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 // readFromOneHead reads scan from a single GET, if one head owns the whole range
 // and none of its intents there has committed. That revision is a snapshot without any PUT.
 func (r Reader) readFromOneHead(ctx context.Context, scan Scan, freshness partition.Freshness, options Options) ([]tree.Entry, *Snapshot, error) {
-	if len(r.Directory.ListNextStarts(scan.Keys, false, 1)) > 0 {
+	if len(r.Partitions.Directory.ListNextStarts(scan.Keys, false, 1)) > 0 {
 		return nil, nil, nil
 	}
 	s := r.newReadOnlySession(freshness, options)
@@ -96,7 +96,7 @@ type scanDigest [8]byte
 
 func (r Reader) getScanDigest(scan Scan) (digest scanDigest) {
 	var e codec.Encoder
-	e.PutFixed(r.Directory.Names.ID[:])
+	e.PutFixed(r.Partitions.Directory.Names.ID[:])
 	e.PutRange(scan.Keys)
 	e.PutBool(scan.Reverse)
 	sum := sha256.Sum256(e.Bytes)

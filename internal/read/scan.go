@@ -89,18 +89,18 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 		nodeBudget = uint64(s.reader.Settings.CacheSize / readAheadCacheRatio)
 		count = min(count, max(int(nodeBudget/max(w.lastTreeSize, 1)), 1))
 	}
-	for _, start := range s.reader.Directory.ListNextStarts(w.rest.Keys, reverse, count) {
+	for _, start := range s.reader.Partitions.Directory.ListNextStarts(w.rest.Keys, reverse, count) {
 		if slices.Contains(w.prefetched, start) {
 			continue
 		}
 		w.prefetched = append(w.prefetched[max(len(w.prefetched)-2*maxHeadReadAhead, 0):], start)
 		freshness, keys := s.getFreshness(), w.rest.Keys
 		s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-			view, err := s.reader.LoadHead(ctx, start, freshness)
+			view, err := s.reader.Partitions.LoadHead(ctx, start, freshness)
 			if err != nil || view.LiveRoot.GetSummary().ByteCount >= nodeBudget {
 				return err
 			}
-			scanner := tree.NewScanner(ctx, s.reader.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, Reverse: reverse})
+			scanner := tree.NewScanner(ctx, s.reader.Partitions.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, Reverse: reverse})
 			defer scanner.Close()
 			for {
 				if entry, err := scanner.GetNextEntry(); entry == nil {
@@ -114,7 +114,7 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
 	w.lastTreeSize = p.view.LiveRoot.GetSummary().ByteCount
-	entries := newMerger(ctx, s.reader.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
+	entries := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
 	defer entries.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
@@ -167,7 +167,7 @@ func (w *rangeWalk) noticeEmptyHead(view *partition.View) {
 		lower, upper = upper, lower
 	}
 	if w.lastEmpty = view; lower != nil && upper != nil && lower.Keys.End == upper.Keys.Start && upper.HasEntries() {
-		w.session.reader.ProposeMerge(upper)
+		w.session.reader.Partitions.ProposeMerge(upper)
 		w.lastEmpty = nil
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -20,7 +21,17 @@ import (
 )
 
 // Reader is one instance's read path.
-type Reader struct{ *conflict.Resolver }
+type Reader struct {
+	instance.Services
+	Store      *storeio.Client
+	Partitions *partition.Manager
+	Resolver   *conflict.Resolver
+}
+
+// NewReader returns a Reader.
+func NewReader(resolver *conflict.Resolver) Reader {
+	return Reader{Services: resolver.Services, Store: resolver.Store, Partitions: resolver.Partitions, Resolver: resolver}
+}
 
 // Session is the reads of one run of a closure. It reads each head once and
 // keeps that revision. Without a snapshot it returns the newest committed
@@ -135,7 +146,7 @@ func (s *Session) loadView(ctx context.Context, position directory.Position, fre
 	if s.snapshot != nil {
 		return s.loadSnapshotView(ctx, position, freshness)
 	}
-	return s.reader.LoadHeadAt(ctx, position, freshness)
+	return s.reader.Partitions.LoadHeadAt(ctx, position, freshness)
 }
 
 func (s *Session) addPin(ctx context.Context, position directory.Position, view *partition.View) *pin {
@@ -144,7 +155,7 @@ func (s *Session) addPin(ctx context.Context, position directory.Position, view 
 	if p := s.findPin(position); p != nil {
 		return p
 	}
-	p := &pin{view: view, loadedAt: s.reader.GetSequence()}
+	p := &pin{view: view, loadedAt: s.reader.Partitions.GetSequence()}
 	p.settledAt = p.loadedAt
 	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && len(s.pins) == 2 && s.canAnchor(p) {
 		// Start the second pass now, beside this head's node fetches.
@@ -170,7 +181,7 @@ func (r Reader) startPrefetch(ctx context.Context, work func(context.Context) er
 
 func (s *Session) prefetchHead(ctx context.Context, position directory.Position, freshness partition.Freshness) {
 	s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-		_, err := s.reader.LoadHeadAt(ctx, position, freshness)
+		_, err := s.reader.Partitions.LoadHeadAt(ctx, position, freshness)
 		return err
 	})
 }
@@ -179,7 +190,7 @@ func (s *Session) prefetchHead(ctx context.Context, position directory.Position,
 func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key string) {
 	if _, found := view.FindBufferedVersion(key); !found && len(view.LiveRoot) > 0 {
 		r.startPrefetch(ctx, func(ctx context.Context) error {
-			_, _, err := view.FindVersion(ctx, r.Objects, key)
+			_, _, err := view.FindVersion(ctx, r.Partitions.Objects, key)
 			return err
 		})
 	}
@@ -201,9 +212,9 @@ func (s *Session) usePinAt(ctx context.Context, getPosition func() directory.Pos
 		if err = read(p); err == nil {
 			return nil
 		}
-		sequence := s.reader.GetSequence()
+		sequence := s.reader.Partitions.GetSequence()
 		if !errors.Is(err, errStalePin) {
-			if _, err := s.reader.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
+			if _, err := s.reader.Partitions.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
 				return err
 			}
 		}
@@ -249,9 +260,9 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 		return status, nil
 	case s.snapshot == nil:
 		// The lookup is a round trip that most reads do not have, so it decides their tail.
-		status, err = s.reader.GetStatus(storeio.MarkUrgent(ctx), p.view, &in.Owner)
+		status, err = s.reader.Resolver.GetStatus(storeio.MarkUrgent(ctx), p.view, &in.Owner)
 	case in.MinTimestamp <= s.snapshot.Timestamp && !slices.Contains(s.snapshot.Excluded, in.ID):
-		status, err = s.reader.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
+		status, err = s.reader.Resolver.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
 	}
 	if err != nil {
 		return head.Status{}, err
@@ -265,7 +276,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 		p.statuses = map[tree.TransactionID]head.Status{}
 	}
 	if p.statuses[in.ID] = status; status.State == head.StateCommitted {
-		p.observed, p.settledAt = append(p.observed, in.ID), s.reader.GetSequence()
+		p.observed, p.settledAt = append(p.observed, in.ID), s.reader.Partitions.GetSequence()
 		p.observedSpans = append(p.observedSpans, in.GetWriteSpan())
 	}
 	return status, nil
@@ -278,7 +289,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 		key := keys[index]
 		if s.snapshot == nil {
 			// Fetch the nodes beside the head.
-			if view := s.reader.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
+			if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
 				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < maxMissedWrites {
 				s.reader.PrefetchVersion(ctx, view, key)
 			}
@@ -332,9 +343,9 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 	if len(committed) > 0 {
 		return slices.MaxFunc(committed, compareTimestamps), nil
 	}
-	entry, found, err := view.FindVersion(ctx, r.Objects, key)
+	entry, found, err := view.FindVersion(ctx, r.Partitions.Objects, key)
 	if err == nil && snapshot != nil && (!found || !snapshot.includesVersion(&entry)) {
-		versions := newMerger(ctx, r.Objects, view, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}, snapshot)
+		versions := newMerger(ctx, r.Partitions.Objects, view, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}, snapshot)
 		defer versions.closeScanners()
 		entry, found, err = versions.getNextEntry()
 	}
@@ -354,7 +365,7 @@ func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
 	}
 	return background.RunParallel(ctx, len(external), func(ctx context.Context, index int) (err error) {
 		entry := external[index]
-		entry.Value, err = r.Objects.GetValue(ctx, entry)
+		entry.Value, err = r.Partitions.Objects.GetValue(ctx, entry)
 		entry.Flags &^= tree.FlagExternal
 		return err
 	})

@@ -51,7 +51,7 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 	intents := selectIntents(segment.View, segment.Keys)
 	timestamps := make([]uint64, len(intents), len(intents)+1)
 	err := background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
-		status, err := r.GetStatus(ctx, segment.View, &intents[index].Owner)
+		status, err := r.Resolver.GetStatus(ctx, segment.View, &intents[index].Owner)
 		if status.State == head.StateCommitted {
 			timestamps[index] = status.Timestamp
 		}
@@ -64,7 +64,7 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 // each commit in the snapshot is a version or an intent in it.
 func (s *Session) loadSnapshotView(ctx context.Context, position directory.Position, freshness partition.Freshness) (*partition.View, error) {
 	r, timestamp := s.reader, s.snapshot.Timestamp
-	view, err := r.LoadHeadAt(ctx, position, freshness)
+	view, err := r.Partitions.LoadHeadAt(ctx, position, freshness)
 	if err != nil {
 		return nil, err
 	}
@@ -79,13 +79,13 @@ func (s *Session) loadSnapshotView(ctx context.Context, position directory.Posit
 	}
 	for err == nil && view.Clock < timestamp {
 		if timestamp > r.Settings.GetWallMicros()+uint64(maxFutureTime.Microseconds()) && s.opened == nil {
-			if view, err = r.LoadHeadAt(ctx, position, r.RequireFresh()); err == nil && view.Clock < timestamp {
+			if view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh()); err == nil && view.Clock < timestamp {
 				err = fmt.Errorf("%w: timestamp %d is more than %v in the future", failure.ErrInvalidArgument, timestamp, maxFutureTime)
 			}
 			break
 		}
-		if view, err = r.AdvanceClock(ctx, view, view.Keys.Start, timestamp); err == nil && !position.IsIn(view.Keys) {
-			view, err = r.LoadHeadAt(ctx, position, r.RequireFresh())
+		if view, err = r.Partitions.AdvanceClock(ctx, view, view.Keys.Start, timestamp); err == nil && !position.IsIn(view.Keys) {
+			view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh())
 		}
 	}
 	return view, err
@@ -94,7 +94,7 @@ func (s *Session) loadSnapshotView(ctx context.Context, position directory.Posit
 // OpenSnapshot returns a snapshot that has every commit in keys that was
 // acknowledged before the call, and none that starts after it.
 func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness partition.Freshness) (*Snapshot, error) {
-	segments, err := r.LoadRange(ctx, keys, freshness)
+	segments, err := r.Partitions.LoadRange(ctx, keys, freshness)
 	if err != nil {
 		return nil, err
 	}
@@ -109,12 +109,12 @@ func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness
 	snapshot := NewSnapshot(slices.Max(append(timestamps, 0)))
 	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
 		for rest, view := segments[index].Keys, segments[index].View; ; {
-			advanced, err := r.AdvanceClock(ctx, view, rest.Start, snapshot.Timestamp)
+			advanced, err := r.Partitions.AdvanceClock(ctx, view, rest.Start, snapshot.Timestamp)
 			if err != nil || advanced.Keys.ContainsRange(rest) {
 				return err
 			}
 			rest.Start = advanced.Keys.End
-			if view, err = r.LoadHead(ctx, rest.Start, r.RequireFresh()); err != nil {
+			if view, err = r.Partitions.LoadHead(ctx, rest.Start, r.Partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}
@@ -144,17 +144,17 @@ func hasVersion(view *partition.View, reference VersionReference) bool {
 // GetVersions returns the versions that references name, in parallel. They are
 // immutable, so the read advances no clock and needs no validation.
 func (r Reader) GetVersions(ctx context.Context, references []VersionReference) ([]tree.Entry, error) {
-	entries, freshness := make([]tree.Entry, len(references)), r.RequireFresh()
+	entries, freshness := make([]tree.Entry, len(references)), r.Partitions.RequireFresh()
 	err := background.RunParallel(ctx, len(references), func(ctx context.Context, index int) error {
 		reference := references[index]
-		view := r.FindCachedHead(ctx, reference.Key)
+		view := r.Partitions.FindCachedHead(ctx, reference.Key)
 		if view == nil || !hasVersion(view, reference) {
 			var err error
-			if view, err = r.LoadHead(ctx, reference.Key, freshness); err != nil {
+			if view, err = r.Partitions.LoadHead(ctx, reference.Key, freshness); err != nil {
 				return err
 			}
 		}
-		return r.ReadTrees(ctx, view, reference.Key, func(view *partition.View) (err error) {
+		return r.Partitions.ReadTrees(ctx, view, reference.Key, func(view *partition.View) (err error) {
 			var committed []tree.Entry
 			if in := view.FindIntent(reference.Transaction); in != nil {
 				committed = in.GetEntries(keyrange.ForKey(reference.Key), reference.Timestamp)

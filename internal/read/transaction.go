@@ -40,7 +40,7 @@ func (r Reader) getFreshness(options Options) partition.Freshness {
 	if options.MaxStaleness > 0 {
 		return partition.Freshness{MaxAge: options.MaxStaleness}
 	}
-	return r.RequireFresh()
+	return r.Partitions.RequireFresh()
 }
 
 func (r Reader) newReadOnlySession(freshness partition.Freshness, options Options) *Session {
@@ -62,7 +62,7 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 			return runErr
 		}
 		if !s.needsSnapshot {
-			freshness = r.RequireFresh() // The next run can use the heads of the second pass.
+			freshness = r.Partitions.RequireFresh() // The next run can use the heads of the second pass.
 			if isValid, err := s.ValidateReads(ctx); err != nil {
 				return err
 			} else if isValid {
@@ -154,8 +154,8 @@ func (r Reader) WaitUntil(ctx context.Context, options Options, run func(*Sessio
 
 // WaitForChange returns when a transaction that commits after the call's first GET has written in keys.
 func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
-	s := r.NewSession(r.RequireFresh(), tree.TransactionID{})
-	segments, err := r.LoadRange(ctx, keys, s.freshness)
+	s := r.NewSession(r.Partitions.RequireFresh(), tree.TransactionID{})
+	segments, err := r.Partitions.LoadRange(ctx, keys, s.freshness)
 	if err != nil {
 		return err
 	}
@@ -176,10 +176,10 @@ func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
 // interval and accept each other's GETs, so a process polls each head once per interval.
 func (s *Session) waitForChange(ctx context.Context) error {
 	interval := s.reader.Settings.PollInterval
-	freshness := s.reader.RequireFresh()
+	freshness := s.reader.Partitions.RequireFresh()
 	freshness.MaxAge = interval * 3 / 4
 	for {
-		if err := background.SleepFor(ctx, interval-s.reader.GetUptime()%interval); err != nil {
+		if err := background.SleepFor(ctx, interval-s.reader.Store.GetUptime()%interval); err != nil {
 			return err
 		}
 		if isCurrent, err := s.AreReadsCurrent(ctx, freshness); err != nil || !isCurrent {

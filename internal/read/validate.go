@@ -76,7 +76,7 @@ func (s *Session) ValidateReads(ctx context.Context) (bool, error) {
 	if s.snapshot != nil || len(s.pins) == 0 {
 		return true, nil
 	}
-	pins, freshness := s.pins, s.reader.RequireFresh()
+	pins, freshness := s.pins, s.reader.Partitions.RequireFresh()
 	if last := pins[len(pins)-1]; s.canAnchor(last) {
 		pins, freshness.Sequence = pins[:len(pins)-1], last.loadedAt
 	}
@@ -97,11 +97,11 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 	}
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		for read, isDone := reads[index], false; !isDone; {
-			view, err := s.reader.LoadHead(ctx, read.Keys.Start, freshness)
+			view, err := s.reader.Partitions.LoadHead(ctx, read.Keys.Start, freshness)
 			if err != nil {
 				return err
 			}
-			err = s.reader.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
+			err = s.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
 				err := s.checkRead(ctx, view, read)
 				if err == nil {
 					isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
@@ -133,10 +133,10 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
 		var changed bool
 		if index == len(intents) {
-			changed, err = view.HasChanged(ctx, s.reader.Objects, read)
+			changed, err = view.HasChanged(ctx, s.reader.Partitions.Objects, read)
 		} else {
 			var status head.Status
-			status, err = s.reader.GetStatus(ctx, view, &intents[index].Owner)
+			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)
 			changed = status.State == head.StateCommitted
 		}
 		if changed {

@@ -39,9 +39,9 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	include := func(summary tree.Summary) bool { return summary.MinTimestamp <= s.snapshot.Timestamp }
 	sources := &merger{streams: []*stream{
 		{entries: tree.SelectEntries(p.view.Live, keys)},
-		{scanner: tree.NewScanner(ctx, s.reader.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, Include: include})},
+		{scanner: tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, Include: include})},
 		{entries: tree.SelectEntries(p.view.History, historyKeys), isHistory: true},
-		{scanner: tree.NewScanner(ctx, s.reader.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
+		{scanner: tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
 	}}
 	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)

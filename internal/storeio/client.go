@@ -9,15 +9,14 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // Client is one instance's access to the store, with the services that every layer above needs.
 type Client struct {
-	Settings  *config.Config
-	Tasks     *background.Group
-	Telemetry *telemetry.Recorder
+	instance.Services
 
 	store                               objectstore.Store
 	startedAt                           time.Time
@@ -37,7 +36,7 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 		return nil, err
 	}
 	return &Client{
-		Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder, store: store, startedAt: time.Now(),
+		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder}, store: store, startedAt: time.Now(),
 		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}},
 	}, nil
 }

@@ -28,7 +28,7 @@ func (a *attempt) prepareFlip(ctx context.Context, flipped *part) (*head.Request
 	request, err := a.newRequest(ctx, head.KindCommit, flipped, a.owner.BaseRevision)
 	appends := selectAppends(flipped)
 	hasRival := func(write head.Write) bool { return len(flipped.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
-	if err != nil || a.early != nil || !a.ordersAppends && !slices.ContainsFunc(appends, hasRival) {
+	if err != nil || a.early != nil || !a.call.ordersAppends && !slices.ContainsFunc(appends, hasRival) {
 		return request, err
 	}
 	request.IsAppendOrdered = true
@@ -53,7 +53,7 @@ func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part, st
 // followCommittedAppends raises minTimestamp above the appends to the prefix of
 // write that had committed when the call began.
 func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write) error {
-	view, err := a.LoadHead(ctx, write.GetRoutingKey(), a.freshness)
+	view, err := a.partitions.LoadHead(ctx, write.GetRoutingKey(), a.call.freshness)
 	if err != nil {
 		return err
 	}
@@ -61,7 +61,7 @@ func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write)
 	a.raiseMinTimestamp(view.MaxCommitTimestamp + 1)
 	owners := view.GetRemoteAppenders(write.Key, a.owner.ID)
 	return background.RunParallel(ctx, len(owners), func(ctx context.Context, index int) error {
-		status, err := a.GetStatus(ctx, view, &owners[index])
+		status, err := a.resolver.GetStatus(ctx, view, &owners[index])
 		if err == nil && status.State == head.StateCommitted {
 			a.raiseMinTimestamp(status.Timestamp + 1)
 		}

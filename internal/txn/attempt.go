@@ -35,7 +35,8 @@ func (e *retryError) Error() string { return "the attempt conflicted with anothe
 // attempt is one try to commit. Only its own Commit can commit it, so until
 // that has been sent, the attempt may treat itself as aborted.
 type attempt struct {
-	*call
+	*dependencies
+	call  *call
 	owner head.Owner
 	// statusView owns the primary key. It is nil until that is chosen.
 	statusView *partition.View
@@ -62,8 +63,8 @@ type attempt struct {
 
 func (c *call) newAttempt() *attempt {
 	// The limit bounds how long the intents block others if this instance dies.
-	expiry := min(c.ScaleDelay(c.expiry), max(maxExpiry, c.Settings.IntentExpiry))
-	a := &attempt{call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
+	expiry := min(c.store.ScaleDelay(c.expiry), max(maxExpiry, c.Settings.IntentExpiry))
+	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
 	c.Settings.FillRandom(a.owner.ID[:])
 	return a
@@ -74,7 +75,7 @@ func (a *attempt) setPrimary(key string, view *partition.View) {
 }
 
 func (a *attempt) setParticipants(parts []*part) {
-	a.owner.CreatedAt, a.owner.Participants = a.GetHintMicros(), nil
+	a.owner.CreatedAt, a.owner.Participants = a.store.GetHintMicros(), nil
 	if len(parts) > maxListedParticipants/2 || a.repair != nil {
 		// The slowest of many prewrites takes several round trips.
 		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))
@@ -90,7 +91,7 @@ func (a *attempt) setParticipants(parts []*part) {
 func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part, baseRevision uint64) (*head.Request, error) {
 	request := &head.Request{
 		Kind: kind, BaseRevision: baseRevision, RoutingKey: p.span.Start, Span: p.span,
-		Owner: a.owner, Reads: p.reads, Writes: slices.Clone(p.writes), Locks: p.locks, Fences: a.fences,
+		Owner: a.owner, Reads: p.reads, Writes: slices.Clone(p.writes), Locks: p.locks, Fences: a.call.fences,
 	}
 	var large []*head.Write
 	for index := range request.Writes {
@@ -99,11 +100,11 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 		}
 	}
 	return request, background.RunParallel(ctx, len(large), func(ctx context.Context, index int) (err error) {
-		write, id := large[index], a.Objects.NewID(p.view, baseRevision)
+		write, id := large[index], a.partitions.Objects.NewID(p.view, baseRevision)
 		a.mutex.Lock()
 		a.uploads = append(a.uploads, id)
 		a.mutex.Unlock()
-		write.Value, err = a.Objects.PutValue(ctx, id, p.view, write)
+		write.Value, err = a.partitions.Objects.PutValue(ctx, id, p.view, write)
 		write.IsExternal = true
 		return err
 	})
@@ -144,7 +145,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part, isStackable bool) e
 	}
 	if result.Code == head.CodeWrongRange && !isStackable {
 		// The request spans a split and can never apply, so new requests are safe.
-		parts, err := a.planParts(ctx, p.items, partition.Freshness{Sequence: result.View.Sequence})
+		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: result.View.Sequence})
 		if err != nil {
 			return err
 		}
@@ -171,7 +172,7 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 	a.mutex.Lock()
 	a.prewritten = append(a.prewritten, p)
 	a.mutex.Unlock()
-	submission := a.NewSubmission(request, a.conditionFreshness)
+	submission := a.partitions.NewSubmission(request, a.conditionFreshness)
 	if a.statusView.Load.Group != 0 {
 		submission.MarkUrgent() // Combined commits are the slowest.
 	}
@@ -204,12 +205,12 @@ func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, keys [
 	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
 		key, owner := keys[index], view
 		if !owner.Keys.ContainsKey(key) {
-			if owner, err = a.LoadHead(ctx, key, a.RequireFresh()); err != nil {
+			if owner, err = a.partitions.LoadHead(ctx, key, a.partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}
-		return a.ReadTrees(ctx, owner, key, func(view *partition.View) error {
-			entry, found, err := view.FindVersion(ctx, a.Objects, key)
+		return a.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
+			entry, found, err := view.FindVersion(ctx, a.partitions.Objects, key)
 			if found && !entry.IsTombstone() {
 				return &ConditionError{Key: key, Err: failure.ErrKeyExists}
 			}
@@ -249,7 +250,7 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	if err := ctx.Err(); err != nil {
 		return a.settleEarlyCommit(ctx, err)
 	}
-	submission := a.NewSubmission(request, a.conditionFreshness)
+	submission := a.partitions.NewSubmission(request, a.conditionFreshness)
 	if a.early != nil && a.early.mayApply {
 		submission.AdoptPosting(a.early.posting)
 	}
@@ -264,7 +265,7 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	} else if result.Code == head.CodeBelowWatermark || submission.MayApply() {
 		// The Commit may have applied before its record was pruned, or may still apply. Even
 		// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
-		if a.status, _, err = a.AbortAttempt(ctx, a.owner.Attempt); err != nil {
+		if a.status, _, err = a.resolver.AbortAttempt(ctx, a.owner.Attempt); err != nil {
 			a.isInDoubt = true
 			return err
 		}
@@ -286,7 +287,7 @@ func (a *attempt) finishAttempt() {
 	}
 	if a.isInDoubt {
 		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			if status, _, err := a.AbortAttempt(ctx, a.owner.Attempt); err == nil {
+			if status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt); err == nil {
 				a.resolveParts(status)
 			}
 		})
@@ -305,7 +306,7 @@ func (a *attempt) finishAttempt() {
 // startStatusRequest queues the attempt's Hold or Abort. If that fails, the attempt's intents and hold still expire.
 func (a *attempt) startStatusRequest(kind head.RequestKind) {
 	request := &head.Request{Kind: kind, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
-	submission := a.NewSubmission(request, partition.Freshness{})
+	submission := a.partitions.NewSubmission(request, partition.Freshness{})
 	submission.MarkUrgent()
 	submission.SendRequest(a.statusView)
 	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.WaitForOutcome(ctx) })
@@ -313,20 +314,20 @@ func (a *attempt) startStatusRequest(kind head.RequestKind) {
 
 func (a *attempt) resolveParts(status head.Status) {
 	if len(a.prewritten) > 0 {
-		a.RememberStatus(status)
+		a.resolver.RememberStatus(status)
 	}
 	for _, p := range a.prewritten {
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
 		if a.repair != nil && status.State == head.StateCommitted {
-			a.StartResolvingLater(keys, status)
+			a.resolver.StartResolvingLater(keys, status)
 		} else {
-			a.StartResolving(p.view, keys, status)
+			a.resolver.StartResolving(p.view, keys, status)
 		}
 	}
 	if status.State == head.StateAborted && len(a.uploads) > 0 {
 		// Nobody reads the values of an aborted attempt. A sweep finds those that are missed here.
-		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _ = a.Objects.ReclaimObjects(ctx, a.uploads) })
+		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _ = a.partitions.Objects.ReclaimObjects(ctx, a.uploads) })
 	}
 }
 

@@ -35,18 +35,18 @@ func (a *attempt) submitRequest(
 				return result, nil
 			}
 		}
-		a.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
+		a.resolver.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
 	}
 }
 
 // waitForBlocker returns the final status of blocker. A wide or repairable attempt
 // that waits for an older one records a hold, which tells its own older waiters to wound it.
 func (a *attempt) waitForBlocker(ctx context.Context, blocker *head.Owner) (head.Status, error) {
-	if (a.owner.IsWide() || a.repair != nil) && blocker.HasPriorityOver(&a.owner) && !a.IsKnownFinal(blocker.Attempt) && !a.hasWaitHold.Swap(true) {
+	if (a.owner.IsWide() || a.repair != nil) && blocker.HasPriorityOver(&a.owner) && !a.resolver.IsKnownFinal(blocker.Attempt) && !a.hasWaitHold.Swap(true) {
 		a.Telemetry.CountEvent(telemetry.CommitWaiting)
 		a.startStatusRequest(head.KindHold)
 	}
-	return a.WaitForBlocker(ctx, &a.owner, blocker)
+	return a.resolver.WaitForBlocker(ctx, &a.owner, blocker)
 }
 
 // waitForWritersAhead clears the intents in view that precede the advisory locks of p.
@@ -56,7 +56,7 @@ func (a *attempt) waitForWritersAhead(ctx context.Context, view *partition.View,
 		if err != nil {
 			return err
 		}
-		a.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
+		a.resolver.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ const refreshRate = 0.25
 
 // getPlanFreshness accepts the heads of this call whose revisions are still well above the watermark.
 func (c *call) getPlanFreshness() partition.Freshness {
-	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.ScaleDelay(c.Settings.ResultRetention / 4)}
+	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.store.ScaleDelay(c.Settings.ResultRetention / 4)}
 }
 
 // planWithStatus is planParts that in parallel chooses a dedicated status object if the attempt needs one.
@@ -39,11 +39,11 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 	}
 	err = background.RunParallel(ctx, stepCount, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			parts, err = a.planParts(ctx, all, a.getPlanFreshness())
+			parts, err = a.call.planParts(ctx, all, a.call.getPlanFreshness())
 			return err
 		}
-		key := a.newStatusKey()
-		view, err := a.loadHeadForWrite(ctx, key, a.getPlanFreshness())
+		key := a.call.newStatusKey()
+		view, err := a.call.loadHeadForWrite(ctx, key, a.call.getPlanFreshness())
 		if err == nil {
 			a.setPrimary(key, view)
 		}
@@ -56,21 +56,21 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 // run's reads stay valid, and holds the status object's watermark for the attempt.
 func (a *attempt) acquireLocks(ctx context.Context) error {
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
-	if a.failureCount < maxYieldingFailures {
-		if _, err := a.waitForWriters(ctx, a.previous.rewrittenKeys); err != nil {
+	if a.call.failureCount < maxYieldingFailures {
+		if _, err := a.call.waitForWriters(ctx, a.call.previous.rewrittenKeys); err != nil {
 			return err
 		}
 	}
-	parts, err := a.planWithStatus(ctx, items{locks: a.previous.locks})
+	parts, err := a.planWithStatus(ctx, items{locks: a.call.previous.locks})
 	if err != nil {
 		return err
 	}
 	if a.statusView == nil {
-		view, err := a.loadHeadForWrite(ctx, a.previous.primaryKey, a.getPlanFreshness())
+		view, err := a.call.loadHeadForWrite(ctx, a.call.previous.primaryKey, a.call.getPlanFreshness())
 		if err != nil {
 			return err
 		}
-		a.setPrimary(a.previous.primaryKey, view)
+		a.setPrimary(a.call.previous.primaryKey, view)
 	}
 	a.setParticipants(parts)
 	a.hasHold = true
@@ -79,7 +79,7 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 			return a.prewriteParts(ctx, parts, nil)
 		}
 		hold := &head.Request{Kind: head.KindHold, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
-		result, err := a.SubmitRequest(ctx, a.statusView, hold)
+		result, err := a.partitions.SubmitRequest(ctx, a.statusView, hold)
 		if err != nil {
 			return err
 		}
@@ -90,7 +90,7 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 // commitTransaction takes t through plan, prewrite and flip.
 func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	all := items{reads: t.getReads(), writes: t.getWrites()}
-	if a.isContended(ctx, all.writes) {
+	if a.call.isContended(ctx, all.writes) {
 		ctx = storeio.MarkUrgent(ctx)
 	}
 	a.minTimestamp = max(a.minTimestamp, t.minTimestamp)
@@ -98,7 +98,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 		return err
 	}
 	if len(all.reads) > 0 {
-		a.conditionFreshness = a.RequireFresh()
+		a.conditionFreshness = a.partitions.RequireFresh()
 	}
 	if a.repair != nil {
 		return a.commitRepair(ctx, t, all)
@@ -122,7 +122,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	if err := a.checkTimeToCommit(ctx); err != nil {
 		return err
 	}
-	a.previous = newFootprint(all, a.owner.PrimaryKey, parts)
+	a.call.previous = newFootprint(all, a.owner.PrimaryKey, parts)
 
 	var shared []*part
 	if !a.hasHold {
@@ -133,7 +133,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 		a.startExtendingClock(p.view)
 	}
 	if len(shared) == 0 && a.canRepair(t, all, parts) {
-		a.repair = &repair{fences: a.fences}
+		a.repair = &repair{fences: a.call.fences}
 	}
 	// The primary's writes ride on the flip, unless unlocked reads must be validated
 	// after them, or a stale read there would waste the other parts' intents.
@@ -190,7 +190,7 @@ func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*
 	request.Timestamp = a.Settings.GetWallMicros()
 	withdraw := func() {}
 	defer func() { withdraw() }()
-	return a.flipStatus(ctx, request, func() { withdraw = a.passTurn(t, a.owner.ID) })
+	return a.flipStatus(ctx, request, func() { withdraw = a.call.passTurn(t, a.owner.ID) })
 }
 
 // prewriteAndPrepareFlip prewrites parts. Meanwhile it stores the large values of
@@ -199,7 +199,7 @@ func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, sta
 	if len(parts) == 0 {
 		return a.prepareFlip(ctx, flipped)
 	}
-	a.PrepareWrite(a.statusView, stackable == nil && a.statusView.Load.GetRate() >= refreshRate)
+	a.partitions.PrepareWrite(a.statusView, stackable == nil && a.statusView.Load.GetRate() >= refreshRate)
 	for _, write := range flipped.writes {
 		if !write.IsUnconditional() && a.statusView.Load.Group == 0 {
 			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
@@ -223,9 +223,9 @@ func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, sta
 // that it read and precedes every later write to them.
 func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Request) error {
 	a.Telemetry.CountEvent(telemetry.CommitUnlockedRead)
-	a.PrepareWrite(a.statusView, true)
-	for freshness, isRepeated := a.RequireFresh(), false; ; isRepeated = true {
-		views, isValid, err := a.ValidateUnlockedReads(ctx, &a.owner, freshness)
+	a.partitions.PrepareWrite(a.statusView, true)
+	for freshness, isRepeated := a.partitions.RequireFresh(), false; ; isRepeated = true {
+		views, isValid, err := a.resolver.ValidateUnlockedReads(ctx, &a.owner, freshness)
 		if err != nil {
 			return err
 		}
@@ -247,7 +247,7 @@ func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Reques
 			return nil
 		}
 		err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
-			_, err := a.SubmitRequest(ctx, views[index], a.newClockExtension(a.owner.UnlockedReads[index].Keys.Start, required))
+			_, err := a.partitions.SubmitRequest(ctx, views[index], a.newClockExtension(a.owner.UnlockedReads[index].Keys.Start, required))
 			return err
 		})
 		if err != nil {
@@ -255,7 +255,7 @@ func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Reques
 		}
 		if isRepeated {
 			// After an eviction the cache can be behind the head's queue, which then confirms the clock without I/O.
-			freshness = a.RequireFresh()
+			freshness = a.partitions.RequireFresh()
 		}
 	}
 }
@@ -273,7 +273,7 @@ func (a *attempt) startExtendingClock(view *partition.View) {
 	if urgency > 0 && a.Settings.GetRandomFraction() < urgency*urgency*urgency*urgency/4 {
 		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
 			// validateUnlockedReads extends the clock itself if this fails.
-			_, _ = a.SubmitRequest(ctx, view, a.newClockExtension(view.Keys.Start, wallTime+2*minClockLead))
+			_, _ = a.partitions.SubmitRequest(ctx, view, a.newClockExtension(view.Keys.Start, wallTime+2*minClockLead))
 		})
 	}
 }

@@ -13,7 +13,7 @@ import (
 // by the deadline of ctx. The attempt must not have sent anything that can commit it.
 func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	deadline, hasDeadline := ctx.Deadline()
-	required := a.EstimateWriteTime(a.GetHeadName(a.statusView.Keys.Start))
+	required := a.store.EstimateWriteTime(a.partitions.GetHeadName(a.statusView.Keys.Start))
 	if !hasDeadline || time.Until(deadline) >= required {
 		return nil
 	}

@@ -32,13 +32,13 @@ const maxEarlyViewAge = 5 * time.Second
 // postEarlyCommit posts the Commit of a small transaction that writes one hot
 // head and, by the directory, one other. It sends no GET first.
 func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
-	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.hasHold || a.ordersAppends || len(all.writes) > maxUrgentWriteCount ||
+	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.hasHold || a.call.ordersAppends || len(all.writes) > maxUrgentWriteCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return
 	}
 	var hint partition.CombinedHead
 	isCombined := func(key string) (found bool) {
-		hint, found = a.FindCombinedHead(ctx, key)
+		hint, found = a.partitions.FindCombinedHead(ctx, key)
 		return found
 	}
 	if !slices.ContainsFunc(all.writes, func(write head.Write) bool { return isCombined(write.GetRoutingKey()) }) {
@@ -52,17 +52,17 @@ func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
 			other.addItem(all, index, keys)
 		}
 	}
-	if len(other.writes) == 0 || other.span.OverlapsRange(hint.Keys) || len(a.Directory.ListNextStarts(other.span, false, 1)) > 0 {
+	if len(other.writes) == 0 || other.span.OverlapsRange(hint.Keys) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return
 	}
-	if view := a.FindCachedHead(ctx, other.span.Start); view != nil && view.Load.Group != 0 || slices.ContainsFunc(other.writes, isAppend) {
+	if view := a.partitions.FindCachedHead(ctx, other.span.Start); view != nil && view.Load.Group != 0 || slices.ContainsFunc(other.writes, isAppend) {
 		return
 	}
 	a.owner.PrimaryKey, a.owner.BaseRevision = hot.writes[0].GetRoutingKey(), hint.EstimateRevision()
-	a.early = &earlyCommit{hot: hot, rest: other.items, prewriteID: a.NewRequestID()}
-	a.early.posting = a.PostEarlyCommit(hint.Group, &head.Request{
+	a.early = &earlyCommit{hot: hot, rest: other.items, prewriteID: a.partitions.NewRequestID()}
+	a.early.posting = a.partitions.PostEarlyCommit(hint.Group, &head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: hot.span,
-		Owner: a.owner, Reads: hot.reads, Writes: hot.writes, Fences: a.fences,
+		Owner: a.owner, Reads: hot.reads, Writes: hot.writes, Fences: a.call.fences,
 		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp, MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.early.prewriteID},
 	})
@@ -74,9 +74,9 @@ func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part
 	hot := a.early.hot
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			parts, err = a.planParts(ctx, a.early.rest, a.getPlanFreshness())
+			parts, err = a.call.planParts(ctx, a.early.rest, a.call.getPlanFreshness())
 		} else {
-			hot.view, err = a.LoadHead(ctx, a.owner.PrimaryKey, partition.Freshness{MaxAge: maxEarlyViewAge})
+			hot.view, err = a.partitions.LoadHead(ctx, a.owner.PrimaryKey, partition.Freshness{MaxAge: maxEarlyViewAge})
 		}
 		return err
 	})
@@ -129,7 +129,7 @@ func (a *attempt) settleEarlyCommit(ctx context.Context, err error) error {
 		return err
 	}
 	var abortErr error
-	if a.status, _, abortErr = a.AbortAttempt(ctx, a.owner.Attempt); abortErr != nil {
+	if a.status, _, abortErr = a.resolver.AbortAttempt(ctx, a.owner.Attempt); abortErr != nil {
 		a.isInDoubt = true
 		return abortErr
 	}

@@ -62,7 +62,7 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 			}
 			return err
 		}
-		segments[index], err = c.LoadRange(ctx, ranges[index], freshness)
+		segments[index], err = c.partitions.LoadRange(ctx, ranges[index], freshness)
 		return err
 	})
 	if err != nil {
@@ -84,7 +84,7 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 	}
 	slices.SortFunc(parts, func(first, second *part) int { return strings.Compare(first.span.Start, second.span.Start) })
 	if hasSharedHead(parts) || hasLostKeys(parts) {
-		return c.planParts(ctx, all, c.RequireFresh())
+		return c.planParts(ctx, all, c.partitions.RequireFresh())
 	}
 	return parts, nil
 }
@@ -128,10 +128,10 @@ func (p *part) addItem(all items, index int, keys keyrange.Range) {
 // loadHeadForWrite skips the GET of a head that a combiner writes: the request
 // needs only a recent base revision from it.
 func (c *call) loadHeadForWrite(ctx context.Context, key string, freshness partition.Freshness) (*partition.View, error) {
-	if view := c.FindCachedHead(ctx, key); view != nil && view.Load.Group != 0 && freshness.MaxAge != 0 {
+	if view := c.partitions.FindCachedHead(ctx, key); view != nil && view.Load.Group != 0 && freshness.MaxAge != 0 {
 		freshness.Sequence = 0
 	}
-	return c.LoadHead(ctx, key, freshness)
+	return c.partitions.LoadHead(ctx, key, freshness)
 }
 
 // selectPrimary returns the part whose writes gain most from riding on the flip:
@@ -174,7 +174,7 @@ const maxUrgentWriteCount = 8
 // isContended reports whether a small transaction writes a head that was busy when last read.
 func (c *call) isContended(ctx context.Context, writes []head.Write) bool {
 	return len(writes) <= maxUrgentWriteCount && slices.ContainsFunc(writes, func(write head.Write) bool {
-		view := c.FindCachedHead(ctx, write.GetRoutingKey())
+		view := c.partitions.FindCachedHead(ctx, write.GetRoutingKey())
 		return c.Settings.UrgentRate == 0 || view != nil && (view.Load.Group != 0 || view.Load.GetRate() >= c.Settings.UrgentRate)
 	})
 }

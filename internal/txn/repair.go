@@ -42,7 +42,7 @@ type repair struct {
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	return len(parts) >= a.Settings.RepairPartitionCount && len(all.reads) > 0 &&
-		a.early == nil && !a.membership.hasTurn && t.runDuration < maxRepairRunDuration
+		a.early == nil && !a.call.membership.hasTurn && t.runDuration < maxRepairRunDuration
 }
 
 // recordPrewrite reports whether the attempt goes on although outcome is a rejection of p.
@@ -96,13 +96,13 @@ func (r *repair) selectRemainingItems(all items) (rest items, isRepairable bool)
 // commitRepair prewrites what the previous runs of the attempt could not, and flips.
 func (a *attempt) commitRepair(ctx context.Context, t *Transaction, all items) error {
 	rest, isRepairable := a.repair.selectRemainingItems(all)
-	if !isRepairable || !slices.Equal(a.fences, a.repair.fences) {
+	if !isRepairable || !slices.Equal(a.call.fences, a.repair.fences) {
 		a.repair = nil
 		return &retryError{cause: telemetry.RetryStaleRead}
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
 	a.repair.count, a.repair.rejected = a.repair.count+1, nil
-	parts, err := a.planParts(ctx, rest, a.freshness)
+	parts, err := a.call.planParts(ctx, rest, a.call.freshness)
 	if err != nil {
 		return err
 	}
@@ -118,7 +118,7 @@ func (a *attempt) watchStatus(ctx context.Context) (watched context.Context, sto
 	watched, cancel := context.WithCancelCause(ctx)
 	attempt := a.owner.Attempt
 	a.Tasks.StartGoroutine(func(context.Context) {
-		if status, err := a.WaitForFinalStatus(watched, attempt); err == nil && status.State == head.StateAborted {
+		if status, err := a.resolver.WaitForFinalStatus(watched, attempt); err == nil && status.State == head.StateAborted {
 			cancel(errAborted)
 		}
 	})

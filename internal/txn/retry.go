@@ -84,7 +84,7 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	lockingFailureCount := 2
 	if c.wasRepairable {
 		// Some of the many heads that the attempt read have changed since.
-		lockingFailureCount, c.freshness = repairableFailureCount, c.RequireFresh()
+		lockingFailureCount, c.freshness = repairableFailureCount, c.partitions.RequireFresh()
 	}
 	if isRewrite && runDuration < maxRaceDuration && c.hasLostToPeer(ctx, retry.staleKey) {
 		// Each retry has the same chance as the winner had, and a lock would delay all of them.
@@ -101,7 +101,7 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 // itself. Handing a lock from one process to the next takes three round trips,
 // and winning a race takes less than one.
 func (c *call) isRacing(ctx context.Context, key string) bool {
-	view := c.FindCachedHead(ctx, key)
+	view := c.partitions.FindCachedHead(ctx, key)
 	if view == nil || !c.previous.isOnePart || c.Settings.DedicatedStatus || !c.hasLostToPeer(ctx, key) {
 		return false
 	}
@@ -111,7 +111,7 @@ func (c *call) isRacing(ctx context.Context, key string) bool {
 
 // hasLostToPeer reports whether a small transaction has lost key to one that read it too.
 func (c *call) hasLostToPeer(ctx context.Context, key string) bool {
-	view := c.FindCachedHead(ctx, key)
+	view := c.partitions.FindCachedHead(ctx, key)
 	if view == nil || c.previous.readCount > maxUrgentWriteCount {
 		return false
 	}
@@ -133,7 +133,7 @@ func (c *call) backOffFromRace(ctx context.Context) error {
 		return fmt.Errorf("%w: a key is too contended to commit before the deadline", failure.ErrRetryable)
 	}
 	err := background.SleepFor(ctx, backoff)
-	c.freshness = c.RequireFresh()
+	c.freshness = c.partitions.RequireFresh()
 	return err
 }
 
@@ -159,10 +159,10 @@ const maxWaitRounds = 2
 // waitForWriters returns the freshness of the heads that follow the writers of keys.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (partition.Freshness, error) {
 	for range maxWaitRounds {
-		if hasWaited, err := c.WaitForWriters(ctx, keys, c.freshness); err != nil || !hasWaited {
+		if hasWaited, err := c.resolver.WaitForWriters(ctx, keys, c.freshness); err != nil || !hasWaited {
 			return c.freshness, err
 		}
-		c.freshness = c.RequireFresh()
+		c.freshness = c.partitions.RequireFresh()
 	}
 	return c.freshness, nil
 }

@@ -9,28 +9,39 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // maxRunningCount is the count of concurrent transactions past which an instance refuses more.
 const maxRunningCount = 4096
 
+// dependencies is the layers below the write path.
+type dependencies struct {
+	instance.Services
+	store      *storeio.Client
+	partitions *partition.Manager
+	resolver   *conflict.Resolver
+	reader     read.Reader
+}
+
 // Runner is one instance's write path.
 type Runner struct {
-	*conflict.Resolver
-	reader       read.Reader
+	*dependencies
 	chains       *chains
 	runningCount atomic.Int64
 }
 
 // NewRunner returns a Runner.
 func NewRunner(resolver *conflict.Resolver) *Runner {
-	return &Runner{Resolver: resolver, reader: read.Reader{Resolver: resolver}, chains: &chains{byKey: map[string]*chain{}}}
+	layers := &dependencies{resolver.Services, resolver.Store, resolver.Partitions, resolver, read.NewReader(resolver)}
+	return &Runner{dependencies: layers, chains: &chains{byKey: map[string]*chain{}}}
 }
 
 // Commit describes a committed transaction. It is zero if that had no writes.
@@ -43,7 +54,8 @@ type Commit struct {
 
 // call is one call of RunTransaction, across its attempts.
 type call struct {
-	*Runner
+	*dependencies
+	chains *chains
 	// idempotencyKey is the internal key of the idempotency record, or "".
 	idempotencyKey string
 	startedAt      time.Time
@@ -70,8 +82,8 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run 
 		return Commit{}, fmt.Errorf("%w: more than %d transactions are running in this instance", failure.ErrRetryable, maxRunningCount)
 	}
 	c := &call{
-		Runner: r, idempotencyKey: idempotencyKey, startedAt: time.Now(), priority: r.GetHintMicros(),
-		expiry: r.Settings.IntentExpiry, freshness: r.RequireFresh(),
+		dependencies: r.dependencies, chains: r.chains, idempotencyKey: idempotencyKey, startedAt: time.Now(), priority: r.store.GetHintMicros(),
+		expiry: r.Settings.IntentExpiry, freshness: r.partitions.RequireFresh(),
 	}
 	defer c.leaveChain()
 	for {
@@ -167,7 +179,7 @@ func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error
 	case t.chainedRead != nil:
 		c.membership.isSuspended = true
 	case isCondition:
-		isValid, err = t.session.AreReadsCurrent(ctx, c.RequireFresh())
+		isValid, err = t.session.AreReadsCurrent(ctx, c.partitions.RequireFresh())
 	default:
 		isValid, err = t.session.ValidateReads(ctx)
 	}

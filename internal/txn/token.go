@@ -24,9 +24,9 @@ func (e *UnknownOutcomeError) Error() string {
 // Unwrap returns ErrUnknownOutcome and the cause.
 func (e *UnknownOutcomeError) Unwrap() []error { return []error{failure.ErrUnknownOutcome, e.Err} }
 
-func (r *Runner) encodeToken(attempt head.Attempt) string {
+func (d *dependencies) encodeToken(attempt head.Attempt) string {
 	var e codec.Encoder
-	e.PutFixed(r.Directory.Names.ID[:])
+	e.PutFixed(d.partitions.Directory.Names.ID[:])
 	head.PutAttempt(&e, attempt)
 	return codec.SealText(codec.KindToken, e.Bytes)
 }
@@ -40,10 +40,10 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 	var databaseID storeio.DatabaseID
 	d.GetFixed(databaseID[:])
 	attempt := head.GetAttempt(d)
-	if d.FinishDecoding() != nil || databaseID != r.Directory.Names.ID {
+	if d.FinishDecoding() != nil || databaseID != r.partitions.Directory.Names.ID {
 		return commit, false, fmt.Errorf("%w: token is malformed or belongs to another database", failure.ErrInvalidArgument)
 	}
-	view, err := r.LoadHead(ctx, attempt.PrimaryKey, r.RequireFresh())
+	view, err := r.partitions.LoadHead(ctx, attempt.PrimaryKey, r.partitions.RequireFresh())
 	if err != nil {
 		return commit, false, &UnknownOutcomeError{Token: token, Err: err}
 	}
@@ -52,7 +52,7 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 		return commit, false, fmt.Errorf("%w: token names revision %d of a partition that is at revision %d",
 			failure.ErrInvalidArgument, attempt.BaseRevision, view.Revision)
 	}
-	status, _, err := r.AbortAttempt(ctx, attempt)
+	status, _, err := r.resolver.AbortAttempt(ctx, attempt)
 	if err != nil {
 		return commit, false, &UnknownOutcomeError{Token: token, Err: err}
 	}

@@ -24,7 +24,7 @@ func (s *Service) encodeContent(kind codec.Kind, owner uint64, entries []entry) 
 	var e codec.Encoder
 	e.PutUint(owner)
 	e.PutUint(s.Settings.GetRandom())
-	e.PutUint(s.GetHintMicros())
+	e.PutUint(s.store.GetHintMicros())
 	codec.PutList(&e, entries, func(e *codec.Encoder, posted entry) {
 		e.PutUint(posted.serial)
 		head.PutRequest(e, posted.request)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/fuzztest"
@@ -14,7 +15,8 @@ import (
 // Outboxes and leases have one encoding. An unreadable one is a free object, not an error.
 func FuzzDecodeContent(f *testing.F) {
 	const kind = codec.KindOutbox
-	service := &Service{Client: &storeio.Client{Settings: config.NewConfig()}}
+	services := instance.Services{Settings: config.NewConfig()}
+	service := &Service{Services: services, store: &storeio.Client{Services: services}}
 	f.Add(fuzztest.GetPayload(f, kind, service.encodeContent(kind, 7, []entry{
 		{1, &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Operation: head.OperationAdd, Key: "key", Delta: 1}}}},
 		{2, &head.Request{Kind: head.KindCleanUp, Edit: &head.Edit{CreatedLinks: []string{"key"}}}},

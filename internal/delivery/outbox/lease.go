@@ -38,17 +38,17 @@ func (g *group) watchLease(ctx context.Context) {
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
 		requestedAt := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, leaseTimeout)
-		current, err := g.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
+		current, err := g.store.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			if current.ETag != seen.ETag || seenAt.IsZero() {
 				seen, seenAt = current, time.Now()
 			}
-			isStalled := requestedAt.Sub(seenAt) >= g.ScaleDelay(takeoverDelay)
+			isStalled := requestedAt.Sub(seenAt) >= g.store.ScaleDelay(takeoverDelay)
 			if err = nil; isStalled || decodeContent(codec.KindLease, current.Body).owner == 0 && !g.wasStarved() {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
-		pause = max(g.ScaleDelay(takeoverDelay)-time.Since(seenAt), watchInterval)
+		pause = max(g.store.ScaleDelay(takeoverDelay)-time.Since(seenAt), watchInterval)
 		if err != nil {
 			g.logFailure(stepContext, "take over", err)
 			pause = leaseTimeout
@@ -95,7 +95,7 @@ func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint64) (objectstore.ETag, bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()
-	current, isOwn, err := g.SwapObject(ctx, storeio.Swap{
+	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{
 		Name: g.names.GetLeaseName(g.number), Body: g.encodeContent(codec.KindLease, owner, nil), ExpectedETag: eTag,
 	})
 	return current.ETag, isOwn, err
@@ -122,7 +122,7 @@ func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	roleContext, stop := context.WithCancel(ctx)
 	r.Tasks.StartGoroutine(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
 	isOwn := true
-	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.ScaleDelay(idleDelay) {
+	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.store.ScaleDelay(idleDelay) {
 		eTag, isOwn, _ = r.swapLease(ctx, eTag, r.instanceID) // After an error, a writer takes over.
 	}
 	stop()

@@ -143,7 +143,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		return nil
 	}
 	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)
-	current, isOwn, err := g.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
+	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
 	if err != nil {
 		if ctx.Err() == nil {
 			box.name = ""
@@ -196,7 +196,7 @@ func (g *group) findSlot(ctx context.Context) error {
 			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), slots[index].number)
 		}
 		err := background.RunParallel(ctx, len(slots), func(ctx context.Context, index int) error {
-			object, err := g.GetObject(ctx, slots[index].name, objectstore.NoETag)
+			object, err := g.store.GetObject(ctx, slots[index].name, objectstore.NoETag)
 			if errors.Is(err, objectstore.ErrNotFound) {
 				return nil
 			}
@@ -206,7 +206,7 @@ func (g *group) findSlot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		expiredAt := g.GetHintMicros() - min(g.GetHintMicros(), uint64(slotExpiry.Microseconds()))
+		expiredAt := g.store.GetHintMicros() - min(g.store.GetHintMicros(), uint64(slotExpiry.Microseconds()))
 		if index := slices.IndexFunc(slots, func(s slot) bool { return s.wallTime <= expiredAt }); index >= 0 {
 			seen = slots[index : index+1]
 			break

@@ -94,7 +94,7 @@ func (s *Service) AssignGroup(h *head.Head) {
 		limit *= settledRateFactor
 	}
 	switch {
-	case time.Since(r.receivedAt) > s.ScaleDelay(soloDelay):
+	case time.Since(r.receivedAt) > s.store.ScaleDelay(soloDelay):
 		load.Group = 0
 	case rate > limit && len(r.headRates) > 1 && 2*number <= maxGroupNumber:
 		load.Group = 2*number + s.Settings.GetRandom()%2
@@ -146,7 +146,7 @@ func (r *role) getKnownOutboxes(roleContext, ctx context.Context) {
 func (r *role) listOutboxes(ctx context.Context) {
 	listContext, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()
-	objects, err := r.ListObjects(listContext, r.names.GetOutboxPrefix(r.number)) // Without requests the role ends, and writers fall back.
+	objects, err := r.store.ListObjects(listContext, r.names.GetOutboxPrefix(r.number)) // Without requests the role ends, and writers fall back.
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.listCount--
@@ -180,7 +180,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	if !isUnprompted {
 		getContext = storeio.MarkUrgent(ctx) // Not for a pass over every outbox.
 	}
-	object, err := r.GetObject(getContext, name, objectstore.NoETag)
+	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
 	if err != nil {
 		return // The owner posts again.
 	}
@@ -189,7 +189,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	r.updateState(func() {
 		// An outbox from before the role is mostly settled requests, or those of a dead
 		// instance. If its clock is only wrong, its owner posts again.
-		if isUnprompted && head.GetDistance(r.GetHintMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
+		if isUnprompted && head.GetDistance(r.store.GetHintMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
 			box.entries = nil
 		}
 		if state.addETag(object.ETag); state.owner != box.owner {

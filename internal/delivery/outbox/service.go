@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -24,7 +25,8 @@ type Sink func(ctx context.Context, requests []*head.Request, roleStartedAt time
 
 // Service is one instance's outboxes and combiner roles.
 type Service struct {
-	*storeio.Client
+	instance.Services
+	store      *storeio.Client
 	names      storeio.Names
 	instanceID uint64
 	sink       Sink
@@ -54,7 +56,7 @@ type group struct {
 
 // NewService returns a Service. It sends no request until something is posted.
 func NewService(client *storeio.Client, names storeio.Names, sink Sink, onChange func()) *Service {
-	return &Service{Client: client, names: names, instanceID: client.Settings.GetRandom() | 1, sink: sink, onChange: onChange, groups: map[uint64]*group{}}
+	return &Service{Services: client.Services, store: client, names: names, instanceID: client.Settings.GetRandom() | 1, sink: sink, onChange: onChange, groups: map[uint64]*group{}}
 }
 
 func (s *Service) getGroupLocked(number uint64) *group {

@@ -139,7 +139,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/status.go", `h.Statuses[index].Attempt == attempt`, `h.Statuses[index].ID == attempt.ID`},
 	}},
 	{"token-is-resolved-without-abort", scenarios, "TestResolvedTokenKeepsLateFlipFromCommitting", []Edit{
-		{"internal/txn/token.go", `status, _, err := r.AbortAttempt(ctx, attempt)`, `status, err := r.PushAttempt(ctx, attempt, 0)`},
+		{"internal/txn/token.go", `status, _, err := r.resolver.AbortAttempt(ctx, attempt)`, `status, err := r.PushAttempt(ctx, attempt, 0)`},
 	}},
 	{"retry-skips-idempotency-record", scenarios, "TestIdempotentRetryReturnsFirstResultMuchLater", []Edit{
 		{"internal/txn/run.go", `if !record.IsTombstone() {`, `if false {`},

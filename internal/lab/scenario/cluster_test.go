@@ -163,7 +163,7 @@ func makeInternalKey(key string) string { return keyrange.UserNamespace + key }
 func (i *instance) loadView(internalKey string) *partition.View {
 	i.t.Helper()
 	resolver := i.getResolver()
-	view, err := resolver.LoadHead(i.t.Context(), internalKey, resolver.RequireFresh())
+	view, err := resolver.Partitions.LoadHead(i.t.Context(), internalKey, resolver.Partitions.RequireFresh())
 	requireNoError(i.t, err)
 	return view
 }
@@ -178,7 +178,7 @@ func (c *cluster) loadHead(key string) *partition.View {
 func (c *cluster) loadAllHeads() (views []*partition.View) {
 	c.t.Helper()
 	resolver := c.operator.getResolver()
-	segments, err := resolver.LoadRange(c.t.Context(), keyrange.Range{}, resolver.RequireFresh())
+	segments, err := resolver.Partitions.LoadRange(c.t.Context(), keyrange.Range{}, resolver.Partitions.RequireFresh())
 	requireNoError(c.t, err)
 	for _, segment := range segments {
 		views = append(views, segment.View)
@@ -196,7 +196,7 @@ func (c *cluster) countIntents() (intentCount int) {
 
 func (c *cluster) getHeadName(key string) string {
 	c.t.Helper()
-	return c.operator.getResolver().GetHeadName(c.loadHead(key).Keys.Start)
+	return c.operator.getResolver().Partitions.GetHeadName(c.loadHead(key).Keys.Start)
 }
 
 // matchHead selects the requests for the head that owns key now.
@@ -224,7 +224,7 @@ func (c *cluster) splitAt(separators ...string) {
 func (c *cluster) splitAtInternalKey(internalKey string) {
 	c.t.Helper()
 	view := c.operator.loadView(internalKey)
-	requireNoError(c.t, c.operator.getResolver().SplitHead(c.t.Context(), view, []string{internalKey}))
+	requireNoError(c.t, c.operator.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{internalKey}))
 	time.Sleep(8 * scenario.RoundTrip)
 	if start := c.operator.loadView(internalKey).Keys.Start; start != internalKey {
 		c.t.Fatalf("after the split, key %q is in the partition that starts at %q", internalKey, start)
@@ -233,7 +233,7 @@ func (c *cluster) splitAtInternalKey(internalKey string) {
 
 // flushView moves all of view's buffers into its trees.
 func (i *instance) flushView(view *partition.View) error {
-	return i.getResolver().FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History})
+	return i.getResolver().Partitions.FlushHead(i.t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History})
 }
 
 // flushHead empties the buffers of key's head. The first flush can refill the history buffer.
@@ -259,7 +259,7 @@ func (c *cluster) rewriteHead(view *partition.View) *partition.View {
 	c.t.Helper()
 	c.fenceVersion++
 	request := &head.Request{Kind: head.KindRaiseFence, RoutingKey: view.Keys.Start, Fences: []head.Fence{{Prefix: view.Keys.Start, Version: c.fenceVersion}}}
-	result, err := c.operator.getResolver().SubmitRequest(c.t.Context(), view, request)
+	result, err := c.operator.getResolver().Partitions.SubmitRequest(c.t.Context(), view, request)
 	requireNoError(c.t, err)
 	return result.View
 }

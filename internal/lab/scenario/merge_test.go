@@ -15,7 +15,7 @@ import (
 )
 
 func (i *instance) mergeHead(key string) error {
-	return i.getResolver().MergeHead(i.t.Context(), i.loadView(makeInternalKey(key)))
+	return i.getResolver().Partitions.MergeHead(i.t.Context(), i.loadView(makeInternalKey(key)))
 }
 
 // mergeHead merges the partition of key into its lower neighbor.
@@ -29,7 +29,7 @@ func (c *cluster) mergeHead(key string) {
 
 func (c *cluster) requirePhase(start string, expected head.Phase) {
 	c.t.Helper()
-	view, err := c.operator.getResolver().LoadHeadByStart(c.t.Context(), start)
+	view, err := c.operator.getResolver().Partitions.LoadHeadByStart(c.t.Context(), start)
 	requireNoError(c.t, err)
 	requireEqual(c.t, "phase of "+start, view.Phase, expected)
 }
@@ -49,7 +49,7 @@ func (c *cluster) pauseMerge(key string, putCount int) *scenario.Rule {
 		putCount--
 		return putCount < 0
 	})
-	go func() { _ = merger.getResolver().MergeHead(c.t.Context(), view) }() // It fails if the test ends first.
+	go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It fails if the test ends first.
 	c.waitForMatch(rule)
 	c.requirePhase(view.Keys.Start, head.PhaseFrozen)
 	return rule
@@ -171,7 +171,7 @@ func TestMergeKeepsFences(t *testing.T) {
 func (c *cluster) submitCommit(attempt head.Attempt, first, second string) head.Code {
 	c.t.Helper()
 	first, second = makeInternalKey(first), makeInternalKey(second)
-	result, err := c.operator.getResolver().SubmitRequest(c.t.Context(), c.operator.loadView(first), &head.Request{
+	result, err := c.operator.getResolver().Partitions.SubmitRequest(c.t.Context(), c.operator.loadView(first), &head.Request{
 		Kind: head.KindCommit, BaseRevision: attempt.BaseRevision, RoutingKey: first, Span: keyrange.ForKey(first).ExtendRange(keyrange.ForKey(second)),
 		Owner: head.Owner{Attempt: attempt}, Writes: []head.Write{{Key: first, Value: "late"}, {Key: second, Value: "late"}}, MaxTimestamp: head.MaxTimestamp,
 	})
@@ -186,7 +186,7 @@ func TestRequestThatSpannedSplitStaysRefusedAfterMerge(t *testing.T) {
 			attempt := head.Attempt{PrimaryKey: makeInternalKey("a"), BaseRevision: view.Revision}
 			if hasHold {
 				hold := &head.Request{Kind: head.KindHold, RoutingKey: attempt.PrimaryKey, Owner: head.Owner{Attempt: attempt}}
-				requireNoError(c.t, getError(c.operator.getResolver().SubmitRequest(c.t.Context(), view, hold)))
+				requireNoError(c.t, getError(c.operator.getResolver().Partitions.SubmitRequest(c.t.Context(), view, hold)))
 			}
 			c.splitAt("b")
 			requireEqual(c.t, "code", c.submitCommit(attempt, "a", "b"), head.CodeWrongRange)
@@ -294,7 +294,7 @@ func (c *cluster) splitWithoutCreating() {
 	splitter, parentName := c.openInstance(), c.getHeadName("b")
 	splitter.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != parentName })
 	separators := []string{makeInternalKey("c"), makeInternalKey("d")}
-	requireNoError(c.t, splitter.getResolver().SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
+	requireNoError(c.t, splitter.getResolver().Partitions.SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
 }
 
 // The reader knows the head at c, and a revision of its parent from before the split.
@@ -304,7 +304,7 @@ func TestUncreatedHeadIsFoundFromItsLowerNeighbor(t *testing.T) {
 		reader := c.openInstance()
 		reader.requireValues("d=1")
 		c.splitWithoutCreating()
-		reader.getResolver().Directory.AddStarts(c.loadHead("c").Keys.Start)
+		reader.getResolver().Partitions.Directory.AddStarts(c.loadHead("c").Keys.Start)
 		reader.requireValues("d=1")
 	})
 }
@@ -324,7 +324,7 @@ func TestLateFreezeDoesNotFreezeAbsorber(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		stale := c.loadHead("c")
 		c.mergeHead("c")
-		requireNoError(c.t, c.operator.getResolver().MergeHead(c.t.Context(), stale))
+		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), stale))
 		c.requirePhase(makeInternalKey("b"), head.PhaseActive)
 	})
 }
@@ -411,7 +411,7 @@ func TestSplitAtFormerStartKeyCreatesAnotherHead(t *testing.T) {
 		c.mergeHead("b")
 		c.splitAt("a") // The new head has to inherit that it may contain former start keys.
 		c.operator.commitValues("b1=2")
-		requireNoError(c.t, c.operator.getResolver().SplitHead(c.t.Context(), c.loadHead("b"), []string{makeInternalKey("b")}))
+		requireNoError(c.t, c.operator.getResolver().Partitions.SplitHead(c.t.Context(), c.loadHead("b"), []string{makeInternalKey("b")}))
 		requireEqual(c.t, "isLateCreationRefused", c.operator.ReplayRequest(creations[0]) != nil, true)
 		stale.commitTransaction(incrementValues("b1"))
 		requireEqual(c.t, "isSplit", c.getHeadName("a") != c.getHeadName("b1"), true)

@@ -69,7 +69,7 @@ func TestObservedAppendIsNoChange(t *testing.T) {
 		}, withDedicatedStatus, withLongExpiry)
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		defer cancel()
-		err := read.Reader{Resolver: c.openInstance().getResolver()}.WaitForChange(ctx, keyrange.ForPrefix(makeInternalKey("log/")))
+		err := read.NewReader(c.openInstance().getResolver()).WaitForChange(ctx, keyrange.ForPrefix(makeInternalKey("log/")))
 		requireErrorIs(c.t, err, context.DeadlineExceeded)
 	})
 }

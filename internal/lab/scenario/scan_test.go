@@ -25,7 +25,7 @@ func TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode(t *testing.T) {
 		writeKeys()
 		root := c.loadHead("a").LiveRoot
 		reader := c.openInstance()
-		lastNodeName := reader.getResolver().Directory.Names.GetObjectName(root[len(root)-1].ID)
+		lastNodeName := reader.getResolver().Partitions.Directory.Names.GetObjectName(root[len(root)-1].ID)
 		lastNodeGet := reader.HoldRequests(func(request scenario.Request) bool { return request.Name == lastNodeName })
 
 		var keys []string

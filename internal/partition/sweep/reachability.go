@@ -17,7 +17,7 @@ import (
 // returns the head that may still install the object.
 func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness partition.Freshness) (blocker *partition.View, err error) {
 	name := p.manager.Directory.Names.GetObjectName(id)
-	object, err := p.manager.GetRequiredObject(ctx, name)
+	object, err := p.manager.Store.GetRequiredObject(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -120,7 +120,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 // reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
 	settings, garbage := p.manager.Settings, p.view.Garbage
-	if head.GetDistance(p.manager.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
+	if head.GetDistance(p.manager.Store.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
 		if err := background.SleepFor(ctx, settings.ReclaimDelay); err != nil {
 			return nil, err
 		}
@@ -128,7 +128,7 @@ func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error
 	ids := make([]tree.ObjectID, len(garbage))
 	return ids, background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		ids[index] = garbage[index].ID
-		object, err := p.manager.GetObject(ctx, p.manager.Directory.Names.GetObjectName(ids[index]), objectstore.NoETag)
+		object, err := p.manager.Store.GetObject(ctx, p.manager.Directory.Names.GetObjectName(ids[index]), objectstore.NoETag)
 		if errors.Is(err, objectstore.ErrNotFound) || err == nil && int64(len(object.Body)) == markerSize {
 			return nil
 		}
@@ -155,7 +155,7 @@ func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
 func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint64) error {
 	var objects []tree.ObjectID
 	headID := head.GetID(p.view.Keys.Start)
-	err := p.manager.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
+	err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
 		if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision {
 			objects = append(objects, id)
 		}

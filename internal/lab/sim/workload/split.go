@@ -15,7 +15,7 @@ import (
 func (e *execution) splitPartition(ctx context.Context) error {
 	instance := (*engine.Engine)(e.db)
 	return instance.RunOperation(ctx, "split", func(ctx context.Context) error {
-		manager, separator := instance.GetResolver().Manager, e.request.SplitKey
+		manager, separator := instance.GetResolver().Partitions, e.request.SplitKey
 		view, err := manager.LoadHead(ctx, separator, manager.RequireFresh())
 		if err != nil {
 			return err
@@ -48,7 +48,7 @@ func (e *execution) mergePartition(ctx context.Context) error {
 	const maxTryCount = 4 // An intent or a commit makes the head refuse.
 	instance := (*engine.Engine)(e.db)
 	return instance.RunOperation(ctx, "merge", func(ctx context.Context) error {
-		manager := instance.GetResolver().Manager
+		manager := instance.GetResolver().Partitions
 		for range maxTryCount {
 			view, err := manager.LoadHead(ctx, e.request.SplitKey, manager.RequireFresh())
 			if err != nil {
