@@ -60,6 +60,8 @@ type Instance struct {
 
 	t          testing.TB
 	connection *faultstore.Store
+	// clockOffset is the time.Duration that is added to the wall clock.
+	clockOffset atomic.Int64
 
 	mutex        sync.Mutex
 	profile      faultstore.Profile
@@ -141,6 +143,7 @@ func (i *Instance) FailNextCommit(fault CommitFault) {
 }
 
 func (i *Instance) installHooks(settings *config.Config) {
+	settings.GetWallTime = i.getWallTime
 	settings.BeforeFlip = func(context.Context) error { return i.takeCommitFault(CommitRefused, CommitRequestLost) }
 	settings.AfterFlip = func(context.Context) error { return i.takeCommitFault(CommitReplyLost) }
 }
