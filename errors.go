@@ -22,6 +22,9 @@ var (
 	ErrRetryable = failure.ErrRetryable
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.
 	ErrUnknownOutcome = failure.ErrUnknownOutcome
+	// ErrHistoryUnavailable means that a timestamp or cursor is before the available
+	// history, as after a restore without history. The message says where that starts.
+	ErrHistoryUnavailable = failure.ErrHistoryUnavailable
 	// ErrCorrupt means that an object is missing or damaged. The message names it.
 	ErrCorrupt = failure.ErrCorrupt
 	// ErrNewerFormat means that a later release wrote an object. The message names it.

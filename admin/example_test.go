@@ -53,7 +53,7 @@ func ExampleImportRecords() {
 	const records = `{"key":"slug/production","value":"acme"}
 {"key":"org/acme/active","deleted":true}`
 	for range 2 {
-		report, err := admin.ImportRecords(ctx, store, strings.NewReader(records), admin.ImportOptions{})
+		report, err := admin.ImportRecords(ctx, store, strings.NewReader(records), admin.ImportOptions{Overwrite: true})
 		fmt.Println(report.RecordCount, report.ResumedCount, err)
 	}
 	// Output:

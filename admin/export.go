@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,13 +27,16 @@ const (
 	chunkSize            = 128 << 10
 )
 
+var allExportedKeys = keyrange.Range{Start: keyrange.IdempotencyNamespace}
+
 // ExportOptions configure [ExportRecords].
 type ExportOptions struct {
 	// History exports every version and deletion instead of the current values.
 	History bool
 	// Prefix, if set, restricts the export to the keys of package ledger that have it.
 	Prefix string
-	// AsOf, if set, exports the state at that timestamp instead of the current one.
+	// AsOf, if set, exports the state at that timestamp instead of the current one. A
+	// timestamp before the first commit or the available history gives ledger.ErrHistoryUnavailable.
 	AsOf       ledger.Timestamp
 	OnProgress ProgressFunc
 }
@@ -48,8 +54,8 @@ type ExportReport struct {
 //
 // After an error the output lacks its last line, and ImportRecords refuses it.
 func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions) (report ExportReport, err error) {
-	job := &exportJob{reader: (*engine.Engine)(db).GetReader(), timestamp: min(uint64(options.AsOf), head.MaxTimestamp), hasHistory: options.History}
-	keys := keyrange.Range{Start: keyrange.IdempotencyNamespace}
+	job := &exportJob{reader: (*engine.Engine)(db).GetReader(), timestamp: uint64(options.AsOf), hasHistory: options.History}
+	keys := allExportedKeys
 	if options.Prefix != "" {
 		keys = keyrange.ForPrefix(keyrange.UserNamespace + options.Prefix)
 	}
@@ -62,18 +68,31 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 			}
 			job.timestamp = snapshot.Timestamp
 		}
+		if err := checkExportTimestamp(job.timestamp); err != nil {
+			return err
+		}
 		report.Timestamp = ledger.Timestamp(job.timestamp)
 		if err := encoder.Encode(exportLine{Header: &exportHeader{exportVersion, job.timestamp, options.History}}); err != nil {
 			return err
 		}
+		var floors head.HistoryFloors
 		err := job.exportRange(ctx, keys, func(lines *chunk) error {
+			floors = floors.AddFloors(lines.floors...)
 			report.RecordCount += lines.recordCount
 			progress.addCount(lines.recordCount)
 			_, err := lines.WriteTo(output)
 			return err
 		})
+		if err == nil && options.AsOf != 0 && report.RecordCount == 0 {
+			err = job.requireEarlierCommit(ctx)
+		}
 		if err != nil {
 			return err
+		}
+		for _, floor := range floors {
+			if err := encoder.Encode(exportLine{Floor: &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp}}); err != nil {
+				return err
+			}
 		}
 		return encoder.Encode(exportLine{Trailer: &exportTrailer{report.RecordCount}})
 	})
@@ -91,6 +110,26 @@ type exportJob struct {
 type chunk struct {
 	bytes.Buffer
 	recordCount int64
+	// floors is set in the last chunk of a part of an export with history.
+	floors head.HistoryFloors
+}
+
+// requireEarlierCommit returns ErrHistoryUnavailable unless the database has a version at
+// or below the job's timestamp. An empty backup from before that is a mistake in the time or its unit.
+func (j *exportJob) requireEarlierCommit(ctx context.Context) error {
+	errVersionFound := errors.New("found a version")
+	search := &exportJob{reader: j.reader, timestamp: j.timestamp, hasHistory: true}
+	err := search.exportRange(ctx, allExportedKeys, func(lines *chunk) error {
+		if lines.recordCount > 0 {
+			return errVersionFound
+		}
+		return nil
+	})
+	if errors.Is(err, errVersionFound) {
+		return nil
+	}
+	return cmp.Or(err, fmt.Errorf("%w: timestamp %d (%s) is before the first commit; the unit is microseconds",
+		ledger.ErrHistoryUnavailable, j.timestamp, ledger.Timestamp(j.timestamp).GetTime().UTC().Format(time.RFC3339)))
 }
 
 // exportRange passes the lines of keys to write, in order. It reads several
@@ -162,7 +201,9 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 		return sendErr == nil
 	}
 	if j.hasHistory {
-		err = j.reader.ScanVersions(ctx, keys, j.timestamp, addRecord)
+		var floors head.HistoryFloors
+		floors, err = j.reader.ScanVersions(ctx, keys, j.timestamp, addRecord)
+		lines.floors = floors // addRecord replaces lines.
 	} else {
 		err = j.reader.ScanEntries(ctx, read.Scan{Keys: keys}, read.Options{AsOf: read.NewSnapshot(j.timestamp)}, addRecord)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/hex"
 	"fmt"
-	"io"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
@@ -15,10 +14,11 @@ import (
 
 const exportVersion = 1
 
-// exportLine is one line of an export: a header, a record or a trailer.
+// exportLine is one line of an export: a header, a record, a history floor or a trailer.
 type exportLine struct {
 	Header  *exportHeader  `json:"ledger_export,omitempty"`
 	Trailer *exportTrailer `json:"ledger_export_end,omitempty"`
+	Floor   *exportFloor   `json:"ledger_history_floor,omitempty"`
 
 	Namespace     Namespace `json:"namespace,omitempty"`
 	Key           *string   `json:"key,omitempty"`
@@ -36,6 +36,13 @@ type exportHeader struct {
 	Version   int    `json:"version"`
 	Timestamp uint64 `json:"timestamp"`
 	History   bool   `json:"history"`
+}
+
+// exportFloor is a head.HistoryFloor. Its bounds are internal keys.
+type exportFloor struct {
+	Start     []byte `json:"start_base64,omitempty"`
+	End       []byte `json:"end_base64,omitempty"`
+	Timestamp uint64 `json:"timestamp"`
 }
 
 type exportTrailer struct {
@@ -85,37 +92,4 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 		entry.Flags = tree.FlagTombstone
 	}
 	return entry, cmp.Or(err, checkSizes(len(key), maxKeySize, len(entry.Value)))
-}
-
-// readRecords passes each record of input to visit. A header must have a trailer
-// that counts the records between them, so a truncated export is an error.
-func readRecords(input io.Reader, visit func(tree.Entry) error) error {
-	const remedy = "to import it as it is, remove the lines ledger_export and ledger_export_end"
-	isInExport, recordCount := false, int64(0)
-	truncationError := fmt.Errorf("%w: the export is truncated, it has no ledger_export_end line; %s", ledger.ErrInvalidArgument, remedy)
-	err := jsonl.ReadLines(input, func(line *exportLine) error {
-		switch {
-		case line.Header == nil && line.Trailer == nil:
-			entry, err := decodeRecord(line)
-			if err != nil {
-				return err
-			}
-			recordCount++
-			return visit(entry)
-		case line.Key != nil || line.KeyBase64 != nil:
-			return fmt.Errorf("%w: a header or trailer has a key", ledger.ErrInvalidArgument)
-		case line.Header != nil && line.Header.Version > exportVersion:
-			return fmt.Errorf("%w: export version %d, this release reads up to %d", ledger.ErrNewerFormat, line.Header.Version, exportVersion)
-		case line.Header != nil && isInExport:
-			return truncationError
-		case line.Header == nil && line.Trailer.RecordCount != recordCount:
-			return fmt.Errorf("%w: the export has %d records, expected %d; %s", ledger.ErrInvalidArgument, recordCount, line.Trailer.RecordCount, remedy)
-		}
-		isInExport, recordCount = line.Header != nil, 0
-		return nil
-	})
-	if err == nil && isInExport {
-		return truncationError
-	}
-	return err
 }

@@ -43,6 +43,9 @@ var (
 	membersByEmail = table.NewUniqueIndex(members, "email", func(_, email string) string { return email })
 )
 
+// fixtureFloor is the history floor of the fixtures from version 2.
+const fixtureFloor ledger.Timestamp = 900e12
+
 func getFixturePath(version int) string { return fmt.Sprintf("testdata/format-v%d.json", version) }
 
 // If this test fails, existing databases have become unreadable.
@@ -51,12 +54,12 @@ func TestStoredFormatsAreReadable(t *testing.T) {
 		synctest.Test(t, writeFixture)
 	}
 	for version := 1; version <= codec.FormatVersion; version++ {
-		synctest.Test(t, func(t *testing.T) { checkFixture(t, getFixturePath(version)) })
+		synctest.Test(t, func(t *testing.T) { checkFixture(t, version) })
 	}
 }
 
-func checkFixture(t *testing.T, path string) {
-	content, err := os.ReadFile(path)
+func checkFixture(t *testing.T, version int) {
+	content, err := os.ReadFile(getFixturePath(version))
 	mustSucceed(t, err)
 	var fixture formatFixture
 	mustSucceed(t, json.Unmarshal(content, &fixture))
@@ -79,6 +82,9 @@ func checkFixture(t *testing.T, path string) {
 	}
 	if _, committed, err := db.ResolveToken(t.Context(), fixture.Token); committed || err != nil {
 		t.Errorf("ResolveToken: committed=%t err=%v, expected an abort", committed, err)
+	}
+	if _, err := db.GetValue(t.Context(), "key/0001", ledger.AsOf(fixtureFloor-1)); errors.Is(err, ledger.ErrHistoryUnavailable) != (version >= 2) {
+		t.Errorf("version=%d: err=%v, expected a history floor from version 2", version, err)
 	}
 	checkLogTail(t, db)
 	collectGarbage(t, db, true)
@@ -147,7 +153,7 @@ func writeMergeStates(t *testing.T, store objectstore.Store) {
 func writeFixture(t *testing.T) {
 	var input strings.Builder
 	for index := range 20 {
-		fmt.Fprintf(&input, `{"key":"key/%04d","value":"loaded %d"}`+"\n", index, index)
+		fmt.Fprintf(&input, `{"key":"key/%04d","value":"loaded %d","timestamp":%d}`+"\n", index, index, fixtureFloor)
 	}
 	store, fixture := memstore.NewStore(), formatFixture{Objects: map[string][]byte{}}
 	_, err := importText(t.Context(), store, input.String(), useSmallThresholds)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"strings"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -19,10 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// maxFutureTime is how far an imported timestamp may be ahead of the wall clock.
-// It becomes the clock of its partition, which never goes back.
-const maxFutureTime = 12 * time.Hour
-
 // ErrTablesNeedEmptyStore is an ErrInvalidArgument of [ImportRecords]. See ImportOptions.SkipTables.
 var ErrTablesNeedEmptyStore = fmt.Errorf("%w: records of tables need a store without a database, and the order of an export", ledger.ErrInvalidArgument)
 
@@ -31,6 +26,8 @@ type ImportOptions struct {
 	// ID distinguishes imports of equal records. The same records with the same ID
 	// are applied once, so set a new ID to apply them again.
 	ID string
+	// Overwrite lets records replace and delete the values that the database already has.
+	Overwrite bool
 	// SkipTables leaves out the records of package table.
 	SkipTables bool
 	OnProgress ProgressFunc
@@ -59,6 +56,13 @@ type ImportReport struct {
 // transactions, with new timestamps, and a later line overwrites an earlier one.
 // It then refuses records of tables, whose indexes refer to the old timestamps,
 // with [ErrTablesNeedEmptyStore].
+//
+// Unless options.Overwrite is set, a record that would change a value of another writer
+// gives ledger.ErrKeyExists, in a [ledger.ConditionError]. Nothing has been written then,
+// except earlier batches if that value was committed during the import.
+//
+// In a database that is built from anything but an export with history, reads below the
+// input's timestamp give ledger.ErrHistoryUnavailable.
 func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSeeker, options ImportOptions) (report ImportReport, err error) {
 	job := &importJob{input: input, options: options}
 	if job.offset, err = input.Seek(0, io.SeekCurrent); err != nil {
@@ -70,7 +74,8 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		if err != nil {
 			return err
 		}
-		if err := job.checkInput(ctx, client.Settings.GetWallMicros()); err != nil {
+		job.wallTime = client.Settings.GetWallMicros()
+		if err := job.checkInput(ctx); err != nil {
 			return err
 		}
 		// An empty database would stand in the way of a later restore.
@@ -113,25 +118,28 @@ type importJob struct {
 	input   io.ReadSeeker
 	offset  int64
 	options ImportOptions
+	// wallTime is the start of the import.
+	wallTime uint64
 
 	// digest identifies the import. It covers the ID and the decoded records, so it
 	// does not depend on line endings or spacing.
 	digest              [sha256.Size]byte
 	recordCount         int64
 	isSorted, hasTables bool
+	bounds              historyBounds
 }
 
 var errInputChanged = errors.New("the input changed during the import")
 
 // readInput passes every record to visit, from the start, and returns their digest.
-func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error) (digest [sha256.Size]byte, err error) {
+func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
 	if _, err := j.input.Seek(j.offset, io.SeekStart); err != nil {
-		return digest, err
+		return digest, bounds, err
 	}
 	hash := sha256.New()
 	var e codec.Encoder
 	e.PutString(j.options.ID)
-	err = readRecords(j.input, func(entry tree.Entry) error {
+	bounds, err = readRecords(j.input, j.wallTime, func(entry tree.Entry) error {
 		if j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
 			return nil
 		}
@@ -143,26 +151,23 @@ func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error)
 		return visit(entry)
 	})
 	hash.Sum(digest[:0])
-	return digest, err
+	return digest, bounds, err
 }
 
 // rereadInput is readInput after checkInput.
 func (j *importJob) rereadInput(ctx context.Context, visit func(tree.Entry) error) error {
-	digest, err := j.readInput(ctx, visit)
+	digest, _, err := j.readInput(ctx, visit)
 	if err == nil && digest != j.digest {
 		err = errInputChanged
 	}
 	return err
 }
 
-func (j *importJob) checkInput(ctx context.Context, wallTime uint64) (err error) {
+func (j *importJob) checkInput(ctx context.Context) (err error) {
 	progress := newProgressCounter(j.options.OnProgress, "records checked", 0)
 	var previous tree.Entry
 	j.isSorted = true
-	j.digest, err = j.readInput(ctx, func(entry tree.Entry) error {
-		if entry.Timestamp > wallTime+uint64(maxFutureTime.Microseconds()) {
-			return fmt.Errorf("%w: timestamp %d is more than %v in the future; the unit is microseconds", ledger.ErrInvalidArgument, entry.Timestamp, maxFutureTime)
-		}
+	j.digest, j.bounds, err = j.readInput(ctx, func(entry tree.Entry) error {
 		// A version without a timestamp gets one above its predecessor's.
 		isLaterVersion := entry.Key == previous.Key && (entry.Timestamp == 0 || previous.Timestamp != 0 && entry.Timestamp > previous.Timestamp)
 		j.isSorted = j.isSorted && (entry.Key > previous.Key || isLaterVersion)

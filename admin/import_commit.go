@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strconv"
@@ -25,7 +26,7 @@ const (
 	maxInlineRecordSize = 4 << 10
 
 	progressKeyPrefix = keyrange.IdempotencyNamespace + "import/1/"
-	maxCommitTryCount = 5
+	maxTryCount       = 5
 )
 
 // committer applies records in transactions. Each transaction also advances the
@@ -33,23 +34,21 @@ const (
 type committer struct {
 	engine      *engine.Engine
 	progressKey string
-	progress    *progressCounter
+	// conflicts is nil if the import may overwrite.
+	conflicts *conflictChecker
 	// storedCount is the progress record's value: the records in committed transactions.
-	storedCount, passedCount int64
+	storedCount int64
+}
 
-	// rounds holds the current window. A transaction writes one version of a key,
-	// so the nth record of a key is in rounds[n].
-	rounds                        [][]tree.Entry
-	occurrenceCounts              map[string]int
-	recordCount, size, inlineSize int
+// batch is the records of one transaction. offset counts the records of the earlier batches.
+type batch struct {
+	records []tree.Entry
+	offset  int64
 }
 
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCount int64, err error) {
-	c := &committer{
-		engine: (*engine.Engine)(db), progressKey: progressKeyPrefix + string(j.digest[:]), occurrenceCounts: map[string]int{},
-		progress: newProgressCounter(j.options.OnProgress, "records imported", j.recordCount),
-	}
+	c := &committer{engine: (*engine.Engine)(db), progressKey: progressKeyPrefix + string(j.digest[:])}
 	err = c.engine.RunOperation(ctx, "import", func(ctx context.Context) error {
 		entry, err := c.engine.GetReader().GetEntry(ctx, c.progressKey, read.Options{})
 		if err == nil {
@@ -60,10 +59,13 @@ func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCo
 	if resumedCount = c.storedCount; err != nil || resumedCount == j.recordCount {
 		return resumedCount, err
 	}
-	if err := j.rereadInput(ctx, func(entry tree.Entry) error { return c.addRecord(ctx, entry) }); err != nil {
-		return resumedCount, err
+	if !j.options.Overwrite {
+		c.conflicts = &conflictChecker{reader: c.engine.GetReader(), progressKey: c.progressKey, ownTransactions: map[tree.TransactionID]bool{}}
+		if err := j.visitBatches(ctx, "records compared", c.checkBatch); err != nil {
+			return resumedCount, err
+		}
 	}
-	return resumedCount, c.commitWindow(ctx)
+	return resumedCount, j.visitBatches(ctx, "records imported", c.commitBatch)
 }
 
 func parseProgress(entry tree.Entry) (int64, error) {
@@ -77,62 +79,114 @@ func parseProgress(entry tree.Entry) (int64, error) {
 	return count, nil
 }
 
-func (c *committer) addRecord(ctx context.Context, entry tree.Entry) error {
-	round := c.occurrenceCounts[entry.Key]
-	if c.occurrenceCounts[entry.Key]++; round == len(c.rounds) {
-		c.rounds = append(c.rounds, nil)
+// window is consecutive records of the input. A transaction writes one version of a key,
+// so the nth record of a key is in rounds[n].
+type window struct {
+	rounds                        [][]tree.Entry
+	occurrenceCounts              map[string]int
+	recordCount, size, inlineSize int
+}
+
+// addRecord reports whether w is full.
+func (w *window) addRecord(entry tree.Entry) bool {
+	round := w.occurrenceCounts[entry.Key]
+	if w.occurrenceCounts[entry.Key]++; round == len(w.rounds) {
+		w.rounds = append(w.rounds, nil)
 	}
-	c.rounds[round] = append(c.rounds[round], entry)
-	c.recordCount, c.size, c.inlineSize = c.recordCount+1, c.size+entry.GetSize(), c.inlineSize+min(entry.GetSize(), maxInlineRecordSize)
-	if c.recordCount < maxWindowRecordCount && c.size < maxWindowSize && c.inlineSize < maxWindowInlineSize {
+	w.rounds[round] = append(w.rounds[round], entry)
+	w.recordCount, w.size, w.inlineSize = w.recordCount+1, w.size+entry.GetSize(), w.inlineSize+min(entry.GetSize(), maxInlineRecordSize)
+	return w.recordCount >= maxWindowRecordCount || w.size >= maxWindowSize || w.inlineSize >= maxWindowInlineSize
+}
+
+// visitBatches reads the input again and passes its batches to visit. It reports progress in unit.
+func (j *importJob) visitBatches(ctx context.Context, unit string, visit func(context.Context, batch) error) error {
+	progress := newProgressCounter(j.options.OnProgress, unit, j.recordCount)
+	current, offset := window{occurrenceCounts: map[string]int{}}, int64(0)
+	var visitErr error
+	visitWindow := func() error {
+		for _, records := range current.rounds {
+			if visitErr = visit(ctx, batch{records, offset}); visitErr != nil {
+				return visitErr
+			}
+			offset += int64(len(records))
+			progress.addCount(int64(len(records)))
+		}
+		current = window{occurrenceCounts: map[string]int{}}
 		return nil
 	}
-	return c.commitWindow(ctx)
-}
-
-func (c *committer) commitWindow(ctx context.Context) error {
-	for _, records := range c.rounds {
-		for tryCount := 1; c.storedCount <= c.passedCount; tryCount++ {
-			err := c.commitRound(ctx, records)
-			isTransient := errors.Is(err, failure.ErrRetryable) || errors.Is(err, failure.ErrUnknownOutcome)
-			if err != nil && (!isTransient || tryCount == maxCommitTryCount || ctx.Err() != nil) {
-				return err
-			}
+	err := j.rereadInput(ctx, func(entry tree.Entry) error {
+		if current.addRecord(entry) {
+			return visitWindow()
 		}
-		c.passedCount += int64(len(records))
-		c.progress.addCount(int64(len(records)))
+		return nil
+	})
+	if err != nil {
+		return cmp.Or(visitErr, err) // err would name the window's last line, which is not the cause.
 	}
-	c.rounds, c.recordCount, c.size, c.inlineSize = nil, 0, 0, 0
-	clear(c.occurrenceCounts)
-	return nil
+	return visitWindow()
 }
 
-// commitRound commits records, unless another attempt or process has done so.
-func (c *committer) commitRound(ctx context.Context, records []tree.Entry) error {
-	return c.engine.RunOperation(ctx, "import", func(ctx context.Context) error {
+// runWithRetries repeats an idempotent operation after a transient error.
+func (c *committer) runWithRetries(ctx context.Context, run func(context.Context) error) error {
+	for tryCount := 1; ; tryCount++ {
+		err := c.engine.RunOperation(ctx, "import", run)
+		isTransient := errors.Is(err, failure.ErrRetryable) || errors.Is(err, failure.ErrUnknownOutcome)
+		if !isTransient || tryCount == maxTryCount || ctx.Err() != nil {
+			return err
+		}
+	}
+}
+
+// checkBatch finds conflicts before anything is written. Each key is judged by itself, so the reads need no validation.
+func (c *committer) checkBatch(ctx context.Context, b batch) error {
+	if b.offset < c.storedCount {
+		return nil
+	}
+	return c.runWithRetries(ctx, func(ctx context.Context) error {
+		reader := c.engine.GetReader()
+		_, err := c.conflicts.selectWrites(ctx, reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}), b.records)
+		return err
+	})
+}
+
+// commitBatch commits b, unless another attempt or process has done so.
+func (c *committer) commitBatch(ctx context.Context, b batch) error {
+	if b.offset < c.storedCount {
+		return nil
+	}
+	return c.runWithRetries(ctx, func(ctx context.Context) error {
 		var count int64
 		_, err := c.engine.GetRunner().RunTransaction(ctx, "", func(t *txn.Transaction) error {
 			entries, err := t.GetEntries(ctx, c.progressKey)
 			if err != nil {
 				return err
 			}
-			if count, err = parseProgress(entries[0]); err != nil || count > c.passedCount {
+			if count, err = parseProgress(entries[0]); err != nil || count > b.offset {
 				return err
 			}
-			for _, entry := range records {
-				write := head.Write{Operation: head.OperationPut, Key: entry.Key, Value: entry.Value}
-				if entry.IsTombstone() {
-					write.Operation = head.OperationDelete
-				}
-				t.AddWrite(write)
-			}
-			count = c.passedCount + int64(len(records))
+			count = b.offset + int64(len(b.records))
 			t.AddWrite(head.Write{Operation: head.OperationPut, Key: c.progressKey, Value: strconv.FormatInt(count, 10)})
-			return nil
+			return c.writeRecords(ctx, t, b.records)
 		})
 		if err == nil {
 			c.storedCount = count
 		}
 		return err
 	})
+}
+
+func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, records []tree.Entry) (err error) {
+	if c.conflicts != nil {
+		if records, err = c.conflicts.selectWrites(ctx, t, records); err != nil {
+			return err
+		}
+	}
+	for _, entry := range records {
+		write := head.Write{Operation: head.OperationPut, Key: entry.Key, Value: entry.Value}
+		if entry.IsTombstone() {
+			write.Operation = head.OperationDelete
+		}
+		t.AddWrite(write)
+	}
+	return nil
 }

@@ -88,6 +88,7 @@ func (j *importJob) loadDatabase(ctx context.Context, client *storeio.Client) er
 	} {
 		writer := bulk.NewWriter(ctx, client, names, keys)
 		defer writer.Close()
+		writer.SetHistoryBounds(j.bounds.floors, j.bounds.timestamp)
 		if err := writer.EnableResume(); err != nil {
 			return err
 		}

@@ -148,9 +148,9 @@ func TestImportNamesBadLineAndWritesNothing(t *testing.T) {
 	}
 }
 
-func TestImportOfEmptyInputCreatesNoDatabase(t *testing.T) {
+func TestImportOfEmptyExportCreatesNoDatabase(t *testing.T) {
 	store := memstore.NewStore()
-	if report, err := importText(t.Context(), store, "\n"); err != nil || report.RecordCount != 0 || len(listObjects(t, store)) > 0 {
+	if report, err := importText(t.Context(), store, exportDatabase(t, openDatabase(t, memstore.NewStore()), admin.ExportOptions{})); err != nil || report.RecordCount != 0 || len(listObjects(t, store)) > 0 {
 		t.Fatalf("report=%+v err=%v, expected no records and an empty store", report, err)
 	}
 }
@@ -263,7 +263,7 @@ func TestUnsortedImportKeepsLineOrder(t *testing.T) {
 	const input = `{"key":"b","value":"1"}` + "\n" + `{"key":"a","value":"2"}` + "\n" + `{"key":"b","deleted":true}`
 	store := memstore.NewStore()
 	for _, id := range []string{"", "", "again"} {
-		if report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{ID: id}); err != nil || report.IsBulkLoad {
+		if report, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{ID: id, Overwrite: id != ""}); err != nil || report.IsBulkLoad {
 			t.Fatalf("id=%q: report=%+v err=%v", id, report, err)
 		}
 	}

@@ -96,7 +96,7 @@ func TestVersionScanResumesAfterReclaimedNode(t *testing.T) {
 		db := openDatabase(t, store, useSmallThresholds)
 		_, view := loadView(t, db, "")
 		count := 0
-		err := (*engine.Engine)(db).GetReader().ScanVersions(t.Context(), view.Keys, view.Clock, func(entry tree.Entry) bool {
+		_, err := (*engine.Engine)(db).GetReader().ScanVersions(t.Context(), view.Keys, view.Clock, func(entry tree.Entry) bool {
 			if count == 0 {
 				writeRecords(t, openDatabase(t, store, useSmallThresholds), "key/7900/", 100)
 				time.Sleep(time.Minute)

@@ -24,3 +24,32 @@ scan's read-ahead covers only the first entries of the next ones. Eight scans at
 A scan that met a reclaimed node reloaded the head of its first key, not of its next one. After a split that head could end below the next key, and records were
 exported twice. The export test passed 100 seeds, and later failed 1 of 40 and then 5 of at most 300; the simulation found the same fault in range reads. With the fix, 500
 seeds pass. The test's two default seeds are too few for this, so `TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode` scripts it.
+
+## Every export imports
+
+Import refused timestamps more than 12 hours ahead, to catch nanoseconds in hand-written input. That also refused the backup of any database that one wrong
+clock had touched. Rewriting the timestamps was rejected: append keys, index entries and idempotency results contain them. A larger constant only moves the
+failure. Now the header vouches for every timestamp up to its own, and the limit applies to the rest. Each restored head starts at the header's timestamp, so a
+commit from a correct clock cannot land inside the restored snapshot.
+
+An empty file imported as "0 records" with exit status 0, and that is what a shell redirection leaves when the export cannot open the store. It is an error now.
+A test cuts an export at every byte, from both ends.
+
+## Existing values
+
+A live import overwrote whatever it found. The default now refuses to change another writer's value. The difficulty is that a later line must still overwrite an
+earlier one of the same import, across batches, restarts and concurrent importers.
+
+| Option | Verdict |
+| --- | --- |
+| Insert instead of put | Fails on a key's second version, and cannot guard a deletion |
+| Remember the imported keys | Memory per key, and lost in a restart |
+| Treat versions above the import's first timestamp as its own | Overwrites exactly the claims that are made during the import |
+| Skip conflicting records | Silent, and leaves a record without the slug that it claims |
+| **Compare the version's transaction ID with the history of the progress record** | Chosen: that history lists the import's transactions, one per batch |
+
+A value that is equal already is not rewritten. Otherwise it would become the import's own, and the next line of a history could replace it.
+
+A read-only pass finds conflicts before the first write, and each transaction checks again. For 100,000 records of 200 bytes into an empty live database (standard
+profile, virtual time, one run) the two checks together cost 15.7 s and 340 GETs, against 13.2 s and 235 GETs with `Overwrite`. Virtual time hides CPU: the same
+runs took 5.4 s and 2.4 s of real time.

@@ -56,6 +56,9 @@ func requireOperands(names ...string) cobra.PositionalArgs {
 	}
 }
 
+// minNumericTimestamp is in 1973. Until the year 5138, a Unix time in seconds or milliseconds is below it.
+const minNumericTimestamp = 1e14
+
 // timestampFlag is a commit timestamp, given as a number or as an RFC 3339 time. It is 0 if not set.
 type timestampFlag ledger.Timestamp
 
@@ -64,6 +67,10 @@ func (f *timestampFlag) String() string { return strconv.FormatUint(uint64(*f), 
 
 func (f *timestampFlag) Set(text string) error {
 	microseconds, err := strconv.ParseInt(text, 10, 64)
+	if err == nil && microseconds > 0 && microseconds < minNumericTimestamp {
+		return fmt.Errorf("the unit is microseconds, so this is %s; multiply seconds by 1000000, or give an RFC 3339 time",
+			time.UnixMicro(microseconds).UTC().Format(time.RFC3339Nano))
+	}
 	if wallTime, timeErr := time.Parse(time.RFC3339, strings.ToUpper(text)); timeErr == nil {
 		// Reading at a future time would move the timestamps of later commits past it.
 		if now := time.Now(); wallTime.After(now) {

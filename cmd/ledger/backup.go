@@ -57,7 +57,8 @@ interrupted import, run it again: each record is applied once.
 
 Sorted input, such as an export, builds a new database directly and keeps its timestamps.
 Other input, and any input to an existing database, is committed in batches with new
-timestamps. Tables can only be restored to a store that has no database.`,
+timestamps. It changes no existing value without --overwrite. Tables can only be restored
+to a store that has no database.`,
 		Example: `  ledger --store file:///srv/restored import backup.jsonl
   gunzip -c org.jsonl.gz | ledger import`,
 		Args: cobra.MaximumNArgs(1),
@@ -81,6 +82,7 @@ timestamps. Tables can only be restored to a store that has no database.`,
 		},
 	}
 	command.Flags().StringVar(&options.ID, "id", "", "distinguish this import from an earlier one of the same records, which otherwise is resumed")
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace and delete values that the database already has")
 	command.Flags().BoolVar(&options.SkipTables, "skip-tables", false, "leave out the records of tables")
 	addReportFlag(command, &printsJSON)
 	return command
@@ -117,6 +119,8 @@ func explainImportError(err error) error {
 	switch {
 	case errors.Is(err, admin.ErrTablesNeedEmptyStore):
 		return fmt.Errorf("%w; nothing was changed; to import the other records, add --skip-tables", err)
+	case errors.Is(err, ledger.ErrKeyExists):
+		return fmt.Errorf("%w; no existing value was changed; to replace existing values, add --overwrite", err)
 	case errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrTooLarge) || errors.Is(err, ledger.ErrNewerFormat):
 		return fmt.Errorf("%w; nothing was changed", err)
 	}

@@ -30,6 +30,9 @@ func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Optio
 	s.freshness = r.getFreshness(options)
 	values := &batcher{reader: r, yield: yield}
 	err := s.usePin(ctx, directory.Position{Key: scan.Key}, func(p *pin) error {
+		if err := s.checkHistoryPosition(ctx, p, scan); err != nil {
+			return err
+		}
 		return s.visitHistory(ctx, p, scan, func(entry tree.Entry) bool {
 			isDone := !values.addEntry(ctx, entry) || scan.Limit == 1
 			scan.After, scan.Limit = entry.Timestamp, max(scan.Limit-1, 0)

@@ -233,7 +233,11 @@ func (s *Session) recordRead(p *pin, keys keyrange.Range) {
 }
 
 // getCommittedEntries returns the visible versions that p's intents hold in keys.
+// Every read of p calls it with the keys that it covers, so it also checks their history floor.
 func (s *Session) getCommittedEntries(ctx context.Context, p *pin, keys keyrange.Range) ([]tree.Entry, error) {
+	if err := s.checkHistoryFloor(p, keys); err != nil {
+		return nil, err
+	}
 	intents := selectIntents(p.view, keys)
 	if len(intents) == 0 {
 		return nil, nil

@@ -10,8 +10,9 @@ import (
 )
 
 // ScanVersions passes every version in keys up to timestamp to yield, deletions
-// included, by key and then oldest first. Its memory is bounded.
-func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp uint64, yield func(tree.Entry) bool) (err error) {
+// included, by key and then oldest first. Its memory is bounded. It returns the floors
+// below which versions may be missing.
+func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, err error) {
 	values := &batcher{reader: r, yield: yield}
 	walk := &versionWalk{rangeWalk: rangeWalk{
 		rest: Scan{Keys: keys}, isDone: keys.IsEmpty(),
@@ -22,7 +23,7 @@ func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp
 		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
 		err = walk.session.usePinAt(ctx, walk.getPosition, func(p *pin) error { return walk.visitVersions(ctx, p) })
 	}
-	return values.finishStream(ctx, err)
+	return walk.floors, values.finishStream(ctx, err)
 }
 
 // versionWalk is the progress of ScanVersions. It survives the replacement of a pin.
@@ -30,6 +31,7 @@ type versionWalk struct {
 	rangeWalk
 	// lastTimestamp is that of the last version passed of the key rest.Keys.Start, or 0.
 	lastTimestamp uint64
+	floors        head.HistoryFloors
 }
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
@@ -49,6 +51,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 		return err
 	}
 	sources.addEntries(committed)
+	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
 	for !w.isDone {
 		var first *stream
 		for _, source := range sources.streams {

@@ -22,6 +22,8 @@ var (
 	ErrDatabaseNotFound = errors.New("database not found")
 	ErrClosed           = errors.New("database is closed")
 
+	ErrHistoryUnavailable = errors.New("history is unavailable")
+
 	// ErrFenced means that a fence on the keys is above the caller's version.
 	ErrFenced = errors.New("schema version is outdated")
 	// ErrReclaimed means that garbage collection has overwritten a node. The

@@ -75,6 +75,7 @@ func (h *Head) restrictKeys(keys keyrange.Range) {
 	h.Intents = restrictIntents(h.Intents, keys)
 	h.Live = tree.SelectEntries(h.Live, keys)
 	h.History = tree.SelectEntries(h.History, GetHistoryRange(keys))
+	h.HistoryFloors = h.HistoryFloors.SelectFloors(keys)
 	h.Statuses = slices.DeleteFunc(slices.Clone(h.Statuses), func(status Status) bool { return !keys.ContainsKey(status.PrimaryKey) })
 	h.Fences = slices.DeleteFunc(slices.Clone(h.Fences), func(fence Fence) bool { return !keys.OverlapsRange(keyrange.ForPrefix(fence.Prefix)) })
 }

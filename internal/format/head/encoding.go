@@ -55,6 +55,7 @@ func EncodeHead(h *Head) []byte {
 	tree.PutRoot(e, h.HistoryRoot)
 	tree.PutEntries(e, h.Live)
 	tree.PutEntries(e, h.History)
+	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
 	return codec.SealEnvelope(codec.KindHead, e.Bytes)
 }
 
@@ -87,6 +88,9 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	h.Load.Samples = codec.GetList(d, (*codec.Decoder).GetRange)
 	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
+	if d.GetVersion() >= 2 {
+		h.HistoryFloors = codec.GetList(d, getHistoryFloor)
+	}
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")
 	}

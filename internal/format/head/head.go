@@ -3,7 +3,7 @@
 //
 // Invariants of every stored head:
 //   - Revision grows with every PUT, so no content repeats.
-//   - Clock >= MaxCommitTimestamp >= the timestamp of every version here.
+//   - Clock >= MaxCommitTimestamp >= the timestamp of every version and history floor here.
 //   - An intent placed at clock c commits, if at all, above c.
 //   - A request with a base revision below LowWatermark never applies, unless
 //     it is the Commit of an attempt that has a hold.
@@ -55,6 +55,8 @@ type Head struct {
 	// Both are sorted by key.
 	Live, History         []tree.Entry
 	LiveRoot, HistoryRoot tree.Root
+	// HistoryFloors bound the timestamps at which keys can be read.
+	HistoryFloors HistoryFloors
 	// TreeVersion grows whenever either root changes.
 	TreeVersion uint64
 	// FlushedStatusBound is above the base revision of every commit record in HistoryRoot.

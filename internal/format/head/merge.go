@@ -88,6 +88,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 		h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.Clock)
 	}
 	h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)
+	h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
 	h.Load.Sampling = Sampling{}

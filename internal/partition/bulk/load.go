@@ -68,6 +68,13 @@ func (w *Writer) EnableResume() error {
 	return err
 }
 
+// SetHistoryBounds declares that the versions are complete from floors up to the snapshot
+// at timestamp. Later commits get higher timestamps, even if that is ahead of their clocks.
+func (w *Writer) SetHistoryBounds(floors head.HistoryFloors, timestamp uint64) {
+	w.head.RaiseHistoryFloors(floors)
+	w.head.Clock = max(w.head.Clock, timestamp)
+}
+
 // Close cancels the PUTs in flight and waits for them.
 func (w *Writer) Close() {
 	w.cancel(failure.ErrClosed)

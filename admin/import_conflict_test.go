@@ -1,0 +1,62 @@
+package admin_test
+
+import (
+	"errors"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+const (
+	equalLine    = `{"key":"slug","value":"live"}` + "\n"
+	changingLine = `{"key":"slug","value":"imported"}` + "\n"
+	deletingLine = `{"key":"slug","deleted":true}` + "\n"
+)
+
+func requireConflict(t *testing.T, db *ledger.DB, err error) {
+	t.Helper()
+	if conflict, isConflict := errors.AsType[*ledger.ConditionError](err); !isConflict || conflict.Key != "slug" || !errors.Is(err, ledger.ErrKeyExists) {
+		t.Errorf("err=%v, expected ErrKeyExists for key slug", err)
+	}
+	if history := readHistory(t, db, "slug"); len(history) != 1 {
+		t.Errorf("history=%v, expected only the live value", history)
+	}
+}
+
+func TestLiveImportChangesValuesOnlyWithOverwrite(t *testing.T) {
+	for _, lines := range []string{changingLine, deletingLine, equalLine + changingLine} {
+		// The value of key a is in an earlier batch than the second version of slug.
+		store, input := memstore.NewStore(), `{"key":"a","value":"1"}`+"\n"+lines
+		db := openDatabase(t, store)
+		mustPutValue(t, db, "slug", []byte("live"))
+		mustSucceed(t, getError(importText(t.Context(), store, equalLine)))
+		requireConflict(t, db, getError(importText(t.Context(), store, input)))
+		requireError(t, "key a after the refusal", getError(db.GetValue(t.Context(), "a")), ledger.ErrNotFound)
+
+		mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{Overwrite: true})))
+		if history := readHistory(t, db, "slug"); len(history) != 1+strings.Count(lines, "\n") {
+			t.Errorf("history=%v, expected a version for each line of %q", history, lines)
+		}
+	}
+}
+
+func TestLiveImportKeepsValueCommittedAfterItsCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for _, input := range []string{changingLine, deletingLine} {
+			store := memstore.NewStore()
+			db := openDatabase(t, store)
+			claimSlug := sync.OnceFunc(func() { mustPutValue(t, db, "slug", []byte("live")) })
+			_, err := admin.ImportRecords(t.Context(), store, strings.NewReader(input), admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+				if progress.Unit == "records compared" {
+					claimSlug()
+				}
+			}})
+			requireConflict(t, db, err)
+		}
+	})
+}

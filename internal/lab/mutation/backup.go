@@ -1,0 +1,32 @@
+package mutation
+
+// backupMutations break export, import and history floors.
+var backupMutations = []Mutation{
+	{"read-below-history-floor", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
+		{"internal/read/floor.go", `if s.snapshot == nil {`, `if true {`},
+	}},
+	{"history-continues-from-missing-version", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
+		{"internal/read/floor.go", `scan.After == 0 || floorErr == nil`, `true`},
+	}},
+	{"export-omits-history-floors", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
+		{"admin/export.go", `floors = floors.AddFloors(lines.floors...)`, ``},
+	}},
+	{"merge-drops-history-floors", "admin", "TestKeyFloorSurvivesSplitMergeAndExport", []Edit{
+		{"internal/format/head/merge.go", `h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)`, ``},
+	}},
+	{"restored-clock-below-export", "admin", "TestExportFromClockAheadRestoresAndStaysWritable", []Edit{
+		{"internal/partition/bulk/load.go", `w.head.Clock = max(w.head.Clock, timestamp)`, ``},
+	}},
+	{"export-before-first-commit", "admin", "TestExportBeforeFirstCommitIsError", []Edit{
+		{"admin/export.go", `err = job.requireEarlierCommit(ctx)`, ``},
+	}},
+	{"import-of-empty-file", "admin", "TestExportTruncatedAtAnyByteIsRefused", []Edit{
+		{"admin/import_input.go", `case !p.hasLines:`, `case false:`},
+	}},
+	{"import-checks-conflicts-only-in-advance", "admin", "TestLiveImportKeepsValueCommittedAfterItsCheck", []Edit{
+		{"admin/import_commit.go", `if c.conflicts != nil {`, `if false {`},
+	}},
+	{"import-writes-before-conflict-check", "admin", "TestLiveImportChangesValuesOnlyWithOverwrite", []Edit{
+		{"admin/import_commit.go", `"records compared", c.checkBatch`, `"records compared", c.commitBatch`},
+	}},
+}

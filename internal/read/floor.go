@@ -1,0 +1,44 @@
+package read
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// checkHistoryFloor returns ErrHistoryUnavailable if the session's snapshot is below a floor of keys.
+func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range) error {
+	if s.snapshot == nil {
+		return nil
+	}
+	return checkTimestampIsAvailable(p, keys, s.snapshot.Timestamp)
+}
+
+func checkTimestampIsAvailable(p *pin, keys keyrange.Range, timestamp uint64) error {
+	if floor := p.view.HistoryFloors.GetMinTimestamp(keys); timestamp < floor {
+		return fmt.Errorf("%w: timestamp %d is below %d (%s), where the history of the keys starts",
+			failure.ErrHistoryUnavailable, timestamp, floor, time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339Nano))
+	}
+	return nil
+}
+
+// checkHistoryPosition returns ErrHistoryUnavailable if versions next to scan.After may be
+// missing. A key's history is complete from its oldest stored version, which may be below the floor.
+func (s *Session) checkHistoryPosition(ctx context.Context, p *pin, scan HistoryScan) error {
+	floorErr := checkTimestampIsAvailable(p, keyrange.ForKey(scan.Key), scan.After)
+	if scan.After == 0 || floorErr == nil {
+		return nil
+	}
+	err := s.visitHistory(ctx, p, HistoryScan{Key: scan.Key, Reverse: true, After: scan.After + 1, Limit: 1}, func(tree.Entry) bool {
+		floorErr = nil
+		return false
+	})
+	if err != nil {
+		return err
+	}
+	return floorErr
+}
