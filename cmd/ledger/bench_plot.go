@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
@@ -25,6 +27,9 @@ func newBenchPlotCommand() *cobra.Command {
 			reports := make([]report.Report, len(paths))
 			for index, path := range paths {
 				content, err := os.ReadFile(path)
+				if err == nil {
+					content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
+				}
 				if err != nil {
 					return err
 				}
