@@ -60,6 +60,9 @@ func (s *telemetrySink) collectCounts(t *testing.T) map[string]int64 {
 	counts := map[string]int64{}
 	for _, scope := range collected.ScopeMetrics {
 		for _, metric := range scope.Metrics {
+			if metric.Unit == "" || metric.Description == "" {
+				t.Errorf("%s: unit=%q description=%q, expected both", metric.Name, metric.Unit, metric.Description)
+			}
 			switch data := metric.Data.(type) {
 			case metricdata.Sum[int64]:
 				for _, point := range data.DataPoints {
@@ -110,13 +113,13 @@ func TestMetricsCountOperationsRequestsRetriesAndIntents(t *testing.T) {
 
 		counts, requests := sink.collectCounts(t), observed.GetRequestCounts()
 		for name, expected := range map[string]int64{
-			"ledger.operation.duration operation=transaction,outcome=ok":         1,
-			"ledger.operation.duration operation=transaction,outcome=key_exists": 1,
-			"ledger.operation.duration operation=get,outcome=ok":                 1,
-			"ledger.store.requests type=get":                                     requests.GetCount,
-			"ledger.store.requests type=put":                                     requests.PutCount,
-			"ledger.store.requests type=list":                                    requests.ListCount,
-			"ledger.retries type=stale_read":                                     1,
+			"ledger.operation.duration operation=transaction,outcome=ok":                               1,
+			"ledger.operation.duration error.type=key_exists,operation=transaction,outcome=key_exists": 1,
+			"ledger.operation.duration operation=get,outcome=ok":                                       1,
+			"ledger.store.requests type=get":                                                           requests.GetCount,
+			"ledger.store.requests type=put":                                                           requests.PutCount,
+			"ledger.store.requests type=list":                                                          requests.ListCount,
+			"ledger.retries type=stale_read":                                                           1,
 		} {
 			if count, isReported := counts[name]; !isReported || count != expected {
 				t.Errorf("%s: count=%d isReported=%v, expected %d", name, count, isReported, expected)
@@ -126,6 +129,18 @@ func TestMetricsCountOperationsRequestsRetriesAndIntents(t *testing.T) {
 			if counts[name] == 0 {
 				t.Errorf("%s: count=0, expected a positive count", name)
 			}
+		}
+	})
+}
+
+func TestCountersIncludeClosedInstances(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		sink, database := newTelemetrySink(), ledgertest.NewDatabase(t)
+		closed, running := database.OpenInstance(sink.options...), database.OpenInstance(sink.options...)
+		closeInstance(t, closed.DB)
+		expected := closed.GetRequestCounts().PutCount + running.GetRequestCounts().PutCount
+		if putCount := sink.collectCounts(t)["ledger.store.requests type=put"]; putCount != expected {
+			t.Errorf("putCount=%d, expected %d", putCount, expected)
 		}
 	})
 }

@@ -52,7 +52,7 @@ type Store interface {
 	// PutObject stores body durably if the object's ETag is expectedETag, and
 	// returns the new ETag. NoETag requires that the object does not exist.
 	// It returns ErrPreconditionFailed if the condition is false. After any
-	// other error the PUT may have been applied, or may be applied later.
+	// other error but ErrRejected the PUT may have been applied, or may be later.
 	// Neither the caller nor the store modifies body, also after the call.
 	PutObject(ctx context.Context, name string, body []byte, expectedETag ETag) (ETag, error)
 
@@ -77,6 +77,7 @@ var (
 	// ErrThrottled means that the store asks the caller to back off (HTTP 503).
 	ErrThrottled = errors.New("store is throttling requests")
 	// ErrRejected means that a retry cannot succeed: invalid credentials, a
-	// missing permission or bucket, or an invalid request.
+	// missing permission or bucket, or an invalid request. A rejected PUT has
+	// not been applied and never will be.
 	ErrRejected = errors.New("store rejected the request")
 )

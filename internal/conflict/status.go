@@ -175,14 +175,22 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 	submission.SendRequest(view)
 	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
 		result, err := submission.WaitForOutcome(ctx)
+		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
 		if err != nil || result.View.Keys.ContainsRange(keys) {
 			return // Whoever finds the intent later resolves it.
 		}
 		keys.Start = result.View.Keys.End
-		if view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh()); err == nil {
-			r.StartResolving(view, keys, status)
-		}
+		r.reloadAndResolve(ctx, keys, status)
 	})
+}
+
+func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, status head.Status) {
+	view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh())
+	if err != nil {
+		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
+		return
+	}
+	r.StartResolving(view, keys, status)
 }
 
 // resolveDelay is the time in which the waiters of an attempt notice its commit and commit too.
@@ -195,8 +203,6 @@ func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) 
 		if background.SleepUnless(ctx, r.Store.ScaleDelay(resolveDelay), r.Tasks.GetDraining()) != nil {
 			return
 		}
-		if view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh()); err == nil {
-			r.StartResolving(view, keys, status)
-		}
+		r.reloadAndResolve(ctx, keys, status)
 	})
 }

@@ -2,6 +2,7 @@ package conflict
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"time"
 
@@ -117,9 +118,8 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 		r.Tasks.StartGoroutine(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
 			defer cancel()
-			if err := r.cleanUpIntent(ctx, view.Keys.Start, &owner); err != nil && ctx.Err() == nil && !r.Tasks.IsDraining() {
-				r.Settings.Logger.WarnContext(ctx, "ledger: cleanup of an abandoned intent failed", "head", r.Partitions.GetHeadName(view.Keys.Start), "error", err)
-			}
+			err := r.cleanUpIntent(ctx, view.Keys.Start, &owner)
+			r.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err, slog.String("head", r.Partitions.GetHeadName(view.Keys.Start)))
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			delete(r.suspects, owner.ID)

@@ -95,7 +95,7 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
 		startedAt := time.Now()
-		err := e.runAdmitted(ctx, run)
+		err := e.explainTimeout(e.runAdmitted(ctx, run), startedAt)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
@@ -126,12 +126,22 @@ func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run fun
 	defer cancel()
 	defer context.AfterFunc(tasks.GetContext(), cancel)()
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
-		err := run(ctx)
+		startedAt := time.Now()
+		err := e.explainTimeout(run(ctx), startedAt)
 		if errors.Is(err, context.Canceled) && tasks.IsDraining() {
 			return failure.ErrClosed
 		}
 		return markRetryable(ctx, err)
 	})
+}
+
+// explainTimeout names the store error that kept an operation from finishing.
+func (e *Engine) explainTimeout(err error, startedAt time.Time) error {
+	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
+		unknown.Err = e.resolver.Store.ExplainTimeout(unknown.Err, startedAt)
+		return err
+	}
+	return e.resolver.Store.ExplainTimeout(err, startedAt)
 }
 
 func markRetryable(ctx context.Context, err error) error {

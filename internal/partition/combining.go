@@ -43,6 +43,7 @@ func (m *Manager) receiveRequests(ctx context.Context, requests []*head.Request,
 	for _, request := range requests {
 		view, err := m.LoadHead(ctx, request.RoutingKey, Freshness{MaxAge: time.Since(roleStartedAt) + 1})
 		if err != nil {
+			m.Telemetry.ReportFailure(ctx, "receive posted request", err)
 			return // The sender meets the same error, or posts again.
 		}
 		if request.Prerequisite.RequestID == 0 {
@@ -96,12 +97,15 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	if time.Since(view.RequestedAt) > maxWriteBaseAge && slices.ContainsFunc(tickets, func(t *ticket) bool { return t.isRemote && t.posting == nil }) {
 		return q.reloadView(ctx, q.start) // The head may have moved into a group of this instance.
 	}
+	if finishFailedPostings(tickets) {
+		return nil
+	}
 	var unposted []*ticket
 	var requests []*head.Request
 	for _, t := range tickets {
 		if t.posting == nil || t.posting.GetGroup() != view.Load.Group || time.Since(t.posting.PostedAt) > q.Store.ScaleDelay(repostDelay) {
 			t.withdrawPosting()
-			t.mayApply, t.wasSent = true, true
+			t.hasOtherCopy, t.mayApply, t.wasSent = t.mayApply, true, true
 			unposted, requests = append(unposted, t), append(requests, t.request)
 		}
 	}
@@ -127,6 +131,21 @@ func (q *queue) postTickets(ctx context.Context, view *View, tickets []*ticket) 
 	q.wait.polledAt = time.Now()
 	q.startReload(q.start)
 	return nil
+}
+
+// finishFailedPostings ends the tickets whose outbox cannot be written, and reports whether there were any.
+func finishFailedPostings(tickets []*ticket) (hasFailed bool) {
+	for _, t := range tickets {
+		if t.posting == nil {
+			continue
+		}
+		if mayBeStored, err := t.posting.GetFailure(); err != nil {
+			t.mayApply = t.hasOtherCopy || mayBeStored
+			t.wasSent, hasFailed = t.mayApply, true
+			t.finishTicket(Result{}, err)
+		}
+	}
+	return hasFailed
 }
 
 func (t *ticket) withdrawPosting() {

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -41,9 +42,7 @@ func (m *Manager) startLoggedTask(name string, view *View, work func(context.Con
 			// A reclaimed node means that another instance has done the work.
 			_, err = m.ReplaceStaleView(ctx, view, view.Keys.Start, err)
 		}
-		if err != nil && m.Tasks.GetContext().Err() == nil {
-			m.Settings.Logger.WarnContext(ctx, "ledger: background task failed", "task", name, "head", m.GetHeadName(view.Keys.Start), "error", err)
-		}
+		m.Telemetry.ReportFailure(ctx, name, err, slog.String("head", m.GetHeadName(view.Keys.Start)))
 	})
 }
 

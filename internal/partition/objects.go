@@ -184,7 +184,9 @@ func (o *Objects) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag ob
 	if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return nil // The only other content that the object can have is the marker.
 	}
-	o.client.Telemetry.CountEvent(telemetry.MaintenanceReclaimed)
+	if err == nil {
+		o.client.Telemetry.CountEvent(telemetry.MaintenanceReclaimed)
+	}
 	return err
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 const (
@@ -196,6 +197,9 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	swap := q.planSwap(view, next, applied, isWide)
 	sequence, requestedAt := q.GetSequence(), time.Now()
 	object, isOwn, err := q.Store.SwapObject(ctx, swap)
+	if storeio.IsUnapplied(err) {
+		return err
+	}
 	var current *View
 	if err == nil {
 		// Decoding its own PUT too keeps a cached head from retaining the payloads of all earlier ones.
@@ -300,7 +304,7 @@ func (m *Manager) startReload(start string) {
 		// The sender of a posted request has no other source of its result, however slow the GET is.
 		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
 		defer cancel()
-		_ = m.reloadView(ctx, start) // The queue's next PUT reports a persistent error.
+		m.Telemetry.ReportFailure(ctx, "reload head", m.reloadView(ctx, start))
 	})
 }
 

@@ -56,6 +56,8 @@ type ticket struct {
 	nodes     map[tree.ObjectID]*tree.Node
 	nodeFetch *nodeFetch
 	posting   *outbox.Posting
+	// hasOtherCopy is the value of mayApply before posting was made.
+	hasOtherCopy bool
 
 	isFinished bool
 	result     Result
@@ -110,7 +112,7 @@ func (s *Submission) SendRequest(view *View) {
 }
 
 // WaitForOutcome returns the outcome from the head that owns the routing key. The code is
-// never CodeNotApplied or CodeNeedsNodes. After an error the request may still apply.
+// never CodeNotApplied or CodeNeedsNodes. After an error, see MayApply.
 func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 	for {
 		t := s.ticket
@@ -121,7 +123,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 			s.mayApply = true
 			return Result{}, ctx.Err()
 		}
-		if s.mayApply = t.mayApply || t.err != nil; t.err != nil {
+		if s.mayApply = t.mayApply || t.err != nil && t.wasSent; t.err != nil {
 			return Result{}, t.err
 		}
 		last := t.result.View

@@ -4,8 +4,10 @@ package storeio
 
 import (
 	"context"
-	"errors"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
@@ -27,6 +29,10 @@ type Client struct {
 	refusals                  refusalShare
 	congestion                congestionTable
 	hintClock                 hintClock
+	lastFailure               atomic.Pointer[transientFailure]
+	// isUnverified means that the last ProbeFalseConditions failed.
+	isUnverified atomic.Bool
+	probes       singleflight.Group
 }
 
 // NewClient returns a Client. The caller must call Close.
@@ -46,7 +52,7 @@ func (c *Client) GetUptime() time.Duration { return time.Since(c.startedAt) }
 
 // Close drains background tasks until ctx ends, and stops every goroutine.
 func (c *Client) Close(ctx context.Context) error {
-	return errors.Join(c.Tasks.Close(ctx), c.Telemetry.Close())
+	return c.Tasks.Close(ctx)
 }
 
 // ScaleDelay stretches a delay that was chosen for 80 ms requests to a slower store.

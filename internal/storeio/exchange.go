@@ -3,7 +3,6 @@ package storeio
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -27,6 +26,7 @@ type reply struct {
 	page   objectstore.ListPage
 	err    error
 	isPut  bool
+	sentAt time.Time
 }
 
 // exchange is the requests of one operation. Several can be outstanding.
@@ -52,6 +52,10 @@ type exchange struct {
 	repeats     *repeatBudget
 	// isSampled means that the first answer is yet to be added to Client.refusals.
 	isSampled, wasRefused bool
+	// unrejectedPutCount counts the PUTs that have no reply yet, or another one than objectstore.ErrRejected.
+	unrejectedPutCount int
+	// rejection is the first objectstore.ErrRejected. No hedge or retry follows it.
+	rejection error
 }
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration, repeats *repeatBudget) *exchange {
@@ -97,6 +101,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		defer cancel()
 		sentAt := time.Now()
 		result := call(ctx)
+		result.sentAt = sentAt
 		if isDefinite(result.err) {
 			tracker.addSample(time.Since(sentAt))
 			x.client.hedges.addReply()
@@ -119,6 +124,10 @@ func isDefinite(err error) bool {
 // receiveReply returns the next definite reply, or isDue when it is time to send again.
 func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
 	for {
+		// After a rejection, only the reply to another PUT can still settle the outcome.
+		if x.rejection != nil && (x.outstandingCount == 0 || x.unrejectedPutCount == 0) {
+			return result, false, x.rejection
+		}
 		select {
 		case result = <-x.replies:
 			x.outstandingCount--
@@ -126,13 +135,11 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 				x.recordAnswer()
 				return result, false, nil
 			}
-			if errors.Is(result.err, objectstore.ErrRejected) {
-				return result, false, &failure.ObjectError{Name: x.name, Err: result.err}
-			}
-			x.client.Telemetry.CountEvent(telemetry.StoreError)
-			x.lastError, x.wasRefused = result.err, x.wasRefused || errors.Is(result.err, objectstore.ErrThrottled)
-			x.scheduleRetry(result.isPut)
+			x.recordFailure(result)
 		case <-x.timer.C:
+			if x.rejection != nil {
+				return result, false, x.rejection
+			}
 			x.timer.Reset(x.hedgeDelay)
 			x.hedgeDelay = min(2*x.hedgeDelay, max(maxHedgeDelay, x.hedgeDelay))
 			if x.shouldResend() {
@@ -155,6 +162,24 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 }
 
 var errInterrupted = errors.New("wait was interrupted")
+
+func (x *exchange) recordFailure(result reply) {
+	x.client.Telemetry.CountEvent(telemetry.StoreError)
+	isRejected := errors.Is(result.err, objectstore.ErrRejected)
+	if isRejected && result.isPut {
+		x.unrejectedPutCount--
+	}
+	switch {
+	case x.rejection != nil:
+	case isRejected:
+		x.lastError, x.rejection = result.err, &failure.ObjectError{Name: x.name, Err: result.err}
+		x.timer.Reset(x.overloadDelay)
+	default:
+		x.lastError, x.wasRefused = result.err, x.wasRefused || errors.Is(result.err, objectstore.ErrThrottled)
+		x.client.lastFailure.Store(&transientFailure{result.err, time.Now()})
+		x.scheduleRetry(result.isPut)
+	}
+}
 
 func (x *exchange) recordAnswer() {
 	x.repeats.addAnswer(x.resendCount > 1)
@@ -195,8 +220,7 @@ func (x *exchange) scheduleRetry(isPut bool) {
 
 func (x *exchange) explainTimeout(cause error) error {
 	if x.lastError != nil {
-		// The store's error is text only: the cause is the end of the context.
-		cause = fmt.Errorf("%w (last store error: %s)", cause, x.lastError.Error())
+		cause = timeoutError{cause, x.lastError}
 	}
 	return &failure.ObjectError{Name: x.name, Err: cause}
 }

@@ -56,6 +56,7 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 }
 
 func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
+	x.unrejectedPutCount++
 	x.sendRequest(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
 		eTag, err := x.client.store.PutObject(ctx, x.name, body, expectedETag)
 		return reply{object: objectstore.Object{Body: body, ETag: eTag}, err: err, isPut: true}
@@ -65,6 +66,13 @@ func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 // PutIdempotently sends a PUT until one copy succeeds or gets
 // objectstore.ErrPreconditionFailed. That error does not tell whose PUT won.
 func (c *Client) PutIdempotently(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if err := c.RequireVerifiedStore(ctx); err != nil {
+		return objectstore.NoETag, err
+	}
+	return c.putUntilReply(ctx, name, body, expectedETag)
+}
+
+func (c *Client) putUntilReply(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
 	x := c.startExchange(ctx, name, c.putLatency.getHedgeDelay(len(body)), &c.writeRepeats)
 	result := x.repeatUntilReply(ctx, func() { x.sendPut(body, expectedETag) })
 	return result.object.ETag, result.err

@@ -2,10 +2,12 @@ package storeio
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -30,10 +32,10 @@ const maxProbeCount = 3
 // SwapObject returns a state of the object that follows swap.ExpectedETag, so no
 // copy of the PUT can apply afterwards. isOwn reports whether that state is
 // swap.Body. If it is not, the PUT may still have been applied before it: the
-// caller decides from the content. After an error the PUT may yet apply.
+// caller decides from the content. After an error the PUT may yet apply, unless IsUnapplied.
 func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore.Object, isOwn bool, err error) {
-	if err := ctx.Err(); err != nil {
-		return current, false, err
+	if err := cmp.Or(ctx.Err(), c.RequireVerifiedStore(ctx)); err != nil {
+		return current, false, unappliedError{err}
 	}
 	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)), &c.writeRepeats)
 	defer x.finishExchange()
@@ -41,14 +43,17 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	if swap.ProbeDelay > 0 && c.maySpeculate(swap.Name) {
 		probe = time.After(swap.ProbeDelay)
 	}
-	probeCount := 0
+	probeCount, refusedCount := 0, 0
 	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
+	var refusedAt time.Time
 	for isRefused := false; ; {
 		result, isDue, err := x.receiveReply(ctx, probe)
 		switch {
+		case err != nil && x.unrejectedPutCount == 0:
+			return current, false, unappliedError{err}
 		case err != nil:
 			return current, false, err
 		case isDue:
@@ -69,13 +74,22 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {
 				x.sendGet(swap.ExpectedETag)
 			}
-			isRefused = true
+			isRefused, refusedAt = true, time.Now()
+			refusedCount++
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))
 			x.sendGet(swap.ExpectedETag)
 		case result.err == nil && result.object.ETag != swap.ExpectedETag:
 			return result.object, bytes.Equal(result.object.Body, swap.Body), nil
 		case errors.Is(result.err, objectstore.ErrNotFound) && swap.ExpectedETag != objectstore.NoETag:
 			return current, false, NewMissingObjectError(swap.Name)
+		case isRefused && swap.ExpectedETag != objectstore.NoETag && !result.sentAt.Before(refusedAt):
+			// The store refused a condition that is still true. It may refuse them all.
+			if err := c.ProbeTrueCondition(ctx); errors.Is(err, failure.ErrUnsafeStore) {
+				if refusedCount == x.unrejectedPutCount {
+					err = unappliedError{err}
+				}
+				return current, false, err
+			}
 		}
 	}
 }

@@ -181,6 +181,9 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 		repairableReads = p.reads
 	}
 	result, err := a.submitRequest(ctx, submission, p.view, repairableReads, func() {})
+	if err != nil && a.early != nil && request.ID == a.early.prewriteID {
+		a.early.mayApply = submission.MayApply()
+	}
 	if err == nil {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
@@ -287,7 +290,8 @@ func (a *attempt) finishAttempt() {
 	}
 	if a.isInDoubt {
 		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			if status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt); err == nil {
+			status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt)
+			if a.Telemetry.ReportFailure(ctx, "abort attempt", err); err == nil {
 				a.resolveParts(status)
 			}
 		})
@@ -309,7 +313,10 @@ func (a *attempt) startStatusRequest(kind head.RequestKind) {
 	submission := a.partitions.NewSubmission(request, partition.Freshness{})
 	submission.MarkUrgent()
 	submission.SendRequest(a.statusView)
-	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _, _ = submission.WaitForOutcome(ctx) })
+	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		_, err := submission.WaitForOutcome(ctx)
+		a.Telemetry.ReportFailure(ctx, "update status", err)
+	})
 }
 
 func (a *attempt) resolveParts(status head.Status) {
@@ -327,7 +334,9 @@ func (a *attempt) resolveParts(status head.Status) {
 	}
 	if status.State == head.StateAborted && len(a.uploads) > 0 {
 		// Nobody reads the values of an aborted attempt. A sweep finds those that are missed here.
-		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) { _ = a.partitions.Objects.ReclaimObjects(ctx, a.uploads) })
+		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+			a.Telemetry.ReportFailure(ctx, "reclaim values", a.partitions.Objects.ReclaimObjects(ctx, a.uploads))
+		})
 	}
 }
 

@@ -8,8 +8,9 @@
 //     never modified afterwards.
 //   - Creation is link(2), which fails if the name exists. Replacement is
 //     rename(2), under an flock(2) on the file that it replaces.
-//   - A call returns an object only after syncing its directory, because the
-//     writer may have died between rename and sync.
+//   - Every directory above a file is synced before the file gets its name.
+//   - A call reports an object, or a condition that fails on it, only after
+//     syncing its directory, because the writer may have died between rename and sync.
 //
 // A process that is paused while it holds a lock delays other writers of that
 // object. Readers take no lock.
@@ -24,6 +25,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -32,10 +34,10 @@ import (
 // Store is an objectstore.Store in a directory.
 type Store struct {
 	root string
-	// syncRoot is the deepest proper ancestor of root that existed in OpenStore.
-	// Every directory below it may be new, and is synced before it is relied on.
-	syncRoot    string
-	cleanupOnce sync.Once
+	// isRootSynced means that the proper ancestors of root have been synced.
+	isRootSynced  atomic.Bool
+	syncDirectory func(path string) error
+	cleanupOnce   sync.Once
 }
 
 var _ objectstore.Store = (*Store)(nil)
@@ -53,11 +55,7 @@ func OpenStore(directory string) (*Store, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("open file store: %w", err)
 	}
-	for syncRoot := filepath.Dir(root); ; syncRoot = filepath.Dir(syncRoot) {
-		if _, err := os.Stat(syncRoot); !errors.Is(err, fs.ErrNotExist) {
-			return &Store{root: root, syncRoot: syncRoot}, nil
-		}
-	}
+	return &Store{root: root, syncDirectory: syncDirectory}, nil
 }
 
 // GetObject implements objectstore.Store.
@@ -68,7 +66,7 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	}
 	object, err := readObject(path)
 	if err == nil {
-		err = syncDirectory(filepath.Dir(path))
+		err = s.syncDirectory(filepath.Dir(path))
 	}
 	if err != nil {
 		return objectstore.Object{}, translateError("GET", path, err)

@@ -19,7 +19,7 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 	if err := objectstore.ValidatePrefix(prefix); err != nil {
 		return objectstore.ListPage{}, err
 	}
-	listing := listing{root: s.root, prefix: prefix, firstName: token}
+	listing := listing{store: s, prefix: prefix, firstName: token}
 	if err := listing.appendDirectory(ctx, prefix[:strings.LastIndexByte(prefix, '/')+1]); err != nil {
 		return objectstore.ListPage{}, translateError("LIST", filepath.Join(s.root, escapeName(prefix)), err)
 	}
@@ -28,8 +28,9 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 
 // listing is the state of one ListObjects call.
 type listing struct {
-	root, prefix, firstName string
-	page                    objectstore.ListPage
+	store             *Store
+	prefix, firstName string
+	page              objectstore.ListPage
 }
 
 // appendDirectory appends the matching objects whose names start with
@@ -38,7 +39,7 @@ func (l *listing) appendDirectory(ctx context.Context, directoryName string) err
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	directory := filepath.Join(l.root, escapeName(directoryName))
+	directory := filepath.Join(l.store.root, escapeName(directoryName))
 	names, err := l.readMatchingNames(directory, directoryName)
 	if err != nil || len(names) == 0 {
 		return err
@@ -56,7 +57,7 @@ func (l *listing) appendDirectory(ctx context.Context, directoryName string) err
 			break
 		}
 	}
-	return syncDirectory(directory)
+	return l.store.syncDirectory(directory)
 }
 
 // readMatchingNames returns the sorted names of the entries of directory that
@@ -88,7 +89,7 @@ func (l *listing) appendObject(name string) error {
 		l.page.NextToken = name
 		return nil
 	}
-	object, err := readObject(filepath.Join(l.root, escapeName(name)))
+	object, err := readObject(filepath.Join(l.store.root, escapeName(name)))
 	if err != nil {
 		return err
 	}

@@ -34,7 +34,15 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	if err != nil {
 		return objectstore.NoETag, err
 	}
-	if err := s.writeObject(ctx, path, body, expectedETag); err != nil {
+	err = s.writeObject(ctx, path, body, expectedETag)
+	if err == nil || errors.Is(err, objectstore.ErrPreconditionFailed) {
+		// An If-Match can fail because the directory is missing.
+		if syncErr := s.syncDirectory(filepath.Dir(path)); syncErr != nil && (err == nil || !isMissing(syncErr)) {
+			// Never ErrRejected, which would mean that the PUT was not applied.
+			return objectstore.NoETag, fmt.Errorf("PUT %q: sync the directory: %w", path, syncErr)
+		}
+	}
+	if err != nil {
 		return objectstore.NoETag, translateError("PUT", path, err)
 	}
 	return objectstore.ComputeETag(body), nil
@@ -52,19 +60,13 @@ func (s *Store) writeObject(ctx context.Context, path string, body []byte, expec
 	s.cleanupOnce.Do(func() { removeExpiredFiles(temporaryDirectory) })
 	temporaryPath := filepath.Join(temporaryDirectory, rand.Text())
 	defer os.Remove(temporaryPath)
-	err := writeSyncedFile(temporaryPath, body)
-	if err != nil {
+	if err := writeSyncedFile(temporaryPath, body); err != nil {
 		return err
 	}
 	if expectedETag == objectstore.NoETag {
-		err = s.createObject(temporaryPath, path)
-	} else {
-		err = replaceObject(ctx, temporaryPath, path, expectedETag)
+		return s.createObject(temporaryPath, path)
 	}
-	if err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
+	return replaceObject(ctx, temporaryPath, path, expectedETag)
 }
 
 func checkETag(path string, expectedETag objectstore.ETag) error {
@@ -92,13 +94,8 @@ func (s *Store) createObject(temporaryPath, path string) error {
 	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
-	// Existing directories are synced too: their creator may not have done so yet.
-	for directory != s.syncRoot {
-		directory = filepath.Dir(directory)
-		// This user created nothing in a directory that it may not open.
-		if err := syncDirectory(directory); err != nil && !errors.Is(err, fs.ErrPermission) {
-			return err
-		}
+	if err := s.syncAncestors(directory); err != nil {
+		return err
 	}
 	err := os.Link(temporaryPath, path)
 	if !errors.Is(err, fs.ErrExist) {
@@ -108,6 +105,20 @@ func (s *Store) createObject(temporaryPath, path string) error {
 		return fmt.Errorf("the name is a directory prefix of another name: %w", syscall.EISDIR)
 	}
 	return objectstore.ErrPreconditionFailed
+}
+
+// syncAncestors includes directories that already existed: their creator may not have synced them yet.
+func (s *Store) syncAncestors(directory string) error {
+	for directory != filepath.Dir(directory) && (directory != s.root || !s.isRootSynced.Load()) {
+		directory = filepath.Dir(directory)
+		// Nothing was created in a directory that this user may not open, or on a read-only file system.
+		err := s.syncDirectory(directory)
+		if err != nil && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, syscall.EROFS) && !errors.Is(err, syscall.EINVAL) {
+			return err
+		}
+	}
+	s.isRootSynced.Store(true)
+	return nil
 }
 
 func replaceObject(ctx context.Context, temporaryPath, path string, expectedETag objectstore.ETag) error {

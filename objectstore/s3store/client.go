@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -140,7 +142,9 @@ func (c *bucketClient) newSignedRequest(ctx context.Context, input *request) (*h
 	if input.operation == operationPut {
 		httpRequest.Method = http.MethodPut
 		httpRequest.Header["Content-Type"] = []string{"application/octet-stream"}
-		payloadHash = unsignedPayload // TLS protects the body.
+		checksum := md5.Sum(input.body)
+		httpRequest.Header["Content-Md5"] = []string{base64.StdEncoding.EncodeToString(checksum[:])}
+		payloadHash = unsignedPayload
 		if target.Scheme != "https" {
 			digest := sha256.Sum256(input.body)
 			payloadHash = hex.EncodeToString(digest[:])

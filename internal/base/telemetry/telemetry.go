@@ -66,6 +66,7 @@ const (
 	CombineEarly
 	CombineOutdated
 	CombineStarved
+	BackgroundFailed
 	counterCount
 )
 
@@ -89,58 +90,80 @@ var counterNames = [counterCount]string{
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
+	BackgroundFailed: "background:failed",
+}
+
+// metricMetadata has an entry for each metric in counterNames.
+var metricMetadata = map[string]struct{ unit, description string }{
+	"store.requests": {"{request}", "Requests sent to the object store."},
+	"store.events":   {"{event}", "Repeated, failed and conflicting store requests."},
+	"admission":      {"{operation}", "Operations refused because the instance is overloaded."},
+	"cache.lookups":  {"{lookup}", "Lookups in the head and node caches."},
+	"retries":        {"{retry}", "Repetitions of transactions and reads, by cause."},
+	"intents":        {"{intent}", "Intents of other transactions, by the action taken."},
+	"attempts":       {"{attempt}", "Commit attempts that left the optimistic path."},
+	"maintenance":    {"{event}", "Flushes, splits, merges and reclaimed objects."},
+	"combining":      {"{event}", "Outbox requests and changes of the combiner role."},
+	"background":     {"{task}", "Background tasks that failed."},
 }
 
 const scope = "github.com/nuvola-fleet/ledger"
 
 // Recorder holds the counters and instruments of one instance.
 type Recorder struct {
-	counters     [counterCount]atomic.Uint64
-	duration     metric.Float64Histogram
-	tracer       trace.Tracer
-	registration metric.Registration
+	counters [counterCount]eventCounter
+	duration metric.Float64Histogram
+	tracer   trace.Tracer
+	failures failureLog
 }
 
-// NewRecorder registers the instruments. The caller must call Close.
+// eventCounter has a synchronous instrument, whose sum stays monotonic when one of
+// several instances with the same MeterProvider closes.
+type eventCounter struct {
+	value      atomic.Uint64
+	instrument metric.Int64Counter
+	options    []metric.AddOption
+}
+
+// NewRecorder creates the instruments.
 func NewRecorder(settings *config.Config) (*Recorder, error) {
 	meter := settings.MeterProvider.Meter(scope)
-	recorder := &Recorder{tracer: settings.TracerProvider.Tracer(scope)}
+	recorder := &Recorder{
+		tracer:   settings.TracerProvider.Tracer(scope),
+		failures: failureLog{logger: settings.Logger, tasks: map[string]taskFailures{}},
+	}
 	var err error
 	recorder.duration, err = meter.Float64Histogram("ledger.operation.duration", metric.WithUnit("s"),
+		metric.WithDescription("Duration of application calls, with their retries."),
 		metric.WithExplicitBucketBoundaries(0.01, 0.025, 0.05, 0.075, 0.1, 0.15, 0.2, 0.25, 0.3, 0.4, 0.5, 0.7, 1, 2, 5, 10, 30))
 	if err != nil {
 		return nil, err
 	}
-	var instruments [counterCount]metric.Int64ObservableCounter
-	observables := make([]metric.Observable, counterCount)
 	for index, name := range counterNames {
-		metricName, _, _ := strings.Cut(name, ":")
-		if instruments[index], err = meter.Int64ObservableCounter("ledger." + metricName); err != nil {
+		metricName, typeName, _ := strings.Cut(name, ":")
+		counter, metadata := &recorder.counters[index], metricMetadata[metricName]
+		counter.options = []metric.AddOption{metric.WithAttributes(attribute.String("type", typeName))}
+		counter.instrument, err = meter.Int64Counter("ledger."+metricName, metric.WithUnit(metadata.unit), metric.WithDescription(metadata.description))
+		if err != nil {
 			return nil, err
 		}
-		observables[index] = instruments[index]
+		counter.instrument.Add(context.Background(), 0, counter.options...) // A rate needs a point before the first event.
 	}
-	recorder.registration, err = meter.RegisterCallback(func(_ context.Context, observer metric.Observer) error {
-		for index, name := range counterNames {
-			_, typeName, _ := strings.Cut(name, ":")
-			observer.ObserveInt64(instruments[index], int64(recorder.counters[index].Load()), metric.WithAttributes(attribute.String("type", typeName)))
-		}
-		return nil
-	}, observables...)
-	return recorder, err
+	return recorder, nil
 }
 
-// Close unregisters the instruments.
-func (r *Recorder) Close() error { return r.registration.Unregister() }
-
 // CountEvent adds 1 to counter.
-func (r *Recorder) CountEvent(counter Counter) { r.counters[counter].Add(1) }
+func (r *Recorder) CountEvent(counter Counter) {
+	target := &r.counters[counter]
+	target.value.Add(1)
+	target.instrument.Add(context.Background(), 1, target.options...)
+}
 
 // GetCounters returns every counter by name.
 func (r *Recorder) GetCounters() map[string]uint64 {
 	counters := make(map[string]uint64, counterCount)
 	for index, name := range counterNames {
-		counters[name] = r.counters[index].Load()
+		counters[name] = r.counters[index].value.Load()
 	}
 	return counters
 }
@@ -152,10 +175,14 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 	defer span.End()
 	err := run(ctx)
 	outcome := ClassifyError(err)
+	attributes := []attribute.KeyValue{attribute.String("operation", name), attribute.String("outcome", outcome)}
 	if err != nil && !errors.Is(err, failure.ErrNotFound) {
+		errorType := attribute.String("error.type", outcome)
+		attributes = append(attributes, errorType)
+		span.SetAttributes(errorType)
 		span.SetStatus(codes.Error, outcome)
 	}
-	r.duration.Record(ctx, time.Since(startedAt).Seconds(), metric.WithAttributes(attribute.String("operation", name), attribute.String("outcome", outcome)))
+	r.duration.Record(ctx, time.Since(startedAt).Seconds(), metric.WithAttributes(attributes...))
 	return err
 }
 

@@ -50,7 +50,7 @@ func (g *group) watchLease(ctx context.Context) {
 		}
 		pause = max(g.store.ScaleDelay(takeoverDelay)-time.Since(seenAt), watchInterval)
 		if err != nil {
-			g.logFailure(stepContext, "take over", err)
+			g.reportFailure(ctx, "acquire lease", err)
 			pause = leaseTimeout
 		}
 		cancel()
@@ -123,12 +123,15 @@ func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	r.Tasks.StartGoroutine(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
 	isOwn := true
 	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.store.ScaleDelay(idleDelay) {
-		eTag, isOwn, _ = r.swapLease(ctx, eTag, r.instanceID) // After an error, a writer takes over.
+		var err error
+		eTag, isOwn, err = r.swapLease(ctx, eTag, r.instanceID)
+		r.reportFailure(ctx, "renew lease", err) // A writer takes over.
 	}
 	stop()
 	r.updateState(func() { r.role = nil })
 	r.onChange()
 	if isOwn {
-		_, _, _ = r.swapLease(ctx, eTag, 0) // If this fails, the lease stalls.
+		_, _, err := r.swapLease(ctx, eTag, 0)
+		r.reportFailure(ctx, "release lease", err) // The lease stalls.
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -52,6 +53,16 @@ type Posting struct {
 	entry
 	group    *group
 	PostedAt time.Time
+	// storedCount counts the PUTs with the request that have been applied, or may be. Service.mutex guards it and err.
+	storedCount int
+	err         error
+}
+
+// GetFailure returns the permanent error that has removed the request from the
+// outbox, if any, and whether an earlier version of the outbox may have the request.
+func (p *Posting) GetFailure() (mayBeStored bool, err error) {
+	p.group.updateState(func() { mayBeStored, err = p.storedCount > 0, p.err })
+	return mayBeStored, err
 }
 
 // GetGroup returns the group of the outbox.
@@ -73,7 +84,7 @@ func (s *Service) PostRequests(number uint64, requests []*head.Request) []*Posti
 	for index, request := range requests {
 		s.Telemetry.CountEvent(telemetry.CombinePosted)
 		g.outbox.lastSerial++
-		postings[index] = &Posting{entry{g.outbox.lastSerial, request}, g, time.Now()}
+		postings[index] = &Posting{entry: entry{g.outbox.lastSerial, request}, group: g, PostedAt: time.Now()}
 	}
 	g.outbox.postings, g.outbox.isDirty = append(g.outbox.postings, postings...), true
 	g.startWritingLocked()
@@ -113,15 +124,26 @@ func (g *group) writeOutbox(ctx context.Context) {
 	for isDone := false; !isDone; {
 		stepContext, cancel := context.WithTimeout(ctx, outboxTimeout)
 		err := g.writeOutboxOnce(stepContext)
-		if err != nil {
-			g.logFailure(stepContext, "write outbox", err) // Senders post again.
+		if errors.Is(err, objectstore.ErrRejected) || errors.Is(err, failure.ErrUnsafeStore) {
+			g.failPostings(err)
 		}
+		g.reportFailure(ctx, "write outbox", err) // After a transient error, senders post again.
 		cancel()
 		g.updateState(func() {
 			isDone = err != nil || !g.outbox.isDirty
 			g.outbox.isWriting, g.outbox.hasSlot = !isDone, g.outbox.name != ""
 		})
 	}
+}
+
+func (g *group) failPostings(err error) {
+	g.updateState(func() {
+		for _, posting := range g.outbox.postings {
+			posting.err = err
+		}
+		g.outbox.postings = nil
+	})
+	g.onChange()
 }
 
 func (g *group) writeOutboxOnce(ctx context.Context) error {
@@ -133,9 +155,12 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		}
 	}
 	var entries []entry
+	var postings []*Posting
 	g.updateState(func() {
-		for _, posting := range box.postings {
+		postings = slices.Clone(box.postings)
+		for _, posting := range postings {
 			entries = append(entries, posting.entry)
+			posting.storedCount++
 		}
 		box.isDirty = false
 	})
@@ -144,6 +169,13 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 	}
 	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
+	if storeio.IsUnapplied(err) {
+		g.updateState(func() {
+			for _, posting := range postings {
+				posting.storedCount--
+			}
+		})
+	}
 	if err != nil {
 		if ctx.Err() == nil {
 			box.name = ""

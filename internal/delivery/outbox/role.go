@@ -147,6 +147,7 @@ func (r *role) listOutboxes(ctx context.Context) {
 	listContext, cancel := context.WithTimeout(ctx, leaseTimeout)
 	defer cancel()
 	objects, err := r.store.ListObjects(listContext, r.names.GetOutboxPrefix(r.number)) // Without requests the role ends, and writers fall back.
+	r.reportFailure(ctx, "list outboxes", err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.listCount--
@@ -182,6 +183,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	}
 	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
 	if err != nil {
+		r.reportFailure(ctx, "read outbox", err)
 		return // The owner posts again.
 	}
 	box := decodeContent(codec.KindOutbox, object.Body)

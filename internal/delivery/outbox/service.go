@@ -11,6 +11,7 @@ package outbox
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -114,9 +115,7 @@ func (s *Service) updateState(change func()) {
 	change()
 }
 
-// logFailure reports an error after which writers fall back to their own PUTs.
-func (g *group) logFailure(ctx context.Context, step string, err error) {
-	if ctx.Err() == nil {
-		g.Settings.Logger.WarnContext(ctx, "ledger: combining failed", "step", step, "group", g.number, "error", err)
-	}
+// reportFailure logs an error after which writers post again, or fall back to their own PUTs.
+func (g *group) reportFailure(ctx context.Context, task string, err error) {
+	g.Telemetry.ReportFailure(ctx, task, err, slog.Uint64("group", g.number))
 }

@@ -175,6 +175,6 @@ var libraryMutations = []Mutation{
 		{"internal/format/codec/envelope.go", `if crc32.Checksum(body[:end], checksumTable) !=`, `if false && crc32.Checksum(body[:end], checksumTable) !=`},
 	}},
 	{"skip-store-probe", scenarios, "TestStoreThatIgnoresConditionsIsRefused", []Edit{
-		{"internal/partition/directory/descriptor.go", `err != nil || index < 0`, `err != nil || index < 0 || true`},
+		{"internal/storeio/conditions.go", `err != nil || index < 0`, `err != nil || index < 0 || true`},
 	}},
 }

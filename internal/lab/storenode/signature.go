@@ -120,8 +120,11 @@ func formatCanonicalQuery(query url.Values) string {
 	return strings.ReplaceAll(query.Encode(), "+", "%20")
 }
 
-// verifyPayload checks body against the hash that the signature covers.
+// verifyPayload checks body against the checksum headers, and the hash that the signature covers.
 func verifyPayload(request *http.Request, body []byte) *s3Error {
+	if failure := verifyChecksums(request.Header, body); failure != nil {
+		return failure
+	}
 	expectedHash := request.Header.Get(payloadHashHeader)
 	if expectedHash == "UNSIGNED-PAYLOAD" {
 		return nil

@@ -21,7 +21,6 @@ const (
 	DescriptorName = "descriptor"
 	// witnessName is created after the descriptor. It tells a lost descriptor from an empty store.
 	witnessName = "descriptor-created"
-	probeName   = "probe"
 )
 
 // OpenDirectory reads the descriptor, after creating the database if the
@@ -37,7 +36,12 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 			}
 			return err
 		},
-		func(ctx context.Context) error { return ProbeStore(ctx, client) },
+		func(ctx context.Context) error {
+			if err := client.ProbeFalseConditions(ctx); !errors.Is(err, objectstore.ErrRejected) {
+				return err
+			}
+			return nil // The credentials may be read-only. A write repeats the probe.
+		},
 	}
 	var err error
 	if client.Settings.CreateIfMissing {
@@ -87,34 +91,20 @@ func readDescriptor(ctx context.Context, client *storeio.Client) (listing, error
 	return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
 }
 
-// ProbeStore sends PUTs whose conditions are false, and returns ErrUnsafeStore if
-// the store accepts one. Once the probe object exists, that takes one round trip.
-// A store that rejects all PUTs passes: credentials may be read-only.
+// ProbeStore tests false and true conditions before a database is created. Opening one tests
+// only the false conditions: successful PUTs of one object would serialize the start of a fleet,
+// and storeio.Client.SwapObject notices a store that refuses true conditions.
 func ProbeStore(ctx context.Context, client *storeio.Client) error {
-	const wrongETag = `"00000000000000000000000000000000"`
-	conditions := []objectstore.ETag{objectstore.NoETag, wrongETag}
-	// The first round may create the object, and some stores accept any If-Match on a missing one.
-	for round := 0; ; round++ {
-		accepted := make([]bool, len(conditions))
-		err := background.RunParallel(ctx, len(conditions), func(ctx context.Context, index int) error {
-			_, err := client.PutIdempotently(ctx, probeName, codec.SealEnvelope(codec.KindProbe, nil), conditions[index])
-			if accepted[index] = err == nil; errors.Is(err, objectstore.ErrPreconditionFailed) || errors.Is(err, objectstore.ErrRejected) {
-				return nil
-			}
-			return err
-		})
-		index := slices.Index(accepted, true)
-		if err != nil || index < 0 {
-			return err
-		}
-		if round > 0 {
-			return fmt.Errorf("%w: it accepted a PUT of %q with a false %s condition",
-				failure.ErrUnsafeStore, probeName, []string{"If-None-Match", "If-Match"}[index])
-		}
+	if err := client.ProbeFalseConditions(ctx); err != nil {
+		return err
 	}
+	return client.ProbeTrueCondition(ctx)
 }
 
 func createEmptyDatabase(ctx context.Context, client *storeio.Client) (listing, error) {
+	if err := ProbeStore(ctx, client); err != nil {
+		return listing{}, err
+	}
 	var id storeio.DatabaseID
 	client.Settings.FillRandom(id[:])
 	starts := []string{"", keyrange.StatusNamespace, keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}

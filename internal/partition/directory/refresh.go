@@ -66,7 +66,5 @@ func (d *Directory) refreshPage(ctx context.Context, owner *page, start string, 
 
 // logFailure reports an error that costs only hops along split links. err may be nil.
 func (d *Directory) logFailure(ctx context.Context, err error) {
-	if err != nil {
-		d.client.Settings.Logger.DebugContext(ctx, "ledger: directory update failed", "error", err)
-	}
+	d.client.Telemetry.ReportFailure(ctx, "update directory", err)
 }
