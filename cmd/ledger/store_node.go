@@ -72,7 +72,7 @@ func addStandInFlags(command *cobra.Command, directory *string, profile *control
 	flags := command.Flags()
 	flags.StringVar(directory, "dir", "", "data `directory`; existing data is reused")
 	flags.StringVar((*string)(profile), "profile", string(control.ProfileStandard),
-		"injected latency and faults: none, standard or realistic")
+		"injected latency and faults: "+control.ProfileSyntax)
 	flags.Uint64Var(seed, "seed", 0, "seed of the injected latency and faults")
 	cobra.CheckErr(command.MarkFlagRequired("dir"))
 }

@@ -48,7 +48,7 @@ func runWorkload(ctx context.Context, options *Options, w workload, p platform, 
 	shape := w.getShape(options)
 	d := &driver{
 		options: options, platform: p, reporter: reporter, recorder: report.NewRecorder(options.getBoundaries()...),
-		peers:         options.getAllMachines(),
+		machines:      options.getAllMachines(),
 		popularity:    dataset.NewZipf(shape.dataset.OrgCount, options.Zipf),
 		instanceCount: cmp.Or(options.InstanceCount, max(shape.instanceCount, 2*options.MachineCount)),
 	}

@@ -27,7 +27,7 @@ func configureChecker(settings *config.Config) {
 	settings.CacheSize, settings.MaxSchedulingDelay = checkCacheSize, math.MaxInt64
 }
 
-// runFinalCheck compares the database with the attempts of all peers. Each
+// runFinalCheck compares the database with the attempts of all machines. Each
 // machine checks the groups that equal its index modulo the number of machines.
 func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	d.checkDeadline = time.Now().Add(d.options.CheckTimeout)
@@ -39,7 +39,7 @@ func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	d.reportStep("Exchanging %d transactions", len(d.attempts.byID))
 	ownAttempts := slices.Collect(maps.Values(d.attempts.byID))
 	attempts := d.exchangeAttempts(ctx, "attempts", ownAttempts, d.getChecker)
-	d.hasAllAttempts = len(d.peers) == d.options.MachineCount
+	d.hasAllAttempts = len(d.machines) == d.options.MachineCount
 	d.confirmSlugs(ctx, ownAttempts, attempts)
 	d.reportStep("Checking %d transactions against the database", len(attempts))
 	if verifyIndexes := w.getShape(d.options).verifyIndexes; verifyIndexes != nil && d.options.MachineIndex == 0 {

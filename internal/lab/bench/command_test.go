@@ -49,7 +49,7 @@ func TestVirtual(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	result := runVirtual(t, *virtualOptions, printingReporter{operationNames}, func(c *virtualCluster) { c.tick = *virtualTick })
+	result := runVirtual(t, *virtualOptions, printingReporter{operationNames}, func(c *virtualCluster) { c.profiled.tick = *virtualTick })
 	fmt.Print(result.FormatText())
 	if *virtualOutput != "" {
 		encoded, err := json.Marshal(result)

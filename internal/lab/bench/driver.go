@@ -49,8 +49,8 @@ type driver struct {
 	attempts    attemptLog
 	saveMutex   sync.Mutex
 
-	// peers are the machines that have not missed an exchange, this one included, ascending.
-	peers                           []int
+	// machines are those that have not missed an exchange, this one included, ascending.
+	machines                        []int
 	exchangeDeadline, checkDeadline time.Time
 	// hasAllAttempts means that every machine has sent its attempts for the final check.
 	hasAllAttempts bool
@@ -67,6 +67,7 @@ type call struct {
 	isRead  bool
 	// expectedClass is an error class that counts as an answer.
 	expectedClass string
+	orgRank       int
 }
 
 // arrival is one event of a Poisson process, routed to a random slot.
@@ -75,20 +76,23 @@ type arrival struct {
 	slotIndex int
 	// random belongs to this arrival alone, so the seed determines its draws.
 	random *rand.Rand
+	// orgRank is the popularity rank of the org, from 1, or 0 if the report has no results by rank.
+	orgRank int
 }
 
 func (a arrival) newRead(name string, o operation) call {
-	return call{name: name, operation: o, slotIndex: a.slotIndex, arrival: a.time, isRead: true}
+	return call{name: name, operation: o, slotIndex: a.slotIndex, arrival: a.time, orgRank: a.orgRank, isRead: true}
 }
 
 func (a arrival) newWrite(name string, o operation) call {
-	return call{name: name, operation: o, slotIndex: a.slotIndex, arrival: a.time}
+	return call{name: name, operation: o, slotIndex: a.slotIndex, arrival: a.time, orgRank: a.orgRank}
 }
 
 // newFollowUp returns an arrival that happens now, on another instance than a.
 func (d *driver) newFollowUp(a arrival) arrival {
 	slotCount := len(d.pool.slots)
-	return arrival{time: time.Now(), slotIndex: (a.slotIndex + 1 + a.random.IntN(max(1, slotCount-1))) % slotCount, random: a.random}
+	a.time, a.slotIndex = time.Now(), (a.slotIndex+1+a.random.IntN(max(1, slotCount-1)))%slotCount
+	return a
 }
 
 func (d *driver) newRandom() *rand.Rand {
@@ -121,7 +125,7 @@ func (d *driver) startArrivals(ctx context.Context, totalRate float64, handle fu
 					slotIndex: random.IntN(len(d.pool.slots)),
 					random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
 				}
-				if !sleepFor(ctx, time.Until(next.time)) {
+				if !sleepFor(ctx, time.Until(roundUpTime(next.time, d.platform.tick))) {
 					return
 				}
 				d.tasks.Go(func() { handle(ctx, next) })
@@ -161,7 +165,7 @@ func (d *driver) startTicker(ctx context.Context, first, interval time.Duration,
 // executeCall sends c, retries it while its error is retryable, and records it.
 func (d *driver) executeCall(ctx context.Context, c call) Response {
 	deadline := c.arrival.Add(cmp.Or(c.timeout, defaultTimeout))
-	sample := report.Sample{Name: c.name, Arrival: c.arrival.Sub(d.startTime), IsRead: c.isRead}
+	sample := report.Sample{Name: c.name, Arrival: c.arrival.Sub(d.startTime), IsRead: c.isRead, OrgRank: c.orgRank}
 	var response Response
 	for retryDelay := initialRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		response = d.pool.sendOperation(ctx, c.slotIndex, c.operation, deadline)
@@ -192,6 +196,14 @@ func (d *driver) executeCall(ctx context.Context, c call) Response {
 	}
 	d.recorder.RecordSample(sample)
 	return response
+}
+
+// roundUpTime returns the first multiple of tick that is not before t, or t if tick is 0.
+func roundUpTime(t time.Time, tick time.Duration) time.Time {
+	if remainder := time.Duration(t.UnixNano()) % max(tick, 1); remainder > 0 {
+		return t.Add(tick - remainder)
+	}
+	return t
 }
 
 // sleepFor reports whether ctx is still active after delay.

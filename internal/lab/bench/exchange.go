@@ -131,7 +131,7 @@ func receiveMessages[Value any](ctx context.Context, d *driver, topic string, se
 // collects the arrivals, so that each of the others polls one object.
 func (d *driver) waitForMachines(ctx context.Context, topic string) error {
 	if d.options.MachineIndex == 0 {
-		if count := 1 + len(receiveMessages[bool](ctx, d, topic, d.peers)); count < d.options.MachineCount {
+		if count := 1 + len(receiveMessages[bool](ctx, d, topic, d.machines)); count < d.options.MachineCount {
 			return fmt.Errorf("only %d of %d machines sent %q: %w", count, d.options.MachineCount, topic, errors.Join(ctx.Err(), errMachineMissing))
 		}
 		return sendMessage(ctx, d, topic, true)
@@ -158,7 +158,7 @@ func (d *driver) agreeOnStartTime(ctx context.Context) (time.Time, error) {
 	waitCtx, cancel := context.WithTimeout(ctx, d.options.MachineTimeout)
 	defer cancel()
 	startTime := time.Unix(d.options.StartAt, 0)
-	if len(receiveMessages[time.Time](waitCtx, d, topic, d.peers)) > 0 {
+	if len(receiveMessages[time.Time](waitCtx, d, topic, d.machines)) > 0 {
 		startTime = getLaterTime(startTime, time.Now().Add(startDelay))
 	}
 	startTime = getLaterTime(startTime, time.Now())

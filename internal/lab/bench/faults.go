@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// restartOffset lets the operations of the previous phase end before a restart.
-const restartOffset = time.Second
+// getRestartOffset returns the delay that lets the operations of the previous phase end before a restart.
+func (p Phase) getRestartOffset() time.Duration { return min(time.Second, p.Duration/2) }
 
 // startFaults kills instances and storage nodes, and steps clocks, as the options prescribe.
 func (d *driver) startFaults(ctx context.Context) {
@@ -19,7 +19,7 @@ func (d *driver) startFaults(ctx context.Context) {
 			d.pool.setClockSkew(ctx, phase.ClockSkew)
 		})
 		if phase.HasRestart {
-			d.startTicker(ctx, start+min(restartOffset, phase.Duration/2), 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
+			d.startTicker(ctx, start+phase.getRestartOffset(), 0, func(context.Context, arrival) { d.pool.killSlots(acceptAll) })
 		}
 		if phase.HasNodeLoss {
 			d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {

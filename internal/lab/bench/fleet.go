@@ -98,8 +98,10 @@ func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
 	o := d.options
 	// start draws the org and the channel of each arrival.
 	start := func(rate float64, run func(ctx context.Context, d *driver, a arrival, org, channel int)) {
-		d.startArrivals(ctx, rate*o.Scale, func(ctx context.Context, a arrival) {
-			run(ctx, d, a, d.popularity.DrawRank(a.random), a.random.IntN(dataset.ChannelCount))
+		d.startArrivals(ctx, rate*o.Scale*o.getLoadShare(), func(ctx context.Context, a arrival) {
+			org := d.popularity.DrawRank(a.random)
+			a.orgRank = org + 1
+			run(ctx, d, a, org, a.random.IntN(dataset.ChannelCount))
 		})
 	}
 	start(fullPublishRate, func(ctx context.Context, d *driver, a arrival, org, channel int) {

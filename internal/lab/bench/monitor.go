@@ -50,6 +50,8 @@ func (d *driver) takeSnapshot(ctx context.Context, offset time.Duration) snapsho
 		report.SumInstancePuts:       float64(totals.requests.PutCount),
 		report.SumInstanceLists:      float64(totals.requests.ListCount),
 		report.SumInstanceGets:       float64(totals.requests.GetCount),
+		report.SumPeerBytes:          float64(totals.peerBytes),
+		report.SumPeerReadBytes:      float64(totals.peerReadBytes),
 		report.SumMonitorGets:        float64(d.store.getCounts().GetCount),
 		report.SumInstanceCPUSeconds: totals.cpuSeconds,
 		report.SumDriverCPUSeconds:   driverCPUSeconds,

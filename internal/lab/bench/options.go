@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
 )
@@ -45,6 +46,7 @@ type Options struct {
 	Duration, WarmUp                               time.Duration
 	Seed                                           uint64
 	RecordCount, SlugPartitionCount, InstanceCount int
+	TopOrgCount                                    int
 	IsEmpty                                        bool
 	DatasetName                                    string
 
@@ -92,11 +94,12 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.RecordCount, "records", o.RecordCount, "number of loaded records (default: depends on the workload)")
 	flags.IntVar(&o.SlugPartitionCount, "slug-partitions", o.SlugPartitionCount, "number of loaded slug partitions (default: 60,000 times the scale)")
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
+	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
 	flags.StringVar(&o.StatusPlacement, "status", o.StatusPlacement, "status placement: colocated or dedicated (default: the library's)")
-	flags.StringVar(&o.Profile, "profile", o.Profile, "store profile: standard, realistic or none")
+	flags.StringVar(&o.Profile, "profile", o.Profile, "store profile: "+control.ProfileSyntax)
 	flags.StringArrayVar(&o.Overrides, "set", o.Overrides, "set a numeric, boolean or duration `Field=value` of the library's configuration")
 	flags.IntVar(&o.NodeCount, "nodes", o.NodeCount, "number of storage nodes to start without --store")
 	flags.Float64Var(&o.NodeBandwidth, "node-bandwidth", o.NodeBandwidth, "limit the link of each of those nodes to `BYTES` per second under load (default: no limit)")
@@ -135,7 +138,7 @@ func (o *Options) validateFields() error {
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},
-		{min(o.RecordCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB, o.CombinerCPUCount) >= 0, "a count must not be negative"},
+		{min(o.RecordCount, o.TopOrgCount, o.SlugPartitionCount, o.InstanceCount, o.InstanceMemoryMiB, o.CombinerCPUCount) >= 0, "a count must not be negative"},
 		{min(o.NodeCount, o.InstanceCPUCount) >= 1, "--nodes and --instance-cpus must be at least 1"},
 		{o.NodeBandwidth == 0 || isInRange(o.NodeBandwidth, 1e5, 1e12), "--node-bandwidth must be 0, or from 1e5 to 1e12"},
 		{o.StoreURL == "" || o.NodeBandwidth == 0 && o.countNodeLosses() == 0, "--node-bandwidth and node-loss require a local cluster, without --store"},
@@ -179,6 +182,15 @@ func (o *Options) getStatusPlacement() string {
 // scaleCount returns a count at scale 1 multiplied by Scale, and at least 1.
 func (o *Options) scaleCount(fullCount int) int {
 	return max(1, int(math.Round(float64(fullCount)*o.Scale)))
+}
+
+// getLoadShare returns the share of the load that belongs to the orgs of --top-orgs.
+func (o *Options) getLoadShare() float64 {
+	orgCount := o.scaleCount(fullOrgCount)
+	if o.TopOrgCount == 0 || o.TopOrgCount >= orgCount {
+		return 1
+	}
+	return dataset.NewZipf(orgCount, o.Zipf).GetTopShare(o.TopOrgCount)
 }
 
 // applyOverrides applies comma-separated Field=value assignments to settings.

@@ -16,7 +16,7 @@ func TestEmptyDatabaseSplitsUnderLoadBeyondCapacity(t *testing.T) {
 			options.Workload, options.Scale, options.IsEmpty = "fleet", 0.01, true
 			options.Phases, options.WarmUp = parsePhases(t, "9s", "3s"), time.Second
 			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
-				c.tick, c.getCapacity = time.Millisecond, newCapacityModel(4, options.Scale, exemptsPuts)
+				c.profiled.tick, c.getCapacity = time.Millisecond, newCapacityModel(4, options.Scale, exemptsPuts)
 			})
 			checkNoViolations(t, result)
 			for name, operation := range result.Phases[1].Operations {
@@ -38,7 +38,7 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 			options.Workload, options.Scale, options.RecordCount = "fleet", 0.005, 1
 			options.Phases, options.WarmUp = parsePhases(t, "4s,load=3.75", "8s,load=3.75", "12s", "3s"), 4*time.Second
 			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
-				c.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, maxQueueDelay)
+				c.profiled.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, maxQueueDelay)
 			})
 			checkNoViolations(t, result)
 			publish := result.Phases[1].Operations["publish"]

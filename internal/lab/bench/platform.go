@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -29,6 +30,8 @@ type platform struct {
 	startInstance func(context.Context, InstanceSettings) (instance, error)
 	// startConcurrency is the number of instances that start at a time.
 	startConcurrency int
+	// tick, if set, delays each arrival to the next multiple of it.
+	tick time.Duration
 }
 
 // openPlatform connects to Options.StoreURL, or starts a local cluster if it is
@@ -55,6 +58,7 @@ func openPlatform(ctx context.Context, options *Options, reporter Reporter) (_ p
 	}
 	cluster, err := storecluster.StartCluster(ctx, storecluster.Options{
 		BinaryPath: binaryPath, NodeCount: options.NodeCount, Directory: directory, Seed: options.Seed,
+		Profile: storecluster.Profile(options.Profile),
 	})
 	if err != nil {
 		return platform{}, nil, errors.Join(err, os.RemoveAll(directory))

@@ -241,6 +241,8 @@ type poolTotals struct {
 	counters   map[string]float64
 	requests   storecluster.RequestCounts
 	cpuSeconds float64
+
+	peerBytes, peerReadBytes int64
 	// peakRSSBytes is a maximum.
 	peakRSSBytes int64
 }
@@ -262,6 +264,8 @@ func (p *pool) collectTotals(ctx context.Context) poolTotals {
 			totals.counters[name] += float64(count)
 		}
 		totals.requests = totals.requests.AddCounts(status.Requests)
+		totals.peerBytes += status.PeerBytes
+		totals.peerReadBytes += status.PeerReadBytes
 		totals.cpuSeconds += status.CPUSeconds
 		totals.peakRSSBytes = max(totals.peakRSSBytes, status.PeakRSSBytes)
 	}

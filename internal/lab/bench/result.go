@@ -97,10 +97,10 @@ func (d *driver) sendResult(ctx context.Context, topic string) {
 const topicMeasured, topicChecked = "measured", "checked"
 
 // collectReport returns the report of all machines that deliver a result. The
-// first peer merges them. If it fails to, each machine does so itself.
+// first machine merges them. If it fails to, each machine does so itself.
 func (d *driver) collectReport(ctx context.Context) (*report.Report, error) {
 	deadline := getLaterTime(d.checkDeadline, time.Now()).Add(d.options.MachineTimeout)
-	if merger := d.peers[0]; merger != d.options.MachineIndex {
+	if merger := d.machines[0]; merger != d.options.MachineIndex {
 		waitCtx, cancel := context.WithDeadline(ctx, deadline.Add(d.options.MachineTimeout))
 		defer cancel()
 		if encoded, err := receiveMessage[[]byte](waitCtx, d, "report", merger); err == nil {
@@ -110,7 +110,7 @@ func (d *driver) collectReport(ctx context.Context) (*report.Report, error) {
 	}
 	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	encodedResults := receiveMessages[[]byte](waitCtx, d, topicChecked, d.peers)
+	encodedResults := receiveMessages[[]byte](waitCtx, d, topicChecked, d.machines)
 	ctx, cancel = context.WithTimeout(ctx, d.options.MachineTimeout)
 	defer cancel()
 	var err error
@@ -180,15 +180,22 @@ func mergeResults(results []machineResult) (*report.Report, error) {
 		return nil, err
 	}
 	shape, boundaries := w.getShape(&options), options.getBoundaries()
+	if merged.HasRanks() {
+		shape.targets = append(shape.targets, options.getRecoveryTargets()...)
+	}
 	summary := report.SummarizeMeasurements(results[0].Settings, merged, shape.targets)
 	for index, phase := range options.Phases {
 		phaseOptions := options
 		phaseOptions.Phases = Phases{phase}
+		targets := w.getShape(&phaseOptions).targets
+		if options.LoadFactor*phase.LoadFactor > 1 {
+			targets = append(targets, report.NewUnknownOutcomeTarget(maxUnknownOutcomeShare))
+		}
 		summary.AddPhase(report.PhaseSettings{
 			Name: phase.Name, StartSeconds: boundaries[index].Seconds(), DurationSeconds: phase.Duration.Seconds(),
 			LoadFactor: options.LoadFactor * phase.LoadFactor, KillPercentPerMinute: phase.KillPercentPerMinute,
 			ClockSkewSeconds: phase.ClockSkew.Seconds(), HasRestart: phase.HasRestart, HasNodeLoss: phase.HasNodeLoss,
-		}, &merged.Phases[index], w.getShape(&phaseOptions).targets)
+		}, &merged.Phases[index], targets)
 	}
 	for _, name := range shape.mainOperations {
 		if summary.Operations[name].SuccessRatio == 0 {

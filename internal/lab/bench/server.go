@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -20,9 +21,9 @@ const (
 	classKeyExists      = "key_exists"
 	classAbandoned      = "abandoned"
 	classRecordAbsent   = "record_absent"
-	classRetryable      = "retryable"
-	classUnknownOutcome = "unknown_outcome"
-	classTimeout        = "timeout"
+	classRetryable      = report.ClassRetryable
+	classUnknownOutcome = report.ClassUnknownOutcome
+	classTimeout        = report.ClassTimeout
 	classViolation      = "violation"
 	classOther          = "other"
 	// classNoInstance means that the request was never sent.
@@ -102,6 +103,8 @@ type instanceStatus struct {
 	Requests     storecluster.RequestCounts
 	CPUSeconds   float64
 	PeakRSSBytes int64
+	// PeerBytes counts the bytes sent to other instances, and PeerReadBytes those of them that served reads.
+	PeerBytes, PeerReadBytes int64
 }
 
 // host is the process or simulation that contains a server.

@@ -38,6 +38,9 @@ var (
 // the bytes that three storage machines of the stand-in send.
 const prefixRequestRate, prefixByteRate = 5500, 225e6
 
+// capacityRefusalLatency is the round trip of a request that exceeds a capacity model.
+const capacityRefusalLatency = 20 * time.Millisecond
+
 // newCapacityModel returns the capacity of each prefix for a run at scale. The load
 // of a combiner group does not depend on the scale, so its capacity does not either.
 func newCapacityModel(factor, scale float64, exemptsPuts bool) func(prefix string) faultstore.Capacity {
@@ -67,10 +70,9 @@ func newServerModel(serverCount int, requestRate float64, maxQueueDelay time.Dur
 type virtualCluster struct {
 	*faultstore.Store
 	objects *memstore.Store
-	// tick, if set, delays each reply to the next multiple of it. Instances then
-	// wake together and compute on several cores.
-	tick time.Duration
-	// getCapacity, if set, limits the store while the standard profile is on.
+	// profiled is below the faultstore.Store, which only counts requests and applies getCapacity.
+	profiled *profileStore
+	// getCapacity, if set, limits the store unless the profile is none.
 	getCapacity func(prefix string) faultstore.Capacity
 	// wrapOperation, if set, replaces the operations that instances receive.
 	wrapOperation func(operation) operation
@@ -137,7 +139,8 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 
 func newVirtualCluster(t *testing.T, seed uint64) *virtualCluster {
 	cluster := &virtualCluster{objects: memstore.NewStore(), objectSizes: map[string]int64{}}
-	cluster.Store = faultstore.NewStore(usageStore{cluster.objects, cluster}, faultstore.Profile{}, seed)
+	cluster.profiled = newProfileStore(usageStore{cluster.objects, cluster}, seed)
+	cluster.Store = faultstore.NewStore(cluster.profiled, faultstore.Profile{}, seed)
 	t.Cleanup(func() {
 		time.Sleep(2 * closeTimeout) // Handles that operations opened close in the background.
 		cluster.Close()
@@ -153,7 +156,7 @@ func (c *virtualCluster) runMachines(ctx context.Context, options Options, repor
 		options.MachineIndex = index
 		selected, err := selectWorkload(&options)
 		if err == nil {
-			virtual := platform{store: c.newConnection(ctx, index), control: c, startConcurrency: fullInstanceCount}
+			virtual := platform{store: c.newConnection(ctx, index), control: c, startConcurrency: fullInstanceCount, tick: c.profiled.tick}
 			virtual.startInstance = func(ctx context.Context, settings InstanceSettings) (instance, error) {
 				return c.startInstance(ctx, index, settings)
 			}
@@ -165,16 +168,11 @@ func (c *virtualCluster) runMachines(ctx context.Context, options Options, repor
 }
 
 func (c *virtualCluster) SetProfile(_ context.Context, profile storecluster.Profile) error {
-	switch profile {
-	case storecluster.ProfileNone:
+	c.SetCapacity(c.getCapacity)
+	if profile == storecluster.ProfileNone {
 		c.SetCapacity(nil)
-		return c.Store.SetProfile(faultstore.Profile{})
-	case storecluster.ProfileStandard:
-		c.SetCapacity(c.getCapacity)
-		return c.Store.SetProfile(faultstore.GetStandardProfile())
-	default:
-		return errors.New("virtual time supports only the profiles none and standard")
 	}
+	return c.profiled.setProfile(profile)
 }
 
 func (c *virtualCluster) GetStatistics(context.Context) (storecluster.Statistics, error) {
@@ -184,12 +182,6 @@ func (c *virtualCluster) GetStatistics(context.Context) (storecluster.Statistics
 	return storecluster.Statistics{Usage: c.usage, Requests: storecluster.RequestCounts{
 		GetCount: counts.GetCount, PutCount: counts.PutCount, ListCount: counts.ListCount, BytesIn: counts.PutBytes, BytesOut: counts.GetBytes,
 	}}, nil
-}
-
-func (c *virtualCluster) waitForTick() {
-	if remainder := time.Duration(time.Now().UnixNano()) % max(c.tick, 1); remainder > 0 {
-		time.Sleep(c.tick - remainder)
-	}
 }
 
 // virtualConnection is the store as one process sees it.
@@ -234,12 +226,15 @@ func forwardRequest[Reply any](v *virtualConnection, send func() (Reply, error))
 	if v.cluster.isCutOff != nil && v.cluster.isCutOff(v.machineIndex) {
 		return reply, faultstore.ErrNoReply
 	}
-	defer v.cluster.waitForTick()
 	if *virtualNetworkDelay > 0 {
 		time.Sleep(*virtualNetworkDelay / 2)
 		defer time.Sleep(*virtualNetworkDelay / 2)
 	}
-	return send()
+	startTime := time.Now()
+	if reply, err = send(); errors.Is(err, objectstore.ErrThrottled) && time.Since(startTime) == 0 {
+		time.Sleep(capacityRefusalLatency)
+	}
+	return reply, err
 }
 
 func (v *virtualConnection) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
@@ -255,7 +250,6 @@ func (v *virtualConnection) ListObjects(ctx context.Context, prefix, token strin
 }
 
 func (v *virtualInstance) sendRequest(_ context.Context, request Request) (Response, error) {
-	v.cluster.waitForTick()
 	if v.cluster.wrapOperation != nil {
 		request.Operation = v.cluster.wrapOperation(request.Operation)
 	}

@@ -85,7 +85,10 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 	parameters := dataset.Parameters{
 		Seed: o.Seed, OrgCount: orgCount, IsEmpty: o.IsEmpty,
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
-		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(slugPartitionsPerPublish*fullPublishRate)),
+		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
+	}
+	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {
+		parameters = parameters.SelectTopOrgs(o.TopOrgCount)
 	}
 	if o.getStatusPlacement() == statusDedicated {
 		parameters.StatusPartitionCount = parameters.SlugPartitionCount

@@ -278,8 +278,10 @@ func (c *Cluster) startNodeLocked(ctx context.Context, nodeIndex int) error {
 		"--listen", c.addresses[nodeIndex],
 		"--dir", c.GetNodeDirectory(nodeIndex),
 		"--profile", string(c.options.Profile),
-		"--object-bandwidth", loopbackObjectBandwidth,
 		"--seed", strconv.FormatUint(c.options.Seed, 10),
+	}
+	if settings, _ := control.ParseProfile(c.options.Profile); !settings.HasObjectLimits { // The profile has been validated.
+		arguments = append(arguments, "--object-bandwidth", loopbackObjectBandwidth)
 	}
 	process, err := startProcess(c.options.BinaryPath, arguments, c.GetEnvironment(), c.options.Stderr,
 		func(err error) { c.reportFailure(fmt.Errorf("node %d: %w", nodeIndex, err)) })

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/injection"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/peer"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/shard"
 )
@@ -89,7 +90,7 @@ func ValidateListenAddress(address string, credentials control.Credentials) erro
 type node struct {
 	store     *shard.Store
 	verifier  *signatureVerifier
-	injector  *faultInjector
+	injector  *injection.Injector
 	bodyBytes *semaphore.Weighted
 	processID string
 
@@ -116,7 +117,7 @@ func RunNode(ctx context.Context, options Options, onListening func()) error {
 	server := &node{
 		store:     store,
 		verifier:  &signatureVerifier{credentials: options.Credentials},
-		injector:  newFaultInjector(options.Profile, options.Seed, options.NodeIndex, len(options.Addresses)),
+		injector:  newInjector(options),
 		bodyBytes: semaphore.NewWeighted(maxBufferedBytes),
 		processID: rand.Text(),
 	}
@@ -148,7 +149,7 @@ func (n *node) handleRequest(stream net.Conn, request *http.Request) reply {
 	case method == http.MethodPut && path == control.ProfilePath:
 		return serveSetting(request, func(profile control.Profile) error {
 			n.store.ClearPenalty() // The delays of a bulk load say nothing about the next workload.
-			return n.injector.setProfile(profile)
+			return n.injector.SetProfile(profile)
 		})
 	case method == http.MethodPut && path == control.IsolationPath:
 		return serveSetting(request, func(isIsolated bool) error {
@@ -186,7 +187,7 @@ func serveSetting[Setting bool | float64 | control.Profile](request *http.Reques
 
 func (n *node) getStatus() control.NodeStatus {
 	status := n.store.GetStatus()
-	status.ProcessID, status.Profile = n.processID, n.injector.getProfile()
+	status.ProcessID, status.Profile = n.processID, n.injector.GetProfile()
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	status.Requests, status.AddedLatency = n.requests, n.addedLatency
@@ -207,4 +208,13 @@ func (n *node) countReply(bodySize int, addedLatency time.Duration) {
 	defer n.mutex.Unlock()
 	n.requests.BytesOut += int64(bodySize)
 	n.addedLatency[min(int(addedLatency.Milliseconds()), len(n.addedLatency)-1)]++
+}
+
+// newInjector returns the injector of a node with valid options.
+func newInjector(options Options) *injection.Injector {
+	injector := injection.NewInjector(injection.Options{
+		Seed: options.Seed, NodeIndex: options.NodeIndex, NodeCount: len(options.Addresses), ProcessingReserve: 10 * time.Millisecond,
+	})
+	_ = injector.SetProfile(options.Profile) // The validation of options has accepted it.
+	return injector
 }

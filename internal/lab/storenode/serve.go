@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/injection"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/shard"
 )
 
@@ -90,16 +91,16 @@ func (n *node) serveS3(request *http.Request, arrivalTime time.Time) reply {
 }
 
 func (n *node) executeOperation(parsed operation, isWrite bool, arrivalTime time.Time) reply {
-	drawn := n.injector.drawSchedule(limiterKey{shard.GetDirectory(parsed.name), isWrite}, parsed.bodySize, arrivalTime)
+	drawn := n.injector.DrawSchedule(injection.LimiterKey{Directory: shard.GetDirectory(parsed.name), IsWrite: isWrite}, parsed.bodySize, arrivalTime)
 	result := slowDownReply
-	if !drawn.isThrottled && !drawn.isDropped {
+	if !drawn.IsThrottled && !drawn.IsDropped {
 		// As on S3, a client that disconnects does not take its request back.
-		result = parsed.execute(context.Background(), arrivalTime.Add(drawn.effectDelay), drawn.isRealistic)
+		result = parsed.execute(context.Background(), arrivalTime.Add(drawn.EffectDelay), drawn.IsRealistic)
 	}
-	if drawn.hasNoReply {
+	if drawn.HasNoReply {
 		return reply{status: statusNoReply}
 	}
-	replyTime := arrivalTime.Add(drawn.latency + drawn.getTransferTime(len(result.body)))
+	replyTime := arrivalTime.Add(drawn.Latency + drawn.GetTransferTime(len(result.body)))
 	time.Sleep(time.Until(replyTime))
 	n.countReply(len(result.body), time.Since(replyTime))
 	return result

@@ -73,6 +73,14 @@ type Parameters struct {
 	EndTime uint64
 }
 
+// SelectTopOrgs returns p with only the orgCount busiest orgs, which keep their sizes.
+func (p Parameters) SelectTopOrgs(orgCount int) Parameters {
+	full := NewDataset(p)
+	extraPublishCount := int(full.popularity.GetTopShare(orgCount) * float64(full.extraPublishCount))
+	p.OrgCount, p.RecordCount = orgCount, orgCount*(minOrgRecordCount+(full.pointerDepth-1)*ChannelCount)+extraPublishCount*recordsPerPublish
+	return p
+}
+
 // Dataset computes the records of Parameters. An org is its popularity rank.
 type Dataset struct {
 	Parameters

@@ -30,6 +30,9 @@ func (z Zipf) DrawRank(random *rand.Rand) int {
 	return rank
 }
 
+// GetTopShare returns the probability of the first rankCount ranks. rankCount is at least 1.
+func (z Zipf) GetTopShare(rankCount int) float64 { return z.cumulativeShares[rankCount-1] }
+
 // getPortion returns the part of total that belongs to rank. The portions of
 // all ranks sum to total.
 func (z Zipf) getPortion(rank, total int) int {

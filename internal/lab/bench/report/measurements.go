@@ -15,6 +15,8 @@ const (
 	SumStoreBytesIn, SumStoreBytesOut         = "store_bytes_in", "store_bytes_out"
 	// SumInstancePuts, SumInstanceLists and SumInstanceGets count the requests that the instances sent.
 	SumInstancePuts, SumInstanceLists, SumInstanceGets = "instance_puts", "instance_lists", "instance_gets"
+	// SumPeerBytes counts the bytes between instances, and SumPeerReadBytes those of them that served reads.
+	SumPeerBytes, SumPeerReadBytes = "peer_bytes", "peer_read_bytes"
 	// SumMonitorGets counts the GETs with which the benchmark observes the database.
 	SumMonitorGets        = "monitor_gets"
 	SumInstanceCPUSeconds = "instance_cpu_seconds"
@@ -40,6 +42,7 @@ type OperationTotals struct {
 type Second struct {
 	Operations map[string]*Latencies
 	Values     map[string]float64
+	Ranks      [len(rankGroups)]RankSecond
 }
 
 // Period holds the measurements of one phase, or of several.
@@ -47,7 +50,9 @@ type Period struct {
 	// MachineCount is the number of machines that measured the whole period.
 	MachineCount int
 	Operations   map[string]*OperationTotals
-	Lag          Latencies
+	// Ranks holds the operations of each of rankGroups.
+	Ranks [len(rankGroups)]map[string]*OperationTotals
+	Lag   Latencies
 	// Counters are the library's.
 	Sums, Counters map[string]float64
 	// FirstRead and PeakRSSBytes cover the run from its start to the end of the period.
@@ -84,6 +89,10 @@ func (m *Measurements) AddMeasurements(other *Measurements) {
 		for name, latencies := range source.Operations {
 			getOrCreate(&second.Operations, name).addLatencies(latencies)
 		}
+		for group, counts := range source.Ranks {
+			second.Ranks[group].Writes.addOutcomes(counts.Writes)
+			second.Ranks[group].Reads.addOutcomes(counts.Reads)
+		}
 		second.Values = addValues(second.Values, source.Values)
 	}
 	if m.ErrorSamples == nil {
@@ -97,9 +106,14 @@ func (m *Measurements) AddMeasurements(other *Measurements) {
 	m.CheckedMachineCount += other.CheckedMachineCount
 }
 
-func (p *Period) addPeriod(other *Period) {
-	for name, source := range other.Operations {
-		totals := getOrCreate(&p.Operations, name)
+// HasRanks reports whether a Sample had an OrgRank.
+func (m *Measurements) HasRanks() bool {
+	return slices.ContainsFunc(m.Timeline, func(second Second) bool { return second.Ranks != Second{}.Ranks })
+}
+
+func addOperations(sums *map[string]*OperationTotals, operations map[string]*OperationTotals) {
+	for name, source := range operations {
+		totals := getOrCreate(sums, name)
 		totals.Latencies.addLatencies(&source.Latencies)
 		totals.GetCount += source.GetCount
 		totals.RoundTripCount += source.RoundTripCount
@@ -107,6 +121,13 @@ func (p *Period) addPeriod(other *Period) {
 		totals.EntryCount += source.EntryCount
 		totals.BusyTime += source.BusyTime
 		totals.ErrorCounts = addValues(totals.ErrorCounts, source.ErrorCounts)
+	}
+}
+
+func (p *Period) addPeriod(other *Period) {
+	addOperations(&p.Operations, other.Operations)
+	for group, operations := range other.Ranks {
+		addOperations(&p.Ranks[group], operations)
 	}
 	p.MachineCount += other.MachineCount
 	p.Lag.addLatencies(&other.Lag)

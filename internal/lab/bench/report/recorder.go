@@ -21,6 +21,8 @@ type Sample struct {
 	// GetCount and RoundTripCount cover the GETs sent with the operation's context.
 	GetCount, RoundTripCount int64
 	RetryCount, EntryCount   int64
+	// OrgRank is the popularity rank of the org, from 1, or 0 if the operation has none.
+	OrgRank int
 }
 
 // Recorder collects the Measurements of one machine. It is safe for concurrent use.
@@ -53,6 +55,9 @@ func (r *Recorder) RecordSample(sample Sample) {
 	isFailure := sample.ErrorClass != ""
 	second := r.data.getSecond(int(sample.Arrival / time.Second))
 	getOrCreate(&second.Operations, sample.Name).addSample(sample.Latency, isFailure, timelinePrecision)
+	if sample.OrgRank > 0 {
+		second.Ranks[findRankGroup(sample.OrgRank)].addSample(&sample)
+	}
 	if isFailure {
 		r.data.ErrorSamples[sample.Name+"/"+sample.ErrorClass] = sample.ErrorText
 	}
@@ -78,15 +83,21 @@ func (r *Recorder) RecordSample(sample Sample) {
 
 func (p *Period) addSample(sample *Sample) {
 	p.Lag.addSample(sample.Lag, false, phasePrecision)
-	totals := getOrCreate(&p.Operations, sample.Name)
-	totals.Latencies.addSample(sample.Latency, sample.ErrorClass != "", phasePrecision)
-	totals.GetCount += sample.GetCount
-	totals.RoundTripCount += sample.RoundTripCount
-	totals.RetryCount += sample.RetryCount
-	totals.EntryCount += sample.EntryCount
-	totals.BusyTime += sample.Latency
+	getOrCreate(&p.Operations, sample.Name).addSample(sample)
+	if sample.OrgRank > 0 {
+		getOrCreate(&p.Ranks[findRankGroup(sample.OrgRank)], sample.Name).addSample(sample)
+	}
+}
+
+func (t *OperationTotals) addSample(sample *Sample) {
+	t.Latencies.addSample(sample.Latency, sample.ErrorClass != "", phasePrecision)
+	t.GetCount += sample.GetCount
+	t.RoundTripCount += sample.RoundTripCount
+	t.RetryCount += sample.RetryCount
+	t.EntryCount += sample.EntryCount
+	t.BusyTime += sample.Latency
 	if sample.ErrorClass != "" {
-		totals.ErrorCounts = addValues(totals.ErrorCounts, map[string]int64{sample.ErrorClass: 1})
+		t.ErrorCounts = addValues(t.ErrorCounts, map[string]int64{sample.ErrorClass: 1})
 	}
 }
 

@@ -14,6 +14,12 @@ const (
 	getPrice   = 0.4
 )
 
+// peerBytePrice is in US dollars per million bytes between instances.
+const peerBytePrice = 0.013 / 1000
+
+// The millions of commits and reads in 30 days of the full load of fleet.
+const monthlyCommitMillions, monthlyReadMillions = 2.592 * 6000, 2.592 * 80000
+
 // ScanOperation is the operation whose rate counts entries.
 const ScanOperation = "scan"
 
@@ -72,12 +78,14 @@ type TimelinePoint struct {
 	Second     int                          `json:"second"`
 	Operations map[string]TimelineOperation `json:"operations"`
 	Values     map[string]float64           `json:"values,omitempty"`
+	OrgRanks   map[string]RankSecond        `json:"org_ranks,omitempty"`
 }
 
 // Figures summarizes the window, or one phase of it.
 type Figures struct {
 	USDPerMillionCommits float64              `json:"usd_per_million_commits"`
 	USDPerMillionReads   float64              `json:"usd_per_million_reads"`
+	USDPerMonth          float64              `json:"usd_per_month"`
 	RequestsPerCommit    Requests             `json:"requests_per_commit"`
 	BillSource           BillSource           `json:"bill_source"`
 	MeasuredMachineCount int                  `json:"measured_machines"`
@@ -89,6 +97,8 @@ type Figures struct {
 	CPUMicroseconds      float64              `json:"instance_cpu_us_per_operation"`
 	Totals               map[string]float64   `json:"totals"`
 	Counters             map[string]float64   `json:"counters"`
+	// OrgRanks is keyed by the group of ranks, and then by the operation.
+	OrgRanks map[string]map[string]RankOperation `json:"org_ranks,omitempty"`
 }
 
 // BillSource names who counted the requests of a bill.
@@ -145,15 +155,17 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		List: computeRatio(listCount, commitCount),
 		Get:  computeRatio(max(0, getCount-p.Sums[sumReadGets]), commitCount),
 	}
+	commitPeerBytes := computeRatio(p.Sums[SumPeerBytes]-p.Sums[SumPeerReadBytes], commitCount)
 	r.Figures = Figures{
-		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice),
-		USDPerMillionReads:   computeRatio(p.Sums[sumReadGets]*getPrice, p.Sums[sumReads]),
+		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice + commitPeerBytes*peerBytePrice),
+		USDPerMillionReads:   computeRatio(p.Sums[sumReadGets]*getPrice+p.Sums[SumPeerReadBytes]*peerBytePrice, p.Sums[sumReads]),
 		RequestsPerCommit:    requests, BillSource: source, MeasuredMachineCount: p.MachineCount,
 		Operations:   map[string]Operation{},
 		GeneratorLag: p.Lag.getQuantiles(), FirstRead: p.FirstRead.getQuantiles(),
 		PeakRSSMiB: computeRatio(float64(p.PeakRSSBytes), 1<<20),
-		Totals:     p.Sums, Counters: addValues(nil, p.Counters),
+		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(),
 	}
+	r.USDPerMonth = math.Round(monthlyCommitMillions*r.USDPerMillionCommits + monthlyReadMillions*r.USDPerMillionReads)
 	var operationCount int64
 	for name, totals := range p.Operations {
 		operation := totals.summarizeOperation(r.DurationSeconds)
@@ -188,7 +200,12 @@ func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation 
 }
 
 func (s *Second) summarizeSecond(index int) TimelinePoint {
-	point := TimelinePoint{Second: index, Operations: map[string]TimelineOperation{}, Values: maps.Clone(s.Values)}
+	point := TimelinePoint{Second: index, Operations: map[string]TimelineOperation{}, Values: maps.Clone(s.Values), OrgRanks: map[string]RankSecond{}}
+	for group, counts := range s.Ranks {
+		if counts != (RankSecond{}) {
+			point.OrgRanks[rankGroups[group].name] = counts
+		}
+	}
 	for name, latencies := range s.Operations {
 		quantiles := latencies.getQuantiles()
 		point.Operations[name] = TimelineOperation{

@@ -7,7 +7,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
-	"fmt"
 	"net/http"
 	"time"
 
@@ -42,26 +41,6 @@ const (
 	// request the number that the client uses, and in a response the number that it should use.
 	SpreadHeader = "Ledger-Spread"
 )
-
-// Profile names the latency and faults that a node injects.
-type Profile string
-
-// The profiles, described in docs/store-stand-in.md.
-const (
-	ProfileNone      Profile = "none"
-	ProfileStandard  Profile = "standard"
-	ProfileRealistic Profile = "realistic"
-)
-
-// ValidateProfile returns an error unless profile is a known name.
-func ValidateProfile(profile Profile) error {
-	switch profile {
-	case ProfileNone, ProfileStandard, ProfileRealistic:
-		return nil
-	default:
-		return fmt.Errorf("unknown profile %q: expected none, standard or realistic", profile)
-	}
-}
 
 // Credentials authenticate S3, control and peer requests.
 type Credentials struct {

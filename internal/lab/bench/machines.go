@@ -16,8 +16,8 @@ func getLaterTime(a, b time.Time) time.Time {
 
 // exchangeValues sends getValue(receiver) to each machine, and returns the values
 // for this machine by sender. It removes a machine that does not send in time from
-// d.peers. Each call allows Options.MachineTimeout more than the last, because a
-// peer may have spent the whole of the last one waiting for a third machine.
+// d.machines. Each call allows Options.MachineTimeout more than the last, because a
+// machine may have spent the whole of the last one waiting for a third machine.
 func exchangeValues[Value any](ctx context.Context, d *driver, topic string, getValue func(receiver int) Value) map[int]Value {
 	d.exchangeDeadline = getLaterTime(d.exchangeDeadline, time.Now()).Add(d.options.MachineTimeout)
 	ctx, cancel := context.WithDeadline(ctx, d.exchangeDeadline)
@@ -25,23 +25,23 @@ func exchangeValues[Value any](ctx context.Context, d *driver, topic string, get
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	ownIndex := d.options.MachineIndex
-	for _, receiver := range d.peers {
+	for _, receiver := range d.machines {
 		if receiver != ownIndex {
 			// A failure makes the receiver continue without this machine.
 			senders.Go(func() { _ = sendMessage(ctx, d, fmt.Sprint(topic, "-", receiver), getValue(receiver)) })
 		}
 	}
-	values := receiveMessages[Value](ctx, d, fmt.Sprint(topic, "-", ownIndex), d.peers)
+	values := receiveMessages[Value](ctx, d, fmt.Sprint(topic, "-", ownIndex), d.machines)
 	values[ownIndex] = getValue(ownIndex)
-	var peers []int
-	for _, sender := range d.peers {
+	var remaining []int
+	for _, sender := range d.machines {
 		if _, exists := values[sender]; exists {
-			peers = append(peers, sender)
+			remaining = append(remaining, sender)
 		} else {
 			d.reportStep("Continuing without machine %d, which did not send %q", sender, topic)
 		}
 	}
-	d.peers = peers
+	d.machines = remaining
 	return values
 }
 

@@ -1,0 +1,26 @@
+package report
+
+import "testing"
+
+func TestFindRecoveryRequiresEveryLaterIntervalToBeAnswered(t *testing.T) {
+	for expected, failureCounts := range map[int][]int64{0: {0, 0, 0, 1}, 1: {9, 0, 0, 1}, 3: {9, 0, 2, 0}, 4: {0, 0, 0, 3}} {
+		var seconds []Outcomes
+		for _, count := range failureCounts {
+			seconds = append(seconds, Outcomes{Count: 500, FailureCount: count})
+		}
+		if actual := FindRecovery(seconds); actual != expected {
+			t.Errorf("failureCounts=%v: recovery=%d, expected %d", failureCounts, actual, expected)
+		}
+	}
+}
+
+func TestMonthlyBillIncludesReadsAndPeerBytes(t *testing.T) {
+	var r Report
+	r.summarizePeriod(&Period{Sums: map[string]float64{
+		sumCommits: 100, sumReads: 1000, SumStorePuts: 200, SumStoreGets: 1000, sumReadGets: 500, SumPeerBytes: 3e6, SumPeerReadBytes: 2e6,
+	}}, nil)
+	// A commit has 2 PUTs, 5 GETs and 10 kB, and a read 0.5 GETs and 2 kB.
+	if r.USDPerMillionCommits != 12.13 || r.USDPerMillionReads != 0.226 || r.USDPerMonth != 235509 {
+		t.Errorf("commits=$%g reads=$%g month=$%g, expected 12.13, 0.226 and 235509", r.USDPerMillionCommits, r.USDPerMillionReads, r.USDPerMonth)
+	}
+}
