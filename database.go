@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -17,10 +18,7 @@ func (db *DB) getEngine() *engine.Engine { return (*engine.Engine)(db) }
 // OpenDatabase opens the database in store, and creates it if there is none. It
 // returns ErrUnsafeStore if the store ignores conditional writes.
 func OpenDatabase(ctx context.Context, store objectstore.Store, options ...Option) (*DB, error) {
-	if store == nil {
-		return nil, fmt.Errorf("%w: store is nil", ErrInvalidArgument)
-	}
-	settings, err := newConfig(options)
+	settings, err := config.BuildConfig(options)
 	if err != nil {
 		return nil, err
 	}

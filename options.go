@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -78,27 +77,6 @@ func WithMeterProvider(provider metric.MeterProvider) Option {
 // WithTracerProvider sets the source of spans. The default is the global provider.
 func WithTracerProvider(provider trace.TracerProvider) Option {
 	return func(c *config.Config) { c.TracerProvider = provider }
-}
-
-func newConfig(options []Option) (*config.Config, error) {
-	c := config.NewConfig()
-	for _, option := range options {
-		option(c)
-	}
-	switch {
-	case c.CacheSize < 0:
-		return nil, fmt.Errorf("%w: cache size %d is negative", ErrInvalidArgument, c.CacheSize)
-	case c.OperationTimeout <= 0 || c.PollInterval <= 0:
-		return nil, fmt.Errorf("%w: operation timeout %v and poll interval %v must be positive", ErrInvalidArgument, c.OperationTimeout, c.PollInterval)
-	case c.Logger == nil || c.MeterProvider == nil || c.TracerProvider == nil:
-		return nil, fmt.Errorf("%w: the logger, meter provider and tracer provider must not be nil", ErrInvalidArgument)
-	}
-	for id, function := range c.MergeFunctions {
-		if id.Name == "" || function == nil {
-			return nil, fmt.Errorf("%w: merge function %q version %d needs a name and a function", ErrInvalidArgument, id.Name, id.Version)
-		}
-	}
-	return c, nil
 }
 
 // ReadOption selects the state that a read sees. Without one, it sees every

@@ -217,9 +217,9 @@ func createDatabase(ctx context.Context, client *storeio.Client, names storeio.N
 
 // useClient calls work with a client of store, and closes the client.
 func useClient(ctx context.Context, store objectstore.Store, options []ledger.Option, work func(*storeio.Client) error) error {
-	settings := config.NewConfig()
-	for _, option := range options {
-		option(settings)
+	settings, err := config.BuildConfig(options)
+	if err != nil {
+		return err
 	}
 	client, err := storeio.NewClient(store, settings)
 	if err != nil {

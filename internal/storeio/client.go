@@ -4,6 +4,7 @@ package storeio
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -37,6 +39,9 @@ type Client struct {
 
 // NewClient returns a Client. The caller must call Close.
 func NewClient(store objectstore.Store, settings *config.Config) (*Client, error) {
+	if store == nil {
+		return nil, fmt.Errorf("%w: store is nil", failure.ErrInvalidArgument)
+	}
 	recorder, err := telemetry.NewRecorder(settings)
 	if err != nil {
 		return nil, err
