@@ -114,7 +114,7 @@ func (j *importJob) loadDatabase(ctx context.Context, client *storeio.Client) er
 	if err != nil {
 		return err
 	}
-	if err = createDatabase(ctx, client, names, starts, isStored); errors.Is(err, ledger.ErrKeyExists) {
+	if err = directory.CreateDatabase(ctx, client, names.ID, starts, isStored); errors.Is(err, ledger.ErrKeyExists) {
 		err = fmt.Errorf("%w: a database was created during the import; repeat it to import into that database", ledger.ErrRetryable)
 	}
 	return err

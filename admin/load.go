@@ -9,7 +9,6 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -181,7 +180,7 @@ func (p *LoadPlan) CreateDatabase(ctx context.Context, store objectstore.Store, 
 				return fmt.Errorf("%w: partition %d is not loaded", ledger.ErrInvalidArgument, index)
 			}
 		}
-		return createDatabase(ctx, client, names, append(starts, keyrange.TableNamespace), isStored)
+		return directory.CreateDatabase(ctx, client, names.ID, append(starts, keyrange.TableNamespace), isStored)
 	})
 }
 
@@ -193,26 +192,6 @@ func getStatusStarts(count int) []string {
 		starts = append(starts, string(binary.BigEndian.AppendUint32([]byte(keyrange.StatusNamespace), position)[:4]))
 	}
 	return slices.DeleteFunc(starts, func(start string) bool { return !head.IsValidSeparator(start) })
-}
-
-// createDatabase creates an empty head for each of starts whose name is not in
-// isStored, and then the directory and the descriptor.
-func createDatabase(ctx context.Context, client *storeio.Client, names storeio.Names, starts []string, isStored map[string]bool) error {
-	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
-		name := names.GetHeadName(head.GetID(starts[index]))
-		if isStored[name] {
-			return nil
-		}
-		keys := keyrange.Range{Start: starts[index]}
-		if index+1 < len(starts) {
-			keys.End = starts[index+1]
-		}
-		return client.CreateObject(ctx, name, head.EncodeHead(head.NewHead(keys)))
-	})
-	if err != nil {
-		return err
-	}
-	return directory.CreateDatabase(ctx, client, names.ID, starts)
 }
 
 // useClient calls work with a client of store, and closes the client.

@@ -105,7 +105,7 @@ func runDeployment(t *testing.T, orgCount int, test func(t *testing.T, d deploym
 			}
 			requireSuccess(t, client.CreateObject(t.Context(), names.GetHeadName(head.GetID(start)), head.EncodeHead(initial)))
 		}
-		requireSuccess(t, errors.Join(directory.CreateDatabase(t.Context(), client, names.ID, starts), client.Close(t.Context())))
+		requireSuccess(t, errors.Join(directory.CreateDatabase(t.Context(), client, names.ID, starts, nil), client.Close(t.Context())))
 		test(t, d)
 	})
 }

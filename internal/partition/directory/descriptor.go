@@ -108,23 +108,35 @@ func createEmptyDatabase(ctx context.Context, client *storeio.Client) (listing, 
 	var id storeio.DatabaseID
 	client.Settings.FillRandom(id[:])
 	starts := []string{"", keyrange.StatusNamespace, keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
-	err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
-		keys := keyrange.Range{Start: starts[index]}
-		if index+1 < len(starts) {
-			keys.End = starts[index+1]
-		}
-		return client.CreateObject(ctx, storeio.NewNames(id).GetHeadName(head.GetID(keys.Start)), head.EncodeHead(head.NewHead(keys)))
-	})
-	if err != nil {
+	if err := createEmptyHeads(ctx, client, id, starts, nil); err != nil {
 		return listing{}, err
 	}
 	return createDescriptor(ctx, client, id, starts)
 }
 
-// CreateDatabase makes a database visible whose heads, with the ascending start
-// keys starts, all exist. starts[0] is "". It returns ErrKeyExists if the store
-// holds another database.
-func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string) error {
+// createEmptyHeads creates the head of each of starts whose object name is not in isStored.
+func createEmptyHeads(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string, isStored map[string]bool) error {
+	names := storeio.NewNames(id)
+	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+		name := names.GetHeadName(head.GetID(starts[index]))
+		if isStored[name] {
+			return nil
+		}
+		keys := keyrange.Range{Start: starts[index]}
+		if index+1 < len(starts) {
+			keys.End = starts[index+1]
+		}
+		return client.CreateObject(ctx, name, head.EncodeHead(head.NewHead(keys)))
+	})
+}
+
+// CreateDatabase makes a database visible whose heads have the ascending start keys
+// starts. starts[0] is "". It first creates an empty head for each whose object name is
+// not in isStored. It returns ErrKeyExists if the store holds another database.
+func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.DatabaseID, starts []string, isStored map[string]bool) error {
+	if err := createEmptyHeads(ctx, client, id, starts, isStored); err != nil {
+		return err
+	}
 	descriptor, err := createDescriptor(ctx, client, id, starts)
 	if err == nil && descriptor.databaseID != id {
 		err = fmt.Errorf("%w: the store already holds a database", failure.ErrKeyExists)
