@@ -39,8 +39,8 @@ const AppendSuffixSize = head.AppendSuffixSize
 const defaultPageSize = 100
 
 // Timestamp orders the versions of a key, and transactions that conflict. It
-// counts microseconds since the Unix epoch. It runs ahead of a wall clock that is
-// behind, and by about 3 s after a write to a key that many transactions read.
+// counts microseconds since the Unix epoch. A commit that begins after another was
+// acknowledged has the higher one: in one instance, and across instances whose clocks agree.
 type Timestamp uint64
 
 // GetTime returns the approximate wall time of t.

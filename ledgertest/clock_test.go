@@ -18,3 +18,18 @@ func TestSetClockOffsetShiftsCommitTimestamps(t *testing.T) {
 		}
 	})
 }
+
+func TestStoreTimeCorrectsWrongWallClock(t *testing.T) {
+	for offset, expectedLead := range map[time.Duration]time.Duration{50000 * time.Hour: 0, time.Minute: 0, -time.Minute: 0, time.Second: time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			database := ledgertest.NewDatabase(t)
+			database.EnableStoreTime()
+			instance := database.OpenInstance()
+			instance.SetClockOffset(offset)
+			commit, err := addCharge(t.Context(), instance.DB)
+			if lead := time.Until(commit.Timestamp.GetTime()); err != nil || lead.Round(time.Second) != expectedLead {
+				t.Errorf("offset=%v: lead=%v err=%v, expected %v", offset, lead, err, expectedLead)
+			}
+		})
+	}
+}

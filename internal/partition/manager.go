@@ -70,6 +70,8 @@ type Manager struct {
 	reads    readSample
 	merges   merges
 
+	observed observedClocks
+
 	mutex       sync.Mutex
 	views       *cache[string, *View]
 	fetches     map[string]*headFetches
@@ -158,6 +160,7 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
 	m.Store.ObserveHintMicros(decoded.GetLatestHintTime())
+	m.observed.observeHead(decoded)
 	return &View{Head: decoded, ETag: object.ETag, memorySize: memorySize}, nil
 }
 

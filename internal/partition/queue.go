@@ -188,6 +188,7 @@ func (q *queue) writeBatch(ctx context.Context, view *View, tickets []*ticket) e
 	if next.Load.Group != 0 {
 		q.combiner.AssignGroup(next)
 	}
+	next.MaxWallTime = max(next.MaxWallTime, q.GetMaxWallMicros())
 	next.AdvanceWatermark(q.Settings, wallTime)
 	isClaimed := next.ClaimMaintenance(q.Settings, wallTime)
 	if len(applied) == 0 && !isClaimed {

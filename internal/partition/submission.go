@@ -156,25 +156,6 @@ func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.R
 	return submission.WaitForOutcome(ctx)
 }
 
-// AdvanceClock returns a view of key's head whose clock is at least timestamp.
-func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
-	if view.Clock < timestamp {
-		// A cached revision is often behind a clock that needs no PUT.
-		current, err := m.LoadHead(ctx, key, Freshness{MaxAge: m.Store.ScaleDelay(maxWriteBaseAge)})
-		if err != nil {
-			return nil, err
-		}
-		view = current
-	}
-	if view.Clock >= timestamp {
-		return view, nil
-	}
-	// Advancing to the wall time serves the readers that follow, too.
-	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: view.GetClockTarget(m.Settings.GetWallMicros())}
-	result, err := m.SubmitRequest(ctx, view, request)
-	return result.View, err
-}
-
 var errNodeNotCached = errors.New("node is not cached")
 
 // offlineSource is the tree.Source of ApplyRequest. It lists the nodes that it lacks.

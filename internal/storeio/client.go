@@ -31,13 +31,16 @@ type Client struct {
 	refusals                  refusalShare
 	congestion                congestionTable
 	hintClock                 hintClock
-	lastFailure               atomic.Pointer[transientFailure]
+	// getLocalTime is the wall clock without its correction.
+	getLocalTime func() time.Time
+	lastFailure  atomic.Pointer[transientFailure]
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
 	probes       singleflight.Group
 }
 
-// NewClient returns a Client. The caller must call Close.
+// NewClient returns a Client, and makes the wall clock of settings follow the time of store.
+// The caller must call Close.
 func NewClient(store objectstore.Store, settings *config.Config) (*Client, error) {
 	if store == nil {
 		return nil, fmt.Errorf("%w: store is nil", failure.ErrInvalidArgument)
@@ -46,10 +49,12 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	return &Client{
+	client := &Client{
 		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder}, store: store, startedAt: time.Now(),
 		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}},
-	}, nil
+	}
+	client.installClockCorrection()
+	return client, nil
 }
 
 // GetUptime returns the time since NewClient, by the monotonic clock.

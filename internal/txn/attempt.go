@@ -53,6 +53,8 @@ type attempt struct {
 	status head.Status
 	// isInDoubt means that the Commit was sent and its outcome is unknown.
 	isInDoubt bool
+	// maxWallTime is the highest known wall time at the start of the flip, or else of the attempt.
+	maxWallTime uint64
 
 	mutex sync.Mutex
 	// prewritten has every part that may hold an intent.
@@ -66,6 +68,7 @@ func (c *call) newAttempt() *attempt {
 	expiry := min(c.store.ScaleDelay(c.expiry), max(maxExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
+	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
 	c.Settings.FillRandom(a.owner.ID[:])
 	return a
 }

@@ -3,7 +3,6 @@ package txn
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -11,13 +10,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-)
-
-// The clock of a head that is read without locks is kept between these times
-// ahead of the wall clock, so that commits fit below it without a PUT there.
-const (
-	minClockLead = uint64(time.Second / time.Microsecond)
-	maxClockLead = 3 * minClockLead
 )
 
 // maxYieldingFailures is the count of failed attempts after which a transaction queues for its locks at once.
@@ -130,7 +122,6 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	}
 	for _, p := range shared {
 		a.owner.UnlockedReads = append(a.owner.UnlockedReads, p.reads...)
-		a.startExtendingClock(p.view)
 	}
 	if len(shared) == 0 && a.canRepair(t, all, parts) {
 		a.repair = &repair{fences: a.call.fences}
@@ -187,7 +178,7 @@ func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*
 			return err
 		}
 	}
-	request.Timestamp = a.Settings.GetWallMicros()
+	request.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
 	withdraw := func() {}
 	defer func() { withdraw() }()
 	return a.flipStatus(ctx, request, func() { withdraw = a.call.passTurn(t, a.owner.ID) })
@@ -216,64 +207,4 @@ func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, sta
 		return err
 	})
 	return request, err
-}
-
-// validateUnlockedReads checks the unlocked reads, now that every write is an
-// intent. It bounds the commit timestamp so that the attempt follows the versions
-// that it read and precedes every later write to them.
-func (a *attempt) validateUnlockedReads(ctx context.Context, commit *head.Request) error {
-	a.Telemetry.CountEvent(telemetry.CommitUnlockedRead)
-	a.partitions.PrepareWrite(a.statusView, true)
-	for freshness, isRepeated := a.partitions.RequireFresh(), false; ; isRepeated = true {
-		views, isValid, err := a.resolver.ValidateUnlockedReads(ctx, &a.owner, freshness)
-		if err != nil {
-			return err
-		}
-		if !isValid {
-			return &retryError{cause: telemetry.RetryStaleRead}
-		}
-		commit.MinTimestamp, commit.MaxTimestamp = max(commit.MinTimestamp, a.statusView.Clock+1), head.MaxTimestamp
-		for index, view := range views {
-			// A version that was read may still be an intent, above the head's clock.
-			newest, err := a.reader.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: a.owner.UnlockedReads[index].Keys, View: view})
-			if err != nil {
-				return err
-			}
-			commit.MinTimestamp, commit.MaxTimestamp = max(commit.MinTimestamp, newest+1), min(commit.MaxTimestamp, view.Clock)
-		}
-		// Other commits raise the status object's clock before the flip arrives.
-		required := max(commit.MinTimestamp+minClockLead/100, a.Settings.GetWallMicros()+minClockLead/2)
-		if commit.MaxTimestamp >= required {
-			return nil
-		}
-		err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
-			_, err := a.partitions.SubmitRequest(ctx, views[index], a.newClockExtension(a.owner.UnlockedReads[index].Keys.Start, required))
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		if isRepeated {
-			// After an eviction the cache can be behind the head's queue, which then confirms the clock without I/O.
-			freshness = a.partitions.RequireFresh()
-		}
-	}
-}
-
-func (a *attempt) newClockExtension(key string, required uint64) *head.Request {
-	target := max(required+minClockLead/10, a.Settings.GetWallMicros()+maxClockLead)
-	return &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: required, Timestamp: target}
-}
-
-// startExtendingClock keeps a shared head's clock ahead, off the critical path.
-// The probability rises steeply as the lead runs out, so that few of many transactions do it.
-func (a *attempt) startExtendingClock(view *partition.View) {
-	wallTime := a.Settings.GetWallMicros()
-	urgency := float64(int64(wallTime+2*minClockLead-view.Clock)) / float64(minClockLead)
-	if urgency > 0 && a.Settings.GetRandomFraction() < urgency*urgency*urgency*urgency/4 {
-		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			// validateUnlockedReads extends the clock itself if this fails.
-			_, _ = a.partitions.SubmitRequest(ctx, view, a.newClockExtension(view.Keys.Start, wallTime+2*minClockLead))
-		})
-	}
 }

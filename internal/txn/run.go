@@ -7,6 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
@@ -22,13 +25,18 @@ import (
 // maxRunningCount is the count of concurrent transactions past which an instance refuses more.
 const maxRunningCount = 4096
 
-// dependencies is the layers below the write path.
+// dependencies is the layers below the write path, and the state that all calls share.
 type dependencies struct {
 	instance.Services
 	store      *storeio.Client
 	partitions *partition.Manager
 	resolver   *conflict.Resolver
 	reader     read.Reader
+
+	// maxAcknowledged is the highest commit timestamp that the instance has reported to a caller.
+	maxAcknowledged atomicmax.Uint64
+	// sharedReadTimes has the time of the last unlocked read, by the head's start key.
+	sharedReadTimes *lru.Cache[string, time.Time]
 }
 
 // Runner is one instance's write path.
@@ -40,7 +48,8 @@ type Runner struct {
 
 // NewRunner returns a Runner.
 func NewRunner(resolver *conflict.Resolver) *Runner {
-	layers := &dependencies{resolver.Services, resolver.Store, resolver.Partitions, resolver, read.NewReader(resolver)}
+	layers := &dependencies{Services: resolver.Services, store: resolver.Store, partitions: resolver.Partitions, resolver: resolver, reader: read.NewReader(resolver)}
+	layers.sharedReadTimes, _ = lru.New[string, time.Time](sharedReadCacheSize) // Fails only for a size below 1.
 	return &Runner{dependencies: layers, chains: &chains{byKey: map[string]*chain{}}}
 }
 
@@ -87,7 +96,11 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run 
 	}
 	defer c.leaveChain()
 	for {
-		commit, runDuration, err := c.runAttempt(ctx, run)
+		a := c.newAttempt()
+		commit, runDuration, err := c.runAttempt(ctx, a, run)
+		if err == nil {
+			return a.acknowledgeCommit(ctx, commit)
+		}
 		var retry *retryError
 		if !errors.As(err, &retry) {
 			return commit, err
@@ -99,8 +112,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run 
 }
 
 // runAttempt also returns the time that run spent outside reads.
-func (c *call) runAttempt(ctx context.Context, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
-	a := c.newAttempt()
+func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
 	defer a.finishAttempt() // Also after a panic in run.
 	defer c.releaseTurn()
 	defer func() { c.wasRepairable = a.repair != nil }()

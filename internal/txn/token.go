@@ -59,5 +59,8 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 	if status.State != head.StateCommitted {
 		return commit, false, nil
 	}
+	if err := r.waitToAcknowledge(ctx, status.Timestamp, r.partitions.GetMaxWallMicros()); err != nil {
+		return commit, false, &UnknownOutcomeError{Token: token, Err: err}
+	}
 	return Commit{Timestamp: status.Timestamp, Transaction: attempt.ID}, true, nil
 }

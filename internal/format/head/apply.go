@@ -79,7 +79,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	if outcome = h.FindOutcome(r); outcome.Code != CodeNotApplied {
 		return outcome, false
 	}
-	outcome.Code = CodeDone
+	outcome.Code, h.MaxWallTime = CodeDone, max(h.MaxWallTime, r.Timestamp)
 	switch r.Kind {
 	case KindPrewrite:
 		outcome = h.applyPrewrite(ctx, r, environment)
@@ -94,7 +94,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	case KindResolve:
 		h.resolveIntent(r.Status)
 	case KindAdvanceClock:
-		h.Clock = max(r.MinTimestamp, r.Timestamp)
+		h.Clock = max(r.MinTimestamp, r.Timestamp, r.MaxTimestamp)
 		if h.Load.IsShared() {
 			h.Load.addSharedScore(1)
 		}
@@ -153,7 +153,7 @@ func (h *Head) applyCommit(ctx context.Context, r *Request, environment *Environ
 		h.addVersions(writes, outcome.Status)
 		if h.Load.IsShared() {
 			// Transactions that read this version without a lock must fit between it and the clock.
-			h.Clock += sharedClockHeadroom
+			h.Clock += SharedClockHeadroom
 		}
 	}
 	h.finishAttempt(outcome.Status)

@@ -29,6 +29,7 @@ func EncodeHead(h *Head) []byte {
 	for _, number := range h.getNumbers() {
 		e.PutUint(*number)
 	}
+	e.PutDelta(h.MaxWallTime, h.Clock)
 	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
 		e.PutString(link.Start)
 		e.PutString(link.InitialState)
@@ -71,6 +72,9 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
 	for _, number := range h.getNumbers() {
 		*number = d.GetUint()
+	}
+	if h.MaxWallTime = h.MaxCommitTimestamp; d.GetVersion() >= 2 {
+		h.MaxWallTime = d.GetDelta(h.Clock)
 	}
 	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
 	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {

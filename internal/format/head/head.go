@@ -44,6 +44,9 @@ type Head struct {
 	Revision, LowWatermark    uint64
 	Clock, MaxCommitTimestamp uint64
 	Checkpoints               []Checkpoint
+	// MaxWallTime is the highest reading of any wall clock that the head's writers knew. A commit
+	// timestamp above it follows a timestamp reservation, and not a wall clock that is ahead.
+	MaxWallTime uint64
 
 	Intents  []Intent
 	Results  []Result

@@ -33,16 +33,18 @@ type Load struct {
 const (
 	microsPerSecond = float64(time.Second / time.Microsecond)
 
-	maxInterval         = uint64(10 * microsPerSecond)
-	intervalSmoothing   = 8
-	conflictMemory      = 96
-	combineConflicts    = 3
-	claimTimeout        = uint64(2 * microsPerSecond)
-	maxClaimDoublings   = 4
-	sharedThreshold     = 16
-	maxSharedScore      = 48
-	sharedWritePenalty  = 4
-	sharedClockHeadroom = uint64(0.1 * microsPerSecond)
+	maxInterval        = uint64(10 * microsPerSecond)
+	intervalSmoothing  = 8
+	conflictMemory     = 96
+	combineConflicts   = 3
+	claimTimeout       = uint64(2 * microsPerSecond)
+	maxClaimDoublings  = 4
+	sharedThreshold    = 16
+	maxSharedScore     = 48
+	sharedWritePenalty = 4
+
+	// SharedClockHeadroom is the count of timestamps that a shared head reserves above a new version.
+	SharedClockHeadroom = 5000
 )
 
 // GetRate returns the write requests per second.

@@ -36,23 +36,11 @@ func (h *Head) CanFreeze() bool {
 	return h.IsActive() && len(h.Keys.Start) > len(keyrange.UserNamespace) && len(h.Intents) == 0 && len(h.GetUncreatedLinks()) == 0
 }
 
-// emptiedClockLead is how far the clock of an emptied head runs ahead, so that the timestamp
-// snapshots that pass it seldom need a PUT. That would delay an Absorb, or have to wait for one.
-const emptiedClockLead = uint64(microsPerSecond)
-
-// GetClockTarget returns the timestamp to which a reader should advance the clock of h.
-func (h *Head) GetClockTarget(wallTime uint64) uint64 {
-	if h.HasAbsorbed && len(h.Live)+len(h.LiveRoot)+len(h.Intents) == 0 {
-		return wallTime + emptiedClockLead
-	}
-	return wallTime
-}
-
 // NewFreeze returns the request that freezes h, unless that has had a later commit.
 func (h *Head) NewFreeze(wallTime uint64) *Request {
 	return &Request{
 		Kind: KindFreeze, RoutingKey: h.Keys.Start, Edit: &Edit{Head: GetID(h.Keys.Start)},
-		Timestamp: wallTime + emptiedClockLead, MaxTimestamp: h.MaxCommitTimestamp,
+		Timestamp: wallTime, MaxTimestamp: h.MaxCommitTimestamp,
 	}
 }
 

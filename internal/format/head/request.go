@@ -22,7 +22,7 @@ const (
 	KindHold
 	// KindResolve applies the final Status to its attempt's intent.
 	KindResolve
-	// KindAdvanceClock raises the clock to Timestamp, unless it is at MinTimestamp already.
+	// KindAdvanceClock raises the clock to the highest of the three timestamps, unless it is at MinTimestamp already.
 	KindAdvanceClock
 	// KindRaiseFence raises Fences.
 	KindRaiseFence
@@ -62,8 +62,8 @@ type Request struct {
 	// its prefixes that had committed when its call began.
 	IsAppendOrdered bool
 
-	// A Commit picks the first timestamp at or after Timestamp that is above the
-	// clock and within [MinTimestamp, MaxTimestamp].
+	// Timestamp is the sender's wall time. A Commit picks the first timestamp at or after
+	// it that is above the clock and within [MinTimestamp, MaxTimestamp].
 	Timestamp, MinTimestamp, MaxTimestamp uint64
 
 	// Prerequisite, if its RequestID is set, is the attempt's only Prewrite. Such a

@@ -80,3 +80,8 @@ func (s *meteredStore) getCounts() storecluster.RequestCounts {
 		BytesIn: s.bytesIn.Load(), BytesOut: s.bytesOut.Load(),
 	}
 }
+
+// GetTimeBounds implements objectstore.Clock.
+func (s *meteredStore) GetTimeBounds() (bounds objectstore.TimeBounds, isKnown bool) {
+	return objectstore.GetTimeBounds(s.inner)
+}

@@ -3,7 +3,7 @@ package mutation
 // libraryMutations break the optimizations, and the other checks that a promise depends on.
 var libraryMutations = []Mutation{
 	{"unlocked-read-skips-validation", scenarios, "TestUnlockedReadIsValidatedAfterPrewrites", []Edit{
-		{"internal/txn/commit.go", `if !isValid {`, `if !isValid && false {`},
+		{"internal/txn/unlocked.go", `if !isValid {`, `if !isValid && false {`},
 	}},
 	{"unlocked-read-ignores-intents", scenarios, "TestUnlockedReadIsInvalidatedByIntent", []Edit{
 		{"internal/conflict/status.go", `return in.HasWriteIn(read.Keys) &&`, `return false &&`},
@@ -18,10 +18,10 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/apply.go", `&& timestamp > r.MaxTimestamp`, `&& false`},
 	}},
 	{"unlocked-read-has-no-lower-bound", scenarios, "TestUnlockedReaderCommitsAboveVersionThatItRead", []Edit{
-		{"internal/txn/commit.go", `newest+1`, `min(newest, 0)`},
+		{"internal/txn/unlocked.go", `newest+1`, `min(newest, 0)`},
 	}},
 	{"lower-bound-ignores-intent", scenarios, "TestUnlockedReaderCommitsAboveIntentThatItRead", []Edit{
-		{"internal/txn/commit.go", `newest+1`, `min(newest, view.MaxCommitTimestamp)+1`},
+		{"internal/txn/unlocked.go", `newest+1`, `min(newest, view.MaxCommitTimestamp)+1`},
 	}},
 	{"stack-on-other-unlocked-reads", scenarios, "TestWriteDoesNotStackOnAttemptWithOtherUnlockedReads", []Edit{
 		{"internal/format/head/intent.go", `return first.Keys == second.Keys`, `return true`},

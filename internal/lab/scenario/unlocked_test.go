@@ -25,6 +25,12 @@ func (c *cluster) markShared(key string) {
 	c.editHead(key, func(h *head.Head) { h.Load.SharedScore = 48 })
 }
 
+// extendReservation lets an attempt that reads key without a lock commit after a long pause.
+func (c *cluster) extendReservation(key string) {
+	c.t.Helper()
+	c.editHead(key, func(h *head.Head) { h.Clock = uint64(getTimestampAfter(time.Minute)) })
+}
+
 // runWithSharedKey is runInBothPlacements in which c=old is read without locks.
 func runWithSharedKey(t *testing.T, script func(c *cluster)) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
@@ -80,6 +86,7 @@ func TestUnlockedReadsAllowNoWriteSkew(t *testing.T) {
 // that write and does not see the copy must keep it from committing.
 func TestReaderAbortsAttemptWhoseUnlockedReadChanged(t *testing.T) {
 	runWithSharedKey(t, func(c *cluster) {
+		c.extendReservation("c")
 		writer := c.openInstance(withLongExpiry)
 		paused := writer.pauseBeforeFlip(copyValue("c", "a"))
 		writer.requireEvent("attempts:unlocked_read")
@@ -152,6 +159,7 @@ func TestWriteDoesNotStackOnAttemptWithOtherUnlockedReads(t *testing.T) {
 		c.operator.commitValues("c=old")
 		c.markShared("b")
 		c.markShared("c")
+		c.extendReservation("c")
 		first := c.openInstance().pauseBeforeFlip(copyValue("c", "a"))
 		c.operator.commitValues("c=new")
 		c.openInstance().commitTransaction(joinClosures(copyValue("b"), putValues("a=second")))
@@ -165,6 +173,7 @@ func TestWriteDoesNotStackOnAttemptWithOtherUnlockedReads(t *testing.T) {
 func TestHistoryIncludesVersionStackedAfterItsHeadWasRead(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.markShared("c")
+		c.extendReservation("c")
 		first := c.openInstance(withLongExpiry).pauseBeforeFlip(joinClosures(copyValue("c"), putValues("a=first")))
 		reader := c.openInstance()
 		validation := reader.HoldRequests(c.matchHead(scenario.MethodGet, "c"))

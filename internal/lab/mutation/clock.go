@@ -1,0 +1,35 @@
+package mutation
+
+// clockMutations break the agreement of timestamp order with real time.
+var clockMutations = []Mutation{
+	{"clock-skip-commit-wait", scenarios, "TestWriteAfterUnlockedReadPrecedesLaterCommit", []Edit{
+		{"internal/txn/commitwait.go", `if isAhead && `, `if isAhead && false && `},
+	}},
+	{"clock-replay-skips-commit-wait", scenarios, "TestReplayedCommitPrecedesLaterCommit", []Edit{
+		{"internal/txn/commitwait.go", `if commit.IsReplay {`, `if false {`},
+	}},
+	{"clock-token-skips-commit-wait", scenarios, "TestTimeoutDuringCommitWaitGivesTokenThatPrecedesLaterCommit", []Edit{
+		{"internal/txn/token.go", `waitToAcknowledge(ctx, status.Timestamp,`, `waitToAcknowledge(ctx, 0,`},
+	}},
+	{"clock-ignores-own-acknowledgements", scenarios, "TestInstanceOrdersItsCommitsWhenOnePartitionIsAhead", []Edit{
+		{"internal/txn/commitwait.go", `d.maxAcknowledged.RaiseValue(timestamp)`, ``},
+	}},
+	{"clock-waits-for-other-wall-clocks", scenarios, "TestWallClockAheadDelaysNoCommit", []Edit{
+		{"internal/partition/clock.go", `o.wallTime.RaiseValue(h.MaxWallTime)`, ``},
+	}},
+	{"clock-leads-after-freeze", scenarios, "TestMergeLeavesNoClockAheadOfRealTime", []Edit{
+		{"internal/format/head/merge.go", `Timestamp: wallTime,`, `Timestamp: wallTime + 1e6,`},
+	}},
+	{"clock-follows-future-read", scenarios, "TestFutureReadMovesNoLaterTimestamp", []Edit{
+		{"internal/partition/clock.go", `if err != nil || m.isTimestampReached(timestamp) {`, `if true {`},
+	}},
+	{"clock-follows-near-future-read", scenarios, "TestFutureReadMovesNoLaterTimestamp", []Edit{
+		{"internal/partition/clock.go", `return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)`, `return nil`},
+	}},
+	{"clock-refuses-commit-timestamp", scenarios, "TestReadAcceptsFutureTimestampOfCommitInAnotherPartition", []Edit{
+		{"internal/partition/clock.go", `maxClockSampleCount = 64`, `maxClockSampleCount = 1`},
+	}},
+	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
+		{"internal/storeio/wallclock.go", `if !isKnown || `, `if true || !isKnown || `},
+	}},
+}

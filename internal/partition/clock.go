@@ -1,0 +1,114 @@
+package partition
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+const (
+	// MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
+	// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
+	MaxClockLead = uint64(2 * time.Second / time.Microsecond)
+	// maxClockSampleCount is the count of heads per namespace that sampleClocks reads.
+	maxClockSampleCount = 64
+)
+
+// observedClocks has the maxima over all heads that the instance has decoded.
+type observedClocks struct{ clock, wallTime atomicmax.Uint64 }
+
+func (o *observedClocks) observeHead(h *head.Head) {
+	o.clock.RaiseValue(h.Clock)
+	o.wallTime.RaiseValue(h.MaxWallTime)
+}
+
+// GetMaxWallMicros returns the highest known reading of any instance's wall clock. It is
+// not extrapolated, so a wrong clock stops affecting it once the real time has passed that reading.
+func (m *Manager) GetMaxWallMicros() uint64 {
+	return max(m.Settings.GetWallMicros(), m.observed.wallTime.GetValue())
+}
+
+// AdvanceClock returns a view of key's head whose clock is at least timestamp. It
+// waits for a timestamp in the near future, and returns ErrInvalidArgument for a later one.
+func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
+	if view.Clock < timestamp {
+		// A cached revision is often behind a clock that needs no PUT.
+		freshness := Freshness{MaxAge: m.Store.ScaleDelay(maxWriteBaseAge)}
+		if !m.isTimestampReached(timestamp) {
+			freshness = m.RequireFresh()
+		}
+		current, err := m.LoadHead(ctx, key, freshness)
+		if err != nil {
+			return nil, err
+		}
+		view = current
+	}
+	if view.Clock >= timestamp {
+		return view, nil
+	}
+	if err := m.waitUntilReached(ctx, timestamp); err != nil {
+		return nil, err
+	}
+	// Advancing to the wall time serves the readers that follow, too.
+	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
+	result, err := m.SubmitRequest(ctx, view, request)
+	return result.View, err
+}
+
+// isTimestampReached reports whether the wall clock, or the clock of any head, is known to be at or above timestamp.
+func (m *Manager) isTimestampReached(timestamp uint64) bool {
+	reached := max(m.GetMaxWallMicros(), m.observed.clock.GetValue()+1)
+	if reached > m.Settings.GetWallMicros()+MaxClockLead {
+		reached += MaxClockLead // The database is ahead, and may have later commits in other heads.
+	}
+	return timestamp <= reached
+}
+
+// waitUntilReached keeps a read from moving the timestamps of later commits into the future.
+func (m *Manager) waitUntilReached(ctx context.Context, timestamp uint64) error {
+	wallTime := m.Settings.GetWallMicros()
+	if timestamp <= wallTime || m.isTimestampReached(timestamp) {
+		return nil
+	}
+	if lead := timestamp - wallTime; lead <= MaxClockLead {
+		return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)
+	}
+	// timestamp may be that of a commit, in a database whose clocks are ahead.
+	namespaces := []string{keyrange.StatusNamespace, keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
+	err := background.RunParallel(ctx, len(namespaces), func(ctx context.Context, index int) error {
+		return m.sampleClocks(ctx, keyrange.ForPrefix(namespaces[index]), timestamp)
+	})
+	if err != nil || m.isTimestampReached(timestamp) {
+		return err
+	}
+	return fmt.Errorf("%w: timestamp %d is in the future: the current time is %d", failure.ErrInvalidArgument, timestamp, wallTime)
+}
+
+// sampleClocks reads the first maxClockSampleCount heads of keys, or stops when one has reached timestamp.
+func (m *Manager) sampleClocks(ctx context.Context, keys keyrange.Range, timestamp uint64) error {
+	freshness := m.RequireFresh()
+	for remainingCount := maxClockSampleCount; remainingCount > 0 && !m.isTimestampReached(timestamp); {
+		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, remainingCount-1))
+		views := make([]*View, len(starts))
+		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
+			views[index], err = m.LoadHead(ctx, starts[index], freshness)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		last := views[len(views)-1]
+		if keys.Start = starts[len(starts)-1]; last.Keys.ContainsRange(keys) {
+			break
+		}
+		keys.Start, remainingCount = last.Keys.End, remainingCount-len(starts)
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package txn
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// A timestamp reservation keeps the clock of a head that is read without locks ahead of the
+// wall clock, so that commits fit below it without a PUT there. A write to that head gets
+// a timestamp above the reservation and waits for it to pass, as do the commits that follow
+// that write. The reservation is therefore short, and one instance renews it.
+const (
+	reservationLead = 600 * time.Millisecond
+	// maxReservationLead, in microseconds, leaves part of the commit wait for head.SharedClockHeadroom and clock offsets.
+	maxReservationLead = partition.MaxClockLead * 3 / 4
+	// reservationIdleTimeout is how long an instance renews after its last unlocked read of the head.
+	reservationIdleTimeout = 2 * time.Second
+	// maxRenewalDuration bounds one renewal task. The next attempt that needs the reservation starts another.
+	maxRenewalDuration  = 10 * time.Minute
+	sharedReadCacheSize = 256
+)
+
+// getReservationLead returns how far a reservation is ahead of the wall clock, in microseconds.
+func (d *dependencies) getReservationLead() uint64 {
+	return min(uint64(d.store.ScaleDelay(reservationLead).Microseconds()), maxReservationLead)
+}
+
+func (d *dependencies) recordSharedReads(views []*partition.View) {
+	for _, view := range views {
+		d.sharedReadTimes.Add(strings.Clone(view.Keys.Start), time.Now())
+	}
+}
+
+func (d *dependencies) hasRecentSharedRead(view *partition.View) bool {
+	readAt, found := d.sharedReadTimes.Peek(view.Keys.Start)
+	return found && time.Since(readAt) < reservationIdleTimeout
+}
+
+// reserveTimestamps raises the clock of key's head to at least required. Of the instances
+// that race to do so, the winner renews the reservation in the background.
+func (d *dependencies) reserveTimestamps(ctx context.Context, view *partition.View, key string, required uint64) error {
+	view, isWinner, err := d.submitReservation(ctx, view, key, required)
+	if isWinner && d.hasRecentSharedRead(view) {
+		d.Tasks.StartTask(maxRenewalDuration, func(ctx context.Context) { d.renewReservation(ctx, view, key) })
+	}
+	return err
+}
+
+// submitReservation reports whether this request set the clock that the returned view has.
+func (d *dependencies) submitReservation(ctx context.Context, view *partition.View, key string, required uint64) (_ *partition.View, isWinner bool, _ error) {
+	wallTime := d.Settings.GetWallMicros()
+	target := max(required+head.SharedClockHeadroom, wallTime+d.getReservationLead())
+	result, err := d.partitions.SubmitRequest(ctx, view, &head.Request{
+		Kind: head.KindAdvanceClock, RoutingKey: key, Timestamp: wallTime, MinTimestamp: required, MaxTimestamp: target,
+	})
+	return result.View, err == nil && result.WasNeeded && result.View.Clock == target, err
+}
+
+// renewReservation returns when the instance no longer reads the head, when another task has
+// renewed the reservation first, or after an error. An attempt then reserves for itself.
+func (d *dependencies) renewReservation(ctx context.Context, view *partition.View, key string) {
+	for isWinner, renewedAt := true, time.Now(); isWinner; {
+		lead := d.getReservationLead()
+		interval := time.Duration(lead/4) * time.Microsecond
+		if background.SleepUnless(ctx, interval-time.Since(renewedAt), d.Tasks.GetDraining()) != nil || d.Tasks.IsDraining() || !d.hasRecentSharedRead(view) {
+			return
+		}
+		renewedAt = time.Now()
+		view, isWinner, _ = d.submitReservation(ctx, view, key, d.Settings.GetWallMicros()+lead*4/5)
+	}
+}
