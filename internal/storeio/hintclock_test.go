@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 func newTestClient(t *testing.T, store objectstore.Store) *Client {
@@ -22,7 +23,7 @@ func newTestClient(t *testing.T, store objectstore.Store) *Client {
 
 func TestHintClockFollowsOnlyPlausibleClocksAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		client := newTestClient(t, nil)
+		client := newTestClient(t, memstore.NewStore())
 		var wallOffset time.Duration
 		client.Settings.GetWallTime = func() time.Time { return time.Now().Add(wallOffset) }
 		for _, step := range []struct{ wallOffset, observedOffset, expectedOffset time.Duration }{

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 type offsetClockStore struct {
@@ -20,7 +21,7 @@ func (s offsetClockStore) GetTimeBounds() (bounds objectstore.TimeBounds, isKnow
 
 func TestConfirmedTimeIsEarlierOfWallClockAndStoreClock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if _, isKnown := newTestClient(t, nil).GetConfirmedTime(); isKnown {
+		if _, isKnown := newTestClient(t, memstore.NewStore()).GetConfirmedTime(); isKnown {
 			t.Error("isKnown=true for a store that reports no time")
 		}
 		for _, offset := range []time.Duration{-time.Hour, time.Hour} {
