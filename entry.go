@@ -96,6 +96,8 @@ func importKey(key string) (string, error) {
 		return "", fmt.Errorf("%w: the key is empty", ErrInvalidArgument)
 	case len(key) > MaxKeySize:
 		return "", fmt.Errorf("%w: the key has %d bytes, the limit is %d", ErrTooLarge, len(key), MaxKeySize)
+	case strings.Contains(key, keyrange.RecordMarker):
+		return "", fmt.Errorf("%w: the key contains %q, which is reserved for idempotency records", ErrInvalidArgument, keyrange.RecordMarker)
 	}
 	return keyrange.UserNamespace + key, nil
 }

@@ -17,6 +17,8 @@ var (
 	ErrKeyExists = failure.ErrKeyExists
 	// ErrConditionFailed means that a compare-and-set, add or merge failed. See ConditionError.
 	ErrConditionFailed = failure.ErrConditionFailed
+	// ErrIdempotencyKeyReused means that a call with the same idempotency key and another WithRequestDigest has committed.
+	ErrIdempotencyKeyReused = failure.ErrIdempotencyKeyReused
 	// ErrRetryable means that contention, overload or the end of the context
 	// stopped the call. It is safe to repeat.
 	ErrRetryable = failure.ErrRetryable

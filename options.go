@@ -8,9 +8,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -103,24 +101,4 @@ func newReadOptions(options []ReadOption) (combined read.Options) {
 		option(&combined)
 	}
 	return combined
-}
-
-// TransactionOption configures one call of DB.RunTransaction.
-type TransactionOption func(*engine.TransactionOptions)
-
-// WithIdempotencyKey makes at most one call with key commit, across all
-// instances. Later calls return its Commit, with IsReplay set. A call that fails
-// does not use up the key.
-func WithIdempotencyKey(key string) TransactionOption {
-	return func(options *engine.TransactionOptions) {
-		options.IdempotencyKey, options.HasIdempotencyKey = key, true
-	}
-}
-
-// WithIdempotencyPrefix stores the idempotency record as the ordinary key prefix +
-// idempotency key. A prefix beside the transaction's other keys saves a partition.
-func WithIdempotencyPrefix(prefix string) TransactionOption {
-	return func(options *engine.TransactionOptions) {
-		options.IdempotencyNamespace, options.IdempotencyPrefix = keyrange.UserNamespace, prefix
-	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -45,38 +44,19 @@ func exportCommit(commit txn.Commit) Commit {
 // Only the last call counts: an earlier one may have read a state that never
 // existed. An error from run is returned once its reads are known to be consistent.
 func (db *DB) RunTransaction(ctx context.Context, run func(tx *Tx) error, options ...TransactionOption) (Commit, error) {
-	recordKey, err := getIdempotencyRecordKey(options)
+	key, err := getIdempotencyKey(options)
 	if err != nil {
 		return Commit{}, err
 	}
 	var commit txn.Commit
 	err = db.getEngine().RunOperation(ctx, "transaction", func(ctx context.Context) (err error) {
-		commit, err = db.getEngine().RunTransaction(ctx, recordKey, func(tx *engine.Tx) error { return run((*Tx)(tx)) })
+		commit, err = db.getEngine().RunIdempotentTransaction(ctx, key, func(tx *engine.Tx) error { return run((*Tx)(tx)) })
 		return err
 	})
 	if err != nil {
 		return Commit{}, exportError(err)
 	}
 	return exportCommit(commit), nil
-}
-
-func getIdempotencyRecordKey(options []TransactionOption) (string, error) {
-	var combined engine.TransactionOptions
-	for _, option := range options {
-		option(&combined)
-	}
-	switch {
-	case !combined.HasIdempotencyKey:
-		return "", nil
-	case combined.IdempotencyKey == "":
-		return "", fmt.Errorf("%w: the idempotency key is empty", ErrInvalidArgument)
-	case combined.IdempotencyPrefix != "":
-		key := combined.IdempotencyPrefix + combined.IdempotencyKey
-		_, err := importKey(key)
-		return combined.IdempotencyNamespace + key, err
-	}
-	digest := sha256.Sum256([]byte(combined.IdempotencyKey))
-	return keyrange.IdempotencyNamespace + string(digest[:]), nil
 }
 
 // ResolveToken returns the outcome of the transaction of an UnknownOutcomeError.

@@ -71,6 +71,9 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 		if err := checkExportTimestamp(job.timestamp); err != nil {
 			return err
 		}
+		if job.legacyImports, err = job.reader.LoadLegacyImports(ctx); err != nil {
+			return err
+		}
 		report.Timestamp = ledger.Timestamp(job.timestamp)
 		if err := encoder.Encode(exportLine{Header: &exportHeader{exportVersion, job.timestamp, options.History}}); err != nil {
 			return err
@@ -101,9 +104,10 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 
 // exportJob reads one snapshot.
 type exportJob struct {
-	reader     read.Reader
-	timestamp  uint64
-	hasHistory bool
+	reader        read.Reader
+	timestamp     uint64
+	hasHistory    bool
+	legacyImports read.LegacyImports
 }
 
 // chunk is consecutive lines of an export.
@@ -195,7 +199,9 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 	var sendErr error
 	addRecord := func(entry tree.Entry) bool {
 		lines.recordCount++
-		if sendErr = encoder.Encode(encodeRecord(entry)); sendErr == nil && lines.Len() >= chunkSize {
+		line := encodeRecord(entry)
+		line.Legacy = j.legacyImports.MayBeRecord(entry)
+		if sendErr = encoder.Encode(line); sendErr == nil && lines.Len() >= chunkSize {
 			sendErr = sendChunk()
 		}
 		return sendErr == nil
@@ -205,7 +211,7 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 		floors, err = j.reader.ScanVersions(ctx, keys, j.timestamp, addRecord)
 		lines.floors = floors // addRecord replaces lines.
 	} else {
-		err = j.reader.ScanEntries(ctx, read.Scan{Keys: keys}, read.Options{AsOf: read.NewSnapshot(j.timestamp)}, addRecord)
+		err = j.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(j.timestamp)}, addRecord)
 	}
 	if err = cmp.Or(err, sendErr); err != nil {
 		return err

@@ -8,11 +8,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-const exportVersion = 1
+const exportVersion = 2
 
 // exportLine is one line of an export: a header, a record, a history floor or a trailer.
 type exportLine struct {
@@ -28,6 +29,8 @@ type exportLine struct {
 	Deleted       bool      `json:"deleted,omitempty"`
 	Timestamp     uint64    `json:"timestamp,omitempty"`
 	TransactionID string    `json:"transaction_id,omitempty"`
+	// Legacy marks a value that may be an idempotency record of storage format 1.
+	Legacy bool `json:"legacy,omitempty"`
 	// Time is ignored. The command line's listings print it beside Timestamp.
 	Time string `json:"time,omitempty"`
 }
@@ -77,6 +80,11 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 		return entry, err
 	}
 	entry = tree.Entry{Key: namespacePrefixes[namespace] + key, Timestamp: line.Timestamp}
+	if _, isRecord := keyrange.FindRecordRange(entry.Key); isRecord {
+		maxKeySize += len(keyrange.RecordMarker)
+	} else if line.Legacy && namespace == NamespaceUser {
+		entry.Flags = tree.FlagLegacyInsert
+	}
 	id, idErr := hex.DecodeString(line.TransactionID)
 	copy(entry.Transaction[:], id)
 	switch {

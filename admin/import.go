@@ -143,7 +143,9 @@ func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error)
 		if j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
 			return nil
 		}
-		tree.PutEntries(&e, []tree.Entry{entry})
+		hashed := entry
+		hashed.Flags &^= tree.FlagLegacyInsert // An import that the first release began has the same digest.
+		tree.PutEntries(&e, []tree.Entry{hashed})
 		hash.Write(e.Bytes)
 		if e.Bytes = e.Bytes[:0]; ctx.Err() != nil {
 			return ctx.Err()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strconv"
 
 	"github.com/nuvola-fleet/ledger"
@@ -40,10 +41,10 @@ type committer struct {
 	storedCount int64
 }
 
-// batch is the records of one transaction. offset counts the records of the earlier batches.
+// batch is the records of one transaction. They are those in [offset, end) of the input, without refusals.
 type batch struct {
-	records []tree.Entry
-	offset  int64
+	records     []tree.Entry
+	offset, end int64
 }
 
 // commitRecords returns the count of records that were committed before the call.
@@ -105,7 +106,8 @@ func (j *importJob) visitBatches(ctx context.Context, unit string, visit func(co
 	var visitErr error
 	visitWindow := func() error {
 		for _, records := range current.rounds {
-			if visitErr = visit(ctx, batch{records, offset}); visitErr != nil {
+			// A refusal concerns calls to another database, and must not replace the record of a commit in this one.
+			if visitErr = visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), txn.IsRefusal), offset, offset + int64(len(records))}); visitErr != nil {
 				return visitErr
 			}
 			offset += int64(len(records))
@@ -156,7 +158,7 @@ func (c *committer) commitBatch(ctx context.Context, b batch) error {
 	}
 	return c.runWithRetries(ctx, func(ctx context.Context) error {
 		var count int64
-		_, err := c.engine.GetRunner().RunTransaction(ctx, "", func(t *txn.Transaction) error {
+		_, err := c.engine.GetRunner().RunTransaction(ctx, nil, func(t *txn.Transaction) error {
 			entries, err := t.GetEntries(ctx, c.progressKey)
 			if err != nil {
 				return err
@@ -164,7 +166,7 @@ func (c *committer) commitBatch(ctx context.Context, b batch) error {
 			if count, err = parseProgress(entries[0]); err != nil || count > b.offset {
 				return err
 			}
-			count = b.offset + int64(len(b.records))
+			count = b.end
 			t.AddWrite(head.Write{Operation: head.OperationPut, Key: c.progressKey, Value: strconv.FormatInt(count, 10)})
 			return c.writeRecords(ctx, t, b.records)
 		})
@@ -182,7 +184,7 @@ func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, record
 		}
 	}
 	for _, entry := range records {
-		write := head.Write{Operation: head.OperationPut, Key: entry.Key, Value: entry.Value}
+		write := head.Write{Operation: head.OperationPut, Key: entry.Key, Value: entry.Value, IsLegacyInsert: entry.Flags&tree.FlagLegacyInsert != 0}
 		if entry.IsTombstone() {
 			write.Operation = head.OperationDelete
 		}

@@ -125,6 +125,9 @@ func addRecord(writer *bulk.Writer, record Record, loadTime uint64) error {
 		return fmt.Errorf("%w: the record has no version", ledger.ErrInvalidArgument)
 	}
 	key, timestamp := keyrange.UserNamespace+record.Key, uint64(0)
+	if _, isRecord := keyrange.FindRecordRange(key); isRecord {
+		return fmt.Errorf("%w: the key is reserved for an idempotency record", ledger.ErrInvalidArgument)
+	}
 	for _, version := range record.Versions {
 		if err := checkSizes(len(record.Key), ledger.MaxKeySize, len(version.Value)); err != nil {
 			return err

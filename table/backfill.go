@@ -142,7 +142,7 @@ func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete
 		if err != nil || !isComplete {
 			return err
 		}
-		_, err = b.engine.RunTransaction(ctx, "", func(tx *engine.Tx) error {
+		_, err = b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
 			tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: b.getCheckpointKey(), Value: string(data)})
 			return nil
 		})
@@ -169,7 +169,7 @@ var errBatchTooLarge = errors.New("the batch has too many entries")
 // indexBatch indexes the records with keys in one transaction, or in halves if their entries are too large.
 func (b backfill) indexBatch(ctx context.Context, keys []string) (duplicates []Duplicate, err error) {
 	err = runStep(ctx, b.engine, func(ctx context.Context) error {
-		_, err := b.engine.RunTransaction(ctx, "", func(tx *engine.Tx) (err error) {
+		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
 			duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys)
 			return err
 		})

@@ -166,7 +166,7 @@ func replaceFencedCatalog(ctx context.Context, e *engine.Engine, version uint64)
 // updateCatalog calls edit in a transaction, and stores the catalog if edit reports a change. It returns the result.
 func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (bool, error)) (*catalog, error) {
 	var c *catalog
-	commit, err := e.RunTransaction(ctx, "", func(tx *engine.Tx) error {
+	commit, err := e.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
 		entries, err := tx.GetTransaction().GetEntries(ctx, catalogKey)
 		if err != nil {
 			return err

@@ -74,6 +74,20 @@ func (o operation) addToTransaction(tx *ledger.Tx) {
 	}
 }
 
+// encodeOperations identifies a transaction however its input was spelled. Idempotency
+// records store a digest of the result, so the encoding must not change.
+func encodeOperations(operations []operation) (encoded []byte) {
+	for _, o := range operations {
+		for _, field := range []string{string(o.kind), o.key, o.value, o.expected} {
+			encoded = fmt.Appendf(encoded, "%d:%s", len(field), field)
+		}
+		if o.kind == operationAdd {
+			encoded = fmt.Appendf(encoded, "%d,%d,%d;", o.delta, o.minimum, o.maximum)
+		}
+	}
+	return encoded
+}
+
 // readOperations reads one transaction. It stops at the first line that is invalid or exceeds a limit.
 func readOperations(input io.Reader) (operations []operation, err error) {
 	size := 0

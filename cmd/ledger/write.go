@@ -21,18 +21,18 @@ const idempotencyFlagName = "idempotency-key"
 func newWriteCommand(command *cobra.Command, getOperations func(command *cobra.Command, operands []string) ([]operation, error)) *cobra.Command {
 	var printsJSON bool
 	var idempotencyKey string
-	command.Flags().StringVar(&idempotencyKey, idempotencyFlagName, "", "commit at most once per `KEY`; a repetition prints the first commit")
+	command.Flags().StringVar(&idempotencyKey, idempotencyFlagName, "", "commit at most once per `KEY`; a repetition prints the first commit, and other operations with that key fail")
 	command.RunE = func(command *cobra.Command, operands []string) error {
-		var options []ledger.TransactionOption
-		if command.Flags().Changed(idempotencyFlagName) {
-			if idempotencyKey == "" {
-				return newUsageError("--%s is empty", idempotencyFlagName)
-			}
-			options = append(options, ledger.WithIdempotencyKey(idempotencyKey))
+		if command.Flags().Changed(idempotencyFlagName) && idempotencyKey == "" {
+			return newUsageError("--%s is empty", idempotencyFlagName)
 		}
 		operations, err := getOperations(command, operands)
 		if err != nil {
 			return err
+		}
+		var options []ledger.TransactionOption
+		if idempotencyKey != "" {
+			options = append(options, ledger.WithIdempotencyKey(idempotencyKey), ledger.WithRequestDigest(encodeOperations(operations)))
 		}
 		return runWithDatabase(command, func(db *ledger.DB) error {
 			commit, err := db.RunTransaction(command.Context(), func(tx *ledger.Tx) error {

@@ -74,14 +74,25 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 type TransactionOptions struct {
 	IdempotencyKey    string
 	HasIdempotencyKey bool
-	// If IdempotencyPrefix is set, the record's key is the namespace, the prefix and the idempotency key.
+	// If IdempotencyPrefix is set, the record's key starts with the namespace and the prefix.
 	IdempotencyNamespace, IdempotencyPrefix string
+	RequestDigest                           string
+}
+
+// RunIdempotentTransaction is RunTransaction that commits at most once per key, unless that is the zero value.
+func (e *Engine) RunIdempotentTransaction(ctx context.Context, key txn.IdempotencyKey, run func(*Tx) error) (txn.Commit, error) {
+	if key.RecordKey == "" {
+		return e.RunTransaction(ctx, nil, run)
+	}
+	return e.runner.RunIdempotently(ctx, key, func(idempotency *txn.Idempotency) (txn.Commit, error) {
+		return e.RunTransaction(ctx, idempotency, run)
+	})
 }
 
 // RunTransaction is txn.Runner.RunTransaction with extensions.
-func (e *Engine) RunTransaction(ctx context.Context, idempotencyKey string, run func(*Tx) error) (commit txn.Commit, err error) {
+func (e *Engine) RunTransaction(ctx context.Context, idempotency *txn.Idempotency, run func(*Tx) error) (commit txn.Commit, err error) {
 	err = e.repeatCall(ctx, read.Options{}, func(_ read.Options, start func(*Run)) (err error) {
-		commit, err = e.runner.RunTransaction(ctx, idempotencyKey, func(t *txn.Transaction) error {
+		commit, err = e.runner.RunTransaction(ctx, idempotency, func(t *txn.Transaction) error {
 			tx := &Tx{Run{Source: t, Transaction: t}}
 			start(&tx.run)
 			return tx.run.finishRun(run(tx))

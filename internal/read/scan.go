@@ -18,6 +18,8 @@ type Scan struct {
 	Keys    keyrange.Range
 	Reverse bool
 	Limit   int
+	// IncludesRecords selects the idempotency records among the keys of package ledger too.
+	IncludesRecords bool
 }
 
 func (scan Scan) getFirstPosition() directory.Position {
@@ -32,6 +34,9 @@ const maxHeadReadAhead = 64
 
 // readAheadCacheRatio is the cache size divided by the bytes that a scan reads ahead across heads.
 const readAheadCacheRatio = 8
+
+// maxSkippedRecordCount is the count of consecutive idempotency records after which a scan seeks past the rest.
+const maxSkippedRecordCount = 32
 
 // GetRange returns the entries of scan, with their values.
 func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error) {
@@ -125,7 +130,8 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 		s.checkAppendOrder(p, keys)
 	}
 	var lastKey string
-	for !w.isDone {
+	var skipped keyrange.Range
+	for skippedCount := 0; !w.isDone && skippedCount < maxSkippedRecordCount; {
 		entry, found, nextErr := entries.getNextEntry()
 		if err = nextErr; err != nil {
 			break
@@ -138,6 +144,11 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 			return nil
 		}
 		lastKey = entry.Key
+		if records, isRecord := keyrange.FindRecordRange(entry.Key); isRecord && !w.rest.IncludesRecords {
+			skipped, skippedCount = records, skippedCount+1
+			continue
+		}
+		skipped, skippedCount = keyrange.Range{}, 0
 		w.isDone = !w.visit(entry) || w.rest.Limit == 1
 		w.rest.Limit = max(w.rest.Limit-1, 0)
 	}
@@ -149,6 +160,9 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 			keys.End = lastKey + "\x00"
 		}
 		s.recordRead(p, keys)
+	}
+	if skipped != (keyrange.Range{}) {
+		w.rest.Keys = w.rest.Keys.SkipRange(skipped, w.rest.Reverse)
 	}
 	if w.rest.Keys.IsEmpty() {
 		w.isDone, err = true, nil

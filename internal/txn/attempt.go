@@ -133,9 +133,9 @@ func (a *attempt) prewriteParts(ctx context.Context, parts []*part, stackable *p
 }
 
 func (a *attempt) prewritePart(ctx context.Context, p *part, isStackable bool) error {
-	inserted := getInsertedKeys(p.writes)
-	for _, key := range inserted {
-		a.reader.PrefetchVersion(ctx, p.view, key)
+	inserted := selectAbsenceChecks(p.writes)
+	for _, write := range inserted {
+		a.reader.PrefetchVersion(ctx, p.view, write.Key)
 	}
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
 	if err != nil {
@@ -195,21 +195,21 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 	return result, err
 }
 
-// getInsertedKeys returns the keys whose first write is an insert.
-func getInsertedKeys(writes []head.Write) (keys []string) {
+// selectAbsenceChecks returns the writes whose condition a Prewrite leaves to its sender.
+func selectAbsenceChecks(writes []head.Write) (checks []head.Write) {
 	for ; len(writes) > 0; writes = writes[head.CountWritesToKey(writes):] {
-		if writes[0].Operation == head.OperationInsert {
-			keys = append(keys, writes[0].Key)
+		if writes[0].IsAbsenceCheck() {
+			checks = append(checks, writes[0])
 		}
 	}
-	return keys
+	return checks
 }
 
 // checkAbsence completes the check of prewritten inserts. view follows the
-// prewrite, and the intent keeps keys unchanged for as long as the attempt can commit.
-func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, keys []string) error {
-	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		key, owner := keys[index], view
+// prewrite, and the intent keeps their keys unchanged for as long as the attempt can commit.
+func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write) error {
+	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
+		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
 			if owner, err = a.partitions.LoadHead(ctx, key, a.partitions.RequireFresh()); err != nil {
 				return err
@@ -217,10 +217,11 @@ func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, keys [
 		}
 		return a.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
 			entry, found, err := view.FindVersion(ctx, a.partitions.Objects, key)
-			if found && !entry.IsTombstone() {
-				return &ConditionError{Key: key, Err: failure.ErrKeyExists}
+			if !found {
+				return err
 			}
-			return err
+			_, rejection := head.EvaluateWrite(&checks[index], head.Value{Bytes: entry.Value, Flags: entry.Flags}, nil)
+			return a.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
 		})
 	})
 }

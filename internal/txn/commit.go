@@ -172,7 +172,7 @@ func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*
 			return err
 		}
 	}
-	if a.Settings.BeforeFlip != nil {
+	if a.Settings.BeforeFlip != nil && !a.call.isRefusal() {
 		if err := a.Settings.BeforeFlip(ctx); err != nil {
 			a.statusView, a.isInDoubt = nil, a.early != nil && a.early.mayApply
 			return err

@@ -99,7 +99,7 @@ func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part
 // reads the inserted keys first and has the head validate those reads. If one
 // has a value, an ordinary Prewrite decides, and the early Commit never applies.
 func (a *attempt) prewriteForEarlyCommit(ctx context.Context, p *part) error {
-	inserted := getInsertedKeys(p.writes)
+	inserted := selectAbsenceChecks(p.writes)
 	if a.checkAbsence(ctx, p.view, inserted) != nil {
 		return a.prewritePart(ctx, p, false)
 	}
@@ -108,8 +108,8 @@ func (a *attempt) prewriteForEarlyCommit(ctx context.Context, p *part) error {
 		return err
 	}
 	request.ID, request.Reads = a.early.prewriteID, slices.Clone(request.Reads)
-	for _, key := range inserted {
-		request.Reads = append(request.Reads, head.Read{Keys: keyrange.ForKey(key), Revision: p.view.Revision})
+	for _, write := range inserted {
+		request.Reads = append(request.Reads, head.Read{Keys: keyrange.ForKey(write.Key), Revision: p.view.Revision})
 	}
 	a.early.mayApply = true
 	result, err := a.sendPrewrite(ctx, p, request)

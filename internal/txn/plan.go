@@ -52,12 +52,12 @@ func (p *part) addSpan(keys keyrange.Range) {
 func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
 	ranges := all.getRanges()
 	segments := make([][]partition.Segment, len(ranges))
-	inserted := getInsertedKeys(all.writes[:min(len(all.writes), maxUrgentWriteCount)])
+	inserted := selectAbsenceChecks(all.writes[:min(len(all.writes), maxUrgentWriteCount)])
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		if keys := ranges[index]; keys.IsSingleKey() {
 			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
-			if err == nil && view.Load.Group == 0 && slices.Contains(inserted, keys.Start) {
+			if err == nil && view.Load.Group == 0 && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
 				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.
 			}
 			return err

@@ -65,11 +65,11 @@ type Commit struct {
 type call struct {
 	*dependencies
 	chains *chains
-	// idempotencyKey is the internal key of the idempotency record, or "".
-	idempotencyKey string
-	startedAt      time.Time
-	priority       uint64
-	expiry         time.Duration
+	// idempotency is nil if the call has no idempotency key.
+	idempotency *Idempotency
+	startedAt   time.Time
+	priority    uint64
+	expiry      time.Duration
 	// freshness accepts the heads that were read during the call.
 	freshness  partition.Freshness
 	fences     []head.Fence
@@ -84,15 +84,18 @@ type call struct {
 
 // RunTransaction calls run and commits its writes, repeating both after a
 // conflict. A new attempt starts only when the previous one cannot commit.
-func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run func(*Transaction) error) (Commit, error) {
+// idempotency is nil, or comes from RunIdempotently.
+func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, run func(*Transaction) error) (Commit, error) {
 	defer r.runningCount.Add(-1)
 	if r.runningCount.Add(1) > maxRunningCount {
 		r.Telemetry.CountEvent(telemetry.CommitOverloaded)
 		return Commit{}, fmt.Errorf("%w: more than %d transactions are running in this instance", failure.ErrRetryable, maxRunningCount)
 	}
-	c := &call{
-		dependencies: r.dependencies, chains: r.chains, idempotencyKey: idempotencyKey, startedAt: time.Now(), priority: r.store.GetHintMicros(),
-		expiry: r.Settings.IntentExpiry, freshness: r.partitions.RequireFresh(),
+	c := r.newCall(idempotency)
+	if idempotency != nil {
+		idempotency.hasFailed = false
+		// A further call of the closure must not see the heads that made this one fail.
+		defer func() { idempotency.freshness = r.partitions.RequireFresh() }()
 	}
 	defer c.leaveChain()
 	for {
@@ -109,6 +112,17 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotencyKey string, run 
 			return Commit{}, classifyError(err)
 		}
 	}
+}
+
+func (r *Runner) newCall(idempotency *Idempotency) *call {
+	c := &call{
+		dependencies: r.dependencies, chains: r.chains, idempotency: idempotency, startedAt: time.Now(), priority: r.store.GetHintMicros(),
+		expiry: r.Settings.IntentExpiry, freshness: r.partitions.RequireFresh(),
+	}
+	if idempotency != nil {
+		c.priority, c.freshness = idempotency.priority, idempotency.freshness
+	}
+	return c
 }
 
 // runAttempt also returns the time that run spent outside reads.
@@ -143,8 +157,10 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 		}
 		return commit, 0, classifyError(err)
 	}
-	if err == nil && c.idempotencyKey != "" {
-		t.AddWrite(head.Write{Operation: head.OperationInsert, Key: c.idempotencyKey, Value: t.result})
+	if err == nil && c.idempotency != nil {
+		if err := c.addRecordWrites(ctx, t); err != nil {
+			return commit, 0, classifyError(err)
+		}
 	}
 	if err == nil {
 		err = t.err
@@ -156,7 +172,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 
 	c.fences, c.membership.isSuspended = t.session.Fences, false
 	err = a.commitTransaction(ctx, t)
-	if err == nil && c.Settings.AfterFlip != nil {
+	if err == nil && c.Settings.AfterFlip != nil && !c.isRefusal() {
 		err = c.Settings.AfterFlip(ctx)
 	}
 	var condition *ConditionError
@@ -176,13 +192,9 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 // call's commit if the idempotency key has one, else outcome if the reads that led
 // to it were consistent. If a condition failed, they must have lasted until then.
 func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error, isCondition bool) (Commit, error) {
-	if c.idempotencyKey != "" {
-		record, err := c.reader.GetEntry(ctx, c.idempotencyKey, read.Options{})
-		if err != nil {
-			return Commit{}, classifyError(err)
-		}
-		if !record.IsTombstone() {
-			return Commit{Timestamp: record.Timestamp, Transaction: record.Transaction, IsReplay: true, Result: record.Value}, nil
+	if c.idempotency != nil {
+		if replay, err := c.findReplay(ctx, outcome); err != nil || replay.IsReplay {
+			return replay, err
 		}
 	}
 	var isValid bool
@@ -203,6 +215,9 @@ func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error
 			c.previous = newReadFootprint(t.session.GetReads())
 		}
 		return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
+	}
+	if c.idempotency != nil {
+		c.idempotency.hasFailed = true
 	}
 	return Commit{Result: t.result}, outcome
 }

@@ -11,7 +11,6 @@ import (
 	"io"
 	"net/http"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -24,7 +23,7 @@ const (
 	maxIdempotencyKeySize = 255
 	defaultPageSize       = 50
 	maxPageSize           = 1000
-	fingerprintSize       = 16
+	legacyDigestSize      = 16
 )
 
 // call is an authorized request whose path parameters are valid.
@@ -97,7 +96,7 @@ type page[T any] struct {
 
 // commitWrite commits the writes of run and the audit event as one transaction,
 // at most once per Idempotency-Key of the org, and responds with content. The
-// idempotency record has a fingerprint of the request and the first response.
+// idempotency record has a digest of the request and the first response.
 func commitWrite[T any](s *Service, c *call, status int, content T, event auditEvent, run func(*ledger.Tx) error) (response, error) {
 	key := c.Header.Get("Idempotency-Key")
 	if key == "" || len(key) > maxIdempotencyKeySize {
@@ -107,24 +106,24 @@ func commitWrite[T any](s *Service, c *call, status int, content T, event auditE
 	if err != nil {
 		return response{}, err
 	}
-	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s\n%s", c.Method, c.URL.Path, c.body))
-	fingerprint := digest[:fingerprintSize]
+	request := fmt.Appendf(nil, "%s %s\n%s", c.Method, c.URL.Path, c.body)
 	event.Actor = c.caller.Subject
 
 	commit, err := s.db.RunTransaction(c.Context(), func(tx *ledger.Tx) error {
 		auditLog.AppendRecord(tx, c.org, event)
-		tx.SetResult(slices.Concat(fingerprint, body))
+		tx.SetResult(body)
 		return run(tx)
-	}, ledger.WithIdempotencyKey(key), orgGroup.WithIdempotencyParent(c.org))
+	}, ledger.WithIdempotencyKey(key), ledger.WithRequestDigest(request), orgGroup.WithIdempotencyParent(c.org))
 	if err != nil {
 		return response{}, err
 	}
-	firstBody, isSameRequest := bytes.CutPrefix(commit.Result, fingerprint)
-	if !isSameRequest {
-		return response{}, newProblem(http.StatusUnprocessableEntity, "the Idempotency-Key was used for a different request")
-	}
 	if commit.IsReplay {
+		// The first release of this service stored the digest before the response, in the result.
+		digest := sha256.Sum256(request)
+		if body = bytes.TrimPrefix(commit.Result, digest[:legacyDigestSize]); !json.Valid(body) {
+			return response{}, ledger.ErrIdempotencyKeyReused
+		}
 		c.responseHeader.Set("Idempotent-Replayed", "true")
 	}
-	return response{status, firstBody}, nil
+	return response{status, body}, nil
 }

@@ -46,6 +46,8 @@ func classifyError(err error) *problemError {
 		return &problemError{http.StatusGatewayTimeout, "the request may have been applied; repeat it with the same Idempotency-Key"}
 	case errors.Is(err, ledger.ErrRetryable), errors.Is(err, ledger.ErrClosed), errors.Is(err, table.ErrIndexNotReady):
 		return &problemError{http.StatusServiceUnavailable, "the request was not applied; repeat it"}
+	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
+		return &problemError{http.StatusUnprocessableEntity, "the Idempotency-Key was used for a different request"}
 	case errors.Is(err, ledger.ErrNotFound):
 		return &problemError{http.StatusNotFound, "the record does not exist"}
 	case errors.Is(err, ledger.ErrConditionFailed):

@@ -24,6 +24,8 @@ var (
 
 	ErrHistoryUnavailable = errors.New("history is unavailable")
 
+	ErrIdempotencyKeyReused = errors.New("the idempotency key was used for a different request")
+
 	// ErrFenced means that a fence on the keys is above the caller's version.
 	ErrFenced = errors.New("schema version is outdated")
 	// ErrReclaimed means that garbage collection has overwritten a node. The

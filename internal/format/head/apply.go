@@ -193,7 +193,10 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	for rest := r.Writes; len(rest) > 0; {
 		count := CountWritesToKey(rest)
 		write, rejection, err := h.evaluateKey(ctx, r, rest[:count], environment)
-		needsNodes, writes, rest = needsNodes || err != nil, append(writes, write), rest[count:]
+		if rest[0].Operation != OperationCheckLegacy {
+			writes = append(writes, write)
+		}
+		needsNodes, rest = needsNodes || err != nil, rest[count:]
 		if firstRejection.Reason == ReasonNone {
 			firstRejection = rejection
 		}
@@ -226,8 +229,7 @@ func (h *Head) getLockSize(excluded tree.TransactionID) (size int) {
 // CountWritesToKey returns the count of leading writes that make one version.
 func CountWritesToKey(writes []Write) int {
 	count := 1
-	for count < len(writes) && writes[count].Key == writes[0].Key &&
-		writes[0].Operation != OperationAppend && writes[count].Operation != OperationAppend {
+	for count < len(writes) && writes[count].Key == writes[0].Key && !writes[0].isIndependent() && !writes[count].isIndependent() {
 		count++
 	}
 	return count
@@ -239,7 +241,7 @@ func CountWritesToKey(writes []Write) int {
 func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, environment *Environment) (TentativeWrite, Rejection, error) {
 	first := &writes[0]
 	entry, found := h.FindBufferedVersion(first.Key)
-	if !found && !first.IsUnconditional() && (r.Kind != KindPrewrite || first.Operation != OperationInsert) {
+	if !found && !first.IsUnconditional() && (r.Kind != KindPrewrite || !first.IsAbsenceCheck()) {
 		var err error
 		if entry, found, err = h.FindVersion(ctx, environment.Nodes, first.Key); err != nil {
 			return TentativeWrite{}, Rejection{}, err

@@ -229,7 +229,7 @@ func putIntent(e *codec.Encoder, in Intent) {
 func getIntent(d *codec.Decoder) Intent {
 	in := Intent{Owner: getOwner(d), MinTimestamp: d.GetUint()}
 	in.Writes = codec.GetList(d, func(d *codec.Decoder) TentativeWrite {
-		return TentativeWrite{d.GetString(), d.GetString(), tree.Flags(d.GetByte()), d.GetBool(), d.GetUint(), d.GetBool()}
+		return TentativeWrite{d.GetString(), d.GetString(), tree.GetFlags(d), d.GetBool(), d.GetUint(), d.GetBool()}
 	})
 	in.Locks = codec.GetList(d, getLock)
 	return in

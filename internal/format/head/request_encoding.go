@@ -65,8 +65,9 @@ func putWrite(e *codec.Encoder, write Write) {
 	e.PutString(write.Key)
 	e.PutString(write.Value)
 	e.PutBool(write.IsExternal)
+	e.PutBool(write.IsLegacyInsert)
 	switch write.Operation {
-	case OperationCompareAndSet:
+	case OperationCompareAndSet, OperationCheckLegacy:
 		e.PutFixed(write.Expected[:])
 	case OperationAdd:
 		e.PutInt(write.Delta)
@@ -82,9 +83,9 @@ func putWrite(e *codec.Encoder, write Write) {
 }
 
 func getWrite(d *codec.Decoder) Write {
-	write := Write{Operation: Operation(d.GetByte()), Key: d.GetString(), Value: d.GetString(), IsExternal: d.GetBool()}
+	write := Write{Operation: Operation(d.GetByte()), Key: d.GetString(), Value: d.GetString(), IsExternal: d.GetBool(), IsLegacyInsert: d.GetBool()}
 	switch write.Operation {
-	case OperationCompareAndSet:
+	case OperationCompareAndSet, OperationCheckLegacy:
 		d.GetFixed(write.Expected[:])
 	case OperationAdd:
 		write.Delta, write.Minimum, write.Maximum = d.GetInt(), d.GetInt(), d.GetInt()

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -21,6 +22,9 @@ const (
 	OperationAdd
 	OperationMerge
 	OperationAppend
+	// OperationCheckLegacy creates no version. It fails if the key has a value from format 1,
+	// which may be an idempotency record, unless that is a put whose digest is Expected.
+	OperationCheckLegacy
 	operationCount
 )
 
@@ -35,8 +39,10 @@ type Write struct {
 	// Value is the new value or a merge's operand. If IsExternal is set, it is an encoded Reference.
 	Value      string
 	IsExternal bool
+	// IsLegacyInsert gives the version tree.FlagLegacyInsert. Only imports set it.
+	IsLegacyInsert bool
 
-	Expected                Digest // OperationCompareAndSet
+	Expected                Digest // OperationCompareAndSet, OperationCheckLegacy
 	Delta, Minimum, Maximum int64  // OperationAdd
 	Merge                   config.MergeID
 	Sequence                uint64 // OperationAppend
@@ -53,6 +59,16 @@ func (w *Write) GetRoutingKey() string {
 // IsUnconditional reports whether w does not depend on the current value.
 func (w *Write) IsUnconditional() bool {
 	return w.Operation == OperationPut || w.Operation == OperationDelete || w.Operation == OperationAppend
+}
+
+// IsAbsenceCheck reports whether w can fail only on an existing value, and computes nothing from it.
+func (w *Write) IsAbsenceCheck() bool {
+	return w.Operation == OperationInsert || w.Operation == OperationCheckLegacy
+}
+
+// isIndependent reports whether w is evaluated apart from the other writes with its Key.
+func (w *Write) isIndependent() bool {
+	return w.Operation == OperationAppend || w.Operation == OperationCheckLegacy
 }
 
 // Value is the state of a key. It is absent if Flags has tree.FlagTombstone.
@@ -84,8 +100,17 @@ func EvaluateWrite(w *Write, current Value, functions map[config.MergeID]config.
 	if w.IsExternal {
 		next.Flags |= tree.FlagExternal
 	}
+	if w.IsLegacyInsert {
+		next.Flags |= tree.FlagLegacyInsert
+	}
 	var message string
 	switch w.Operation {
+	case OperationCheckLegacy:
+		if current.Flags&tree.FlagLegacyInsert != 0 || current.Flags&tree.FlagLegacyPut != 0 && !current.hasDigest(w.Expected) {
+			// The marker distinguishes this from a failed insert of the same key.
+			return current, Rejection{Reason: ReasonKeyExists, Key: w.Key + keyrange.RecordMarker}
+		}
+		next = current
 	case OperationDelete:
 		next = AbsentValue
 	case OperationInsert, OperationAppend:

@@ -80,6 +80,14 @@ func (r Range) GetRemainder(key string, reverse bool) Range {
 	return r.IntersectRange(Range{Start: key + "\x00"})
 }
 
+// SkipRange returns the part of r that follows skipped, which must have both bounds, in scan order.
+func (r Range) SkipRange(skipped Range, reverse bool) Range {
+	if reverse {
+		return r.IntersectRange(Range{End: skipped.Start})
+	}
+	return r.IntersectRange(Range{Start: skipped.End})
+}
+
 // FindSeparator returns the shortest key s with lower < s <= upper. It requires
 // lower < upper.
 func FindSeparator(lower, upper string) string {

@@ -25,7 +25,24 @@ const (
 	// FlagUpdated marks a write that may have replaced a value, as opposed to
 	// an insert or an append. A head keeps such entries if they are small.
 	FlagUpdated
+
+	// FlagLegacyInsert and FlagLegacyPut mark a value that was written in format 1, without
+	// and with FlagUpdated. That format stored idempotency records as ordinary keys.
+	FlagLegacyInsert Flags = 1 << 6
+	FlagLegacyPut    Flags = 1 << 7
 )
+
+// GetFlags reads the flags of a version. Its origin in format 1 becomes a flag, which outlasts the object.
+func GetFlags(d *codec.Decoder) Flags {
+	switch flags := Flags(d.GetByte()); {
+	case d.GetVersion() != 1 || flags&FlagTombstone != 0:
+		return flags
+	case flags&FlagUpdated != 0:
+		return flags | FlagLegacyPut
+	default:
+		return flags | FlagLegacyInsert
+	}
+}
 
 // Entry is one version of a key.
 type Entry struct {
@@ -73,7 +90,7 @@ func GetEntries(d *codec.Decoder) []Entry {
 	var timestamp, revision uint64
 	for index := range entries {
 		entry := &entries[index]
-		entry.Flags, entry.Key, entry.Value = Flags(d.GetByte()), d.GetString(), d.GetString()
+		entry.Flags, entry.Key, entry.Value = GetFlags(d), d.GetString(), d.GetString()
 		timestamp, revision = d.GetDelta(timestamp), d.GetDelta(revision)
 		entry.Timestamp, entry.Revision = timestamp, revision
 		if d.GetBool() {

@@ -42,7 +42,7 @@ var libraryMutations = []Mutation{
 		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},
 	}},
 	{"check-insert-before-prewrite", scenarios, "TestInsertFindsKeyFlushedAfterItsHeadWasRead", []Edit{
-		{"internal/txn/attempt.go", `inserted := getInsertedKeys(p.writes)`, `inserted, planned := getInsertedKeys(p.writes), p.view`},
+		{"internal/txn/attempt.go", `inserted := selectAbsenceChecks(p.writes)`, `inserted, planned := selectAbsenceChecks(p.writes), p.view`},
 		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
 	}},
 	{"cursor-ignores-exclusions", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
@@ -142,7 +142,7 @@ var libraryMutations = []Mutation{
 		{"internal/txn/token.go", `status, _, err := r.resolver.AbortAttempt(ctx, attempt)`, `status, err := r.PushAttempt(ctx, attempt, 0)`},
 	}},
 	{"retry-skips-idempotency-record", scenarios, "TestIdempotentRetryReturnsFirstResultMuchLater", []Edit{
-		{"internal/txn/run.go", `if !record.IsTombstone() {`, `if false {`},
+		{"internal/txn/run.go", `err != nil || replay.IsReplay {`, `err != nil {`},
 	}},
 	{"flush-ignores-tree-version", scenarios, "TestOnlyFirstOfTwoConcurrentFlushesIsInstalled", []Edit{
 		{"internal/format/head/edit.go", ` || edit.TreeVersion != h.TreeVersion`, ``},

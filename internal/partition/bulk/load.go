@@ -105,7 +105,7 @@ func (w *Writer) startPut(id tree.ObjectID, encodeBody func() []byte) error {
 	return context.Cause(w.ctx)
 }
 
-// AddVersion adds the next version. Its only flag may be tree.FlagTombstone.
+// AddVersion adds the next version. Its only flag may be tree.FlagTombstone or tree.FlagLegacyInsert.
 func (w *Writer) AddVersion(version tree.Entry) error {
 	isUpdate := w.hasPrevious && version.Key == w.previous.Key
 	switch {

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+// requestDigestSize is the bytes of a request's SHA-256 that an idempotency record stores.
+const requestDigestSize = 16
+
+// TransactionOption configures one call of DB.RunTransaction.
+type TransactionOption func(*engine.TransactionOptions)
+
+// WithIdempotencyKey makes at most one call with key commit, across all
+// instances. Later calls return its Commit, with IsReplay set.
+//
+// Once a call has returned ErrConditionFailed, ErrKeyExists or its closure's error,
+// no earlier call with key can commit. A later one can: a call that fails does not
+// use up the key.
+func WithIdempotencyKey(key string) TransactionOption {
+	return func(options *engine.TransactionOptions) {
+		options.IdempotencyKey, options.HasIdempotencyKey = key, true
+	}
+}
+
+// WithIdempotencyPrefix stores the record of WithIdempotencyKey in the partition of
+// prefix, where reads and writes do not see it. A prefix beside the transaction's
+// other keys saves a partition. Each prefix has its own idempotency keys.
+func WithIdempotencyPrefix(prefix string) TransactionOption {
+	return func(options *engine.TransactionOptions) {
+		options.IdempotencyNamespace, options.IdempotencyPrefix = keyrange.UserNamespace, prefix
+	}
+}
+
+// WithRequestDigest binds the key of WithIdempotencyKey to request, which is the
+// request's bytes or any digest of them. If a call with that key and another request
+// has committed, the result is ErrIdempotencyKeyReused instead of a replay. Calls
+// are compared only if both have this option.
+func WithRequestDigest(request []byte) TransactionOption {
+	digest := sha256.Sum256(request)
+	return func(options *engine.TransactionOptions) { options.RequestDigest = string(digest[:requestDigestSize]) }
+}
+
+// getIdempotencyKey returns the zero value if options have no idempotency key.
+func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err error) {
+	var combined engine.TransactionOptions
+	for _, option := range options {
+		option(&combined)
+	}
+	namespace, prefix, name := combined.IdempotencyNamespace, combined.IdempotencyPrefix, combined.IdempotencyKey
+	key.RequestDigest = combined.RequestDigest
+	switch {
+	case combined == engine.TransactionOptions{}:
+	case !combined.HasIdempotencyKey:
+		err = fmt.Errorf("%w: an idempotency prefix, parent or request digest requires WithIdempotencyKey", ErrInvalidArgument)
+	case name == "":
+		err = fmt.Errorf("%w: the idempotency key is empty", ErrInvalidArgument)
+	case prefix == "":
+		digest := sha256.Sum256([]byte(name))
+		key.RecordKey = keyrange.IdempotencyNamespace + string(digest[:])
+	case namespace == keyrange.UserNamespace:
+		key.RecordKey = namespace + prefix + keyrange.RecordMarker + name
+		key.LegacyKey, err = importKey(prefix + name)
+	default:
+		// Package table gives a self-delimiting prefix that none of its other keys has.
+		key.RecordKey = namespace + prefix + name
+		_, err = importKey(prefix + name)
+	}
+	return key, err
+}

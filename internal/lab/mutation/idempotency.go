@@ -1,0 +1,53 @@
+package mutation
+
+// idempotencyMutations break idempotency records, refusals, and the replay of records of format 1.
+var idempotencyMutations = []Mutation{
+	{"record-is-ordinary-key", scenarios, "TestIdempotencyRecordIsHiddenFromReadsAndWrites", []Edit{
+		{"idempotency.go", `prefix + keyrange.RecordMarker + name`, `prefix + "#" + name`},
+	}},
+	{"record-key-is-ambiguous", scenarios, "TestIdempotencyKeyIsDistinctFromOtherPrefixesAndOrdinaryKeys", []Edit{
+		{"idempotency.go", `prefix + keyrange.RecordMarker + name`, `prefix + name + keyrange.RecordMarker`},
+	}},
+	{"ordinary-key-is-replayed", scenarios, "TestIdempotencyKeyIsDistinctFromOtherPrefixesAndOrdinaryKeys", []Edit{
+		{"internal/format/tree/entry.go", `d.GetVersion() != 1 || `, ``},
+	}},
+	{"scan-returns-records", scenarios, "TestIdempotencyRecordIsHiddenFromReadsAndWrites", []Edit{
+		{"internal/read/scan.go", `isRecord && !w.rest.IncludesRecords`, `isRecord && false`},
+	}},
+	{"scan-reads-every-record", scenarios, "TestListingSeeksPastIdempotencyRecords", []Edit{
+		{"internal/read/scan.go", `w.rest.Keys = w.rest.Keys.SkipRange(skipped, w.rest.Reverse)`, ``},
+	}},
+	{"failure-stores-no-refusal", scenarios, "TestFailedRepetitionRejectsLateFlip", []Edit{
+		{"internal/txn/idempotency.go", `outcome == nil || !state.hasFailed`, `true`},
+	}},
+	{"commit-ignores-refusal", scenarios, "TestFailedRepetitionRejectsLateOutbox", []Edit{
+		{"internal/txn/idempotency.go", `= head.OperationCompareAndSet,`, `= head.OperationPut,`},
+	}},
+	{"paused-call-ignores-first-view", scenarios, "TestFailedRepetitionRejectsCallPausedInClosure", []Edit{
+		{"internal/txn/idempotency.go", `state.firstView.HasWritesOf(state.refusal.Transaction)`, `true`},
+	}},
+	{"paused-call-ignores-clock", scenarios, "TestFailedRepetitionRejectsCallPausedBeforeFirstRequest", []Edit{
+		{"internal/txn/idempotency.go", `state.startedAt < state.refusedAt`, `false`},
+	}},
+	{"request-digest-is-ignored", scenarios, "TestRequestDigestDetectsReusedKey", []Edit{
+		{"internal/txn/idempotency.go", `stored.requestDigest != state.RequestDigest`, `false`},
+	}},
+	{"legacy-record-is-not-checked", scenarios, "TestLegacyIdempotencyRecordsReplay", []Edit{
+		{"internal/txn/idempotency.go", `key := state.LegacyKey; key != ""`, `key := state.LegacyKey; false`},
+	}},
+	{"legacy-intent-is-not-marked", scenarios, "TestLegacyIdempotencyRecordsReplay", []Edit{
+		{"internal/format/head/encoding.go", `tree.GetFlags(d)`, `tree.Flags(d.GetByte())`},
+	}},
+	{"legacy-import-is-not-recognized", scenarios, "TestLegacyIdempotencyRecordsReplay", []Edit{
+		{"internal/read/legacy.go", `&& imports[entry.Transaction]`, `&& false`},
+	}},
+	{"legacy-put-is-replayed", scenarios, "TestLegacyPutIsNoIdempotencyRecord", []Edit{
+		{"internal/read/legacy.go", ` && imports[entry.Transaction]`, ``},
+	}},
+	{"legacy-record-is-exported-unmarked", scenarios, "TestIdempotencyRecordsOfBothFormatsSurviveExportAndImport", []Edit{
+		{"admin/export.go", `j.legacyImports.MayBeRecord(entry)`, `false`},
+	}},
+	{"legacy-outbox-is-applied", "internal/delivery/outbox", "TestRequestsOfOlderFormatAreIgnored", []Edit{
+		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() != codec.FormatVersion`, ``},
+	}},
+}

@@ -1,0 +1,132 @@
+package scenario_test
+
+import (
+	"encoding/json"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+// legacyFixture was written by the first release, and must not be regenerated. It has partitions
+// from b, b/m and c, the put b/plan=gold, and one addCharge per record of requireLegacyReplays.
+type legacyFixture struct {
+	Objects map[string][]byte `json:"objects"`
+	Export  string            `json:"export"`
+}
+
+func runOnLegacyDatabase(t *testing.T, script func(c *cluster, export string), options ...ledger.Option) {
+	content, err := os.ReadFile("testdata/idempotency-v1.json")
+	requireNoError(t, err)
+	var fixture legacyFixture
+	requireNoError(t, json.Unmarshal(content, &fixture))
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(24 * time.Hour) // Past the virtual time at which the fixture was written.
+		c := newClusterFrom(t, fixture.Objects)
+		c.options = options
+		c.operator = c.openInstance()
+		script(c, fixture.Export)
+	})
+}
+
+// requireLegacyReplays repeats the calls of legacyFixture. Each key is its call's result, and says how the record is stored.
+func (c *cluster) requireLegacyReplays(hasTables bool) {
+	c.t.Helper()
+	for _, run := range []closure{addCharge("again"), declineCharge, joinClosures(deleteKeysWithPrefix(""), addCharge("again"))} {
+		for _, pair := range [][2]string{{"c/", "intent"}, {"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}, {"", "unprefixed"}} {
+			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil))...)
+		}
+		if hasTables {
+			c.operator.requireReplay("parent", run, ledger.WithIdempotencyKey("parent"), idempotencyGroup.WithIdempotencyParent("acme"))
+		}
+	}
+	c.requireValues("a/charges=6")
+}
+
+func TestLegacyIdempotencyRecordsReplay(t *testing.T) {
+	for _, options := range [][]ledger.Option{nil, {withDedicatedStatus}} {
+		runOnLegacyDatabase(t, func(c *cluster, _ string) {
+			c.requireLegacyReplays(true)
+			c.ageDatabase()
+			c.requireLegacyReplays(true)
+			c.splitAt("b/f") // Between the two keys of a record.
+			c.requireLegacyReplays(true)
+			c.requireIntact()
+		}, options...)
+	}
+}
+
+func TestLegacyPutIsNoIdempotencyRecord(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
+		c.requireHistory("b/plan", "gold")
+	})
+}
+
+// The first release looks for the record in the head of prefix + key, and must not be able to read that.
+func TestIdempotentCallUpgradesHeadOfLegacyKey(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		name := c.getHeadName("b/new")
+		requireEqual(c.t, "version before", c.readAllObjects()[name][versionOffset], 1)
+		c.operator.requireUnusedKey(withRecord("b/", "new")...)
+		requireEqual(c.t, "version after", c.readAllObjects()[name][versionOffset], codec.FormatVersion)
+	})
+}
+
+// restoreExport imports export into an empty store, or by transactions into an existing database.
+func (c *cluster) restoreExport(export string, isBulkLoad bool) *cluster {
+	c.t.Helper()
+	store := memstore.NewStore()
+	if !isBulkLoad {
+		newCluster(c.t, store)
+	}
+	report, err := admin.ImportRecords(c.t.Context(), store, strings.NewReader(export), admin.ImportOptions{SkipTables: !isBulkLoad})
+	requireNoError(c.t, err)
+	requireEqual(c.t, "IsBulkLoad", report.IsBulkLoad, isBulkLoad)
+	return newCluster(c.t, store)
+}
+
+func (c *cluster) exportRecords(hasHistory bool) string {
+	c.t.Helper()
+	var export strings.Builder
+	_, err := admin.ExportRecords(c.t.Context(), c.operator.DB, &export, admin.ExportOptions{History: hasHistory})
+	requireNoError(c.t, err)
+	return export.String()
+}
+
+func TestIdempotencyRecordsOfBothFormatsSurviveExportAndImport(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, legacyExport string) {
+		longest := withRecord("b/", strings.Repeat("k", ledger.MaxKeySize-len("b/")))
+		c.operator.commitTransaction(insertValue("b/inserted", "1"), longest...)
+		for _, isBulkLoad := range []bool{true, false} {
+			c.restoreExport(legacyExport, isBulkLoad).requireLegacyReplays(isBulkLoad)
+			for _, hasHistory := range []bool{false, true} {
+				restored := c.restoreExport(c.exportRecords(hasHistory), isBulkLoad)
+				restored.requireLegacyReplays(isBulkLoad)
+				restored.operator.requireReplay("", addCharge("again"), longest...)
+				restored.operator.requireUnusedKey(withRecord("b/", "plan")...)
+				restored.operator.requireUnusedKey(withRecord("b/", "inserted")...)
+			}
+		}
+	})
+}
+
+func TestImportedRefusalDoesNotReplaceIdempotencyRecord(t *testing.T) {
+	for _, prefix := range []string{"", "b/"} {
+		runScenario(t, nil, func(c *cluster) {
+			options := withRecord(prefix, "key")
+			c.operator.requireFailure(errDeclined, declineCharge, options...)
+			export := c.exportRecords(false)
+			c.operator.requireUnusedKey(options...)
+			_, err := admin.ImportRecords(c.t.Context(), c.store, strings.NewReader(export), admin.ImportOptions{Overwrite: true})
+			requireNoError(c.t, err)
+			c.operator.requireReplay("first", addCharge("again"), options...)
+		})
+	}
+}

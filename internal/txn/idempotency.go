@@ -1,0 +1,197 @@
+package txn
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+var errSuperseded = fmt.Errorf("%w: a concurrent call with the same idempotency key has failed", failure.ErrRetryable)
+
+// IdempotencyKey identifies the idempotency record of a call.
+type IdempotencyKey struct {
+	// RecordKey is the internal key of the record.
+	RecordKey string
+	// LegacyKey is the ordinary key at which format 1 stored the record, or "" if that is RecordKey.
+	LegacyKey string
+	// RequestDigest is "" if the caller gave none.
+	RequestDigest string
+}
+
+// Idempotency is what one call knows about its idempotency record.
+//
+// Invariants:
+//   - A record goes from absent, through any count of refusals, to at most one commit.
+//   - Every write of a record is conditional on its previous state. A refusal
+//     therefore invalidates every Commit and Prewrite that was built before it.
+//   - A call commits over a refusal only if it began after that refusal.
+type Idempotency struct {
+	IdempotencyKey
+	// startedAt is the wall time, and priority the hint time, at which the call began.
+	startedAt, priority uint64
+	// freshness is that of the next RunTransaction. The first one shares the GET of firstView.
+	freshness partition.Freshness
+	// firstView is the record's head when the call began. It and firstViewErr are set before hasFirstView is closed.
+	firstView    *partition.View
+	firstViewErr error
+	hasFirstView chan struct{}
+
+	// refusal is the version of the record that was last read, if refusedAt is set.
+	refusal   tree.Entry
+	refusedAt uint64
+	// ordinaryDigest is that of the value at LegacyKey, once that is known not to be a record.
+	ordinaryDigest head.Digest
+	// hasFailed means that the closure or a condition has failed on consistent reads.
+	hasFailed bool
+	// isRefusing means that the call is writing its refusal.
+	isRefusing bool
+}
+
+// RunIdempotently calls runCall, which passes its argument to RunTransaction. If the
+// closure or a condition fails, it stores a refusal before it returns that error.
+func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
+	state := &Idempotency{
+		IdempotencyKey: key, startedAt: r.Settings.GetWallMicros(), priority: r.store.GetHintMicros(),
+		freshness: r.partitions.RequireFresh(), hasFirstView: make(chan struct{}),
+	}
+	loadContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r.newCall(state).startLoadingFirstView(loadContext)
+	commit, outcome := runCall(state)
+	if outcome == nil || !state.hasFailed {
+		return commit, outcome
+	}
+	state.isRefusing = true
+	replay, err := r.RunTransaction(ctx, state, func(*Transaction) error { return nil })
+	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		// Only the refusal is in doubt. The caller's writes were not applied.
+		err = fmt.Errorf("%w: the failure of the call could not be recorded: %w", failure.ErrRetryable, unknown.Err)
+	}
+	if err != nil || replay.IsReplay {
+		return replay, err
+	}
+	return commit, outcome
+}
+
+// startLoadingFirstView reads the record's head beside the closure. The plan of the commit shares that GET.
+func (c *call) startLoadingFirstView(ctx context.Context) {
+	state := c.idempotency
+	c.Tasks.StartGoroutine(func(context.Context) {
+		defer close(state.hasFirstView)
+		if c.isContended(ctx, []head.Write{{Key: state.RecordKey}}) {
+			ctx = storeio.MarkUrgent(ctx)
+		}
+		state.firstView, state.firstViewErr = c.loadHeadForWrite(ctx, state.RecordKey, c.getPlanFreshness())
+	})
+}
+
+// isRefusal reports whether the call writes a refusal, and nothing of the application's.
+func (c *call) isRefusal() bool { return c.idempotency != nil && c.idempotency.isRefusing }
+
+// addRecordWrites makes t write the record, on condition that it is as the call last read it, or absent.
+func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
+	state := c.idempotency
+	value := record{requestDigest: state.RequestDigest, result: t.result}
+	if state.isRefusing {
+		value = record{refusedAt: c.Settings.GetWallMicros(), nonce: c.Settings.GetRandom()}
+	} else if err := c.checkRefusalPrecedesCall(ctx); err != nil {
+		return err
+	}
+	write := head.Write{Operation: head.OperationInsert, Key: state.RecordKey, Value: encodeRecord(value)}
+	if state.refusedAt != 0 {
+		write.Operation, write.Expected = head.OperationCompareAndSet, sha256.Sum256([]byte(state.refusal.Value))
+	}
+	t.AddWrite(write)
+	if key := state.LegacyKey; key != "" {
+		// It writes nothing, and so does not count toward the limits.
+		t.writes[key] = append(t.writes[key], head.Write{Operation: head.OperationCheckLegacy, Key: key, Expected: state.ordinaryDigest})
+	}
+	return nil
+}
+
+// checkRefusalPrecedesCall returns errSuperseded if the known refusal may have been stored after the call began.
+func (c *call) checkRefusalPrecedesCall(ctx context.Context) error {
+	state := c.idempotency
+	if state.refusedAt == 0 {
+		return nil
+	}
+	// Only clocks can order a call that was paused before its first GET. The upper
+	// bound keeps a refusal from a clock that is ahead from blocking the key.
+	if state.startedAt < state.refusedAt && state.refusedAt <= c.Settings.GetWallMicros() {
+		return errSuperseded
+	}
+	if <-state.hasFirstView; state.firstViewErr != nil {
+		return state.firstViewErr
+	}
+	if state.firstView.HasWritesOf(state.refusal.Transaction) {
+		return nil
+	}
+	first, found, err := state.firstView.FindVersion(ctx, c.partitions.Objects, state.RecordKey)
+	if errors.Is(err, failure.ErrReclaimed) || err == nil && (!found || first.Transaction != state.refusal.Transaction) {
+		return errSuperseded
+	}
+	return err
+}
+
+// findReplay reads the record after a run that ended with outcome. It returns the
+// record's commit if there is one, and a retryError if only the record's condition failed.
+func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
+	state := c.idempotency
+	c.freshness = c.partitions.RequireFresh()
+	entry, stored, err := c.loadRecord(ctx)
+	switch {
+	case err != nil:
+		return Commit{}, classifyError(err)
+	case entry.IsTombstone() || stored.refusedAt != 0:
+		state.refusal, state.refusedAt = entry, stored.refusedAt
+	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
+		return Commit{}, failure.ErrIdempotencyKeyReused
+	default:
+		return Commit{Timestamp: entry.Timestamp, Transaction: entry.Transaction, IsReplay: true, Result: stored.result}, nil
+	}
+	condition, isCondition := errors.AsType[*ConditionError](outcome)
+	if isCondition && (condition.Key == state.RecordKey || condition.Key == state.LegacyKey+keyrange.RecordMarker) {
+		return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
+	}
+	return Commit{}, nil
+}
+
+// loadRecord returns the current version of the record, in either format, and its content.
+func (c *call) loadRecord(ctx context.Context) (tree.Entry, record, error) {
+	state := c.idempotency
+	keys := []string{state.RecordKey}
+	if state.LegacyKey != "" {
+		keys = append(keys, state.LegacyKey)
+	}
+	entries, err := c.reader.NewSession(c.freshness, tree.TransactionID{}).GetEntries(ctx, keys...)
+	if err != nil {
+		return tree.Entry{}, record{}, err
+	}
+	current := entries[0]
+	stored, err := decodeRecord(current.Value)
+	if isCommit := !current.IsTombstone() && stored.refusedAt == 0; err != nil || isCommit || state.LegacyKey == "" {
+		return current, stored, err
+	}
+	legacy := entries[1]
+	var imports read.LegacyImports
+	if legacy.Flags&tree.FlagLegacyPut != 0 {
+		if imports, err = c.reader.LoadLegacyImports(ctx); err != nil {
+			return current, stored, err
+		}
+		state.ordinaryDigest = sha256.Sum256([]byte(legacy.Value))
+	}
+	if imports.MayBeRecord(legacy) {
+		return legacy, record{result: legacy.Value}, nil
+	}
+	return current, stored, nil
+}

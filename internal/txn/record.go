@@ -1,0 +1,50 @@
+package txn
+
+import (
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// recordMagic starts the value of an idempotency record that is not a bare result.
+const recordMagic = keyrange.RecordMarker
+
+// record is the value of an idempotency record: a commit or, if refusedAt is set, a refusal.
+type record struct {
+	// refusedAt is a wall time. nonce makes the values of any two refusals differ.
+	refusedAt, nonce      uint64
+	requestDigest, result string
+}
+
+func encodeRecord(r record) string {
+	if r == (record{result: r.result}) && !strings.HasPrefix(r.result, recordMagic) {
+		return r.result
+	}
+	e := codec.Encoder{Bytes: []byte(recordMagic)}
+	e.PutUint(r.refusedAt)
+	e.PutUint(r.nonce)
+	e.PutString(r.requestDigest)
+	e.PutString(r.result)
+	return string(e.Bytes)
+}
+
+func decodeRecord(value string) (record, error) {
+	fields, hasFields := strings.CutPrefix(value, recordMagic)
+	if !hasFields {
+		return record{result: value}, nil
+	}
+	d := codec.NewDecoder(fields)
+	r := record{d.GetUint(), d.GetUint(), d.GetString(), d.GetString()}
+	return r, d.FinishDecoding()
+}
+
+// IsRefusal reports whether entry, which must be outside keyrange.TableNamespace, is the record of a failed call.
+func IsRefusal(entry tree.Entry) bool {
+	if _, isRecord := keyrange.FindRecordRange(entry.Key); !isRecord && !strings.HasPrefix(entry.Key, keyrange.IdempotencyNamespace) {
+		return false
+	}
+	stored, err := decodeRecord(entry.Value)
+	return err == nil && stored.refusedAt != 0
+}

@@ -1,0 +1,69 @@
+# Idempotency records
+
+## Problem
+
+The first release stored a record with a prefix as the ordinary key prefix + key. Small scripted inputs showed four wrong answers:
+
+- A repetition that deleted its own prefix deleted the record, and committed again.
+- An ordinary key of that name was returned as a replay, and the write was dropped.
+- `request/1` with `23` was `request/12` with `3`.
+- A repetition returned `ErrConditionFailed`. The first call's outbox PUT then arrived, and it committed.
+
+## The record's key
+
+Only the last option was built. The others were rejected on paper.
+
+| Option | Verdict |
+| --- | --- |
+| A hash in the `i` namespace | One more partition in every commit: a prewrite and a resolve, which are two PUTs |
+| Padded beyond `MaxKeySize` | Reserves nothing, but 24 records would fill a head's buffer |
+| The old name with an entry flag | It still collides with ordinary keys, and expiry could not select records by key |
+| Prefix, key, prefix length, marker | Beside the old name, so one leaf serves both checks. But records interleave with ordinary keys, and one page of a listing may have to pass millions of them |
+| **Prefix, marker, key** | One prefix's records are a range. A scan steps over 32 and then seeks. It reserves a 12-byte sequence that is not UTF-8 |
+
+The key is not hashed, so time-ordered keys still go to the last leaf. Records without a prefix, and those of package `table`, were
+already unambiguous and out of reach. They keep their keys.
+
+## Records of format 1
+
+They are ordinary inserts, so nothing stored identifies them. What can be known is that format 1 wrote a value. The decoder turns the
+object's version into an entry flag, which then survives flushes, splits and exports. A cut-off timestamp would need a barrier across all
+partitions, and a marker in transaction IDs would not survive an import by transactions.
+
+- The check of the old name is an operation in the request, so the head evaluates it with the commit. A read by the client would race
+  with an old instance, and would cost a GET before a posted Commit.
+- The check also rewrites that head in format 2. An old instance therefore cannot repeat the call. It could still post a Commit without
+  reading the head, so combiners ignore outboxes of format 1.
+- Wrong guess: "a put is never a record". The first release's import into a live database wrote every line as a put. Such a transaction also
+  wrote the import's progress record, whose history therefore identifies it. That lookup runs only in exports and when a put of format 1 has the old name.
+- An ordinary key that format 1 inserted, loaded or exported under a record's name still replays. An error instead would also refuse every real record.
+
+## Final failures
+
+| Option | Verdict |
+| --- | --- |
+| Store the failure as the key's result | Final, but it uses up the key |
+| Raise the head's watermark | Aborts every tenant's attempts in that head, and a running call just retries |
+| Fail every call that meets an unknown refusal once | Needs no clock, but a process per call, like the command line, never succeeds |
+| **Store a refusal, and write the record by compare-and-set** | Chosen |
+
+A refusal invalidates what has been sent. A call that is still running would read it and retry, so it must also decide whether it began
+before the refusal. It compares with the head that it read as it began; the plan shares that GET. A call that was frozen before this GET looks to
+the store exactly like a later one, so there the wall clocks decide. They can only add an `ErrRetryable`.
+
+The refusal is a transaction of its own. It need not be atomic with the failed condition: records are never removed, so if there is no commit
+at the refusal, there was none at the failure. It first took a new priority, and then waited behind the late call's intents; it now keeps its call's.
+
+## Cost
+
+Two puts in one partition and an insert in another, from a new instance, in virtual time with the scripted store. Requests include background work.
+
+| Call | First release: round trips, GETs, PUTs | Now |
+| --- | --- | --- |
+| No key | 4, 3, 3 | 4, 3, 3 |
+| Key and prefix | 4, 3, 3 | 4, 3, 3 |
+| Replay | 3, 4, 0 | 3, 4, 0 |
+| Failed insert | 3, 4, 0 | 5, 8, 1 |
+| Commit after a failure with that key | 4, 3, 3 | 7, 11, 5 |
+
+Not measured: in a large tree the old name can need another leaf, in parallel, and an early Commit can send one more GET of its hot head, off the critical path.
