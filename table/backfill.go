@@ -111,9 +111,33 @@ func backfillIndex(ctx context.Context, e *engine.Engine, index *boundIndex, opt
 		}
 		return len(duplicates) < MaxReportedCount, nil
 	})
+	if err == nil && len(duplicates) > 0 && len(duplicates) < MaxReportedCount {
+		err = b.storeDuplicates(ctx, duplicates)
+	}
 	if err == nil && len(duplicates) > 0 {
 		return &DuplicatesError{index.table.name, index.name, duplicates[:min(len(duplicates), MaxReportedCount)]}
 	}
+	return err
+}
+
+// storeDuplicates lets writes add any value but those of duplicates, which are all that the table has.
+func (b backfill) storeDuplicates(ctx context.Context, duplicates []Duplicate) error {
+	hashes := make([]uint64, len(duplicates))
+	for position, duplicate := range duplicates {
+		encoded, err := tuple.EncodeTuple(duplicate.Value)
+		if err != nil {
+			return err
+		}
+		hashes[position] = hashValue(encoded)
+	}
+	_, err := editTable(ctx, b.engine, b.index.table, func(_ *catalog, table *storedTable) (bool, error) {
+		stored := table.findIndex(b.index.name)
+		if !stored.hasStateOf(b.index.stored) || slices.Equal(stored.DuplicateHashes, hashes) {
+			return false, nil
+		}
+		stored.DuplicateHashes = hashes
+		return true, nil
+	})
 	return err
 }
 
@@ -186,13 +210,20 @@ func (b backfill) indexBatch(ctx context.Context, keys []string) (duplicates []D
 }
 
 func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []string) (duplicates []Duplicate, err error) {
-	records, err := t.GetEntries(ctx, keys...)
+	records, err := readStoredRecords(ctx, t, keys, func(int) bool { return true })
 	if err != nil {
 		return nil, err
 	}
-	entries, err := b.index.table.computeEntries([]*boundIndex{b.index}, records...)
-	if err != nil {
-		return nil, err
+	var entries []indexEntry
+	for _, record := range records {
+		computed, err := b.index.table.computeEntries([]*boundIndex{b.index}, record.Entry)
+		if err != nil {
+			return nil, err
+		}
+		if err := b.index.checkManifest(record, selectValues(b.index, computed)); err != nil {
+			return nil, err
+		}
+		entries = append(entries, computed...)
 	}
 	size := 0
 	for _, entry := range entries {
@@ -208,19 +239,26 @@ func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []s
 		return nil, err
 	}
 	if b.index.isUnique {
-		if entries, duplicates, err = selectVacantEntries(ctx, t, entries); err != nil {
+		if entries, duplicates, err = selectAvailableEntries(ctx, t, entries); err != nil {
 			return nil, err
 		}
 	}
+	entriesByRecord := make(map[string][]indexEntry, len(records))
 	for _, entry := range entries {
 		t.AddWrite(head.Write{Operation: head.OperationPut, Key: entry.key, Value: entry.getStoredValue()})
+		entriesByRecord[entry.recordKey] = append(entriesByRecord[entry.recordKey], entry)
+	}
+	for _, record := range records {
+		if !record.IsTombstone() {
+			writeManifest(t, record, record.manifest.setSection(b.index, entriesByRecord[b.index.table.getTupleKey(record.Key)]))
+		}
 	}
 	return duplicates, nil
 }
 
 // resolveVersions resolves the committed intents among records. A lookup finds
 // an intent only by the transaction of the entry, which here is another one.
-func (b backfill) resolveVersions(ctx context.Context, records []tree.Entry) error {
+func (b backfill) resolveVersions(ctx context.Context, records []storedRecord) error {
 	resolver := b.engine.GetResolver()
 	return background.RunParallel(ctx, len(records), func(ctx context.Context, position int) error {
 		record := &records[position]
@@ -237,8 +275,8 @@ func (b backfill) resolveVersions(ctx context.Context, records []tree.Entry) err
 	})
 }
 
-// selectVacantEntries returns the unique entries that no record holds, and a Duplicate for each that another record holds.
-func selectVacantEntries(ctx context.Context, t *txn.Transaction, entries []indexEntry) (vacant []indexEntry, duplicates []Duplicate, err error) {
+// selectAvailableEntries returns the unique entries that no other record holds, and a Duplicate for each of the rest.
+func selectAvailableEntries(ctx context.Context, t *txn.Transaction, entries []indexEntry) (available []indexEntry, duplicates []Duplicate, err error) {
 	stored, err := t.GetEntries(ctx, listEntryKeys(entries)...)
 	if err != nil {
 		return nil, nil, err
@@ -250,11 +288,11 @@ func selectVacantEntries(ctx context.Context, t *txn.Transaction, entries []inde
 		}
 	}
 	for _, entry := range entries {
-		if holder, isHeld := holders[entry.key]; !isHeld {
-			vacant, holders[entry.key] = append(vacant, entry), entry.recordKey
-		} else if holder != entry.recordKey {
+		if holder, isHeld := holders[entry.key]; !isHeld || holder == entry.recordKey {
+			available, holders[entry.key] = append(available, entry), entry.recordKey
+		} else {
 			duplicates = append(duplicates, Duplicate{describeKey(entry.value), describeKey(holder), describeKey(entry.recordKey)})
 		}
 	}
-	return vacant, duplicates, nil
+	return available, duplicates, nil
 }

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,6 +45,9 @@ func (c *catalog) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 		return nil, err
 	}
 	stored := table.findIndex(d.name)
+	if stored == nil && table.wasDropped(d) {
+		return nil, fmt.Errorf("%w: %v; remove its declaration, or build it with BuildOptions.RebuildDropped", ErrIndexDropped, d)
+	}
 	if stored == nil {
 		return nil, d.newNotReadyError("is not in the database; BuildIndex adds it")
 	}
@@ -78,7 +82,11 @@ func (x *boundIndex) isNewerThan(age time.Duration) bool {
 type boundTable struct {
 	*tableDeclaration
 	indexes []*boundIndex
-	catalog *catalog
+	// unbuiltIndexes has the declared unique indexes that cannot check every value yet, whether or not they are stored.
+	unbuiltIndexes []*boundIndex
+	// hasManifests means that the table has, or has had, an index.
+	hasManifests bool
+	catalog      *catalog
 }
 
 func (c *catalog) bindTable(d *tableDeclaration) (*boundTable, error) {
@@ -97,6 +105,12 @@ func (c *catalog) bindTable(d *tableDeclaration) (*boundTable, error) {
 			return nil, err
 		}
 		bound.indexes = append(bound.indexes, index)
+	}
+	bound.hasManifests = len(table.Indexes)+len(table.Dropped) > 0
+	for _, index := range declared {
+		if index.isUnbuilt(table) {
+			bound.unbuiltIndexes = append(bound.unbuiltIndexes, &boundIndex{indexDeclaration: index, stored: cmp.Or(table.findIndex(index.name), &storedIndex{})})
+		}
 	}
 	return bound, nil
 }
@@ -140,28 +154,32 @@ func listEntryKeys(entries []indexEntry) []string {
 	return keys
 }
 
-// computeEntries returns the entries that records need in indexes, which belong to d. A tombstone needs none.
-func (d *tableDeclaration) computeEntries(indexes []*boundIndex, records ...tree.Entry) (entries []indexEntry, err error) {
-	for _, record := range records {
-		if record.IsTombstone() || len(indexes) == 0 {
-			continue
-		}
-		values, err := d.computeValues(record, indexes)
-		if err != nil {
-			return nil, err
-		}
-		recordKey := d.getTupleKey(record.Key)
-		for position, index := range indexes {
-			for _, value := range values[position] {
-				entry := indexEntry{index, index.prefix + value, value, recordKey}
-				if !index.isUnique {
-					entry.key += recordKey
-				}
-				entries = append(entries, entry)
-			}
-		}
+// computeEntries returns the entries that record needs in indexes, which belong to d. A tombstone needs none.
+func (d *tableDeclaration) computeEntries(indexes []*boundIndex, record tree.Entry) (entries []indexEntry, err error) {
+	if record.IsTombstone() || len(indexes) == 0 {
+		return nil, nil
+	}
+	values, err := d.computeValues(record, indexes)
+	if err != nil {
+		return nil, err
+	}
+	recordKey := d.getTupleKey(record.Key)
+	for position, index := range indexes {
+		entries = index.appendEntries(entries, recordKey, values[position])
 	}
 	return entries, nil
+}
+
+// appendEntries appends the entries of the record with the tuple key recordKey and the encoded values.
+func (x *boundIndex) appendEntries(entries []indexEntry, recordKey string, values []string) []indexEntry {
+	for _, value := range values {
+		entry := indexEntry{x, x.prefix + value, value, recordKey}
+		if !x.isUnique {
+			entry.key += recordKey
+		}
+		entries = append(entries, entry)
+	}
+	return entries
 }
 
 // parseEntry reads an entry of x.

@@ -17,10 +17,14 @@ import (
 type BuildOptions struct {
 	// OnProgress, if set, is called after each step of the backfill, from the caller's goroutine.
 	OnProgress func(BuildProgress)
+	// RebuildDropped builds the index even if DropIndex has removed one with its name and
+	// definition. Do not set it in a call that runs at every start of a program.
+	RebuildDropped bool
 }
 
 // BuildIndex adds the index to a table that is in use, and returns when it is
-// ready. It only reads the schema if the index is ready already.
+// ready. It only reads the schema if the index is ready already. It returns
+// ErrIndexDropped, and changes nothing, if the index has been dropped.
 //
 // From its start, a write to the table by a program that does not declare the
 // index fails with ErrSchemaMismatch, so deploy the declaration first. If
@@ -40,6 +44,9 @@ func buildIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, opti
 	c, err := editTable(ctx, e, d.table, func(c *catalog, table *storedTable) (bool, error) {
 		if _, err := c.getTable(d.table); err != nil || table.findIndex(d.name) != nil {
 			return false, err
+		}
+		if table.wasDropped(d) && !options.RebuildDropped {
+			return false, nil // bindIndex reports it.
 		}
 		c.addIndex(table, d, IndexDeleteOnly)
 		return true, nil
@@ -78,11 +85,11 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 		if err != nil {
 			return nil, err
 		}
-		next.State, next.ReadyTimestamp = IndexReady, snapshot.Timestamp
+		next.State, next.ReadyTimestamp, next.DuplicateHashes = IndexReady, snapshot.Timestamp, nil
 	}
 	return editTable(ctx, e, index.table, func(c *catalog, table *storedTable) (bool, error) {
 		stored := table.findIndex(index.name)
-		if stored == nil || *stored != *index.stored {
+		if !stored.hasStateOf(index.stored) {
 			return false, nil // A concurrent call has changed it.
 		}
 		*stored, c.minNextTimestamp = next, next.ReadyTimestamp
@@ -126,7 +133,11 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 		count := len(table.Indexes)
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(stored *storedIndex) bool { return stored.ID == dropped.ID })
 		c.minNextTimestamp = maxClock
-		return len(table.Indexes) < count, nil
+		if len(table.Indexes) == count {
+			return false, nil
+		}
+		table.Dropped = append(table.Dropped, droppedIndex{dropped.Name, dropped.Definition})
+		return true, nil
 	})
 	if err != nil {
 		return err
@@ -178,9 +189,16 @@ func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes [
 // maxStepAttemptCount bounds the attempts of one step of a schema change.
 const maxStepAttemptCount = 5
 
+// admittedContextKey marks the context of a schema change inside an operation. Its
+// steps must not wait for admission, because that operation holds a slot.
+type admittedContextKey struct{}
+
 // runStep calls step, which is safe to repeat, with the instance's operation
 // timeout, and again after a retryable failure.
 func runStep(ctx context.Context, e *engine.Engine, step func(context.Context) error) (err error) {
+	if ctx.Value(admittedContextKey{}) != nil {
+		return hideUnknownOutcome(step(ctx))
+	}
 	for range maxStepAttemptCount {
 		stepContext, cancel := context.WithTimeout(ctx, e.GetResolver().Settings.OperationTimeout)
 		err = hideUnknownOutcome(e.RunOperation(stepContext, "schema_step", step))

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -28,7 +29,7 @@ func TestSchemaChangesBesideConcurrentWriters(t *testing.T) {
 	const agentCount, orgCount, writerCount = 60, 4, 6
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		runDeployment(t, orgCount, func(t *testing.T, d deployment) {
-			oldSchema, s := newSchema(), newSchema("name", "tag")
+			oldSchema, s := newSchema(), newSchema("staged name", "tag")
 			db := d.openInstance(faultstore.GetStandardProfile(), useSmallThresholds).DB
 			oldSchema.insertAgents(t, db, agentCount, orgCount)
 			var isDone atomic.Bool
@@ -66,7 +67,7 @@ func TestSchemaChangesBesideConcurrentWriters(t *testing.T) {
 			s.requireConsistentIndexes(t, db, 1)
 			for range 2 {
 				requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
-				requireSuccess(t, s.byTag.BuildIndex(t.Context(), db, table.BuildOptions{}))
+				requireSuccess(t, s.byTag.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
 				s.requireConsistentIndexes(t, db, 2)
 			}
 			if commitCount.Load() < 20 || refusalCount.Load() != writerCount/3 {
@@ -121,7 +122,7 @@ func (d deployment) interruptAfter(delay time.Duration, change func(context.Cont
 // and a reader gets either ErrIndexNotReady or the right answer.
 func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 	const agentCount, orgCount = 6, 2
-	s := newSchema("name")
+	s := newSchema("staged name")
 	dropIndex := func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "name") }
 	for name, isDrop := range map[string]bool{"build": false, "drop": true} {
 		var seenStates []table.IndexState
@@ -199,7 +200,7 @@ func TestUniqueBackfillReportsDuplicates(t *testing.T) {
 				s, db := newSchema("name"), d.openDatabase()
 				holder, duplicate := agentKey{getOrg(0), 0}, agentKey{getOrg(1), 1}
 				newSchema().insertAgents(t, db, agentCount, orgCount)
-				requireSuccess(t, s.putAgent(t, db, duplicate, agent{Name: "agent-0"}))
+				requireSuccess(t, newSchema().putAgent(t, db, duplicate, agent{Name: "agent-0"}))
 
 				expected := &table.DuplicatesError{Table: "orgs/agents", Index: "name", Duplicates: []table.Duplicate{
 					{Value: tuple.Tuple{"agent-0"}, IndexedKey: tuple.Tuple{holder.Org, int64(0)}, Key: tuple.Tuple{duplicate.Org, int64(1)}},
@@ -228,7 +229,7 @@ func TestUniqueBackfillReportsDuplicates(t *testing.T) {
 
 func TestBackfillNamesRecordThatCannotBeIndexed(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
-		s, db := newSchema("name"), d.openDatabase()
+		s, db := newSchema("staged name"), d.openDatabase()
 		requireSuccess(t, newSchema().putAgent(t, db, firstKey, agent{Name: strings.Repeat("x", ledger.MaxKeySize)}))
 		err := s.buildNameIndex(t.Context(), db)
 		if requireError(t, err, ledger.ErrTooLarge); !strings.Contains(err.Error(), firstKey.Org) {
@@ -322,7 +323,7 @@ func TestReadersFollowDropAndRebuild(t *testing.T) {
 		for index, read := range methods {
 			requireError(t, getError(read(readers[2*index])), table.ErrIndexNotReady)
 		}
-		requireSuccess(t, s.buildNameIndex(t.Context(), db))
+		requireSuccess(t, s.byName.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
 		for index, read := range methods {
 			if records := requireResult(read(readers[2*index+1]))(t); len(records) != 3 {
 				t.Errorf("method=%d: recordCount=%d, expected 3", index, len(records))
@@ -352,13 +353,13 @@ func TestOtherDefinitionIsNotTrusted(t *testing.T) {
 	})
 }
 
-// A function that changed without a new version is the mistake that only verification finds.
+// In format 1, a function that changed without a new version could leave these faults.
 func TestVerifyIndexesFindsEachKindOfFault(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
-		s, changed, db := newSchema("tag"), newSchema(), d.openDatabase()
-		table.NewMultivaluedIndex(changed.agents, "tag", func(agentKey, agent) []string { return []string{"constant"} })
+		s, db := newSchema("tag"), d.openDatabase()
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Tags: []string{"kept", "removed"}}))
-		requireSuccess(t, changed.putAgent(t, db, firstKey, agent{Tags: []string{"added", "kept"}}))
+		writeInternalKey(t, db, head.Write{Key: s.agents.GetInternalKey(firstKey), Value: `{"Tags":["added","kept"]}`})
+		writeInternalKey(t, db, head.Write{Key: table.GetEntryPrefix(1) + requireResult(tuple.EncodeTuple(tuple.Tuple{"constant", firstKey}))(t)})
 		var faults []string
 		for _, fault := range requireResult(s.agents.VerifyIndexes(t.Context(), db))(t).Faults {
 			faults = append(faults, fmt.Sprint(fault.Kind, fault.Value))

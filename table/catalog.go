@@ -21,7 +21,7 @@ import (
 
 const (
 	catalogKey    = keyrange.TableNamespace + catalogTag
-	catalogFormat = 1
+	catalogFormat = 2
 )
 
 // IndexState is the phase of a stored index.
@@ -60,6 +60,17 @@ type catalog struct {
 type storedTable struct {
 	KeyType string         `json:"key_type"`
 	Indexes []*storedIndex `json:"indexes"`
+	// Dropped has the indexes that DropIndex has removed and that have not been built again.
+	Dropped []droppedIndex `json:"dropped,omitempty"`
+}
+
+type droppedIndex struct {
+	Name       string `json:"name"`
+	Definition string `json:"definition"`
+}
+
+func (t *storedTable) wasDropped(d *indexDeclaration) bool {
+	return slices.Contains(t.Dropped, droppedIndex{d.name, d.getDefinition()})
 }
 
 type storedIndex struct {
@@ -70,6 +81,14 @@ type storedIndex struct {
 	State IndexState `json:"state"`
 	// ReadyTimestamp is the lowest timestamp at which the index is complete.
 	ReadyTimestamp uint64 `json:"ready_timestamp"`
+	// DuplicateHashes is set once a backfill has visited every record and found
+	// duplicates. Every record has the entries of its values with other hashes.
+	DuplicateHashes []uint64 `json:"duplicate_hashes,omitempty"`
+}
+
+// hasStateOf reports whether x, which may be nil, is the same index as other and in the same state.
+func (x *storedIndex) hasStateOf(other *storedIndex) bool {
+	return x != nil && x.ID == other.ID && x.State == other.State
 }
 
 func (t *storedTable) findIndex(name string) *storedIndex {
@@ -81,6 +100,7 @@ func (t *storedTable) findIndex(name string) *storedIndex {
 
 func (c *catalog) addIndex(table *storedTable, d *indexDeclaration, state IndexState) {
 	c.LastIndexID++
+	table.Dropped = slices.DeleteFunc(table.Dropped, func(dropped droppedIndex) bool { return dropped == droppedIndex{d.name, d.getDefinition()} })
 	table.Indexes = append(table.Indexes, &storedIndex{Name: d.name, Definition: d.getDefinition(), ID: c.LastIndexID, State: state})
 }
 
@@ -117,11 +137,15 @@ type catalogCache struct {
 	newest atomic.Pointer[catalog]
 	// registrationLock keeps the instance's calls from racing to register tables.
 	registrationLock *semaphore.Weighted
-	initialization   sync.Once
+	// buildLock keeps its writes from racing to build the indexes of empty tables.
+	buildLock      *semaphore.Weighted
+	initialization sync.Once
 }
 
 func getCatalogCache(e *engine.Engine) *catalogCache {
-	return engine.GetExtensionState[catalogCache](e)
+	cache := engine.GetExtensionState[catalogCache](e)
+	cache.initialization.Do(func() { cache.registrationLock, cache.buildLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1) })
+	return cache
 }
 
 // cacheCatalog returns the newer of c and the cached catalog, and caches that.
@@ -177,7 +201,7 @@ func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (b
 		if isChanged, err := edit(c); err != nil || !isChanged {
 			return err
 		}
-		c.Version++
+		c.Format, c.Version = catalogFormat, c.Version+1
 		tx.GetTransaction().RequireCommitAfter(c.minNextTimestamp)
 		data, err := json.Marshal(c)
 		tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: catalogKey, Value: string(data)})
@@ -195,7 +219,6 @@ func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (b
 // so a table that the catalog lacks is empty, and its indexes are complete.
 func registerTable(ctx context.Context, e *engine.Engine, d *tableDeclaration) (*catalog, error) {
 	cache := getCatalogCache(e)
-	cache.initialization.Do(func() { cache.registrationLock = semaphore.NewWeighted(1) })
 	if err := cache.registrationLock.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -1,16 +1,15 @@
 package table
 
 import (
-	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 )
 
-// Codec converts the values of records. It must be safe for concurrent use, and
-// must decode every value that an earlier version of the program has stored.
+// Codec converts the values of records. It must be safe for concurrent use, must
+// refuse a value that it would not decode again, and must decode every value that an
+// earlier version of the program has stored. Unless it writes JSON, it must also
+// carry fields that it does not know from DecodeValue to EncodeValue, or refuse to decode them.
 type Codec[V any] interface {
 	EncodeValue(value V) ([]byte, error)
 	// DecodeValue may retain data.
@@ -20,43 +19,22 @@ type Codec[V any] interface {
 // JSONCodec stores values with package encoding/json. It is the default.
 type JSONCodec[V any] struct{}
 
-// replacementEscape is what encoding/json writes for a byte that is not valid UTF-8.
-var replacementEscape = []byte(`\ufffd`)
-
-// EncodeValue returns the JSON of value. It refuses a string that is not valid
-// UTF-8 and a struct with only unexported fields, whose content JSON would lose.
+// EncodeValue returns the JSON of value. It decodes that again, and refuses value
+// if the result differs, except in fields with the tag `json:"-"`. An empty slice or map
+// equals nil. A type that decodes itself may define equality with a method Equal or Cmp.
 func (c JSONCodec[V]) EncodeValue(value V) ([]byte, error) {
 	data, err := json.Marshal(&value)
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
-	case string(data) == "{}" && hasOnlyUnexportedFields(reflect.TypeFor[V]()):
-		return nil, fmt.Errorf("type %T has no exported field, so JSON would store nothing", value)
-	case bytes.Contains(data, replacementEscape) && c.hasReplacedBytes(data):
-		return nil, errors.New("a string is not valid UTF-8; use []byte for other bytes")
 	}
-	return data, nil
-}
-
-// hasReplacedBytes tells an escape that replaced a byte from one in a
-// json.RawMessage or in literal text: only the former is absent after a round trip.
-func (c JSONCodec[V]) hasReplacedBytes(data []byte) bool {
 	decoded, err := c.DecodeValue(data)
 	if err != nil {
-		return false
+		return nil, fmt.Errorf("its JSON cannot be decoded: %w", err)
 	}
-	encoded, err := json.Marshal(&decoded)
-	return err == nil && bytes.Count(encoded, replacementEscape) < bytes.Count(data, replacementEscape)
-}
-
-func hasOnlyUnexportedFields(valueType reflect.Type) bool {
-	if valueType.Kind() == reflect.Pointer {
-		valueType = valueType.Elem()
+	if found := new(comparison).findDifference(reflect.ValueOf(&value).Elem(), reflect.ValueOf(&decoded).Elem()); found != nil {
+		return nil, fmt.Errorf("JSON would change value%s: %s", found.path, found.reason)
 	}
-	if valueType.Kind() != reflect.Struct || reflect.PointerTo(valueType).Implements(reflect.TypeFor[json.Marshaler]()) {
-		return false
-	}
-	return valueType.Size() > 0 && !slices.ContainsFunc(reflect.VisibleFields(valueType), reflect.StructField.IsExported)
+	return data, nil
 }
 
 // DecodeValue parses JSON.

@@ -16,4 +16,5 @@
 //
 // The database records a table, with the indexes that are declared then, at its
 // first use. A later index needs [Index.BuildIndex], which runs beside live traffic.
+// Until then a unique index refuses new values, unless it has [WithStagedRollout].
 package table

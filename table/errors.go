@@ -12,11 +12,14 @@ import (
 // Errors besides those of package ledger, to be tested with errors.Is.
 var (
 	// ErrIndexNotReady means that an index has not been built, is being built or
-	// dropped, or was not complete at the timestamp of the read.
+	// dropped, or was not complete at the timestamp of the read. A write gets it
+	// for a new value in a unique index that has not been built.
 	ErrIndexNotReady = errors.New("index is not ready")
+	// ErrIndexDropped means that DropIndex has removed the index. It matches ErrIndexNotReady.
+	ErrIndexDropped = fmt.Errorf("%w: it was dropped", ErrIndexNotReady)
 	// ErrSchemaMismatch means that the program's declarations do not fit the
 	// database: it lacks an index that writes must maintain, defines a key or an
-	// index differently, or cannot decode a record. Nothing was written.
+	// index differently, cannot decode a record or cannot keep its unknown fields. Nothing was written.
 	ErrSchemaMismatch = errors.New("declared schema does not match the database")
 )
 

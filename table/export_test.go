@@ -12,3 +12,6 @@ func (g *Group[P]) GetParentBoundary(parent P) string {
 
 // GetEntryPrefix returns the lowest internal key of the index with indexID.
 var GetEntryPrefix = getEntryPrefix
+
+// ManifestSuffix follows the internal key of a record in that of its manifest.
+const ManifestSuffix = manifestSuffix

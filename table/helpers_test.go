@@ -65,6 +65,9 @@ func declareIndexes(agents *table.Table[agentKey, agent], indexNames ...string) 
 	if slices.Contains(indexNames, "name") {
 		s.byName = table.NewUniqueIndex(agents, "name", getName, table.WithoutZeroValue())
 	}
+	if slices.Contains(indexNames, "staged name") {
+		s.byName = table.NewUniqueIndex(agents, "name", getName, table.WithoutZeroValue(), table.WithStagedRollout())
+	}
 	if slices.Contains(indexNames, "placement") {
 		s.byPlacement = table.NewIndex(agents, "placement", func(_ agentKey, a agent) placementKey { return placementKey{a.Region, a.Revision} })
 	}
@@ -85,10 +88,17 @@ type deployment struct {
 // runDeployment runs test in virtual time, with a partition for each of orgCount orgs.
 func runDeployment(t *testing.T, orgCount int, test func(t *testing.T, d deployment), headEdits ...func(*head.Head)) {
 	t.Helper()
+	runSplitDeployment(t, orgCount, nil, test, headEdits...)
+}
+
+// runSplitDeployment is runDeployment with more partitions, which begin at extraStarts.
+func runSplitDeployment(t *testing.T, orgCount int, extraStarts []string, test func(t *testing.T, d deployment), headEdits ...func(*head.Head)) {
+	t.Helper()
 	starts := []string{"", "d", "i", "k", "k\x80", "t", "tg", "tr", table.GetEntryPrefix(1), table.GetEntryPrefix(2), table.GetEntryPrefix(3), table.GetEntryPrefix(4)}
 	for org := range orgCount {
 		starts = append(starts, Orgs.GetParentBoundary(getOrg(org)))
 	}
+	starts = append(starts, extraStarts...)
 	slices.Sort(starts)
 	synctest.Test(t, func(t *testing.T) {
 		d := deployment{t, ledgertest.NewDatabase(t)}

@@ -34,8 +34,8 @@ type indexDeclaration struct {
 	ordinal    int
 	valueTypes []string
 
-	isUnique, isMultivalued, isSparse bool
-	version                           uint64
+	isUnique, isMultivalued, isSparse, isStaged bool
+	version                                     uint64
 }
 
 // getDefinition returns the text by which a program recognizes a stored index as the one that it declares.
@@ -57,9 +57,16 @@ type IndexOption func(*indexDeclaration)
 // WithoutZeroValue makes an index sparse: a record gets no entry for the zero value of I.
 func WithoutZeroValue() IndexOption { return func(d *indexDeclaration) { d.isSparse = true } }
 
+// WithStagedRollout lets writes proceed while a unique index is not built. Until
+// BuildIndex succeeds they can commit duplicates, which it reports. Without this
+// option, a write of a new value fails with ErrIndexNotReady until then. It is not
+// part of the stored definition, so a later release can remove it.
+func WithStagedRollout() IndexOption { return func(d *indexDeclaration) { d.isStaged = true } }
+
 // WithVersion sets the version of the index's function, which is 0 by default.
 // A function whose results change needs a new version or a new name: the stored
 // entries are then refused with ErrSchemaMismatch instead of being trusted.
+// Without either, a put or delete of a record whose results differ gets that error.
 func WithVersion(version uint64) IndexOption {
 	return func(d *indexDeclaration) { d.version = version }
 }

@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -24,6 +25,7 @@ import (
 //	kindTag name key                      a record outside groups
 //	groupTag group length parent kindTag name rest
 //	                                      a record in a group; parent is the first length elements of its key
+//	(the key of a record) manifestSuffix  the list of that record's index entries
 //	entryTag indexID value [key]          an index entry; a unique one has the key as its value
 const (
 	catalogTag     = "a"
@@ -109,6 +111,9 @@ type layout struct {
 	// In a group, infix follows the first parentLength elements of the key.
 	infix        string
 	parentLength int
+	// In a table, whose keys have keyLength elements, a manifest may follow each record.
+	isTable   bool
+	keyLength int
 }
 
 // newLayout also returns the name under which the catalog lists the table.
@@ -118,12 +123,12 @@ func newLayout(kindTag, name string, keyTypes []string, options []Option) (layou
 		option(&p)
 	}
 	if p.groupName == "" {
-		return layout{prefix: keyrange.TableNamespace + kindTag + encodeName(name)}, name
+		return layout{prefix: keyrange.TableNamespace + kindTag + encodeName(name), isTable: kindTag == tableTag, keyLength: len(keyTypes)}, name
 	}
 	if len(keyTypes) < len(p.parentTypes) || !slices.Equal(keyTypes[:len(p.parentTypes)], p.parentTypes) {
 		panic(fmt.Sprintf("table: the key of %q has types %v, and must start with %v of group %q", name, keyTypes, p.parentTypes, p.groupName))
 	}
-	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes)}, p.groupName + "/" + name
+	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes)}, p.groupName + "/" + name
 }
 
 // makeKey returns the internal key of a tuple key, or the internal bound of a prefix of one.
@@ -154,11 +159,57 @@ func (l layout) isContiguous(keys keyrange.Range) bool {
 	return l.infix == "" || keys.IsEmpty() || keyrange.ForPrefix(l.getParentPrefix(keys.Start)+l.infix).ContainsRange(keys)
 }
 
+func (l layout) isManifestKey(key string) bool {
+	if !l.isTable || !strings.HasSuffix(key, manifestSuffix) {
+		return false
+	}
+	_, rest, _ := tuple.CutElements(l.getTupleKey(key), l.keyLength)
+	return rest == manifestSuffix
+}
+
+// getRecords is source.GetRange without manifests.
+func (l layout) getRecords(ctx context.Context, source engine.Source, scan read.Scan) (records []tree.Entry, err error) {
+	for rest := scan; ; {
+		page, err := source.GetRange(ctx, rest)
+		if err != nil || !l.isTable {
+			return page, err
+		}
+		records = slices.Grow(records, len(page))
+		for _, entry := range page {
+			if !l.isManifestKey(entry.Key) {
+				records = append(records, entry)
+			}
+		}
+		if scan.Limit > 0 && len(records) >= scan.Limit {
+			return records[:scan.Limit], nil
+		}
+		if scan.Limit == 0 || len(page) < rest.Limit {
+			return records, nil
+		}
+		rest.Keys, rest.Limit = rest.Keys.GetRemainder(page[len(page)-1].Key, scan.Reverse), 2*(scan.Limit-len(records))
+	}
+}
+
+// scanRecords passes the records in scan, which is contiguous, to visit until that returns false.
+func (l layout) scanRecords(ctx context.Context, e *engine.Engine, scan read.Scan, options read.Options, visit func(tree.Entry) bool) error {
+	limit, recordCount := scan.Limit, 0
+	if l.isTable {
+		scan.Limit = 2 * min(limit, math.MaxInt/2)
+	}
+	return e.GetReader().ScanEntries(ctx, scan, options, func(entry tree.Entry) bool {
+		if l.isManifestKey(entry.Key) {
+			return true
+		}
+		recordCount++
+		return visit(entry) && recordCount != limit
+	})
+}
+
 // getPage returns the first scan.Limit entries of the table in scan. In a
 // session, it reads a growing count of partitions in parallel.
 func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Source, scan read.Scan) (entries []tree.Entry, err error) {
 	if l.isContiguous(scan.Keys) {
-		return source.GetRange(ctx, scan)
+		return l.getRecords(ctx, source, scan)
 	}
 	if _, isConcurrent := source.(*read.Session); !isConcurrent {
 		return l.walkParents(ctx, source, scan)
@@ -210,7 +261,7 @@ func (l layout) walkParents(ctx context.Context, source engine.Source, scan read
 		}
 		parentPrefix := l.getParentPrefix(first[0].Key)
 		keys := scan.Keys.IntersectRange(keyrange.ForPrefix(parentPrefix + l.infix))
-		page, err := source.GetRange(ctx, read.Scan{Keys: keys, Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
+		page, err := l.getRecords(ctx, source, read.Scan{Keys: keys, Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
 		if err != nil {
 			return nil, err
 		}

@@ -204,7 +204,7 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 		return visitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) { return r.loadVersions(ctx, e, entries) }, visitPage)
 	case r.layout.isContiguous(r.scan.Keys):
 		return consumeEntries(func(visitEntry func(tree.Entry) bool) error {
-			return e.GetReader().ScanEntries(ctx, r.scan, r.options, visitEntry)
+			return r.layout.scanRecords(ctx, e, r.scan, r.options, visitEntry)
 		}, func(entry tree.Entry) (bool, error) { return visit(entry, entry) })
 	}
 	snapshot := r.options.AsOf

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -12,6 +13,11 @@ type recordChange struct {
 	table *tableDeclaration
 	// wasInserted means that the first write is an insert, so that the run commits only if there is no old record.
 	wasInserted bool
+	// wasReplaced means that a write has discarded the old record with its unknown fields.
+	wasReplaced bool
+	// bound and old are set after the closure. old is a tombstone if there is no old record or the commit does not depend on it.
+	bound *boundTable
+	old   storedRecord
 	// final is a tombstone if the last write is a deletion.
 	final tree.Entry
 	// finalEntries is valid if hasFinalEntries is set.
@@ -19,7 +25,7 @@ type recordChange struct {
 	hasFinalEntries bool
 }
 
-func (s *runState) addRecordWrite(table *tableDeclaration, write head.Write) {
+func (s *runState) addRecordWrite(table *tableDeclaration, write head.Write, isReplacement bool) {
 	s.Transaction.AddWrite(write)
 	change := s.changesByKey[write.Key]
 	if change == nil {
@@ -30,6 +36,7 @@ func (s *runState) addRecordWrite(table *tableDeclaration, write head.Write) {
 		s.changes, s.changesByKey[write.Key] = append(s.changes, change), change
 	}
 	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false
+	change.wasReplaced = change.wasReplaced || isReplacement
 	if write.Operation == head.OperationDelete {
 		change.final.Flags = tree.FlagTombstone
 	}
@@ -66,6 +73,82 @@ func (s *runState) getFinalEntries(change *recordChange) ([]indexEntry, error) {
 		change.hasFinalEntries = true
 	}
 	return change.finalEntries, nil
+}
+
+// finishWrites completes the writes of the closure, from the old and the final state of each record.
+func (s *runState) finishWrites() error {
+	if err := s.readOldRecords(); err != nil {
+		return err
+	}
+	for _, change := range s.changes {
+		if err := s.keepUnknownFields(change); err != nil {
+			return err
+		}
+		if err := change.checkUnbuiltIndexes(); err != nil {
+			return err
+		}
+	}
+	if err := s.writeEntries(); err != nil {
+		return err
+	}
+	for _, change := range s.changes {
+		writeManifest(s.Transaction, change.old, change.getFinalManifest())
+	}
+	return nil
+}
+
+// readOldRecords sets bound and old in every change. It reads in parallel.
+func (s *runState) readOldRecords() (err error) {
+	var keys []string
+	for _, change := range s.changes {
+		if change.bound, err = s.bindTable(change.table); err != nil {
+			return err
+		}
+		change.old.Entry = tree.Entry{Key: change.final.Key, Flags: tree.FlagTombstone}
+		if !change.wasInserted && (change.bound.hasManifests || len(change.bound.unbuiltIndexes) > 0 || change.keepsUnknownFields()) {
+			keys = append(keys, change.final.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	records, err := readStoredRecords(s.Context, s.Transaction, keys, func(position int) bool { return s.changesByKey[keys[position]].bound.hasManifests })
+	for position, record := range records {
+		s.changesByKey[keys[position]].old = record
+	}
+	return err
+}
+
+func (c *recordChange) keepsUnknownFields() bool {
+	return !c.wasReplaced && c.table.restoreFields != nil && isJSONContainer(c.final.Value)
+}
+
+// keepUnknownFields adds the fields of the old record that the program does not know to the final one.
+func (s *runState) keepUnknownFields(change *recordChange) error {
+	if !change.keepsUnknownFields() || change.old.IsTombstone() {
+		return nil
+	}
+	merged, err := change.table.restoreFields([]byte(change.old.Value), []byte(change.final.Value))
+	if err != nil {
+		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, or ReplaceRecord to discard those fields",
+			ErrSchemaMismatch, describeKey(change.table.getTupleKey(change.final.Key)), change.table.name, err)
+	}
+	if string(merged) != change.final.Value {
+		change.final.Value, change.hasFinalEntries = string(merged), false
+		s.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: change.final.Key, Value: change.final.Value})
+	}
+	return nil
+}
+
+// getFinalManifest returns the manifest that lists c.finalEntries. A dropping index has no section:
+// it may never have been fenced in, and a writer that does not know it would orphan the manifest.
+func (c *recordChange) getFinalManifest() (final manifest) {
+	for _, index := range c.bound.indexes {
+		if !c.final.IsTombstone() && (index.stored.State == IndexBuilding || index.stored.State == IndexReady) {
+			final = final.setSection(index, c.finalEntries)
+		}
+	}
+	return final
 }
 
 // writeEntries replaces the entries of every changed record. An entry that a
@@ -119,53 +202,4 @@ func (s *runState) listAddedEntries() (added []indexEntry, err error) {
 		s.addedEntries[entry.key] = entry
 	}
 	return added, nil
-}
-
-// listOldEntries reads the old versions of the changed records, in parallel, and returns the entries that they own.
-func (s *runState) listOldEntries() (owned []indexEntry, err error) {
-	var keys []string
-	var tables []*boundTable
-	for _, change := range s.changes {
-		table, err := s.bindTable(change.table)
-		if err != nil {
-			return nil, err
-		}
-		if len(table.indexes) > 0 && !change.wasInserted {
-			keys, tables = append(keys, change.final.Key), append(tables, table)
-		}
-	}
-	if len(keys) == 0 {
-		return nil, nil
-	}
-	records, err := s.Transaction.GetStoredEntries(s.Context, keys...)
-	if err != nil {
-		return nil, err
-	}
-	// Until a unique index is complete, a record may lack its entry, and a duplicate may hold it.
-	var uncertain []indexEntry
-	for position, record := range records {
-		entries, err := tables[position].computeEntries(tables[position].indexes, record)
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			switch {
-			case entry.checkSize() != nil: // The record precedes the index, and has never had this entry.
-			case entry.index.isUnique && entry.index.stored.State != IndexReady:
-				uncertain = append(uncertain, entry)
-			default:
-				owned = append(owned, entry)
-			}
-		}
-	}
-	stored, err := s.Transaction.GetStoredEntries(s.Context, listEntryKeys(uncertain)...)
-	if err != nil {
-		return nil, err
-	}
-	for position, entry := range uncertain {
-		if entry.isStoredAs(stored[position]) {
-			owned = append(owned, entry)
-		}
-	}
-	return owned, nil
 }

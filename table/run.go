@@ -1,9 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -32,6 +34,8 @@ type runState struct {
 	fenceVersion uint64
 	// failure is the first error that makes the run's result meaningless, even if the closure ignores it.
 	failure error
+	// writeFailure is the result of finishWrites.
+	writeFailure error
 }
 
 // counterKey lets a failed add be reported by name.
@@ -81,7 +85,8 @@ func (s *runState) FinishRun(err error) error {
 	case err != nil:
 		return err
 	}
-	return s.writeEntries()
+	s.writeFailure = s.finishWrites()
+	return s.writeFailure
 }
 
 // ExplainFailure implements engine.Extension.
@@ -92,12 +97,16 @@ func (s *runState) ExplainFailure(err error) error {
 		}
 		return engine.ErrRerun
 	}
+	if errors.Is(err, s.writeFailure) && (errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch)) {
+		return s.explainRefusal(err)
+	}
 	condition, isCondition := errors.AsType[*txn.ConditionError](err)
 	if !isCondition {
 		return err
 	}
-	if change := s.changesByKey[condition.Key]; change != nil {
-		return &UniquenessError{Table: change.table.name, Value: describeKey(change.table.getTupleKey(condition.Key))}
+	// The insert of a manifest fails only if its record exists.
+	if change := cmp.Or(s.changesByKey[condition.Key], s.changesByKey[strings.TrimSuffix(condition.Key, manifestSuffix)]); change != nil {
+		return &UniquenessError{Table: change.table.name, Value: describeKey(change.table.getTupleKey(change.final.Key))}
 	}
 	if position := slices.IndexFunc(s.counterKeys, func(counter counterKey) bool { return counter.key == condition.Key }); position >= 0 {
 		return fmt.Errorf("%s: %w", s.counterKeys[position].describe(condition.Key), condition.Err)
@@ -115,6 +124,25 @@ func (s *runState) ExplainFailure(err error) error {
 		return engine.ErrRerun
 	}
 	return entry.newUniquenessError()
+}
+
+// explainRefusal repeats a run whose writes an outdated catalog has refused. No
+// fence reveals that unless the run has read the table.
+func (s *runState) explainRefusal(refusal error) error {
+	if unbuilt, isUnbuilt := errors.AsType[*unbuiltIndexError](refusal); isUnbuilt {
+		// After a concurrent drop, or duplicates from a concurrent writer, the newer catalog decides.
+		if err := buildIndexIfEmpty(s.Context, s.Engine, unbuilt.index); err != nil && !errors.Is(err, ErrIndexNotReady) && !errors.Is(err, ledger.ErrKeyExists) {
+			return err
+		}
+	}
+	current, err := loadCatalog(s.Context, s.Engine)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(s.tables, func(table *boundTable) bool { return table.catalog.Version < current.Version }) {
+		return engine.ErrRerun
+	}
+	return refusal
 }
 
 // bindIndex returns d if the run can read it, and declares its fence.

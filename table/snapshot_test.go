@@ -76,7 +76,8 @@ func TestSnapshotOfDroppedIndexAgreesWithTable(t *testing.T) {
 // The backfill takes no lock in a shared head, so nothing else resolves the committed intent there.
 func TestBackfilledEntryFindsVersionThatWasAnIntent(t *testing.T) {
 	markShared := func(h *head.Head) { h.Load.SharedScore = 48 }
-	runDeployment(t, 2, func(t *testing.T, d deployment) {
+	// The manifest is in another partition, so the backfill only reads the record's.
+	runSplitDeployment(t, 2, []string{newSchema().agents.GetInternalKey(firstKey) + table.ManifestSuffix}, func(t *testing.T, d deployment) {
 		s, db := newSchema("name"), d.openDatabase()
 		requireResult(newSchema().agents.ListIndexes(t.Context(), db))(t)
 		writer := d.openInstance(fixedLatency, ledger.WithStatusPlacement(ledger.DedicatedStatus), func(c *config.Config) { c.IntentExpiry = time.Hour })

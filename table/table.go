@@ -2,6 +2,7 @@ package table
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -27,6 +28,8 @@ type tableDeclaration struct {
 	name, keyType string
 	// computeValues returns the encoded values of a record for each of indexes.
 	computeValues func(record tree.Entry, indexes []*boundIndex) ([][]string, error)
+	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields.
+	restoreFields func(stored, next []byte) ([]byte, error)
 
 	mutex   sync.RWMutex
 	indexes []*indexDeclaration
@@ -51,6 +54,9 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 		layout: records.layout, name: records.name, computeValues: t.computeValues,
 		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(records.keys.GetElementTypes(), ", "), records.parentLength),
 	}
+	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
+		t.declaration.restoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
+	}
 	return t
 }
 
@@ -69,7 +75,7 @@ func (t *Table[K, V]) addIndex(index *indexDeclaration, function func(K, V) []st
 }
 
 // computeValues decodes the stored form even of a record that has just been
-// encoded. A codec may lose detail, and the write that later removes the entries
+// encoded. A codec may lose detail, and the write that later checks the entries
 // has only the stored form.
 func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (values [][]string, err error) {
 	// A backfill calls the functions on goroutines where the application cannot recover.
@@ -94,27 +100,35 @@ func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (va
 
 // InsertRecord stores a record. The commit fails with a *UniquenessError if key has one. It reads nothing.
 func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
-	t.addWrite(tx, head.OperationInsert, key, value)
+	t.addWrite(tx, head.OperationInsert, key, value, true)
 }
 
-// PutRecord stores a record, whether or not key has one. If the table has an index,
+// PutRecord stores a record, whether or not key has one. It keeps the JSON fields of the
+// old record that V lacks, or fails the commit with ErrSchemaMismatch if they are in an
+// array element that it changes. If the table has an index or V contains a struct,
 // the transaction reads the old record, and so conflicts with other writes to it.
 func (t *Table[K, V]) PutRecord(tx *ledger.Tx, key K, value V) {
-	t.addWrite(tx, head.OperationPut, key, value)
+	t.addWrite(tx, head.OperationPut, key, value, false)
 }
 
-// DeleteRecord adds a deletion to the history of key, whether or not it has a record. It reads as PutRecord does.
+// ReplaceRecord is PutRecord that discards the fields that V lacks. It reads the
+// old record only if the table has, or has had, an index.
+func (t *Table[K, V]) ReplaceRecord(tx *ledger.Tx, key K, value V) {
+	t.addWrite(tx, head.OperationPut, key, value, true)
+}
+
+// DeleteRecord adds a deletion to the history of key, whether or not it has a record. It reads as ReplaceRecord does.
 func (t *Table[K, V]) DeleteRecord(tx *ledger.Tx, key K) {
 	var none V
-	t.addWrite(tx, head.OperationDelete, key, none)
+	t.addWrite(tx, head.OperationDelete, key, none, true)
 }
 
-func (t *Table[K, V]) addWrite(tx *ledger.Tx, operation head.Operation, key K, value V) {
+func (t *Table[K, V]) addWrite(tx *ledger.Tx, operation head.Operation, key K, value V, isReplacement bool) {
 	state := getWriteState(tx)
 	write, err := t.listing.records.encodeWrite(operation, key, value)
 	if err != nil {
 		state.Transaction.RecordError(err)
 		return
 	}
-	state.addRecordWrite(t.declaration, write)
+	state.addRecordWrite(t.declaration, write, isReplacement)
 }

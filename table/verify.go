@@ -113,7 +113,7 @@ func (v *verification) selectIndexes(ctx context.Context) (indexes []*boundIndex
 	}
 	return slices.DeleteFunc(table.indexes, func(index *boundIndex) bool {
 		stored := after.Tables[v.table.name].findIndex(index.name)
-		return index.stored.State != IndexReady || stored == nil || *stored != *index.stored
+		return index.stored.State != IndexReady || !stored.hasStateOf(index.stored)
 	}), nil
 }
 

@@ -39,6 +39,8 @@ type Transaction struct {
 	appends []head.Write
 	size    int
 	result  string
+	// auxiliaryKeyCount is the count of written keys that MaxKeyCount does not limit.
+	auxiliaryKeyCount int
 	// minTimestamp is the lowest commit timestamp that RequireCommitAfter allows.
 	minTimestamp uint64
 	// err is the first invalid write. It fails the transaction.
@@ -96,11 +98,18 @@ func (t *Transaction) AddWrite(write head.Write) {
 		}
 		t.writes[write.Key] = append(earlier, write)
 	}
-	if keyCount := len(t.writes) + len(t.appends); keyCount > MaxKeyCount {
+	if keyCount := len(t.writes) + len(t.appends) - t.auxiliaryKeyCount; keyCount > MaxKeyCount {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d keys", failure.ErrTooLarge, MaxKeyCount))
 	} else if t.size > MaxSize {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d bytes", failure.ErrTooLarge, MaxSize))
 	}
+}
+
+// AddAuxiliaryWrite is AddWrite for a key that does not count toward MaxKeyCount.
+// The caller writes it once, and writes at most one such key for each record.
+func (t *Transaction) AddAuxiliaryWrite(write head.Write) {
+	t.auxiliaryKeyCount++
+	t.AddWrite(write)
 }
 
 // getWriteSize counts the bytes that the application passed, which exclude the namespace.

@@ -43,6 +43,8 @@ func (e *execution) getSchema(name string) *schema {
 		getAttribute := func(_, value string) string { return index.GetAttribute(value) }
 		switch {
 		case index.IsOnline() && e.request.HasOldSchema:
+		case index == checker.IndexOnlineUnique:
+			e.schema.indexes[index] = &table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithStagedRollout()).Index
 		case index.IsUnique():
 			e.schema.indexes[index] = &table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue()).Index
 		default:
@@ -117,7 +119,7 @@ func (e *execution) callTableAPI(ctx context.Context, step *checker.Step, option
 	case checker.KindScanHistory:
 		return collectElements(s.records.ScanHistory(ctx, e.db, step.Key, e.getHistoryQuery()))
 	case checker.KindBuildIndex:
-		return nil, s.indexes[step.Query.Index].BuildIndex(ctx, e.db, table.BuildOptions{})
+		return nil, s.indexes[step.Query.Index].BuildIndex(ctx, e.db, table.BuildOptions{RebuildDropped: true})
 	case checker.KindDropIndex:
 		return nil, s.records.DropIndex(ctx, e.db, string(step.Query.Index))
 	default:

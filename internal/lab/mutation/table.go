@@ -1,0 +1,44 @@
+package mutation
+
+// tableMutations break the checks of package table.
+var tableMutations = []Mutation{
+	{"unbuilt-unique-index-is-ignored", "table", "TestUniqueIndexAdmitsNoDuplicateAtAnyStepOfBuild", []Edit{
+		{"table/unbuilt.go", `return !table.wasDropped(d)`, `return false`},
+	}},
+	{"building-unique-index-is-trusted", "table", "TestUniqueIndexAdmitsNoDuplicateAtAnyStepOfBuild", []Edit{
+		{"table/unbuilt.go", ` || stored.State == IndexBuilding`, ``},
+	}},
+	{"duplicate-value-is-claimable", "table", "TestReportedDuplicateValueStaysRefused", []Edit{
+		{"table/unbuilt.go", ` && !slices.Contains(hashes, hashValue(entry.value))`, ``},
+	}},
+	{"outdated-catalog-refuses-write", "table", "TestUniqueIndexAdmitsNoDuplicateAtAnyStepOfBuild", []Edit{
+		{"table/run.go", `table.catalog.Version < current.Version`, `table.catalog.Version > current.Version`},
+	}},
+	{"dropped-index-is-rebuilt", "table", "TestRestartedOlderReleaseDoesNotRebuildDroppedIndex", []Edit{
+		{"table/build.go", `table.wasDropped(d) && !options.RebuildDropped`, `false`},
+	}},
+	{"json-round-trip-is-not-checked", "table", "TestJSONCodecRefusesValuesThatItWouldLose", []Edit{
+		{"table/codec.go", `found != nil {`, `found != nil && false {`},
+	}},
+	{"put-drops-unknown-fields", "table", "TestPutKeepsUnknownFields", []Edit{
+		{"table/maintain.go", `return !c.wasReplaced && `, `return false && `},
+	}},
+	{"changed-element-drops-unknown-fields", "table", "TestPutKeepsUnknownFields", []Edit{
+		{"table/unknown_fields.go", `return false, errAmbiguousElement`, ``},
+	}},
+	{"manifest-is-not-compared", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
+		{"table/ownership.go", `err != nil && computeErr == nil`, `err != nil && false`},
+	}},
+	{"computed-entry-is-trusted", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
+		{"table/ownership.go", `if entry.isStoredAs(stored[position]) {`, `if !stored[position].IsTombstone() {`},
+	}},
+	{"undecodable-record-keeps-entries", "table", "TestUndecodableRecordCanBeOverwrittenAndDeleted", []Edit{
+		{"table/ownership.go", `range search.scannedIndexes`, `range search.scannedIndexes[:0]`},
+	}},
+	{"backfill-writes-no-manifest", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
+		{"table/backfill.go", `if !record.IsTombstone() {`, `if false {`},
+	}},
+	{"drop-orphans-manifests", "table", "TestDeletionAfterDropRemovesManifest", []Edit{
+		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
+	}},
+}
