@@ -96,9 +96,12 @@ func checkFixture(t *testing.T, version int) {
 		if member, err := membersByEmail.LoadRecord(t.Context(), current, "new@example.test"); err != nil || member.Key != "ada" {
 			t.Errorf("member=%+v err=%v, expected ada", member, err)
 		}
+		checkUntypedLookup(t, current)
 		if err := putMember(t, current, "bob", "new@example.test"); !errors.Is(err, ledger.ErrKeyExists) {
 			t.Errorf("err=%v, expected a uniqueness violation", err)
 		}
+		// A put releases the entry that the fixture's release wrote.
+		mustSucceed(t, errors.Join(putMember(t, current, "ada", "next@example.test"), putMember(t, current, "bob", "new@example.test")))
 		mustPutValue(t, current, "key/0001", nil)
 		checkIdempotencyRecords(t, current, version >= 2)
 	}
@@ -116,6 +119,16 @@ func checkIdempotencyRecords(t *testing.T, db *ledger.DB, expectsReplay bool) {
 	}
 	if _, err := runCall("refused", ledger.ErrNotFound); !errors.Is(err, ledger.ErrNotFound) {
 		t.Errorf("err=%v, expected the closure's error", err)
+	}
+}
+
+func checkUntypedLookup(t *testing.T, db *ledger.DB) {
+	collection, err := table.OpenCollection(t.Context(), db, "members", "")
+	mustSucceed(t, err)
+	index, err := collection.GetIndex("email")
+	mustSucceed(t, err)
+	if records, err := index.LoadRange(t.Context(), db, table.Query{}); err != nil || len(records) != 1 || records[0].Key[0] != "ada" {
+		t.Errorf("records=%+v err=%v, expected ada", records, err)
 	}
 }
 

@@ -170,6 +170,13 @@ type IndexInfo struct {
 	State      IndexState
 }
 
+func (t *storedTable) describeIndexes() (indexes []IndexInfo) {
+	for _, stored := range t.Indexes {
+		indexes = append(indexes, IndexInfo{stored.Name, stored.Definition, stored.State})
+	}
+	return indexes
+}
+
 // ListIndexes returns the indexes that the database has for the table, declared or not.
 func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes []IndexInfo, err error) {
 	e := (*engine.Engine)(db)
@@ -178,9 +185,7 @@ func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes [
 		if err != nil {
 			return err
 		}
-		for _, stored := range c.Tables[t.declaration.name].Indexes {
-			indexes = append(indexes, IndexInfo{stored.Name, stored.Definition, stored.State})
-		}
+		indexes = c.Tables[t.declaration.name].describeIndexes()
 		return nil
 	})
 	return indexes, err

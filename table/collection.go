@@ -27,13 +27,23 @@ type Record[K, V any] struct {
 	Position Position
 }
 
+// keyCodec is a *tuple.Codec, or its equivalent for a stored schema.
+type keyCodec[K any] interface {
+	GetElementTypes() []string
+	EncodeKey(K) string
+	EncodePrefix(tuple.Tuple) (string, error)
+	DecodeKey(string) (K, error)
+}
+
 // collection converts the records of a table, log or counter to and from entries.
 type collection[K, V any] struct {
 	layout
 	// name includes the group.
 	name   string
-	keys   *tuple.Codec[K]
+	keys   keyCodec[K]
 	values Codec[V]
+	// checkKey is set if K has values that are not keys.
+	checkKey func(K) error
 	// suffixSize is the length that an append adds to the key.
 	suffixSize int
 }
@@ -45,6 +55,11 @@ func newCollection[K, V any](kindTag, name string, values Codec[V], options []Op
 }
 
 func (c *collection[K, V]) encodeKey(key K) (string, error) {
+	if c.checkKey != nil {
+		if err := c.checkKey(key); err != nil {
+			return "", err
+		}
+	}
 	encoded := c.keys.EncodeKey(key)
 	if len(encoded) > ledger.MaxKeySize {
 		return "", fmt.Errorf("%w: table %q: the encoded key has %d bytes, the limit is %d", ledger.ErrTooLarge, c.name, len(encoded), ledger.MaxKeySize)

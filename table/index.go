@@ -38,10 +38,26 @@ type indexDeclaration struct {
 	version                                     uint64
 }
 
+const indexOptionsFormat = "unique=%t multivalued=%t sparse=%t version=%d"
+
 // getDefinition returns the text by which a program recognizes a stored index as the one that it declares.
 func (d *indexDeclaration) getDefinition() string {
-	return fmt.Sprintf("(%s) unique=%t multivalued=%t sparse=%t version=%d", strings.Join(d.valueTypes, ", "), d.isUnique, d.isMultivalued, d.isSparse, d.version)
+	return fmt.Sprintf("(%s) "+indexOptionsFormat, strings.Join(d.valueTypes, ", "), d.isUnique, d.isMultivalued, d.isSparse, d.version)
 }
+
+// parseDefinition reverses getDefinition. The result for a malformed definition does not bind to the stored index.
+func (i IndexInfo) parseDefinition() *indexDeclaration {
+	valueTypes, options := cutElementTypes(i.Definition)
+	d := &indexDeclaration{name: i.Name, valueTypes: valueTypes}
+	_, _ = fmt.Sscanf(options, indexOptionsFormat, &d.isUnique, &d.isMultivalued, &d.isSparse, &d.version)
+	return d
+}
+
+// GetValueTypes names the element types of the index's values, as tuple.Codec.GetElementTypes does.
+func (i IndexInfo) GetValueTypes() []string { return i.parseDefinition().valueTypes }
+
+// IsUnique reports whether the index was declared as a UniqueIndex.
+func (i IndexInfo) IsUnique() bool { return i.parseDefinition().isUnique }
 
 func (d *indexDeclaration) String() string {
 	return fmt.Sprintf("index %q of table %q", d.name, d.table.name)

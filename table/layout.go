@@ -50,9 +50,22 @@ func mustNewKeyCodec[K any](owner string) *tuple.Codec[K] {
 }
 
 var (
-	nameCodec = mustNewKeyCodec[string]("name")
-	idCodec   = mustNewKeyCodec[uint64]("index ID")
+	nameCodec        = mustNewKeyCodec[string]("name")
+	idCodec          = mustNewKeyCodec[uint64]("index ID")
+	groupHeaderCodec = mustNewKeyCodec[groupHeader]("group")
 )
+
+// groupHeader starts the keys of a group. A listing finds the parent in a key of
+// any table of the group, so all must agree on its length.
+type groupHeader struct {
+	Name         string
+	ParentLength int
+}
+
+func getGroupPrefix(name string, parentLength int) string {
+	checkName(name)
+	return groupTag + groupHeaderCodec.EncodeKey(groupHeader{name, parentLength})
+}
 
 // maxNameSize keeps the longest key of an index entry below the engine's limit.
 const maxNameSize = 128
@@ -78,8 +91,7 @@ type Group[P any] struct {
 // NewGroup declares a group.
 func NewGroup[P any](name string) *Group[P] {
 	parents := mustNewKeyCodec[P](name)
-	// A listing finds the parent in a key of any table of the group, so all must agree on its length.
-	return &Group[P]{name, groupTag + encodeName(name) + idCodec.EncodeKey(uint64(len(parents.GetElementTypes()))), parents}
+	return &Group[P]{name, getGroupPrefix(name, len(parents.GetElementTypes())), parents}
 }
 
 // WithIdempotencyParent stores the record of ledger.WithIdempotencyKey under
@@ -102,7 +114,13 @@ type placement struct {
 // InGroup stores the records in group. Their key type must start with the elements of P.
 // The group is part of a table's identity: a table cannot move into or out of one.
 func InGroup[P any](group *Group[P]) Option {
-	return func(p *placement) { *p = placement{group.name, group.prefix, group.parents.GetElementTypes()} }
+	return withPlacement(group.name, group.parents.GetElementTypes())
+}
+
+func withPlacement(groupName string, parentTypes []string) Option {
+	return func(p *placement) {
+		*p = placement{groupName, getGroupPrefix(groupName, len(parentTypes)), parentTypes}
+	}
 }
 
 // layout maps the tuple keys of one table or index to internal keys, preserving their order.
@@ -114,6 +132,8 @@ type layout struct {
 	// In a table, whose keys have keyLength elements, a manifest may follow each record.
 	isTable   bool
 	keyLength int
+	// interval, if set, restricts one listing of a log.
+	interval *interval
 }
 
 // newLayout also returns the name under which the catalog lists the table.
@@ -128,7 +148,7 @@ func newLayout(kindTag, name string, keyTypes []string, options []Option) (layou
 	if len(keyTypes) < len(p.parentTypes) || !slices.Equal(keyTypes[:len(p.parentTypes)], p.parentTypes) {
 		panic(fmt.Sprintf("table: the key of %q has types %v, and must start with %v of group %q", name, keyTypes, p.parentTypes, p.groupName))
 	}
-	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes)}, p.groupName + "/" + name
+	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes), nil}, p.groupName + "/" + name
 }
 
 // makeKey returns the internal key of a tuple key, or the internal bound of a prefix of one.
@@ -167,8 +187,11 @@ func (l layout) isManifestKey(key string) bool {
 	return rest == manifestSuffix
 }
 
-// getRecords is source.GetRange without manifests.
+// getRecords is source.GetRange without manifests, and without events outside l.interval.
 func (l layout) getRecords(ctx context.Context, source engine.Source, scan read.Scan) (records []tree.Entry, err error) {
+	if l.interval != nil {
+		return l.interval.getEvents(ctx, source, scan)
+	}
 	for rest := scan; ; {
 		page, err := source.GetRange(ctx, rest)
 		if err != nil || !l.isTable {
@@ -253,22 +276,35 @@ func cutPieces(scan read.Scan, boundaries []string, count int) (pieces []keyrang
 
 // walkParents takes two seeks per parent, whatever the size of its other tables:
 // one finds the parent, and one reads its records.
-func (l layout) walkParents(ctx context.Context, source engine.Source, scan read.Scan) (entries []tree.Entry, err error) {
+func (l layout) walkParents(ctx context.Context, source engine.Source, scan read.Scan) ([]tree.Entry, error) {
+	return walkPrefixes(ctx, source, scan, func(key string) (string, keyrange.Range) {
+		prefix := l.getParentPrefix(key)
+		return prefix, keyrange.ForPrefix(prefix + l.infix)
+	}, func(ctx context.Context, scan read.Scan) ([]tree.Entry, error) {
+		return l.getRecords(ctx, source, scan)
+	})
+}
+
+// walkPrefixes returns the first scan.Limit selected entries. For the next key in scan, selectKeys
+// returns a prefix of it and the keys with that prefix to pass to getRange. The walk skips the others.
+func walkPrefixes(
+	ctx context.Context, source engine.Source, scan read.Scan,
+	selectKeys func(key string) (string, keyrange.Range), getRange func(context.Context, read.Scan) ([]tree.Entry, error),
+) (entries []tree.Entry, err error) {
 	for !scan.Keys.IsEmpty() && len(entries) < scan.Limit {
 		first, err := source.GetRange(ctx, read.Scan{Keys: scan.Keys, Reverse: scan.Reverse, Limit: 1})
 		if err != nil || len(first) == 0 {
 			return entries, err
 		}
-		parentPrefix := l.getParentPrefix(first[0].Key)
-		keys := scan.Keys.IntersectRange(keyrange.ForPrefix(parentPrefix + l.infix))
-		page, err := l.getRecords(ctx, source, read.Scan{Keys: keys, Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
+		prefix, keys := selectKeys(first[0].Key)
+		page, err := getRange(ctx, read.Scan{Keys: scan.Keys.IntersectRange(keys), Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
 		if err != nil {
 			return nil, err
 		}
 		if entries = append(entries, page...); scan.Reverse {
-			scan.Keys.End = parentPrefix
+			scan.Keys.End = prefix
 		} else {
-			scan.Keys.Start = keyrange.ForPrefix(parentPrefix).End
+			scan.Keys.Start = keyrange.ForPrefix(prefix).End
 		}
 	}
 	return entries, nil

@@ -39,11 +39,12 @@ func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, 
 	if l.index != nil {
 		return l.readIndex(getRunState(run), func(index *boundIndex) (read.Scan, error) { return query.getScan(index.layout, l.encodePrefix) })
 	}
-	scan, err := query.getScan(l.records.layout, l.encodePrefix)
+	recordLayout := l.records.getQueryLayout(query)
+	scan, err := query.getScan(recordLayout, l.encodePrefix)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := l.records.getPage(run.Context, run.Engine, run.Source, scan)
+	entries, err := recordLayout.getPage(run.Context, run.Engine, run.Source, scan)
 	if err != nil {
 		return nil, err
 	}
@@ -109,7 +110,7 @@ type snapshotRead struct {
 // runSnapshotRead calls run with the read of query, and again if the index has been replaced.
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
 	for {
-		r := snapshotRead{layout: l.records.layout, options: newReadOptions(options)}
+		r := snapshotRead{layout: l.records.getQueryLayout(query), options: newReadOptions(options)}
 		if l.index != nil {
 			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
@@ -202,7 +203,7 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 	switch {
 	case r.index != nil:
 		return visitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) { return r.loadVersions(ctx, e, entries) }, visitPage)
-	case r.layout.isContiguous(r.scan.Keys):
+	case r.layout.isContiguous(r.scan.Keys) && r.layout.interval == nil:
 		return consumeEntries(func(visitEntry func(tree.Entry) bool) error {
 			return r.layout.scanRecords(ctx, e, r.scan, r.options, visitEntry)
 		}, func(entry tree.Entry) (bool, error) { return visit(entry, entry) })

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -30,6 +31,9 @@ type Query struct {
 	Prefix tuple.Tuple
 	// Start is the lowest key selected. End, and the keys that start with it, are not selected.
 	Start, End tuple.Tuple
+	// Since and Until select the events of a Log whose commit time, Timestamp.GetTime, is in
+	// [Since, Until). Each stream takes two seeks, whatever its length. The order is by stream, then by time.
+	Since, Until time.Time
 	// After is the Position of the last record of the previous page, for paging without a cursor.
 	After   Position
 	Reverse bool
@@ -63,6 +67,9 @@ func (q *Query) applyPageLimit() error {
 }
 
 func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
+	if q.getInterval() != nil && l.interval == nil {
+		return read.Scan{}, fmt.Errorf("%w: the query has Since or Until, and the collection is not a log", ledger.ErrInvalidArgument)
+	}
 	var bounds [3]string
 	for index, elements := range [...]tuple.Tuple{q.Prefix, q.Start, q.End} {
 		encoded, err := encodePrefix(elements)

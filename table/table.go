@@ -35,6 +35,13 @@ type tableDeclaration struct {
 	indexes []*indexDeclaration
 }
 
+func newTableDeclaration[K, V any](records *collection[K, V]) *tableDeclaration {
+	return &tableDeclaration{
+		layout: records.layout, name: records.name,
+		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(records.keys.GetElementTypes(), ", "), records.parentLength),
+	}
+}
+
 func (d *tableDeclaration) getIndexes() []*indexDeclaration {
 	d.mutex.RLock()
 	defer d.mutex.RUnlock()
@@ -50,10 +57,8 @@ func NewTable[K, V any](name string, options ...Option) *Table[K, V] {
 func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option) *Table[K, V] {
 	records := newCollection[K](tableTag, name, codec, options)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
-	t.declaration = &tableDeclaration{
-		layout: records.layout, name: records.name, computeValues: t.computeValues,
-		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(records.keys.GetElementTypes(), ", "), records.parentLength),
-	}
+	t.declaration = newTableDeclaration(records)
+	t.declaration.computeValues = t.computeValues
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
 		t.declaration.restoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
 	}

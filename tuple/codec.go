@@ -35,14 +35,7 @@ func (c *Codec[K]) EncodeKey(value K) string {
 
 // EncodePrefix is EncodeTuple that also fails unless prefix has the types of K's first elements.
 func (c *Codec[K]) EncodePrefix(prefix Tuple) (string, error) {
-	key, fields, err := encodeTuple(prefix)
-	if err != nil {
-		return "", err
-	}
-	if len(fields) > len(c.fields) || !slices.EqualFunc(fields, c.fields[:len(fields)], func(first, second field) bool { return first.kind == second.kind }) {
-		return "", fmt.Errorf("%w: a tuple of types %v is not a prefix of a key of types %v", failure.ErrInvalidArgument, listKinds(fields), listKinds(c.fields))
-	}
-	return key, nil
+	return EncodePrefix(prefix, c.GetElementTypes())
 }
 
 // DecodeKey reads what EncodeKey wrote. It fails with ledger.ErrInvalidArgument if key does not fit K.

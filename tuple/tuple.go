@@ -14,6 +14,7 @@ package tuple
 import (
 	"fmt"
 	"reflect"
+	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -30,6 +31,19 @@ type TextPrefix string
 func EncodeTuple(t Tuple) (string, error) {
 	key, _, err := encodeTuple(t)
 	return key, err
+}
+
+// EncodePrefix is EncodeTuple that also fails unless the elements of prefix have
+// the first of types, which are as in Codec.GetElementTypes.
+func EncodePrefix(prefix Tuple, types []string) (string, error) {
+	key, fields, err := encodeTuple(prefix)
+	if err != nil {
+		return "", err
+	}
+	if found := listKinds(fields); !slices.Equal(found, types[:min(len(found), len(types))]) {
+		return "", fmt.Errorf("%w: a tuple of types %v is not a prefix of a key of types %v", failure.ErrInvalidArgument, found, types)
+	}
+	return key, nil
 }
 
 func encodeTuple(t Tuple) (string, []field, error) {
@@ -75,6 +89,17 @@ func CutElements(key string, count int) (before, after string, found bool) {
 		}
 	}
 	return key[:len(key)-len(after)], after, true
+}
+
+// ListElementTypes names the types of the elements with which key starts, as Codec.GetElementTypes does.
+func ListElementTypes(key string) (types []string) {
+	for {
+		decoded, rest, isValid := decodeElement(key)
+		if !isValid {
+			return types
+		}
+		types, key = append(types, string(decoded.kind)), rest
+	}
 }
 
 // String formats t as ("acme", 42).

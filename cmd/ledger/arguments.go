@@ -20,9 +20,10 @@ var negativeNumberPattern = regexp.MustCompile(`^-\.?[0-9]`)
 // flag parser does not read a negative number as a flag.
 func separateOperands(root *cobra.Command, arguments []string) []string {
 	command, remainder, err := root.Find(arguments)
-	if err != nil || command.GroupID != dataGroupID {
+	if err != nil || command.GroupID != dataGroupID || command.HasSubCommands() {
 		return arguments
 	}
+	path := strings.Fields(command.CommandPath())[1:]
 	var flags, operands []string
 	for index := 0; index < len(remainder); index++ {
 		argument := remainder[index]
@@ -34,13 +35,13 @@ func separateOperands(root *cobra.Command, arguments []string) []string {
 		case flag == nil || flag.NoOptDefVal != "":
 			flags = append(flags, argument)
 		case index+1 == len(remainder):
-			return slices.Concat([]string{command.Name()}, flags, []string{argument}) // The parser reports the missing value.
+			return slices.Concat(path, flags, []string{argument}) // The parser reports the missing value.
 		default:
 			index++
 			flags = append(flags, argument, remainder[index])
 		}
 	}
-	return slices.Concat([]string{command.Name()}, flags, []string{"--"}, operands)
+	return slices.Concat(path, flags, []string{"--"}, operands)
 }
 
 // requireOperands returns a validator whose error names the operands.

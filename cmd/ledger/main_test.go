@@ -13,7 +13,7 @@ import (
 
 // TestMain puts the test binary on PATH as the command ledger.
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"ledger": main})
+	testscript.Main(m, map[string]func(){"ledger": main, "write-tables": writeTables})
 }
 
 func TestDataCommandsOnFileStore(t *testing.T) {

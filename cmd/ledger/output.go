@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"iter"
@@ -80,25 +81,29 @@ func newKeyFields(key string) (fields keyFields) {
 	return fields
 }
 
-func writeEntryJSON(output io.Writer, entry ledger.Entry) error {
-	record := struct {
-		keyFields
-		Value       *string `json:"value,omitempty"`
-		ValueBase64 []byte  `json:"value_base64,omitempty"`
-		Deleted     bool    `json:"deleted,omitempty"`
-		versionFields
-	}{keyFields: newKeyFields(entry.Key), Deleted: !entry.Exists, versionFields: newVersionFields(entry.Timestamp, entry.TransactionID)}
-	if entry.Exists {
-		record.Value, record.ValueBase64 = jsonl.EncodeBytes(string(entry.Value))
-	}
-	return jsonl.NewEncoder(output).Encode(record)
+// entryFields is a version of a raw key in JSON.
+type entryFields struct {
+	keyFields
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Deleted     bool    `json:"deleted,omitempty"`
+	versionFields
 }
 
-func writeEntriesJSON(output io.Writer, entries iter.Seq2[ledger.Entry, error]) error {
+func newEntryFields(entry ledger.Entry) entryFields {
+	fields := entryFields{keyFields: newKeyFields(entry.Key), Deleted: !entry.Exists, versionFields: newVersionFields(entry.Timestamp, entry.TransactionID)}
+	if entry.Exists {
+		fields.Value, fields.ValueBase64 = jsonl.EncodeBytes(string(entry.Value))
+	}
+	return fields
+}
+
+func writeJSONLines[Item, Line any](output io.Writer, items iter.Seq2[Item, error], convertItem func(Item) Line) error {
 	buffered := bufio.NewWriterSize(output, 64<<10)
-	for entry, err := range entries {
+	encoder := jsonl.NewEncoder(buffered)
+	for item, err := range items {
 		if err == nil {
-			err = writeEntryJSON(buffered, entry)
+			err = encoder.Encode(convertItem(item))
 		}
 		if err != nil {
 			buffered.Flush()
@@ -108,31 +113,55 @@ func writeEntriesJSON(output io.Writer, entries iter.Seq2[ledger.Entry, error]) 
 	return buffered.Flush()
 }
 
-const deletedMarker = "(deleted)"
+// writeValue writes the exact bytes of value, except in a terminal.
+func writeValue(output io.Writer, value string, omitsNewline bool) error {
+	if isTerminalFile(output) {
+		value = escapeControlCharacters(value)
+	}
+	if !omitsNewline {
+		value += "\n"
+	}
+	_, err := io.WriteString(output, value)
+	return err
+}
 
-// writeEntriesTable writes the cells of formatCells and the value of each entry.
-// Cells are separated by tabs. Without entries it writes nothing.
-func writeEntriesTable(output io.Writer, entries iter.Seq2[ledger.Entry, error], header string, formatCells func(ledger.Entry) string) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+const (
+	deletedMarker = "(deleted)"
+	versionHeader = "TIMESTAMP\tTIME\tTRANSACTION"
+)
+
+func formatValue(value []byte, exists bool) string {
+	if !exists {
+		return deletedMarker
+	}
+	return formatBytes(string(value))
+}
+
+// formatVersion returns the cells of versionHeader.
+func formatVersion(timestamp ledger.Timestamp, transactionID ledger.TransactionID) string {
+	version := newVersionFields(timestamp, transactionID)
+	return fmt.Sprintf("%d\t%s\t%s", version.Timestamp, version.Time, version.TransactionID)
+}
+
+// writeRows aligns the cells of header and of each item, which tabs separate. Without items it writes nothing.
+func writeRows[Item any](output io.Writer, items iter.Seq2[Item, error], header string, formatCells func(Item) string) error {
+	buffered := bufio.NewWriterSize(output, 64<<10) // A tabwriter writes each cell by itself.
+	table := tabwriter.NewWriter(buffered, 0, 0, 2, ' ', 0)
+	flushRows := func() error { return cmp.Or(table.Flush(), buffered.Flush()) }
 	rowCount := 0
-	for entry, err := range entries {
+	for item, err := range items {
 		if err != nil {
-			table.Flush()
-			return err
+			return cmp.Or(err, flushRows())
 		}
 		if rowCount == 0 {
-			fmt.Fprintf(table, "%s\tVALUE\n", header)
+			fmt.Fprintln(table, header)
 		}
-		value := deletedMarker
-		if entry.Exists {
-			value = formatBytes(string(entry.Value))
-		}
-		fmt.Fprintf(table, "%s\t%s\n", formatCells(entry), value)
+		fmt.Fprintln(table, formatCells(item))
 		if rowCount++; rowCount%tableBlockSize == 0 {
-			if err := table.Flush(); err != nil {
+			if err := flushRows(); err != nil {
 				return err
 			}
 		}
 	}
-	return table.Flush()
+	return flushRows()
 }

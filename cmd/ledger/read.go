@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
 // runReadCommand creates no database, and reports an invalid argument as wrong usage.
@@ -39,25 +39,21 @@ in a terminal, control characters are escaped. The exit status is 1 if the key h
 				if err != nil {
 					return err
 				}
-				output, value := command.OutOrStdout(), string(entry.Value)
 				if printsJSON {
-					return writeEntryJSON(output, entry)
+					return jsonl.NewEncoder(command.OutOrStdout()).Encode(newEntryFields(entry))
 				}
-				if isTerminalFile(output) {
-					value = escapeControlCharacters(value)
-				}
-				if !omitsNewline {
-					value += "\n"
-				}
-				_, err = io.WriteString(output, value)
-				return err
+				return writeValue(command.OutOrStdout(), string(entry.Value), omitsNewline)
 			})
 		},
 	}, &printsJSON)
 	addAsOfFlag(command, &asOf)
-	command.Flags().BoolVarP(&omitsNewline, "no-newline", "n", false, "do not add a newline to the value")
-	command.MarkFlagsMutuallyExclusive("json", "no-newline")
+	addNewlineFlag(command, &omitsNewline)
 	return command
+}
+
+func addNewlineFlag(command *cobra.Command, omitsNewline *bool) {
+	command.Flags().BoolVarP(omitsNewline, "no-newline", "n", false, "do not add a newline to the value")
+	command.MarkFlagsMutuallyExclusive("json", "no-newline")
 }
 
 func newListCommand() *cobra.Command {
@@ -78,11 +74,20 @@ func newListCommand() *cobra.Command {
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runReadCommand(command, func(db *ledger.DB) error {
-				entries := listEntries(command.Context(), db, query, asOf.getReadOptions())
+				entryCount := 0
+				entries := countItems(listEntries(command.Context(), db, query, asOf.getReadOptions()), &entryCount)
+				var err error
 				if printsJSON {
-					return writeEntriesJSON(command.OutOrStdout(), entries)
+					err = writeJSONLines(command.OutOrStdout(), entries, newEntryFields)
+				} else {
+					err = writeRows(command.OutOrStdout(), entries, "KEY\tVALUE", func(entry ledger.Entry) string {
+						return formatBytes(entry.Key) + "\t" + formatValue(entry.Value, entry.Exists)
+					})
 				}
-				return writeEntriesTable(command.OutOrStdout(), entries, "KEY", func(entry ledger.Entry) string { return formatBytes(entry.Key) })
+				if err != nil || entryCount > 0 {
+					return err
+				}
+				return explainEmptyList(command, db)
 			})
 		},
 	}, &printsJSON)
@@ -102,16 +107,31 @@ func listEntries(ctx context.Context, db *ledger.DB, query ledger.Query, options
 	if query.Limit == 0 || query.Limit > ledger.MaxPageSize {
 		return db.ScanEntries(ctx, query, options...)
 	}
-	return func(yield func(ledger.Entry, error) bool) {
-		entries, err := db.GetRange(ctx, query, options...)
+	return iteratePage(db.GetRange(ctx, query, options...))
+}
+
+// iteratePage yields err or, if that is nil, items.
+func iteratePage[Item any](items []Item, err error) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
 		if err != nil {
-			yield(ledger.Entry{}, err)
+			yield(*new(Item), err)
+			return
 		}
-		for _, entry := range entries {
-			if !yield(entry, nil) {
+		for _, item := range items {
+			if !yield(item, nil) {
 				return
 			}
 		}
+	}
+}
+
+// countItems yields items, and adds 1 to count for each.
+func countItems[Item any](items iter.Seq2[Item, error], count *int) iter.Seq2[Item, error] {
+	return func(yield func(Item, error) bool) {
+		items(func(item Item, err error) bool {
+			*count++
+			return yield(item, err)
+		})
 	}
 }
 
@@ -128,17 +148,20 @@ func newHistoryCommand() *cobra.Command {
 			return runReadCommand(command, func(db *ledger.DB) error {
 				versions := db.ScanHistory(command.Context(), operands[0], query)
 				if printsJSON {
-					return writeEntriesJSON(command.OutOrStdout(), versions)
+					return writeJSONLines(command.OutOrStdout(), versions, newEntryFields)
 				}
-				return writeEntriesTable(command.OutOrStdout(), versions, "TIMESTAMP\tTIME\tTRANSACTION", func(entry ledger.Entry) string {
-					version := newVersionFields(entry.Timestamp, entry.TransactionID)
-					return fmt.Sprintf("%d\t%s\t%s", version.Timestamp, version.Time, version.TransactionID)
+				return writeRows(command.OutOrStdout(), versions, versionHeader+"\tVALUE", func(entry ledger.Entry) string {
+					return formatVersion(entry.Timestamp, entry.TransactionID) + "\t" + formatValue(entry.Value, entry.Exists)
 				})
 			})
 		},
 	}, &printsJSON)
+	addHistoryFlags(command, &query)
+	return command
+}
+
+func addHistoryFlags(command *cobra.Command, query *ledger.HistoryQuery) {
 	command.Flags().Var((*timestampFlag)(&query.After), "after", "continue after this commit timestamp or RFC 3339 time")
 	command.Flags().BoolVar(&query.Reverse, "reverse", false, "list the newest version first")
 	command.Flags().IntVar(&query.Limit, "limit", 0, "list at most `N` versions (default all)")
-	return command
 }

@@ -1,0 +1,65 @@
+// Command tables fills the database at $LEDGER_STORE with a table, a log and a
+// counter, on which to try "ledger table".
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+type (
+	memberKey struct {
+		Org    string
+		Number int
+	}
+	member     struct{ Email, Role string }
+	auditEvent struct{ Action string }
+)
+
+var (
+	orgs    = table.NewGroup[string]("orgs")
+	members = table.NewTable[memberKey, member]("members", table.InGroup(orgs))
+	_       = table.NewUniqueIndex(members, "email", func(_ memberKey, m member) string { return m.Email })
+	audit   = table.NewLog[string, auditEvent]("audit", table.InGroup(orgs))
+	seats   = table.NewCounter[string]("seats", table.InGroup(orgs))
+)
+
+func main() {
+	orgCount := flag.Int("orgs", 2, "count of orgs")
+	memberCount := flag.Int("members", 2, "count of members in each org, up to 2000")
+	flag.Parse()
+	if err := insertOrgs(context.Background(), os.Getenv("LEDGER_STORE"), *orgCount, *memberCount); err != nil {
+		log.Fatalf("fill the database at $LEDGER_STORE: %v", err)
+	}
+}
+
+func insertOrgs(ctx context.Context, storeURL string, orgCount, memberCount int) error {
+	store, err := storeurl.OpenStore(ctx, storeURL)
+	if err != nil {
+		return err
+	}
+	db, err := ledger.OpenDatabase(ctx, store)
+	if err != nil {
+		return err
+	}
+	for orgNumber := 1; orgNumber <= orgCount && err == nil; orgNumber++ {
+		org := fmt.Sprint("org-", orgNumber)
+		_, err = db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			for number := 1; number <= memberCount; number++ {
+				members.InsertRecord(tx, memberKey{org, number}, member{Email: fmt.Sprintf("user-%d@%s.test", number, org), Role: "viewer"})
+			}
+			audit.AppendRecord(tx, org, auditEvent{Action: "created"})
+			seats.AddValue(tx, org, int64(memberCount))
+			return nil
+		})
+	}
+	return errors.Join(err, db.Close(ctx))
+}

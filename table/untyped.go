@@ -1,0 +1,148 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// UntypedRecord has a key as tuple.DecodeTuple returns it, and a value as its codec stored it.
+type UntypedRecord = Record[tuple.Tuple, []byte]
+
+// UntypedCollection reads a table, log or counter without its Go types. A log has no
+// reads by key: select a stream with Query.Prefix. It is safe for concurrent use.
+type UntypedCollection struct {
+	pointReads[tuple.Tuple, []byte]
+	listing[tuple.Tuple, []byte]
+	Info CollectionInfo
+}
+
+// UntypedIndex lists the records of an UntypedCollection in the order of one of its indexes.
+type UntypedIndex struct {
+	listing[tuple.Tuple, []byte]
+	Info IndexInfo
+}
+
+// OpenCollection returns the collection that has name and kind, or ledger.ErrNotFound. If
+// kind is empty, a table takes precedence. To find a log or counter that few parents
+// of its group use, or none, it searches all parents.
+func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) (*UntypedCollection, error) {
+	kinds := []Kind{KindTable, KindLog, KindCounter}
+	if slices.Contains(kinds, kind) {
+		kinds = []Kind{kind}
+	} else if kind != "" {
+		return nil, fmt.Errorf("%w: kind is %q, expected one of %v", ledger.ErrInvalidArgument, kind, kinds)
+	}
+	var info CollectionInfo
+	s := newCollectionSearch(db)
+	err := s.engine.RunUnboundedOperation(ctx, "open_collection", func(ctx context.Context) (err error) {
+		info, err = s.findCollection(ctx, name, kinds)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return NewUntypedCollection(info), nil
+}
+
+// findCollection tries the catalog, a sample of the keys and then all keys.
+func (s *collectionSearch) findCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
+	steps := []func() error{func() error { return s.addTables(ctx) }}
+	addSearch := func(tag, name string, isSample bool) {
+		steps = append(steps, func() error {
+			_, err := s.searchPrefix(ctx, keyrange.TableNamespace+tag+nameCodec.EncodeKey(name), isSample)
+			return err
+		})
+	}
+	switch groupName, _, isGrouped := strings.Cut(name, "/"); {
+	case slices.Equal(kinds, []Kind{KindTable}):
+	case isGrouped:
+		addSearch(groupTag, groupName, true)
+		addSearch(groupTag, groupName, false)
+	default:
+		addSearch(logTag, name, false)
+		addSearch(counterTag, name, false)
+	}
+	for _, runSearch := range steps {
+		if err := runSearch(); err != nil {
+			return CollectionInfo{}, err
+		}
+		for _, kind := range kinds {
+			if info, isFound := s.found[collectionID{name, kind}]; isFound {
+				return info, nil
+			}
+		}
+	}
+	return CollectionInfo{}, fmt.Errorf("%w: the database has no collection %q of the kinds %v", ledger.ErrNotFound, name, kinds)
+}
+
+// NewUntypedCollection returns the collection that info, from ListCollections, describes. It panics if info is invalid.
+func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
+	name, keys := info.Name, untypedKeys(info.KeyTypes)
+	var options []Option
+	if groupName, memberName, isGrouped := strings.Cut(name, "/"); isGrouped {
+		name, options = memberName, []Option{withPlacement(groupName, info.KeyTypes[:info.ParentLength])}
+	}
+	records := &collection[tuple.Tuple, []byte]{keys: keys, values: BytesCodec[[]byte]{}, checkKey: keys.checkKey}
+	records.layout, records.name = newLayout(kindTags[info.Kind], name, keys, options)
+	if info.Kind == KindLog {
+		records.suffixSize = head.AppendSuffixSize
+		records.checkKey = func(tuple.Tuple) error {
+			return fmt.Errorf("%w: %q is a log, whose events can only be scanned", ledger.ErrInvalidArgument, info.Name)
+		}
+	}
+	return &UntypedCollection{pointReads[tuple.Tuple, []byte]{records}, newListing(records), info}
+}
+
+// GetIndex returns the index of c.Info that has name, or ledger.ErrNotFound.
+func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
+	position := slices.IndexFunc(c.Info.Indexes, func(index IndexInfo) bool { return index.Name == name })
+	if position < 0 {
+		return nil, fmt.Errorf("%w: %s %q has no index %q", ledger.ErrNotFound, c.Info.Kind, c.Info.Name, name)
+	}
+	info, records := c.Info.Indexes[position], c.listing.records
+	d := info.parseDefinition()
+	d.table = newTableDeclaration(records)
+	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.valueTypes).EncodePrefix}, info}, nil
+}
+
+// OpenSnapshot returns a timestamp for ledger.AsOf that includes every acknowledged
+// commit to a table, log or counter, so that several scans can read one snapshot.
+func OpenSnapshot(ctx context.Context, db *ledger.DB) (ledger.Timestamp, error) {
+	snapshot, err := openSnapshot(ctx, (*engine.Engine)(db), keyrange.ForPrefix(keyrange.TableNamespace))
+	if err != nil {
+		return 0, err
+	}
+	return ledger.Timestamp(snapshot.Timestamp), nil
+}
+
+// untypedKeys is the keyCodec of tuples with these element types.
+type untypedKeys []string
+
+func (k untypedKeys) GetElementTypes() []string                 { return k }
+func (k untypedKeys) DecodeKey(key string) (tuple.Tuple, error) { return tuple.DecodeTuple(key) }
+
+// EncodeKey takes a key that checkKey has accepted.
+func (k untypedKeys) EncodeKey(key tuple.Tuple) string {
+	encoded, _ := tuple.EncodeTuple(key)
+	return encoded
+}
+
+func (k untypedKeys) EncodePrefix(prefix tuple.Tuple) (string, error) {
+	return tuple.EncodePrefix(prefix, k)
+}
+
+func (k untypedKeys) checkKey(key tuple.Tuple) error {
+	encoded, err := k.EncodePrefix(key)
+	if _, _, isComplete := tuple.CutElements(encoded, len(k)); err == nil && !isComplete {
+		return fmt.Errorf("%w: key %v is incomplete, expected elements of types %v", ledger.ErrInvalidArgument, key, k)
+	}
+	return err
+}
