@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 )
 
 // maxFetchCount bounds an instance's outstanding fetches of one head. It is 1
@@ -37,7 +38,7 @@ type headFetches struct {
 func (m *Manager) loadView(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	for {
 		m.mutex.Lock()
-		if cached, _ := m.views.getValue(start); cached != nil && freshness.acceptsRequest(cached.Sequence, cached.RequestedAt) {
+		if cached, _ := m.views.getValue(start); cached != nil && freshness.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			m.mutex.Unlock()
 			m.Telemetry.CountEvent(telemetry.CacheHeadHit)
 			return cached, nil
@@ -48,7 +49,7 @@ func (m *Manager) loadView(ctx context.Context, start string, freshness Freshnes
 			m.fetches[start] = fetches
 		}
 		shared := fetches.next
-		if outstanding := fetches.latest; outstanding != nil && freshness.acceptsRequest(outstanding.sequence, outstanding.requestedAt) {
+		if outstanding := fetches.latest; outstanding != nil && freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt) {
 			shared = outstanding
 		}
 		if shared == nil {
@@ -115,4 +116,18 @@ func (m *Manager) waitUntilFetchIsDue(ctx context.Context, name string, fetches 
 			return ctx.Err()
 		}
 	}
+}
+
+// StartReload sends a GET of a head, unless one is waiting to be sent. A new revision wakes its queue.
+func (m *Manager) StartReload(start string) {
+	if m.hasUnsentFetch(start) {
+		return
+	}
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		// The sender of a posted request has no other source of its result, however slow the GET is.
+		ctx, cancel := context.WithTimeout(ctx, delivery.RoundTimeout)
+		defer cancel()
+		_, err := m.LoadHeadByStart(ctx, start)
+		m.Telemetry.ReportFailure(ctx, "reload head", err)
+	})
 }

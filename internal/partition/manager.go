@@ -9,13 +9,11 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -23,33 +21,12 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// View is a stored revision of a head, and when it is known to have been current.
-type View struct {
-	*head.Head
-	ETag objectstore.ETag
-	// The revision was current at some time after this point in Manager's
-	// sequence, which was at RequestedAt.
-	Sequence    uint64
-	RequestedAt time.Time
-	memorySize  int
-	// isCongested means that the store was overloaded with the head when its GET ended.
-	isCongested bool
-}
-
-// GetMemorySize estimates the bytes that v retains.
-func (v *View) GetMemorySize() int { return v.memorySize }
-
-// Freshness says which views a caller accepts. The zero value accepts all.
-type Freshness struct {
-	// Sequence, from Manager.GetSequence, excludes GETs that were sent before that call.
-	Sequence uint64
-	// MaxAge, if set, excludes GETs that were sent longer ago.
-	MaxAge time.Duration
-}
-
-func (f Freshness) acceptsRequest(sequence uint64, requestedAt time.Time) bool {
-	return sequence >= f.Sequence && (f.MaxAge == 0 || time.Since(requestedAt) < f.MaxAge)
-}
+// The types that a Manager shares with its routes.
+type (
+	View      = delivery.View
+	Freshness = delivery.Freshness
+	Result    = delivery.Result
+)
 
 // Manager is one instance's access to all partitions.
 type Manager struct {
@@ -65,8 +42,7 @@ type Manager struct {
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
 
 	sequence atomic.Uint64
-	combiner *outbox.Service
-	hints    *lru.Cache[string, CombinedHead]
+	outboxes *outbox.Service
 	reads    readSample
 	merges   merges
 
@@ -86,9 +62,8 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
-	m.hints, _ = lru.New[string, CombinedHead](maxHintCount) // Fails only for a size below 1.
 	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]*absorption{}
-	m.combiner = outbox.NewService(client, dir.Names, m.receiveRequests, m.wakeQueues)
+	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
 }
 
@@ -128,7 +103,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 	switch {
 	case cached != nil && (errors.Is(err, objectstore.ErrNotModified) || err == nil && object.ETag == cachedETag):
 		m.Telemetry.CountEvent(telemetry.CacheHeadHit)
-		view = &View{Head: cached.Head, ETag: cachedETag, memorySize: cached.memorySize}
+		view = &View{Head: cached.Head, ETag: cachedETag, MemorySize: cached.MemorySize}
 	case err != nil:
 		return nil, err
 	default:
@@ -138,7 +113,7 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		}
 		m.learnLinks(view)
 	}
-	view.Sequence, view.RequestedAt, view.isCongested = own.sequence, own.requestedAt, m.Store.IsCongested(name)
+	view.Sequence, view.RequestedAt, view.IsCongested = own.sequence, own.requestedAt, m.Store.IsCongested(name)
 	if view = m.storeView(view); view.HasAbsorbed && view.IsActive() {
 		m.Directory.RemoveStarts(view.Keys)
 	}
@@ -161,7 +136,7 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 	}
 	m.Store.ObserveHintMicros(decoded.GetLatestHintTime())
 	m.observed.observeHead(decoded)
-	return &View{Head: decoded, ETag: object.ETag, memorySize: memorySize}, nil
+	return &View{Head: decoded, ETag: object.ETag, MemorySize: memorySize}, nil
 }
 
 // storeView caches view unless a later revision is cached, and returns the later of the two.
@@ -169,30 +144,13 @@ func (m *Manager) storeView(view *View) *View {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	cached, _ := m.views.getValue(view.Keys.Start)
-	view = selectLaterView(cached, view)
+	view = delivery.SelectLaterView(cached, view)
 	m.views.setValue(strings.Clone(view.Keys.Start), view)
-	m.updateHint(view)
+	m.outboxes.NoticeHead(view)
 	if q := m.queues[view.Keys.Start]; q != nil {
 		q.offerViewLocked(view)
 	}
 	return view
-}
-
-// selectLaterView returns the higher revision with the later sequence of the
-// two views: if a revision was current after some point, so is each later one.
-func selectLaterView(first, second *View) *View {
-	if first == nil {
-		return second
-	}
-	if first.Revision > second.Revision {
-		first, second = second, first
-	}
-	if first.Sequence <= second.Sequence {
-		return second
-	}
-	later := *second
-	later.Sequence, later.RequestedAt = first.Sequence, first.RequestedAt
-	return &later
 }
 
 // learnLinks tells the directory of the heads that view's links show to exist.
@@ -205,3 +163,6 @@ func (m *Manager) learnLinks(view *View) {
 	}
 	m.Directory.AddStarts(starts...)
 }
+
+// IsCombiner reports whether this instance writes hot heads for others.
+func (m *Manager) IsCombiner() bool { return m.outboxes.IsCombiner() }

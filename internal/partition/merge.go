@@ -46,7 +46,7 @@ type absorption struct {
 // ProposeMerge merges view's head into its lower neighbor in the background, if it has no
 // commit for about MergeDelay. The caller has found that neither of them has a value.
 func (m *Manager) ProposeMerge(view *View) {
-	if m.Settings.MergeDelay == 0 || view.isCongested || view.IsActive() && !view.CanFreeze() {
+	if m.Settings.MergeDelay == 0 || view.IsCongested || view.IsActive() && !view.CanFreeze() {
 		return
 	}
 	start := strings.Clone(view.Keys.Start)

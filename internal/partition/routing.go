@@ -27,7 +27,7 @@ func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, f
 		return nil, err
 	}
 	view, err := m.routePosition(ctx, start, position, freshness)
-	if err == nil && view.isCongested {
+	if err == nil && view.IsCongested {
 		m.sampleCongestedRead(view, position.Key)
 	}
 	return view, err

@@ -177,7 +177,7 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, request *head.Reque
 	a.mutex.Unlock()
 	submission := a.partitions.NewSubmission(request, a.conditionFreshness)
 	if a.statusView.Load.Group != 0 {
-		submission.MarkUrgent() // Combined commits are the slowest.
+		submission.MarkLatencyCritical() // Combined commits are the slowest.
 	}
 	var repairableReads []head.Read
 	if a.repair != nil {
@@ -259,7 +259,9 @@ func (a *attempt) flipStatus(ctx context.Context, request *head.Request, onQueue
 	}
 	submission := a.partitions.NewSubmission(request, a.conditionFreshness)
 	if a.early != nil && a.early.mayApply {
-		submission.AdoptPosting(a.early.posting)
+		submission.MarkCopySent()
+	} else if a.early != nil {
+		a.early.posting.WithdrawRequest()
 	}
 	result, err := a.submitRequest(ctx, submission, a.statusView, nil, onQueued)
 	if err != nil {
@@ -315,7 +317,7 @@ func (a *attempt) finishAttempt() {
 func (a *attempt) startStatusRequest(kind head.RequestKind) {
 	request := &head.Request{Kind: kind, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
 	submission := a.partitions.NewSubmission(request, partition.Freshness{})
-	submission.MarkUrgent()
+	submission.MarkLatencyCritical()
 	submission.SendRequest(a.statusView)
 	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
 		_, err := submission.WaitForOutcome(ctx)

@@ -15,7 +15,7 @@ func (a *attempt) submitRequest(
 	ctx context.Context, submission *partition.Submission, view *partition.View, repairableReads []head.Read, onQueued func(),
 ) (partition.Result, error) {
 	if a.owner.IsWide() {
-		submission.MarkUrgent()
+		submission.MarkLatencyCritical()
 	}
 	submission.SendRequest(view)
 	for onQueued(); ; submission.SendRequest(view) {

@@ -7,7 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -17,7 +17,7 @@ import (
 // combiner applies it if, and only if, it reads a successful result under
 // prewriteID. That Prewrite must therefore leave no check to its sender.
 type earlyCommit struct {
-	posting    *outbox.Posting
+	posting    delivery.ConditionalCommit
 	prewriteID uint64
 	// hot is the part in the Commit, and rest the items of the Prewrite.
 	hot  *part
@@ -36,23 +36,23 @@ func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return
 	}
-	var hint partition.CombinedHead
+	var hint delivery.IndirectHead
 	isCombined := func(key string) (found bool) {
-		hint, found = a.partitions.FindCombinedHead(ctx, key)
-		return found
+		hint = a.partitions.FindIndirectHead(ctx, key)
+		return hint != nil
 	}
 	if !slices.ContainsFunc(all.writes, func(write head.Write) bool { return isCombined(write.GetRoutingKey()) }) {
 		return
 	}
 	hot, other := &part{}, &part{}
 	for index, keys := range all.getRanges() {
-		if hint.Keys.ContainsRange(keys) {
+		if hint.GetKeys().ContainsRange(keys) {
 			hot.addItem(all, index, keys)
 		} else {
 			other.addItem(all, index, keys)
 		}
 	}
-	if len(other.writes) == 0 || other.span.OverlapsRange(hint.Keys) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
+	if len(other.writes) == 0 || other.span.OverlapsRange(hint.GetKeys()) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return
 	}
 	if view := a.partitions.FindCachedHead(ctx, other.span.Start); view != nil && view.Load.Group != 0 || slices.ContainsFunc(other.writes, isAppend) {
@@ -60,7 +60,7 @@ func (a *attempt) postEarlyCommit(ctx context.Context, all items) {
 	}
 	a.owner.PrimaryKey, a.owner.BaseRevision = hot.writes[0].GetRoutingKey(), hint.EstimateRevision()
 	a.early = &earlyCommit{hot: hot, rest: other.items, prewriteID: a.partitions.NewRequestID()}
-	a.early.posting = a.partitions.PostEarlyCommit(hint.Group, &head.Request{
+	a.early.posting = hint.SendConditionalCommit(&head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: hot.span,
 		Owner: a.owner, Reads: hot.reads, Writes: hot.writes, Fences: a.call.fences,
 		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp, MaxTimestamp: head.MaxTimestamp,
@@ -85,7 +85,7 @@ func (a *attempt) planEarlyCommit(ctx context.Context, all items) (parts []*part
 	}
 	// After a merge, the hot head can own the other part too. The flip would then swap the two.
 	isMerged := slices.ContainsFunc(parts, func(p *part) bool { return p.view.Keys.Start == hot.view.Keys.Start })
-	if view := hot.view; isMerged || view.Load.Group != a.early.posting.GetGroup() || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
+	if view := hot.view; isMerged || !a.early.posting.ReachesHead(view) || !view.Keys.ContainsRange(hot.span) || a.owner.BaseRevision < view.LowWatermark {
 		a.Telemetry.CountEvent(telemetry.CombineOutdated)
 		a.early.posting.WithdrawRequest()
 		a.early = nil

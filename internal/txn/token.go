@@ -5,9 +5,9 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -47,7 +47,7 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 	if err != nil {
 		return commit, false, &UnknownOutcomeError{Token: token, Err: err}
 	}
-	if attempt.BaseRevision > view.Revision+partition.MaxRevisionLead {
+	if attempt.BaseRevision > view.Revision+delivery.MaxRevisionLead {
 		// The watermark might never pass its abort record.
 		return commit, false, fmt.Errorf("%w: token names revision %d of a partition that is at revision %d",
 			failure.ErrInvalidArgument, attempt.BaseRevision, view.Revision)

@@ -137,6 +137,16 @@ func NotifyChannel(channel chan<- struct{}) {
 	}
 }
 
+// IsClosed reports whether channel, on which nothing is sent, is closed.
+func IsClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
 // maxParallelism bounds the store requests of one call.
 const maxParallelism = 256
 

@@ -73,7 +73,7 @@ func (g *group) continueWatching(err error) (isWatching bool) {
 func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 	if g.Settings.DeclineCombinerRole || g.Tasks.IsDraining() {
 		g.updateState(func() { g.unservedAt = time.Now() })
-		g.onChange()
+		g.host.WakeQueues()
 		return nil
 	}
 	eTag, isOwn, err := g.swapLease(ctx, eTag, g.instanceID)
@@ -83,7 +83,7 @@ func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 	g.Telemetry.CountEvent(telemetry.CombineTakeover)
 	r := newRole(g)
 	g.updateState(func() { g.role = r })
-	g.onChange()
+	g.host.WakeQueues()
 	g.Tasks.BeginTask() // Close waits for the resignation.
 	g.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer g.Tasks.EndTask()
@@ -129,7 +129,7 @@ func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	}
 	stop()
 	r.updateState(func() { r.role = nil })
-	r.onChange()
+	r.host.WakeQueues()
 	if isOwn {
 		_, _, err := r.swapLease(ctx, eTag, 0)
 		r.reportFailure(ctx, "release lease", err) // The lease stalls.

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -53,6 +54,8 @@ type Posting struct {
 	entry
 	group    *group
 	PostedAt time.Time
+	// hasOtherCopy means that the request could apply before it was posted. It belongs to the route.
+	hasOtherCopy bool
 	// storedCount counts the PUTs with the request that have been applied, or may be. Service.mutex guards it and err.
 	storedCount int
 	err         error
@@ -65,8 +68,8 @@ func (p *Posting) GetFailure() (mayBeStored bool, err error) {
 	return mayBeStored, err
 }
 
-// GetGroup returns the group of the outbox.
-func (p *Posting) GetGroup() uint64 { return p.group.number }
+// ReachesHead reports whether view's head is in the group of the outbox.
+func (p *Posting) ReachesHead(view *delivery.View) bool { return p.group.number == view.Load.Group }
 
 // WithdrawRequest leaves the request out of later versions of the outbox. It may still be applied.
 func (p *Posting) WithdrawRequest() {
@@ -75,8 +78,8 @@ func (p *Posting) WithdrawRequest() {
 	})
 }
 
-// PostRequests adds requests to the outbox of a group, and makes sure that the group has a combiner.
-func (s *Service) PostRequests(number uint64, requests []*head.Request) []*Posting {
+// postToGroup adds requests to the outbox of a group, and makes sure that the group has a combiner.
+func (s *Service) postToGroup(number uint64, requests []*head.Request) []*Posting {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasPosted.Store(true)
@@ -101,14 +104,6 @@ func (s *Service) PrepareOutbox(number uint64) {
 	defer s.mutex.Unlock()
 	if g := s.getGroupLocked(number); !g.outbox.hasSlot && g.role == nil {
 		g.startWritingLocked()
-	}
-}
-
-// NoticeGroup is PrepareOutbox for a group that the instance has only seen in a
-// head. It does nothing until the instance has posted, since that may never write.
-func (s *Service) NoticeGroup(number uint64) {
-	if s.hasPosted.Load() {
-		s.PrepareOutbox(number)
 	}
 }
 
@@ -143,7 +138,7 @@ func (g *group) failPostings(err error) {
 		}
 		g.outbox.postings = nil
 	})
-	g.onChange()
+	g.host.WakeQueues()
 }
 
 func (g *group) writeOutboxOnce(ctx context.Context) error {

@@ -204,5 +204,5 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 			}
 		}
 	})
-	r.sink(ctx, requests, r.startedAt)
+	r.receiveRequests(ctx, requests, r.startedAt)
 }

@@ -16,24 +16,31 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// Sink queues other instances' requests, in order. Heads read before roleStartedAt are probably stale.
-type Sink func(ctx context.Context, requests []*head.Request, roleStartedAt time.Time)
+// Host is the instance whose requests a Service carries, and which applies those of others.
+type Host interface {
+	delivery.Heads
+	// EnqueueRequest adds p to the queue of view's head.
+	EnqueueRequest(view *delivery.View, p *delivery.Pending)
+	// WakeQueues starts a round in every queue, because a combiner may have changed.
+	WakeQueues()
+}
 
 // Service is one instance's outboxes and combiner roles.
 type Service struct {
 	instance.Services
-	store      *storeio.Client
-	names      storeio.Names
-	instanceID uint64
-	sink       Sink
-	// onChange is called when a group's Route may have changed.
-	onChange  func()
-	hasPosted atomic.Bool
+	store         *storeio.Client
+	names         storeio.Names
+	instanceID    uint64
+	host          Host
+	combinedHeads *lru.Cache[string, CombinedHead]
+	hasPosted     atomic.Bool
 	// ownedSlot is the slot that the instance last wrote in any group, or nil.
 	ownedSlot atomic.Pointer[uint64]
 
@@ -56,8 +63,10 @@ type group struct {
 }
 
 // NewService returns a Service. It sends no request until something is posted.
-func NewService(client *storeio.Client, names storeio.Names, sink Sink, onChange func()) *Service {
-	return &Service{Services: client.Services, store: client, names: names, instanceID: client.Settings.GetRandom() | 1, sink: sink, onChange: onChange, groups: map[uint64]*group{}}
+func NewService(client *storeio.Client, names storeio.Names, host Host) *Service {
+	s := &Service{Services: client.Services, store: client, names: names, instanceID: client.Settings.GetRandom() | 1, host: host, groups: map[uint64]*group{}}
+	s.combinedHeads, _ = lru.New[string, CombinedHead](maxCombinedHeadCount) // Fails only for a size below 1.
+	return s
 }
 
 func (s *Service) getGroupLocked(number uint64) *group {
@@ -69,32 +78,30 @@ func (s *Service) getGroupLocked(number uint64) *group {
 	return g
 }
 
-// Route is how a request reaches the heads of a group.
-type Route int
+// combinerState is who writes the heads of a group.
+type combinerState int
 
-// Routes.
 const (
-	// RouteOutbox means that another instance is, or may be, the combiner.
-	RouteOutbox Route = iota
-	// RouteCombiner means that this instance is the combiner.
-	RouteCombiner
-	// RouteUnserved means that there is no combiner and this instance will not become it.
-	RouteUnserved
+	// combinerIsRemote means that another instance is, or may be, the combiner.
+	combinerIsRemote combinerState = iota
+	// combinerIsSelf means that this instance is the combiner.
+	combinerIsSelf
+	// combinerIsAbsent means that there is no combiner and this instance will not become it.
+	combinerIsAbsent
 )
 
 const unservedMemory = 500 * time.Millisecond
 
-// GetRoute returns the current route for a group.
-func (s *Service) GetRoute(number uint64) Route {
+func (s *Service) getCombinerState(number uint64) combinerState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch g := s.getGroupLocked(number); {
 	case g.role != nil:
-		return RouteCombiner
+		return combinerIsSelf
 	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < unservedMemory:
-		return RouteUnserved
+		return combinerIsAbsent
 	}
-	return RouteOutbox
+	return combinerIsRemote
 }
 
 // IsCombiner reports whether this instance is the combiner of any group.

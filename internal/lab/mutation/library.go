@@ -78,23 +78,23 @@ var libraryMutations = []Mutation{
 		{"internal/partition/sweep/reachability.go", `slices.ContainsFunc(owner.Intents, isTentative)`, `false && slices.ContainsFunc(owner.Intents, isTentative)`},
 	}},
 	{"reject-without-put-despite-copy", scenarios, "TestRejectedRequestDoesNotApplyFromOutboxLater", []Edit{
-		{"internal/partition/queue.go", `head.ReasonNone && !t.mayApply &&`, `head.ReasonNone && !t.isRemote &&`},
+		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply &&`, `head.ReasonNone && !p.IsUnattended &&`},
 	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
-		{"internal/partition/queue.go", `changed && len(applied) == 0 &&`, `changed &&`},
+		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},
 	}},
 	{"reject-without-put-on-any-head", scenarios, "TestConditionIsNotRejectedOnHeadOlderThanReads", []Edit{
-		{"internal/partition/queue.go", `!outcome.Rejection.IsCondition() ||`, `true ||`},
+		{"internal/delivery/direct/direct.go", `!outcome.Rejection.IsCondition() ||`, `true ||`},
 	}},
 	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
-		{"internal/partition/early.go", `participant.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.FindResult(prerequisite.RequestID), &head.Result{}); true`},
-		{"internal/partition/early.go", `import (`, `import ("cmp"`},
+		{"internal/delivery/outbox/conditional.go", `participant.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.FindResult(prerequisite.RequestID), &head.Result{}); true`},
+		{"internal/delivery/outbox/conditional.go", `import (`, `import ("cmp"`},
 	}},
 	{"early-commit-ignores-rejection", scenarios, "TestEarlyCommitDoesNotApplyAfterRejectedPrewrite", []Edit{
-		{"internal/partition/early.go", `result.Rejection.Reason == head.ReasonNone`, `true`},
+		{"internal/delivery/outbox/conditional.go", `result.Rejection.Reason == head.ReasonNone`, `true`},
 	}},
 	{"early-commit-ignores-participant-clock", scenarios, "TestEarlyCommitIsAboveParticipantClock", []Edit{
-		{"internal/partition/early.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
+		{"internal/delivery/outbox/conditional.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
 	}},
 	{"early-commit-skips-insert-check", scenarios, "TestEarlyCommitDoesNotClaimSlugThatIsInTree", []Edit{
 		{"internal/txn/early.go", `a.checkAbsence(ctx, p.view, inserted) != nil`, `false`},
@@ -106,7 +106,7 @@ var libraryMutations = []Mutation{
 		{"internal/txn/early.go", `a.early == nil || !a.early.mayApply`, `true`},
 	}},
 	{"reject-without-put-despite-early-copy", scenarios, "TestRejectedCommitDoesNotApplyFromEarlyCopyLater", []Edit{
-		{"internal/partition/early.go", `s.mayApply = posting, true`, `s.mayApply = posting, false`},
+		{"internal/partition/submission.go", `MarkCopySent() { s.mayApply = true }`, `MarkCopySent() {}`},
 	}},
 	{"index-fetch-trusts-cached-head", scenarios, "TestIndexLookupDoesNotUseCachedHeadThatLacksVersion", []Edit{
 		{"internal/read/snapshot.go", `view.Clock >= reference.Timestamp && `, ``},
@@ -139,7 +139,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/status.go", `h.Statuses[index].Attempt == attempt`, `h.Statuses[index].ID == attempt.ID`},
 	}},
 	{"token-is-resolved-without-abort", scenarios, "TestResolvedTokenKeepsLateFlipFromCommitting", []Edit{
-		{"internal/txn/token.go", `status, _, err := r.resolver.AbortAttempt(ctx, attempt)`, `status, err := r.PushAttempt(ctx, attempt, 0)`},
+		{"internal/txn/token.go", `status, _, err := r.resolver.AbortAttempt(ctx, attempt)`, `status, err := r.resolver.PushAttempt(ctx, attempt, 0)`},
 	}},
 	{"retry-skips-idempotency-record", scenarios, "TestIdempotentRetryReturnsFirstResultMuchLater", []Edit{
 		{"internal/txn/run.go", `err != nil || replay.IsReplay {`, `err != nil {`},
@@ -163,10 +163,10 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},
 	}},
 	{"slow-get-replaces-cached-head", scenarios, "TestSlowGetReplyDoesNotReplaceNewerCachedHead", []Edit{
-		{"internal/partition/manager.go", `view = selectLaterView(cached, view)`, `_ = cached`},
+		{"internal/partition/manager.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
-		{"internal/partition/fetch.go", ` && freshness.acceptsRequest(outstanding.sequence, outstanding.requestedAt)`, ``},
+		{"internal/partition/fetch.go", ` && freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, ``},
 	}},
 	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
 		{"internal/format/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},

@@ -39,7 +39,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `s.snapshot != nil || len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
 	}},
 	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
-		{"internal/partition/queue.go", `if current.FindOutcome(t.request).Code == head.CodeNotApplied {`, `if t.request.Kind == head.KindCommit && !t.mayApply { t.finishTicket(Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: current}, nil) } else if current.FindOutcome(t.request).Code == head.CodeNotApplied {`},
+		{"internal/delivery/direct/direct.go", `if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`, `if p.Request.Kind == head.KindCommit && !p.MayApply { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current) } else if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
 		{"internal/txn/attempt.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
@@ -123,7 +123,7 @@ var modelMutations = []Mutation{
 		{"internal/format/head/intent.go", `return !keys.OverlapsRange(lock.Keys)`, `return !keys.ContainsKey(lock.Keys.Start)`},
 	}},
 	{"retry-blocked-prewrite-with-new-id", scenarios, "TestBlockedPrewriteIsNotAppliedAgainFromOutbox", []Edit{
-		{"internal/partition/submission.go", `s.ticket = newTicket(s.request)`, `if s.ticket != nil && s.ticket.result.Code == head.CodeBlocked { renamed := *s.request; renamed.ID++; s.request = &renamed }; s.ticket = newTicket(s.request)`},
+		{"internal/partition/submission.go", `s.pending = delivery.NewPending(s.request)`, `if s.pending != nil && s.pending.Result.Code == head.CodeBlocked { renamed := *s.request; renamed.ID++; s.request = &renamed }; s.pending = delivery.NewPending(s.request)`},
 		acceptSecondPrewrite,
 	}},
 	{"continue-one-get-read-at-clock", scenarios, "TestReadTransactionStaysConsistentAcrossReclaimedNode", []Edit{

@@ -1,0 +1,70 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// Result is the outcome of a request, and a stored revision that shows it.
+type Result struct {
+	head.Outcome
+	View *View
+	// WasNeeded is false if the request was done before this instance sent it.
+	WasNeeded bool
+}
+
+// Pending is a request in the queue of a head. The queue's goroutine owns the fields until Done is closed.
+type Pending struct {
+	Request *head.Request
+	// Freshness applies to a revision on which a failed condition is reported without a PUT.
+	Freshness Freshness
+	// IsUnattended marks a request from an outbox. Nobody in this instance waits for it.
+	IsUnattended bool
+	// MayApply means that a copy exists outside this process, in an outbox or in a
+	// PUT with an unknown outcome, so only a stored result settles the request.
+	MayApply bool
+	WasSent  bool
+	// IsLatencyCritical justifies store requests that only save time.
+	IsLatencyCritical bool
+	EnqueuedAt        time.Time
+
+	IsFinished bool
+	Result     Result
+	Err        error
+	Done       chan struct{}
+	// Cancelled is closed by the submitter.
+	Cancelled chan struct{}
+}
+
+// NewPending returns a Pending that is enqueued now.
+func NewPending(request *head.Request) *Pending {
+	return &Pending{Request: request, EnqueuedAt: time.Now(), Done: make(chan struct{}), Cancelled: make(chan struct{})}
+}
+
+// SetOutcome finishes p with the outcome that view shows.
+func (p *Pending) SetOutcome(outcome head.Outcome, view *View) {
+	p.IsFinished, p.Result = true, Result{Outcome: outcome, View: view, WasNeeded: p.WasSent}
+	close(p.Done)
+}
+
+// SetError finishes p without an outcome.
+func (p *Pending) SetError(err error) {
+	p.IsFinished, p.Err = true, err
+	close(p.Done)
+}
+
+// A combined Commit is late between these ages. An older transaction waits for something else.
+const minLateAge, maxLateAge = 215 * time.Millisecond, 450 * time.Millisecond
+
+// HasAgeFrom reports whether the age of the request's transaction is between minAge and maxLateAge.
+func (p *Pending) HasAgeFrom(store *storeio.Client, minAge time.Duration) bool {
+	age := time.Duration(store.GetHintMicros()-p.Request.Owner.Priority) * time.Microsecond
+	return age >= store.ScaleDelay(minAge) && age < store.ScaleDelay(maxLateAge)
+}
+
+// IsLateCommit reports whether the request is a Commit that is about to be among the slowest percent.
+func (p *Pending) IsLateCommit(store *storeio.Client) bool {
+	return p.Request.Kind == head.KindCommit && p.HasAgeFrom(store, minLateAge)
+}

@@ -1,0 +1,57 @@
+package delivery
+
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// MaxWriteBaseAge is the age of a view up to which a PUT is tried on it.
+const MaxWriteBaseAge = 200 * time.Millisecond
+
+// View is a stored revision of a head, and when it is known to have been current.
+type View struct {
+	*head.Head
+	ETag objectstore.ETag
+	// The revision was current at some time after this point in the instance's
+	// sequence, which was at RequestedAt.
+	Sequence    uint64
+	RequestedAt time.Time
+	MemorySize  int
+	// IsCongested means that the store was overloaded with the head when its GET ended.
+	IsCongested bool
+}
+
+// GetMemorySize estimates the bytes that v retains.
+func (v *View) GetMemorySize() int { return v.MemorySize }
+
+// Freshness says which views a caller accepts. The zero value accepts all.
+type Freshness struct {
+	// Sequence, from Heads.RequireFresh, excludes GETs that were sent before that call.
+	Sequence uint64
+	// MaxAge, if set, excludes GETs that were sent longer ago.
+	MaxAge time.Duration
+}
+
+// AcceptsRequest reports whether a store request with that sequence and time is recent enough.
+func (f Freshness) AcceptsRequest(sequence uint64, requestedAt time.Time) bool {
+	return sequence >= f.Sequence && (f.MaxAge == 0 || time.Since(requestedAt) < f.MaxAge)
+}
+
+// SelectLaterView returns the higher revision with the later sequence of the
+// two views: if a revision was current after some point, so is each later one.
+func SelectLaterView(first, second *View) *View {
+	if first == nil {
+		return second
+	}
+	if first.Revision > second.Revision {
+		first, second = second, first
+	}
+	if first.Sequence <= second.Sequence {
+		return second
+	}
+	later := *second
+	later.Sequence, later.RequestedAt = first.Sequence, first.RequestedAt
+	return &later
+}

@@ -1,0 +1,79 @@
+package partition
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/direct"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+func (m *Manager) newRoutes(start string, wake chan struct{}) []delivery.Route {
+	return []delivery.Route{m.outboxes.NewRoute(start, wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, start, wake)}
+}
+
+// PrepareWrite announces a request to view's head that follows in about one round
+// trip. With reload, it reloads the head, so that the PUT is less likely to lose a race.
+func (m *Manager) PrepareWrite(view *View, reload bool) {
+	switch {
+	case m.IsIndirect(view):
+		m.outboxes.PrepareOutbox(view.Load.Group)
+	case reload:
+		m.StartReload(view.Keys.Start)
+	}
+}
+
+// IsIndirect reports whether requests to view's head travel through the store to another instance.
+func (m *Manager) IsIndirect(view *View) bool {
+	return view.Load.Group != 0 && m.Settings.CombineRate != 0
+}
+
+// FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.
+func (m *Manager) FindIndirectHead(ctx context.Context, key string) delivery.IndirectHead {
+	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
+	if combined, found := m.outboxes.FindCombinedHead(start); err == nil && found && combined.GetKeys().ContainsKey(key) {
+		return combined
+	}
+	return nil
+}
+
+// routeHost has the methods of a Manager that only its routes may call.
+type routeHost struct{ *Manager }
+
+func (h routeHost) EnqueueRequest(view *View, p *delivery.Pending) { h.enqueueRequest(view, p) }
+
+func (h routeHost) WakeQueues() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, q := range h.queues {
+		background.NotifyChannel(q.wake)
+	}
+}
+
+func (h routeHost) PrepareRevision(next *head.Head) {
+	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
+	if next.Load.Group != 0 {
+		h.outboxes.AssignGroup(next)
+	}
+}
+
+func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent Freshness, sentAt time.Time) (*View, error) {
+	view, err := h.decodeView(earlier.Keys.Start, object, earlier)
+	if err == nil {
+		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
+		h.storeView(view)
+	}
+	return view, err
+}
+
+func (h routeHost) NoticeOwnRevision(view *View) {
+	if view.Load.Group != 0 && len(view.Intents) > 0 && h.OnHeadLoaded != nil {
+		h.OnHeadLoaded(view, true)
+	}
+}
+
+func (h routeHost) StartMaintenance(view *View) { h.startMaintenance(view) }
