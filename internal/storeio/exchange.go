@@ -19,6 +19,9 @@ const (
 	overloadDelayCount = 4
 	// requestTimeout bounds one request, and so the hedges outstanding at once.
 	requestTimeout = 20 * time.Second
+	// drainTimeout delays the cancellation of a request that is no longer needed. That
+	// would replace each slow request with a dial, while the server still works on it.
+	drainTimeout = time.Second
 )
 
 type reply struct {
@@ -67,7 +70,7 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	}
 }
 
-// finishExchange gives outstanding requests one more hedge delay to complete.
+// finishExchange gives outstanding requests one more hedge delay, and drainTimeout, to complete.
 func (x *exchange) finishExchange() {
 	x.timer.Stop()
 	if x.outstandingCount == 0 {
@@ -76,7 +79,7 @@ func (x *exchange) finishExchange() {
 	}
 	x.client.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer x.cancel()
-		x.timer.Reset(x.hedgeDelay)
+		x.timer.Reset(x.hedgeDelay + drainTimeout)
 		defer x.timer.Stop()
 		for ; x.outstandingCount > 0; x.outstandingCount-- {
 			select {

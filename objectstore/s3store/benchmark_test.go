@@ -22,6 +22,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 
+	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -78,6 +79,10 @@ func startBenchmarkServer(b *testing.B) (endpoint string) {
 		b.Fatal(err)
 	}
 	return strings.TrimSpace(line)
+}
+
+func newHTTPClient() *http.Client {
+	return &http.Client{Transport: httptransport.NewTransport(&http.Transport{}, httptransport.ComputeConnectionLimit(1))}
 }
 
 func getCPUTime(b *testing.B) time.Duration {

@@ -1,11 +1,15 @@
 package s3store
 
 import (
+	"crypto/tls"
 	"encoding/xml"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
+	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -20,7 +24,7 @@ const (
 // requiredPermissions holds the IAM actions that each operation needs.
 var requiredPermissions = map[operation]string{
 	operationGet:  "s3:GetObject, and s3:ListBucket to report a missing object",
-	operationPut:  "s3:PutObject, and s3:GetObject to evaluate If-Match",
+	operationPut:  "s3:PutObject, and s3:GetObject to evaluate If-Match; a bucket policy may also require the encryption setting",
 	operationList: "s3:ListBucket",
 }
 
@@ -31,15 +35,17 @@ type responseError struct {
 	Code      string
 	Message   string
 	RequestID string `xml:"RequestId"`
-	// hasClockSkew means that the request was signed with a wrong time.
-	hasClockSkew bool
+	// serverTime and bucketRegion are zero unless the header has them.
+	serverTime   time.Time
+	bucketRegion string
 }
 
-func newResponseError(statusCode int, body []byte) *responseError {
-	failure := &responseError{statusCode: statusCode}
-	if len(body) > 0 && xml.Unmarshal(body, failure) != nil {
-		return &responseError{statusCode: statusCode}
+func newResponseError(output response, serverTime time.Time) *responseError {
+	failure := &responseError{}
+	if len(output.body) > 0 && xml.Unmarshal(output.body, failure) != nil {
+		failure = &responseError{}
 	}
+	failure.statusCode, failure.serverTime, failure.bucketRegion = output.statusCode, serverTime, output.header.Get("X-Amz-Bucket-Region")
 	return failure
 }
 
@@ -47,27 +53,22 @@ func (e *responseError) Error() string {
 	return fmt.Sprintf("HTTP status %d, code %q, message %q, request ID %q", e.statusCode, e.Code, e.Message, e.RequestID)
 }
 
-// getStatusCode returns the HTTP status of the response that caused err, or 0 if
-// there was no response.
-func getStatusCode(err error) int {
-	if failure, matches := errors.AsType[*responseError](err); matches {
-		return failure.statusCode
-	}
-	return 0
-}
-
-// isSlowDown reports whether a working server has refused a request. A 503 without that code may be a proxy's.
-func isSlowDown(err error) bool {
-	failure, matches := errors.AsType[*responseError](err)
-	return matches && failure.Code == "SlowDown"
+// isEndpointInvalid reports whether err ended a request before its transmission, for a reason that a retry does not change.
+func isEndpointInvalid(err error) bool {
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	_, isNotTLS := errors.AsType[tls.RecordHeaderError](err)
+	lookup, isLookup := errors.AsType[*net.DNSError](err)
+	return isUntrusted || isNotTLS && httptransport.IsDialError(err) || isLookup && lookup.IsNotFound
 }
 
 // translateError wraps err in the objectstore error that it proves.
 func (s *Store) translateError(operation operation, key string, err error) error {
 	var statusCode int
-	var errorCode string
-	if failure, matches := errors.AsType[*responseError](err); matches && !failure.hasClockSkew {
-		statusCode, errorCode = failure.statusCode, failure.Code
+	var errorCode, bucketRegion string
+	if failure, matches := errors.AsType[*responseError](err); matches {
+		statusCode, errorCode, bucketRegion = failure.statusCode, failure.Code, failure.bucketRegion
+	} else if isEndpointInvalid(err) {
+		err = fmt.Errorf("%w (check the endpoint, and set AWS_CA_BUNDLE for a private certificate authority): %w", objectstore.ErrRejected, err)
 	}
 	if statusCode == http.StatusNotModified && operation == operationGet {
 		return objectstore.ErrNotModified
@@ -75,7 +76,7 @@ func (s *Store) translateError(operation operation, key string, err error) error
 	switch kind := classifyResponse(operation, statusCode, errorCode); {
 	case kind == nil:
 	case errors.Is(kind, objectstore.ErrRejected):
-		err = fmt.Errorf("%w%s: %w", kind, describeRejection(operation, statusCode, errorCode), err)
+		err = fmt.Errorf("%w%s: %w", kind, describeRejection(operation, statusCode, errorCode, bucketRegion), err)
 	case errors.Is(kind, objectstore.ErrThrottled):
 		err = fmt.Errorf("%w: %w", kind, err)
 	default:
@@ -88,9 +89,8 @@ func (s *Store) translateError(operation operation, key string, err error) error
 // nil if the error is transient and the effect of the request is unknown.
 func classifyResponse(operation operation, statusCode int, errorCode string) error {
 	switch errorCode {
-	case "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "OperationAborted",
-		"ExpiredToken", "TokenRefreshRequired", "RequestTimeTooSkewed":
-		// A new request has a new transmission, credentials and signing time.
+	case "RequestTimeout", "IncompleteBody", "BadDigest", "XAmzContentSHA256Mismatch", "OperationAborted", "RequestTimeTooSkewed":
+		// A new request has a new transmission and signing time.
 		return nil
 	case "SlowDown", "KMS.ThrottlingException", "ThrottlingException":
 		return objectstore.ErrThrottled
@@ -107,7 +107,7 @@ func classifyResponse(operation operation, statusCode int, errorCode string) err
 		return objectstore.ErrConcurrentWrite
 	case statusCode == http.StatusServiceUnavailable, statusCode == http.StatusTooManyRequests:
 		return objectstore.ErrThrottled
-	case statusCode == http.StatusRequestTimeout, statusCode == http.StatusTemporaryRedirect:
+	case statusCode == http.StatusRequestTimeout:
 		return nil
 	case statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError,
 		statusCode == http.StatusNotImplemented:
@@ -118,11 +118,16 @@ func classifyResponse(operation operation, statusCode int, errorCode string) err
 }
 
 // describeRejection returns a parenthesized remedy, or "" if none is known.
-func describeRejection(operation operation, statusCode int, errorCode string) string {
+func describeRejection(operation operation, statusCode int, errorCode, bucketRegion string) string {
 	switch {
 	case errorCode == "InvalidAccessKeyId", errorCode == "SignatureDoesNotMatch":
 		return " (check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY)"
-	case errorCode == "AuthorizationHeaderMalformed", statusCode == http.StatusMovedPermanently:
+	case errorCode == "ExpiredToken", errorCode == "TokenRefreshRequired":
+		return " (the credentials have expired, and their source has no newer ones)"
+	case errorCode == "AuthorizationHeaderMalformed", statusCode == http.StatusMovedPermanently, statusCode == http.StatusTemporaryRedirect:
+		if bucketRegion != "" {
+			return fmt.Sprintf(" (set region to %q, the region of the bucket)", bucketRegion)
+		}
 		return " (set region to the region of the bucket)"
 	case statusCode == http.StatusForbidden:
 		return " (the credentials need the permission " + requiredPermissions[operation] + ")"

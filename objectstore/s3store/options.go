@@ -1,10 +1,11 @@
 package s3store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
+	"net"
 	"net/http"
 	"net/url"
 	"reflect"
@@ -14,19 +15,23 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
-	"github.com/aws/aws-sdk-go-v2/credentials"
+	"github.com/aws/aws-sdk-go-v2/feature/ec2/imds"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
+	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const defaultRegion = "us-east-1"
 
-// ErrInvalidOptions means that a bucket, prefix, region or endpoint is malformed.
+// ErrInvalidOptions means that a field of Options is malformed.
 var ErrInvalidOptions = errors.New("invalid S3 options")
 
-var bucketPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+var (
+	bucketPattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
+	kmsKeyPattern = regexp.MustCompile(`^[[:graph:]]+$`)
+)
 
 // Options configures OpenStore.
 type Options struct {
@@ -34,62 +39,60 @@ type Options struct {
 	Bucket string
 	// Prefix is the directory of the store's objects within Bucket. It may be empty.
 	Prefix string
-	// Endpoints are the http or https URLs of servers that all serve Bucket, with
-	// path-style addressing. Requests are spread over those that respond. If
-	// Endpoints is empty, the store uses Amazon S3 and the SDK's default
-	// configuration.
+	// Endpoints are the http or https URLs of servers that all serve Bucket. They
+	// receive requests in turn. The default is the SDK's endpoint for Region.
 	Endpoints []string
+	// IsVirtualHosted puts Bucket into the host name of Endpoints, instead of the path.
+	IsVirtualHosted bool
 	// Region defaults to the region of the environment, then to us-east-1.
 	Region string
-	// Credentials defaults to the SDK's default chain if Endpoints is empty, and
-	// otherwise to AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN.
+	// Credentials defaults to the SDK's default chain. That leaves out the EC2
+	// instance role if an endpoint is on loopback.
 	Credentials aws.CredentialsProvider
+	// Encryption, if set, is the x-amz-server-side-encryption header of each PUT:
+	// AES256, aws:kms or aws:kms:dsse. A bucket policy can require it.
+	Encryption string
+	// KMSKeyID, if set, selects the key for aws:kms or aws:kms:dsse.
+	KMSKeyID string
 }
 
-// OpenStore returns a Store with its own connection pool. It sends no request to
-// the bucket.
+// OpenStore returns a Store with the SDK's default configuration and its own
+// connections. It retrieves credentials, and sends no request to the bucket.
 func OpenStore(ctx context.Context, options Options) (*Store, error) {
 	store, err := newStore(options.Bucket, options.Prefix)
 	if err != nil {
 		return nil, err
 	}
-	var endpointOptions []s3.Options
-	if len(options.Endpoints) == 0 {
-		endpointOptions, err = loadAmazonOptions(ctx, options)
-	} else {
-		endpointOptions, err = loadEndpointOptions(options)
-	}
+	putHeader, err := newEncryptionHeader(options)
 	if err != nil {
 		return nil, err
 	}
-	clients := make([]*bucketClient, len(endpointOptions))
-	for index, clientOptions := range endpointOptions {
-		if clients[index], err = newPooledClient(ctx, clientOptions, options.Bucket, len(clients)); err != nil {
+	configuration, err := loadConfiguration(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	store.clients = make([]*bucketClient, max(len(options.Endpoints), 1))
+	store.requestCount.Store(uint64(rand.IntN(len(store.clients)))) // Spreads the first requests of many processes.
+	clientOptions := s3.NewFromConfig(configuration).Options()
+	settings := configuration.HTTPClient.(*awshttp.BuildableClient).GetTransport()
+	for index := range store.clients {
+		if len(options.Endpoints) > 0 {
+			clientOptions.BaseEndpoint, clientOptions.UsePathStyle = &options.Endpoints[index], !options.IsVirtualHosted
+			clientOptions.EndpointOptions = s3.EndpointResolverOptions{} // FIPS and dual-stack only select among Amazon's endpoints.
+		}
+		transport := httptransport.NewTransport(settings, httptransport.ComputeConnectionLimit(len(store.clients)))
+		clientOptions.HTTPClient = smithyhttp.ClientDoFunc(transport.RoundTrip)
+		if store.clients[index], err = newBucketClient(ctx, clientOptions, options.Bucket, &store.clock); err != nil {
 			return nil, err
 		}
-		clients[index].clockOffset = clients[0].clockOffset
+		store.clients[index].putHeader = putHeader
 	}
-	store.endpoints = newEndpointSet(clients)
+	if clientOptions.Credentials != nil {
+		if _, err := clientOptions.Credentials.Retrieve(ctx); err != nil {
+			return nil, fmt.Errorf("no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure another source: %w", err)
+		}
+	}
 	return store, nil
-}
-
-// newPooledClient returns a client with its own connectionPool, unless the
-// environment names a proxy for the endpoint. options.HTTPClient must derive from
-// newHTTPClient.
-func newPooledClient(ctx context.Context, options s3.Options, bucket string, endpointCount int) (*bucketClient, error) {
-	client, err := newBucketClient(ctx, options, bucket)
-	if err != nil {
-		return nil, err
-	}
-	settings := options.HTTPClient.(*awshttp.BuildableClient).GetTransport()
-	proxyURL, err := settings.Proxy(&http.Request{URL: &client.bucketURL})
-	if err != nil {
-		return nil, fmt.Errorf("find the proxy for %s: %w", client.bucketURL.Host, err)
-	}
-	if proxyURL == nil {
-		client.transport = newConnectionPool(&client.bucketURL, settings.TLSClientConfig, endpointCount)
-	}
-	return client, nil
 }
 
 // NewStoreFromClient returns a Store for the objects under prefix in bucket. It
@@ -109,11 +112,11 @@ func NewStoreFromClient(client *s3.Client, bucket, prefix string) (*Store, error
 		return nil, fmt.Errorf("%w: a Store does not run the APIOptions, Interceptors or EndpointResolver of client; "+
 			"use HTTPSignerV4, HTTPClient or EndpointResolverV2", ErrInvalidOptions)
 	}
-	endpointClient, err := newBucketClient(context.Background(), options, bucket)
+	endpointClient, err := newBucketClient(context.Background(), options, bucket, &store.clock)
 	if err != nil {
 		return nil, err
 	}
-	store.endpoints = newEndpointSet([]*bucketClient{endpointClient})
+	store.clients = []*bucketClient{endpointClient}
 	return store, nil
 }
 
@@ -140,44 +143,43 @@ func newStore(bucket, prefix string) (*Store, error) {
 	return &Store{bucket: bucket, keyPrefix: prefix + "/"}, nil
 }
 
-func loadAmazonOptions(ctx context.Context, options Options) ([]s3.Options, error) {
-	configuration, err := config.LoadDefaultConfig(ctx, config.WithRegion(options.Region),
-		config.WithDefaultRegion(defaultRegion), config.WithCredentialsProvider(options.Credentials),
-		config.WithHTTPClient(newHTTPClient()))
-	if err != nil {
-		return nil, fmt.Errorf("load AWS configuration: %w", err)
+func newEncryptionHeader(options Options) (http.Header, error) {
+	usesKMS := options.Encryption == "aws:kms" || options.Encryption == "aws:kms:dsse"
+	header := http.Header{}
+	if options.Encryption != "" {
+		if !usesKMS && options.Encryption != "AES256" {
+			return nil, fmt.Errorf("%w: encryption is %q, expected AES256, aws:kms or aws:kms:dsse", ErrInvalidOptions, options.Encryption)
+		}
+		header.Set("X-Amz-Server-Side-Encryption", options.Encryption)
 	}
-	return []s3.Options{s3.NewFromConfig(configuration).Options()}, nil
+	if options.KMSKeyID != "" {
+		if !usesKMS || !kmsKeyPattern.MatchString(options.KMSKeyID) {
+			return nil, fmt.Errorf("%w: KMS key %q must be a key ID, alias or ARN, with encryption aws:kms or aws:kms:dsse", ErrInvalidOptions, options.KMSKeyID)
+		}
+		header.Set("X-Amz-Server-Side-Encryption-Aws-Kms-Key-Id", options.KMSKeyID)
+	}
+	return header, nil
 }
 
-// loadEndpointOptions does not use the SDK's default configuration, whose
-// credential chain contacts the instance metadata service.
-func loadEndpointOptions(options Options) ([]s3.Options, error) {
-	environment, err := config.NewEnvConfig()
-	if err != nil {
-		return nil, fmt.Errorf("load AWS environment variables: %w", err)
-	}
-	clientOptions := s3.Options{
-		Region:       cmp.Or(options.Region, environment.Region, defaultRegion),
-		Credentials:  options.Credentials,
-		HTTPClient:   newHTTPClient(),
-		UsePathStyle: true,
-	}
-	if clientOptions.Credentials == nil {
-		clientOptions.Credentials = credentials.StaticCredentialsProvider{Value: environment.Credentials}
-	}
-	endpointOptions := make([]s3.Options, len(options.Endpoints))
-	for index, endpoint := range options.Endpoints {
-		if _, err := parseEndpoint(endpoint); err != nil {
-			return nil, err
+func loadConfiguration(ctx context.Context, options Options) (aws.Config, error) {
+	metadataState := imds.ClientDefaultEnableState
+	for _, endpoint := range options.Endpoints {
+		parsed, err := parseEndpoint(endpoint)
+		if err != nil {
+			return aws.Config{}, err
 		}
-		clientOptions.BaseEndpoint = aws.String(endpoint)
-		endpointOptions[index] = s3.New(clientOptions).Options()
+		// A local server does not know the instance role, and outside EC2 the request for it takes seconds to fail.
+		if host := parsed.Hostname(); host == "localhost" || net.ParseIP(host).IsLoopback() {
+			metadataState = imds.ClientDisabled
+		}
 	}
-	if options.Credentials == nil && !environment.Credentials.HasKeys() {
-		return nil, errors.New("an explicit S3 endpoint requires the environment variables AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	configuration, err := config.LoadDefaultConfig(ctx, config.WithRegion(options.Region),
+		config.WithDefaultRegion(defaultRegion), config.WithCredentialsProvider(options.Credentials),
+		config.WithHTTPClient(awshttp.NewBuildableClient()), config.WithEC2IMDSClientEnableState(metadataState))
+	if err != nil {
+		return aws.Config{}, fmt.Errorf("load AWS configuration: %w", err)
 	}
-	return endpointOptions, nil
+	return configuration, nil
 }
 
 func parseEndpoint(endpoint string) (*url.URL, error) {

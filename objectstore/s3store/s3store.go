@@ -1,8 +1,8 @@
 // Package s3store implements objectstore.Store on Amazon S3 and compatible
 // servers, with aws-sdk-go-v2.
 //
-// A request is never resent: a resent PUT whose first transmission was applied
-// fails its condition, and would be mistaken for a PUT that was not applied.
+// A PUT that may have been applied is never resent: it would fail its condition,
+// and be mistaken for a PUT that was not applied.
 package s3store
 
 import (
@@ -10,7 +10,9 @@ import (
 	"errors"
 	"net/url"
 	"strings"
+	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -19,12 +21,34 @@ var errMissingETag = errors.New("response has no ETag")
 // Store is an objectstore.Store that keeps its objects under one prefix of a
 // bucket.
 type Store struct {
-	endpoints *endpointSet
-	bucket    string
-	keyPrefix string // Empty, or ends in '/'.
+	clients      []*bucketClient // One per endpoint.
+	requestCount atomic.Uint64
+	clock        serverClock
+	bucket       string
+	keyPrefix    string // Empty, or ends in '/'.
 }
 
-var _ objectstore.Store = (*Store)(nil)
+var (
+	_ objectstore.Store = (*Store)(nil)
+	_ objectstore.Clock = (*Store)(nil)
+)
+
+// GetTimeBounds implements objectstore.Clock, from the Date headers of responses.
+func (s *Store) GetTimeBounds() (objectstore.TimeBounds, bool) {
+	return s.clock.estimator.GetTimeBounds()
+}
+
+// sendRequest uses the endpoints in turn, and skips those to which it cannot connect.
+func (s *Store) sendRequest(ctx context.Context, input *request) (output response, err error) {
+	firstIndex, count := s.requestCount.Add(1), uint64(len(s.clients))
+	for offset := range count {
+		output, err = s.clients[(firstIndex+offset)%count].sendRequest(ctx, input)
+		if !httptransport.IsDialError(err) || ctx.Err() != nil {
+			break
+		}
+	}
+	return output, err
+}
 
 // GetObject implements objectstore.Store.
 func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
@@ -35,7 +59,7 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	if cachedETag != objectstore.NoETag {
 		input.conditionHeader, input.conditionValue = "If-None-Match", string(cachedETag)
 	}
-	output, err := s.endpoints.sendRequest(ctx, &input)
+	output, err := s.sendRequest(ctx, &input)
 	object := objectstore.Object{Body: output.body, ETag: normalizeETag(output.header.Get("Etag"))}
 	if err == nil && object.ETag == objectstore.NoETag {
 		err = errMissingETag
@@ -58,7 +82,7 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	if expectedETag == objectstore.NoETag {
 		input.conditionHeader, input.conditionValue = "If-None-Match", "*"
 	}
-	output, err := s.endpoints.sendRequest(ctx, &input)
+	output, err := s.sendRequest(ctx, &input)
 	etag := normalizeETag(output.header.Get("Etag"))
 	if err == nil && etag == objectstore.NoETag {
 		err = errMissingETag
@@ -80,7 +104,7 @@ func (s *Store) ListObjects(ctx context.Context, prefix, token string) (objectst
 		input.query.Set("continuation-token", token)
 	}
 	var page objectstore.ListPage
-	output, err := s.endpoints.sendRequest(ctx, &input)
+	output, err := s.sendRequest(ctx, &input)
 	if err == nil {
 		page, err = decodeListing(output.body, s.keyPrefix)
 	}

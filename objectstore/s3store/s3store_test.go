@@ -173,7 +173,8 @@ func TestErrorResponsesAreClassifiedAndNotRetried(t *testing.T) {
 		{operationPut, 500, "InternalError", nil, ""},
 		{operationPut, 504, "", nil, ""},
 		{operationPut, 400, "RequestTimeout", nil, ""},
-		{operationPut, 400, "ExpiredToken", nil, ""},
+		{operationPut, 400, "ExpiredToken", objectstore.ErrRejected, "have expired"},
+		{operationPut, 400, "BadDigest", nil, ""},
 		{operationPut, 200, "InternalError", nil, ""},
 		{operationPut, 200, "", nil, "no ETag"},
 		{operationGet, 200, "", nil, "no ETag"},
@@ -244,7 +245,7 @@ func TestOneClockSkewErrorCorrectsAllEndpoints(t *testing.T) {
 		server := startMockServer(t, func(writer http.ResponseWriter, request *http.Request) {
 			serverTime := time.Now().Add(offset).UTC()
 			writer.Header().Set("Date", serverTime.Format(http.TimeFormat))
-			signingTime, _ := time.Parse(signingTimeLayout, request.Header.Get("X-Amz-Date"))
+			signingTime, _ := time.Parse("20060102T150405Z", request.Header.Get("X-Amz-Date"))
 			if serverTime.Sub(signingTime).Abs() > 15*time.Minute {
 				writeError(writer, http.StatusForbidden, errorCode)
 				return
@@ -252,9 +253,9 @@ func TestOneClockSkewErrorCorrectsAllEndpoints(t *testing.T) {
 			writeSuccess(writer, request)
 		})
 		store := openTestStore(t, server.URL, server.URL)
-		verifyErrorKind(t, sendOperation(t, store, operationPut), nil)
-		if err := errors.Join(sendOperation(t, store, operationPut), sendOperation(t, store, operationPut)); err != nil {
-			t.Fatalf("errorCode=%s: %v", errorCode, err)
+		err := errors.Join(sendOperation(t, store, operationPut), sendOperation(t, store, operationPut))
+		if requestCount := server.requestCount.Load(); err != nil || requestCount != 3 {
+			t.Fatalf("errorCode=%s: error=%v requestCount=%d, expected nil and 3", errorCode, err, requestCount)
 		}
 	}
 }

@@ -4,6 +4,8 @@
 //	s3://bucket/prefix?region=eu-west-1
 //	s3://bucket/prefix?endpoint=http://host1:9000&endpoint=http://host2:9000
 //	s3://bucket/prefix?endpoint=http://host1:9000,http://host2:9000
+//	s3://bucket/prefix?endpoint=https://host&addressing=virtual
+//	s3://bucket/prefix?encryption=aws:kms&kms-key-id=alias/ledger
 //	file:///directory
 package storeurl
 
@@ -66,12 +68,23 @@ func openS3Store(ctx context.Context, parsed *url.URL) (objectstore.Store, error
 				options.Endpoints = append(options.Endpoints, strings.TrimSpace(endpoint))
 			}
 		case "region":
-			if len(values) != 1 || values[0] == "" {
-				return nil, newURLError("region is %q, expected one region name", values)
-			}
 			options.Region = values[0]
+		case "addressing":
+			if options.IsVirtualHosted = values[0] == "virtual"; !options.IsVirtualHosted && values[0] != "path" {
+				return nil, newURLError("addressing is %q, expected path or virtual", values[0])
+			}
+			if !query.Has("endpoint") {
+				return nil, newURLError("addressing requires the parameter endpoint")
+			}
+		case "encryption":
+			options.Encryption = values[0]
+		case "kms-key-id":
+			options.KMSKeyID = values[0]
 		default:
-			return nil, newURLError("unknown parameter %q, expected endpoint or region", parameter)
+			return nil, newURLError("unknown parameter %q, expected endpoint, region, addressing, encryption or kms-key-id", parameter)
+		}
+		if parameter != "endpoint" && (len(values) != 1 || values[0] == "") {
+			return nil, newURLError("%s is %q, expected one %[1]s value", parameter, values)
 		}
 	}
 	store, err := s3store.OpenStore(ctx, options)

@@ -15,6 +15,8 @@ import (
 )
 
 func TestOpenStoreRejectsInvalidURLs(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "testkey")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "testsecret")
 	for storeURL, expectedText := range map[string]string{
 		"":                                    "expected s3://bucket/prefix",
 		"/var/lib/ledger":                     "file:///directory",
@@ -33,6 +35,10 @@ func TestOpenStoreRejectsInvalidURLs(t *testing.T) {
 		"s3://bucket?endpoint=127.0.0.1:9000": "http://host[:port]",
 		"s3://bucket?endpoint=localhost:9000": "http://host[:port]",
 		"s3://bucket?region=a&region=b":       "one region",
+		"s3://bucket?encryption=rot13":        "expected AES256",
+		"s3://bucket?kms-key-id=alias/a":      "with encryption aws:kms",
+		"s3://bucket?addressing=host":         "path or virtual",
+		"s3://bucket?addressing=path":         "requires the parameter endpoint",
 
 		"s3://bucket?endpoint=http://localhost;region=a":   "semicolon",
 		"s3://key:hunter2/x@bucket":                        "must not contain credentials",
@@ -101,9 +107,15 @@ func TestOpenStoreUsesEveryEndpoint(t *testing.T) {
 }
 
 func TestOpenStoreRequiresCredentialsForEndpoint(t *testing.T) {
-	for _, name := range []string{"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY"} {
+	for _, name := range []string{
+		"AWS_ACCESS_KEY_ID", "AWS_ACCESS_KEY", "AWS_PROFILE", "AWS_WEB_IDENTITY_TOKEN_FILE",
+		"AWS_CONTAINER_CREDENTIALS_RELATIVE_URI", "AWS_CONTAINER_CREDENTIALS_FULL_URI",
+	} {
 		t.Setenv(name, "")
 	}
+	t.Setenv("AWS_CONFIG_FILE", os.DevNull)
+	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", os.DevNull)
+	t.Setenv("AWS_EC2_METADATA_DISABLED", "true")
 	_, err := storeurl.OpenStore(t.Context(), "s3://bucket?endpoint=http://127.0.0.1:9000")
 	if err == nil || !strings.Contains(err.Error(), "AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY") {
 		t.Fatalf("error=%v, expected the names of the variables", err)

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
+	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
 	"github.com/nuvola-fleet/ledger/objectstore"
-	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 
 // storeControl is the control interface of the store stand-in.
@@ -44,7 +44,7 @@ func openPlatform(ctx context.Context, options *Options, reporter Reporter) (_ p
 	launcher := &processLauncher{binaryPath: binaryPath, options: options, storeURL: options.StoreURL}
 	result := platform{startInstance: launcher.startInstance, startConcurrency: max(2, runtime.GOMAXPROCS(0)/2)}
 	if options.StoreURL != "" {
-		if result.store, err = storeurl.OpenStore(ctx, options.StoreURL); err != nil {
+		if result.store, err = storerouter.OpenStore(ctx, options.StoreURL); err != nil {
 			return platform{}, nil, err
 		}
 		result.control = findStoreControl(ctx, options.StoreURL)
@@ -73,7 +73,7 @@ func openPlatform(ctx context.Context, options *Options, reporter Reporter) (_ p
 }
 
 // openClusterStore opens a store with the cluster's own credentials, which
-// storeurl and the instances read from the environment.
+// storerouter and the instances read from the environment.
 func openClusterStore(ctx context.Context, cluster *storecluster.Cluster) (objectstore.Store, error) {
 	credentials := cluster.GetCredentials()
 	err := errors.Join(os.Setenv(accessKeyVariable, credentials.AccessKeyID),
@@ -81,7 +81,7 @@ func openClusterStore(ctx context.Context, cluster *storecluster.Cluster) (objec
 	if err != nil {
 		return nil, err
 	}
-	return storeurl.OpenStore(ctx, cluster.GetURL())
+	return storerouter.OpenStore(ctx, cluster.GetURL())
 }
 
 const accessKeyVariable, secretKeyVariable = "AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"

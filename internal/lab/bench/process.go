@@ -16,8 +16,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
-	"github.com/nuvola-fleet/ledger/internal/rawio"
-	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
+	"github.com/nuvola-fleet/ledger/internal/lab/rawio"
+	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
 )
 
 // InstanceCommand is the subcommand of `ledger bench` that calls ServeInstance.
@@ -131,7 +131,7 @@ func (o openOperation) executeOperation(ctx context.Context, s *server, _ *Respo
 			return err
 		}
 	}
-	store, err := storeurl.OpenStore(ctx, o.StoreURL)
+	store, err := storerouter.OpenStore(ctx, o.StoreURL)
 	if err != nil {
 		return err
 	}

@@ -14,4 +14,7 @@ var storeMutations = []Mutation{
 	{"failed-condition-skips-directory-sync", "objectstore/filestore", "TestEveryAnswerAboutObjectFollowsDirectorySync", []Edit{
 		{"objectstore/filestore/put.go", `err == nil || errors.Is(err, objectstore.ErrPreconditionFailed)`, `err == nil`},
 	}},
+	{"put-has-no-checksum", "objectstore/s3store", "TestOnlyPutHasSignedChecksumAndEncryptionHeaders", []Edit{
+		{"objectstore/s3store/client.go", `httpRequest.Header["Content-Md5"] =`, `_ =`},
+	}},
 }

@@ -17,8 +17,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
 	"github.com/nuvola-fleet/ledger/objectstore"
-	"github.com/nuvola-fleet/ledger/objectstore/s3store"
 )
 
 // testTimeout bounds every wait. It is far above any expected duration.
@@ -91,10 +91,7 @@ func startCluster(tb testing.TB, nodeCount int, profile control.Profile) *testCl
 
 func openStore(tb testing.TB, key control.Credentials, endpoints ...string) objectstore.Store {
 	tb.Helper()
-	store, err := s3store.OpenStore(tb.Context(), s3store.Options{
-		Bucket: control.Bucket, Endpoints: endpoints, Region: "us-east-1",
-		Credentials: credentials.NewStaticCredentialsProvider(key.AccessKeyID, key.SecretAccessKey, ""),
-	})
+	store, err := storerouter.NewStore(endpoints, "", credentials.NewStaticCredentialsProvider(key.AccessKeyID, key.SecretAccessKey, ""))
 	requireNoError(tb, err)
 	return store
 }

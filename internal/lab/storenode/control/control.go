@@ -33,7 +33,7 @@ const (
 	PeerPath = "/_node/peer"
 )
 
-// Headers by which the nodes steer package s3store. They affect only latency.
+// Headers by which the nodes steer package storerouter. They affect only latency.
 const (
 	// SlowNodesHeader lists NODE=PENALTY pairs, separated by commas, with penalties in milliseconds.
 	SlowNodesHeader = "Ledger-Slow-Nodes"

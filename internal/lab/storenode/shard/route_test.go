@@ -13,8 +13,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/credentials"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/disk"
+	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
 	"github.com/nuvola-fleet/ledger/objectstore"
-	"github.com/nuvola-fleet/ledger/objectstore/s3store"
 )
 
 const routingNodeCount = 7
@@ -27,8 +27,8 @@ func newRoutingStore() *Store {
 	}
 }
 
-// The adapter cannot import this package, so it has its own copy of the placement rule.
-func TestS3AdapterSendsRequestsToReplicasOfDirectory(t *testing.T) {
+// Package storerouter has its own copy of the placement rule.
+func TestRouterSendsRequestsToReplicasOfDirectory(t *testing.T) {
 	var mutex sync.Mutex
 	receivers := make(map[string][]int) // Node indexes by HTTP method.
 	endpoints := make([]string, routingNodeCount)
@@ -42,9 +42,7 @@ func TestS3AdapterSendsRequestsToReplicasOfDirectory(t *testing.T) {
 		t.Cleanup(server.Close)
 		endpoints[nodeIndex] = server.URL
 	}
-	adapter, err := s3store.OpenStore(t.Context(), s3store.Options{
-		Bucket: "ledger", Prefix: "db", Endpoints: endpoints, Credentials: credentials.NewStaticCredentialsProvider("key", "secret", ""),
-	})
+	adapter, err := storerouter.NewStore(endpoints, "db", credentials.NewStaticCredentialsProvider("key", "secret", ""))
 	if err != nil {
 		t.Fatal(err)
 	}

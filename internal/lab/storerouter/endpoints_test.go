@@ -1,10 +1,13 @@
-package s3store
+package storerouter
 
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strconv"
 	"syscall"
@@ -13,32 +16,39 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-func TestRefusedConnectionFailsOverToNextEndpoint(t *testing.T) {
-	running, stopped := startMockServer(t, writeSuccess), startMockServer(t, writeSuccess)
+func TestPutFailsOverFromStoppedLeaderWithItsBody(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "testkey")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "testsecret")
+	echoRequest := http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		writer.Header().Set("ETag", fmt.Sprintf(`"http://%s %s"`, request.Host, body))
+	})
+	stopped, running := httptest.NewServer(echoRequest), httptest.NewServer(echoRequest)
 	stopped.Close()
-	store := openTestStore(t, stopped.URL, stopped.URL, running.URL)
-	const expectedCount = 10
-	for range expectedCount {
-		if err := sendOperation(t, store, operationPut); err != nil {
-			t.Fatal(err)
-		}
+	defer running.Close()
+	store, err := OpenStore(t.Context(), "s3://ledger?endpoint="+stopped.URL+"&endpoint="+running.URL)
+	if err != nil {
+		t.Fatal(err)
 	}
-	if requestCount := running.requestCount.Load(); requestCount != expectedCount {
-		t.Fatalf("requestCount=%d, expected %d", requestCount, expectedCount)
+	eTag, err := store.PutObject(t.Context(), findKey(0, 2), []byte("body"), objectstore.NoETag)
+	if expected := `"` + stopped.URL + ` body"`; err != nil || string(eTag) != expected {
+		t.Errorf("eTag=%s error=%v, expected the signed host and the body: %s", eTag, err, expected)
 	}
-	verifyErrorKind(t, sendOperation(t, openTestStore(t, stopped.URL, stopped.URL), operationPut), nil)
 }
 
 // simulatedCluster has three endpoints, of which the first fails with failure.
 type simulatedCluster struct {
 	endpoints *endpointSet
-	failure   error
+	failure   result
 }
 
-func newSimulatedCluster(failure error) *simulatedCluster {
-	return &simulatedCluster{endpoints: newEndpointSet(make([]*bucketClient, replicaCount)), failure: failure}
+func newSimulatedCluster(failure result) *simulatedCluster {
+	return &simulatedCluster{endpoints: newEndpointSet(replicaCount), failure: failure}
 }
 
 // findKey returns a key whose first replica is the endpoint firstIndex of endpointCount.
@@ -52,41 +62,41 @@ func findKey(firstIndex, endpointCount int) string {
 
 // sendRequests sends 100 requests per second for duration, for new keys of each
 // endpoint in turn, and returns how many went to the first endpoint.
-func (c *simulatedCluster) sendRequests(operation operation, duration time.Duration) (firstEndpointCount int) {
+func (c *simulatedCluster) sendRequests(method string, duration time.Duration) (firstEndpointCount int) {
 	const interval = 10 * time.Millisecond
 	for index := range int(duration / interval) {
-		input := &request{operation: operation, key: findKey(index%replicaCount, replicaCount) + rand.Text()}
-		var err error
+		input := &request{method: method, key: findKey(index%replicaCount, replicaCount) + rand.Text()}
+		var outcome result
 		selected := c.endpoints.selectEndpoint(input, nil, time.Now())
 		if selected == &c.endpoints.endpoints[0] {
 			firstEndpointCount++
-			err = c.failure
+			outcome = c.failure
 		}
-		c.endpoints.recordResult(selected, input, nil, err)
+		c.endpoints.recordResult(selected, input, outcome)
 		time.Sleep(interval)
 	}
 	return firstEndpointCount
 }
 
 func TestFailedEndpointIsAvoidedUntilItRecovers(t *testing.T) {
-	for name, failure := range map[string]error{
-		"stalled": context.Canceled,
-		"refused": &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED},
-		"503":     newResponseError(http.StatusServiceUnavailable, nil),
+	for name, failure := range map[string]result{
+		"stalled": {err: context.Canceled},
+		"refused": {err: &net.OpError{Op: "dial", Err: syscall.ECONNREFUSED}},
+		"503":     {statusCode: http.StatusServiceUnavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				cluster := newSimulatedCluster(failure)
-				cluster.sendRequests(operationGet, 2*stallTimeout)
-				if putCount := cluster.sendRequests(operationPut, 10*probeInterval); putCount != 0 {
+				cluster.sendRequests(http.MethodGet, 2*stallTimeout)
+				if putCount := cluster.sendRequests(http.MethodPut, 10*probeInterval); putCount != 0 {
 					t.Errorf("the failed endpoint got %d PUTs, expected 0", putCount)
 				}
-				if probeCount := cluster.sendRequests(operationGet, 10*probeInterval); probeCount != 10 {
+				if probeCount := cluster.sendRequests(http.MethodGet, 10*probeInterval); probeCount != 10 {
 					t.Errorf("the failed endpoint got %d GETs in 10 probe intervals, expected 10", probeCount)
 				}
-				cluster.failure = nil
-				cluster.sendRequests(operationGet, 2*probeInterval)
-				if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
+				cluster.failure = result{}
+				cluster.sendRequests(http.MethodGet, 2*probeInterval)
+				if putCount := cluster.sendRequests(http.MethodPut, 3*time.Second); putCount != 100 {
 					t.Errorf("the recovered endpoint got %d of 300 PUTs, expected 100", putCount)
 				}
 			})
@@ -96,8 +106,8 @@ func TestFailedEndpointIsAvoidedUntilItRecovers(t *testing.T) {
 
 func TestEndpointWithFailedConditionsStaysAvailable(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newSimulatedCluster(newResponseError(http.StatusPreconditionFailed, nil))
-		if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
+		cluster := newSimulatedCluster(result{statusCode: http.StatusPreconditionFailed})
+		if putCount := cluster.sendRequests(http.MethodPut, 3*time.Second); putCount != 100 {
 			t.Errorf("the endpoint got %d of 300 PUTs, expected 100", putCount)
 		}
 	})
@@ -120,7 +130,7 @@ func startRequests(set *endpointSet, input request, count int) (indexes []int) {
 func completeRequests(set *endpointSet, input request, header http.Header) (indexes []int) {
 	for range 100 {
 		index := startRequests(set, input, 1)[0]
-		set.recordResult(&set.endpoints[index], &input, header, nil)
+		set.recordResult(&set.endpoints[index], &input, result{header: header})
 		indexes = append(indexes, index)
 	}
 	return slices.Compact(slices.Sorted(slices.Values(indexes)))
@@ -137,7 +147,7 @@ const testEndpointCount = 8
 
 func newTestEndpointSet() (set *endpointSet, get, put request) {
 	key := findKey(0, testEndpointCount)
-	return newEndpointSet(make([]*bucketClient, testEndpointCount)), request{operation: operationGet, key: key}, request{operation: operationPut, key: key}
+	return newEndpointSet(testEndpointCount), request{method: http.MethodGet, key: key}, request{method: http.MethodPut, key: key}
 }
 
 func TestHedgeAndRetryGoToAnotherReplica(t *testing.T) {
@@ -146,7 +156,7 @@ func TestHedgeAndRetryGoToAnotherReplica(t *testing.T) {
 
 	set, get, _ := newTestEndpointSet()
 	failedIndex := startRequests(set, get, 1)[0]
-	set.recordResult(&set.endpoints[failedIndex], &get, nil, newResponseError(http.StatusInternalServerError, nil))
+	set.recordResult(&set.endpoints[failedIndex], &get, result{statusCode: http.StatusInternalServerError})
 	if indexes := completeRequests(set, get, nil); slices.Contains(indexes, failedIndex) {
 		t.Errorf("retries went to endpoints %v, expected none to %d", indexes, failedIndex)
 	}
@@ -164,7 +174,7 @@ func TestBusyReplicasAreNotPreferred(t *testing.T) {
 func TestSlowNodeHintSteersRequestsUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set, get, put := newTestEndpointSet()
-		completeRequests(set, get, http.Header{slowNodesHeader: {"0=80,1=20,8=5,-1=5,2=-9,x,2="}})
+		completeRequests(set, get, http.Header{control.SlowNodesHeader: {"0=80,1=20,8=5,-1=5,2=-9,x,2="}})
 		requireIndexes(t, "GETs", completeRequests(set, get, nil), 1, 2)
 		requireIndexes(t, "PUTs", completeRequests(set, put, nil), 2)
 		time.Sleep(penaltyLifetime)
@@ -176,9 +186,9 @@ func TestSlowNodeHintSteersRequestsUntilItExpires(t *testing.T) {
 func TestSpreadHintWidensGetsOfOneKeyUntilItExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		set, get, put := newTestEndpointSet()
-		requireIndexes(t, "GETs", completeRequests(set, get, http.Header{spreadHeader: {"5"}}), 0, 1, 2, 3, 4)
+		requireIndexes(t, "GETs", completeRequests(set, get, http.Header{control.SpreadHeader: {"5"}}), 0, 1, 2, 3, 4)
 		requireIndexes(t, "PUTs", completeRequests(set, put, nil), 0)
-		requireIndexes(t, "GETs of another key", completeRequests(set, request{operation: operationGet, key: get.key + "2"}, nil), 0, 1, 2)
+		requireIndexes(t, "GETs of another key", completeRequests(set, request{method: http.MethodGet, key: get.key + "2"}, nil), 0, 1, 2)
 		time.Sleep(spreadLifetime)
 		requireIndexes(t, "later GETs", completeRequests(set, get, nil), 0, 1, 2)
 	})
@@ -186,8 +196,8 @@ func TestSpreadHintWidensGetsOfOneKeyUntilItExpires(t *testing.T) {
 
 func TestEndpointThatShedsLoadKeepsItsRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := newSimulatedCluster(newResponseError(http.StatusServiceUnavailable, []byte("<Error><Code>SlowDown</Code></Error>")))
-		if putCount := cluster.sendRequests(operationPut, 3*time.Second); putCount != 100 {
+		cluster := newSimulatedCluster(result{statusCode: http.StatusServiceUnavailable, isSlowDown: true})
+		if putCount := cluster.sendRequests(http.MethodPut, 3*time.Second); putCount != 100 {
 			t.Errorf("the endpoint got %d of 300 PUTs, expected 100", putCount)
 		}
 	})

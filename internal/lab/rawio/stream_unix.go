@@ -45,7 +45,7 @@ func (s stream) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes("read", s.descriptor.Read, ReadDescriptor, buffer)
+	count, err := transferBytes("read", s.descriptor.Read, readDescriptor, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}

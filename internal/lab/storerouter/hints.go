@@ -1,20 +1,16 @@
-package s3store
+package storerouter
 
 import (
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
 )
 
-// The nodes of Ledger's stand-in tell every client what one client sends too few
-// requests to measure. Other servers send neither header, and then receive neither.
+// The nodes tell every client what one client sends too few requests to measure.
 const (
-	// slowNodesHeader lists INDEX=PENALTY pairs, separated by commas.
-	slowNodesHeader = "Ledger-Slow-Nodes"
-	// spreadHeader is the number of consecutive endpoints that share an object's GETs.
-	spreadHeader = "Ledger-Spread"
-
 	penaltyLifetime = time.Second
 	spreadLifetime  = 10 * time.Second
 	// maxSpreadKeyCount bounds endpointSet.spreads.
@@ -37,7 +33,7 @@ func (h hint) getValue(now time.Time) int {
 // recordHintsLocked reads the header of a response to a request for key. It ignores
 // malformed values.
 func (s *endpointSet) recordHintsLocked(key string, header http.Header, now time.Time) {
-	for _, pairs := range header[slowNodesHeader] {
+	for _, pairs := range header[control.SlowNodesHeader] {
 		for pair := range strings.SplitSeq(pairs, ",") {
 			indexText, penaltyText, _ := strings.Cut(pair, "=")
 			index, indexErr := strconv.Atoi(indexText)
@@ -47,7 +43,7 @@ func (s *endpointSet) recordHintsLocked(key string, header http.Header, now time
 			}
 		}
 	}
-	for _, spreadText := range header[spreadHeader] {
+	for _, spreadText := range header[control.SpreadHeader] {
 		spread, err := strconv.Atoi(spreadText)
 		if err != nil || spread <= replicaCount {
 			continue

@@ -7,8 +7,8 @@ import (
 	"unsafe"
 )
 
-// ReadDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
-func ReadDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+// readDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	return makeCall(syscall.SYS_READ, descriptor, buffer)
 }
 

@@ -7,8 +7,8 @@ import "syscall"
 // Only Linux has a stable interface of system calls, and the race detector needs
 // the annotations of syscall.Read and syscall.Write.
 
-// ReadDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
-func ReadDescriptor(descriptor uintptr, buffer []byte) (int, error) {
+// readDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
+func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
 	count, err := syscall.Read(int(descriptor), buffer)
 	return max(count, 0), err
 }

@@ -1,10 +1,9 @@
-package s3store
+package storerouter
 
 import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -12,6 +11,8 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 )
 
 const (
@@ -26,10 +27,28 @@ const (
 	replicaCount = 3
 )
 
-// endpoint is the client and the health of one server. A 5xx status other than SlowDown
+// request is what routing needs of an HTTP request.
+type request struct {
+	method string
+	key    string // The prefix, for a LIST.
+	// spread, if set, is sent as control.SpreadHeader.
+	spread int
+}
+
+// result is the outcome of a request: err, or the other fields.
+type result struct {
+	statusCode int
+	header     http.Header
+	// isSlowDown means that a working node has refused the request.
+	isSlowDown bool
+	err        error
+}
+
+// endpoint is the transport and the health of one server. A 5xx status other than SlowDown
 // does not count as a response, so a server that only fails is avoided too.
 type endpoint struct {
-	client *bucketClient
+	address   string
+	transport http.RoundTripper
 
 	unansweredCount     int       // Requests sent since the last response.
 	firstUnansweredTime time.Time // When the first of those was sent.
@@ -50,7 +69,7 @@ func (e *endpoint) isAvailable(now time.Time) bool {
 // mayReceive reports whether e is available or is due for a probe. A PUT is never
 // a probe, because a stalled PUT has an unknown outcome.
 func (e *endpoint) mayReceive(input *request, now time.Time) bool {
-	return e.isAvailable(now) || input.operation != operationPut && now.Sub(e.lastRequestTime) >= probeInterval
+	return e.isAvailable(now) || input.method != http.MethodPut && now.Sub(e.lastRequestTime) >= probeInterval
 }
 
 // wasAsked reports whether a request for key would repeat one that is outstanding or has failed.
@@ -64,41 +83,19 @@ type endpointSet struct {
 	// busyRequestCount is how many outstanding requests end the preference for an endpoint.
 	busyRequestCount int
 
-	mutex     sync.Mutex // Guards the fields below, apart from endpoint.client.
+	mutex     sync.Mutex // Guards the fields below, apart from an endpoint's address and transport.
 	endpoints []endpoint
 	nextIndex int
 	readCount int // Rotates reads over the replicas.
 	spreads   map[string]hint
 }
 
-func newEndpointSet(clients []*bucketClient) *endpointSet {
-	set := &endpointSet{
-		busyRequestCount: computeConnectionLimit(len(clients)) * 3 / 4,
-		endpoints:        make([]endpoint, len(clients)), spreads: map[string]hint{},
+func newEndpointSet(endpointCount int) *endpointSet {
+	return &endpointSet{
+		busyRequestCount: httptransport.ComputeConnectionLimit(endpointCount) * 3 / 4,
+		endpoints:        make([]endpoint, endpointCount), spreads: map[string]hint{},
 		// A random start spreads the first requests of many processes.
-		nextIndex: rand.IntN(len(clients)), readCount: rand.IntN(1 << 16),
-	}
-	for index, client := range clients {
-		set.endpoints[index].client = client
-	}
-	return set
-}
-
-// sendRequest sends input to one endpoint. It sends it again, to another endpoint,
-// only after a dial failure, which transmits nothing.
-func (s *endpointSet) sendRequest(ctx context.Context, input *request) (response, error) {
-	if len(s.endpoints) == 1 {
-		return s.endpoints[0].client.sendRequest(ctx, input)
-	}
-	var excluded []*endpoint
-	for {
-		selected := s.selectEndpoint(input, excluded, time.Now())
-		output, err := selected.client.sendRequest(ctx, input)
-		s.recordResult(selected, input, output.header, err)
-		if !isDialError(err) || ctx.Err() != nil || len(excluded)+1 == len(s.endpoints) {
-			return output, err
-		}
-		excluded = append(excluded, selected)
+		nextIndex: rand.IntN(endpointCount), readCount: rand.IntN(1 << 16),
 	}
 }
 
@@ -107,7 +104,7 @@ func (s *endpointSet) sendRequest(ctx context.Context, input *request) (response
 func (s *endpointSet) selectEndpoint(input *request, excluded []*endpoint, now time.Time) *endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if input.operation == operationGet {
+	if input.method == http.MethodGet {
 		input.spread = s.spreads[input.key].getValue(now)
 	}
 	selected := s.findPreferredEndpointLocked(input, excluded, now)
@@ -118,29 +115,29 @@ func (s *endpointSet) selectEndpoint(input *request, excluded []*endpoint, now t
 		selected.firstUnansweredTime = now
 	}
 	selected.unansweredCount++
-	selected.outstandingKeys, selected.lastRequestTime = append(selected.outstandingKeys, input.getRoutingKey()), now
+	selected.outstandingKeys, selected.lastRequestTime = append(selected.outstandingKeys, input.key), now
 	return selected
 }
 
 // listCandidatesLocked returns, in order of preference, the endpoints that hold the
-// directory of input if the servers are the nodes of Ledger's stand-in, in order. That
+// directory of input. That
 // saves forwarding the body. A PUT prefers the leader, which is the first replica with
 // the lowest penalty. Reads rotate, and leave out the slowest replica only: the load of
 // two would overwhelm the third. The GETs of a hot object also go to the following nodes.
 func (s *endpointSet) listCandidatesLocked(input *request, now time.Time) []*endpoint {
-	key := input.getRoutingKey()
+	key := input.key
 	firstIndex := int(xxhash.Sum64String(key[:strings.LastIndexByte(key, '/')+1]) % uint64(len(s.endpoints)))
 	candidates := make([]*endpoint, min(max(input.spread, replicaCount), len(s.endpoints)))
 	for offset := range candidates {
 		candidates[offset] = &s.endpoints[(firstIndex+offset)%len(s.endpoints)]
 	}
 	comparePenalties := func(left, right *endpoint) int { return left.penalty.getValue(now) - right.penalty.getValue(now) }
-	if input.operation == operationPut {
+	if input.method == http.MethodPut {
 		slices.SortStableFunc(candidates, comparePenalties)
 		return candidates
 	}
 	for range max(len(candidates)/replicaCount, 1) {
-		if slowest := slices.MaxFunc(candidates, comparePenalties); slowest.penalty.getValue(now) > 0 {
+		if slowest := slices.MaxFunc(candidates, comparePenalties); len(candidates) > 1 && slowest.penalty.getValue(now) > 0 {
 			candidates = slices.DeleteFunc(candidates, func(candidate *endpoint) bool { return candidate == slowest })
 		}
 	}
@@ -156,7 +153,7 @@ func (s *endpointSet) findPreferredEndpointLocked(input *request, excluded []*en
 		if slices.Contains(excluded, candidate) || !candidate.mayReceive(input, now) || len(candidate.outstandingKeys) >= s.busyRequestCount {
 			continue
 		}
-		isRepetition := candidate.wasAsked(input.getRoutingKey())
+		isRepetition := candidate.wasAsked(input.key)
 		// A slow node is no alternative to the leader.
 		if !isRepetition && (selected == nil || candidate.penalty.getValue(now) <= selected.penalty.getValue(now)) {
 			return candidate
@@ -187,27 +184,22 @@ func (s *endpointSet) findFallbackEndpointLocked(input *request, excluded []*end
 	return selected
 }
 
-// recordResult ends a request. header is nil if there was no response.
-func (s *endpointSet) recordResult(target *endpoint, input *request, header http.Header, err error) {
-	statusCode, key := getStatusCode(err), input.getRoutingKey()
-	hasResponse := err == nil || statusCode >= http.StatusMultipleChoices && statusCode < http.StatusInternalServerError
+// recordResult ends a request.
+func (s *endpointSet) recordResult(target *endpoint, input *request, outcome result) {
+	err, key := outcome.err, input.key
+	hasResponse := err == nil && outcome.statusCode < http.StatusInternalServerError
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.recordHintsLocked(key, header, time.Now())
+	s.recordHintsLocked(key, outcome.header, time.Now())
 	index := slices.Index(target.outstandingKeys, key)
 	target.outstandingKeys = slices.Delete(target.outstandingKeys, index, index+1)
 	switch {
 	case hasResponse:
 		target.unansweredCount, target.hasDialFailure, target.failedKey = 0, false, ""
-	case isSlowDown(err):
+	case outcome.isSlowDown:
 		// The server sheds load. Sending its requests through the other servers would only add to that.
 		target.unansweredCount, target.hasDialFailure, target.failedKey = 0, false, key
 	case !errors.Is(err, context.Canceled):
-		target.hasDialFailure, target.failedKey = target.hasDialFailure || isDialError(err), key
+		target.hasDialFailure, target.failedKey = target.hasDialFailure || httptransport.IsDialError(err), key
 	}
-}
-
-func isDialError(err error) bool {
-	networkError, matches := errors.AsType[*net.OpError](err)
-	return matches && networkError.Op == "dial"
 }
