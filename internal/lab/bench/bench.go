@@ -119,15 +119,21 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 	// This form has a monotonic reading, which a step of the machine's clock does not affect.
 	d.startTime = time.Now().Add(time.Until(startTime))
 	d.endTime = d.startTime.Add(d.options.WarmUp + d.options.getWindowDuration())
-	d.reportStep("Running %s from %s (Unix time %d): %s of warm-up, then %s measured",
+	d.reportStep("Running %s from %s (Unix time %d): %s of warm-up, then up to %s measured",
 		d.options.Workload, d.startTime.Format(time.TimeOnly), d.startTime.Unix(), d.options.WarmUp, d.options.getWindowDuration())
 	sleepFor(ctx, time.Until(d.startTime))
+	d.load, d.cancelLoad = context.WithCancel(ctx)
+	defer d.cancelLoad()
 	w.startLoad(ctx, d)
 	d.startFaults(ctx)
 	d.startMonitors(ctx)
 	d.tasks.Wait()
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	d.options.Duration = cmp.Or(d.shortenedDuration, d.options.Duration)
+	if recordFigures := w.getShape(d.options).recordFigures; recordFigures != nil {
+		recordFigures(d.recorder)
 	}
 	d.sendResult(ctx, topicMeasured)
 	// Until then, an instance may be the combiner of another machine's operations.

@@ -43,6 +43,10 @@ type driver struct {
 	epochTime time.Time
 	// startTime and endTime enclose the warm-up and the window.
 	startTime, endTime time.Time
+	// load ends with the run, or with endLoad, which also sets shortenedDuration.
+	load              context.Context
+	cancelLoad        context.CancelFunc
+	shortenedDuration time.Duration
 
 	tasks       sync.WaitGroup
 	streamCount atomic.Uint64
@@ -115,24 +119,36 @@ func (d *driver) startArrivals(ctx context.Context, totalRate float64, handle fu
 	d.tasks.Go(func() {
 		start, boundaries := 0.0, d.options.getBoundaries()
 		for index, phase := range d.options.getPhases() {
-			rate, end := rate*phase.LoadFactor, boundaries[index+1].Seconds()
-			for offset := start + random.ExpFloat64()/rate; offset < end; offset += random.ExpFloat64() / rate {
-				if random.Float64()*d.options.WarmUp.Seconds()/2 > offset {
-					continue
-				}
-				next := arrival{
-					time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
-					slotIndex: random.IntN(len(d.pool.slots)),
-					random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
-				}
-				if !sleepFor(ctx, time.Until(roundUpTime(next.time, d.platform.tick))) {
-					return
-				}
-				d.tasks.Go(func() { handle(ctx, next) })
-			}
+			end := boundaries[index+1].Seconds()
+			d.sendArrivals(random, rate*phase.LoadFactor, start, end, func(a arrival) { handle(ctx, a) })
 			start = end
 		}
 	})
+}
+
+// sendArrivals runs a Poisson process from start to end, which are seconds from the
+// start of the warm-up. It returns after the last arrival or at the end of the load.
+func (d *driver) sendArrivals(random *rand.Rand, rate, start, end float64, handle func(arrival)) {
+	for offset := start + random.ExpFloat64()/rate; offset < end; offset += random.ExpFloat64() / rate {
+		if random.Float64()*d.options.WarmUp.Seconds()/2 > offset {
+			continue
+		}
+		next := arrival{
+			time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
+			slotIndex: random.IntN(len(d.pool.slots)),
+			random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+		}
+		if !sleepFor(d.load, time.Until(roundUpTime(next.time, d.platform.tick))) {
+			return
+		}
+		d.tasks.Go(func() { handle(next) })
+	}
+}
+
+// endLoad ends the window now, before endTime. Operations in flight continue.
+func (d *driver) endLoad() {
+	d.shortenedDuration = time.Since(d.startTime) - d.options.WarmUp
+	d.cancelLoad()
 }
 
 // startClosedLoop calls handle on one slot, again as soon as it has returned.
@@ -152,7 +168,7 @@ func (d *driver) startClosedLoop(ctx context.Context, slotIndex int, handle func
 func (d *driver) startTicker(ctx context.Context, first, interval time.Duration, handle func(context.Context, arrival)) {
 	random := d.newRandom()
 	d.tasks.Go(func() {
-		for next := d.startTime.Add(first); next.Before(d.endTime) && sleepFor(ctx, time.Until(next)); next = next.Add(interval) {
+		for next := d.startTime.Add(first); next.Before(d.endTime) && sleepFor(d.load, time.Until(next)); next = next.Add(interval) {
 			tick := arrival{time: next, slotIndex: random.IntN(len(d.pool.slots)), random: rand.New(rand.NewPCG(random.Uint64(), 0))}
 			d.tasks.Go(func() { handle(ctx, tick) })
 			if interval == 0 {

@@ -25,7 +25,7 @@ type snapshot struct {
 // takeSnapshot reads the counters at offset. Machine 0 also reads those of the
 // store, and omits them if it does not answer.
 func (d *driver) takeSnapshot(ctx context.Context, offset time.Duration) snapshot {
-	sleepFor(ctx, time.Until(d.startTime.Add(offset)))
+	sleepFor(d.load, time.Until(d.startTime.Add(offset)))
 	result := snapshot{sums: map[string]float64{report.SumKilledInstances: float64(d.pool.killedCount.Load())}}
 	var totals poolTotals
 	var group sync.WaitGroup
@@ -108,7 +108,7 @@ func (d *driver) startMonitors(ctx context.Context) {
 // unreachable, a snapshot takes several seconds, which then share one mean.
 func (d *driver) recordTimeline(ctx context.Context) {
 	previous := d.takeSnapshot(ctx, 0)
-	for start := time.Duration(0); start+time.Second <= d.endTime.Sub(d.startTime) && ctx.Err() == nil; {
+	for start := time.Duration(0); start+time.Second <= d.endTime.Sub(d.startTime) && d.load.Err() == nil; {
 		end := max(start, time.Since(d.startTime).Truncate(time.Second)) + time.Second
 		current := d.takeSnapshot(ctx, end)
 		differences, counters := current.subtractSnapshot(previous)

@@ -184,6 +184,7 @@ func mergeResults(results []machineResult) (*report.Report, error) {
 		shape.targets = append(shape.targets, options.getRecoveryTargets()...)
 	}
 	summary := report.SummarizeMeasurements(results[0].Settings, merged, shape.targets)
+	summary.Application = shape.description
 	for index, phase := range options.Phases {
 		phaseOptions := options
 		phaseOptions.Phases = Phases{phase}

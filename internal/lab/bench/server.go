@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,7 +51,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -123,6 +124,9 @@ type server struct {
 	host     host
 	// clockOffset is the time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
+
+	getGeneratedSchema func() *generatedSchema
+	shortLived         shortLivedHandles
 }
 
 // beforeFlipKey is the context key of a func() error that runs between a
@@ -138,6 +142,7 @@ func openServer(ctx context.Context, store objectstore.Store, data *dataset.Data
 func (s *server) connectServer(ctx context.Context, store objectstore.Store, data *dataset.Dataset, settings InstanceSettings) (err error) {
 	s.store, s.data, s.settings = &meteredStore{inner: store, prefix: settings.Prefix}, data, settings
 	s.clockOffset.Store(int64(settings.ClockOffset))
+	s.getGeneratedSchema = sync.OnceValue(func() *generatedSchema { return declareSchema(data) })
 	s.db, err = s.openDatabase(ctx)
 	return err
 }

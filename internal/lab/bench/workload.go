@@ -33,6 +33,10 @@ type workloadShape struct {
 	targets        []report.Target
 	// verifyIndexes is set if the workload writes a table.
 	verifyIndexes func(context.Context, *ledger.DB) (table.VerifyReport, error)
+	// description is set if the seed determines the application.
+	description string
+	// recordFigures, if set, runs after the last operation has ended.
+	recordFigures func(*report.Recorder)
 }
 
 func newWorkloads() map[string]workload {
@@ -46,6 +50,7 @@ func newWorkloads() map[string]workload {
 		"large-transaction": &largeTransactionWorkload{},
 		"hot-index-table":   &hotIndexWorkload{},
 		"hot-index":         &hotIndexWorkload{isRaw: true},
+		"generated":         &generatedWorkload{},
 		"churn":             &churnWorkload{},
 		"listing":           &listingWorkload{},
 		"poll-only":         &readCostWorkload{},
@@ -74,6 +79,11 @@ func selectWorkload(options *Options) (workload, error) {
 	}
 	if options.InstanceCount != 0 && options.InstanceCount < 2*options.MachineCount {
 		return nil, newOptionsError("--instances must be at least 2 per machine")
+	}
+	if _, isGenerated := selected.(*generatedWorkload); isGenerated {
+		if err := configureGenerated(options); err != nil {
+			return nil, err
+		}
 	}
 	return selected, options.validateFields()
 }

@@ -37,6 +37,9 @@ func checkNoViolations(t *testing.T, result *report.Report) {
 
 func TestEveryWorkloadRunsWithoutViolations(t *testing.T) {
 	for _, workload := range GetWorkloadNames() {
+		if workload == "generated" {
+			continue // TestGeneratedSeeds runs it.
+		}
 		t.Run(workload, func(t *testing.T) {
 			t.Parallel()
 			options := newTestOptions(workload)

@@ -131,6 +131,13 @@ func (r *Recorder) RecordPhaseTotals(phaseIndex int, sums, counters map[string]f
 	r.data.Phases[phaseIndex].addPeriod(&Period{MachineCount: 1, Sums: sums, Counters: counters, PeakRSSBytes: peakRSSBytes})
 }
 
+// RecordFigures adds figures of the whole run to Report.Totals.
+func (r *Recorder) RecordFigures(figures map[string]float64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	addValues(r.data.Phases[0].Sums, figures)
+}
+
 // RecordFinalCheck notes that this machine has checked transactionCount
 // transactions, and whether those were all of its share.
 func (r *Recorder) RecordFinalCheck(transactionCount int, isComplete bool) {

@@ -26,6 +26,7 @@ const ScanOperation = "scan"
 // Settings describes a run.
 type Settings struct {
 	Workload        string    `json:"workload"`
+	Application     string    `json:"application,omitempty"`
 	Scale           float64   `json:"scale"`
 	LoadFactor      float64   `json:"load_factor"`
 	ReadFactor      float64   `json:"read_factor"`

@@ -36,6 +36,9 @@ func (r *Report) FormatText() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "%s: %d instances, %d orgs, %d records, %s status, profile %s, %g s after a warm-up of %g s\n\n",
 		r.Workload, r.InstanceCount, r.OrgCount, r.RecordCount, r.StatusPlacement, r.Profile, r.DurationSeconds, r.WarmUpSeconds)
+	if r.Application != "" {
+		fmt.Fprintf(&text, "Application: %s\n\n", r.Application)
+	}
 	text.WriteString(r.formatFigures())
 	for _, key := range slices.Sorted(maps.Keys(r.ErrorSamples)) {
 		name, class, _ := strings.Cut(key, "/")

@@ -1,0 +1,120 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// baselineSeconds of the light fleet alone precede the application's load.
+	baselineSeconds = 40
+	// The load starts at one transaction per initialRoundTrips mean round trips, and doubles
+	// after each step. A step lasts stepRoundTrips, within the bounds in seconds.
+	initialRoundTrips, stepRoundTrips = 40, 200
+	minStepSeconds, maxStepSeconds    = 2, 20
+	maxRisingStepCount                = 14
+	// The overload and the recovery last whole steps, and at least these times.
+	minOverloadSeconds, minRecoverySeconds = 12, 25
+	// timeoutRoundTrips replaces defaultTimeout where it is longer.
+	timeoutRoundTrips = 50
+
+	// The load is past capacity if, during a step, the answers of one kind fall
+	// below sustainedShare of its arrivals, and by at least minDeficit.
+	sustainedShare, minDeficit = 0.8, 10
+)
+
+// loadStep is an interval with a constant arrival rate of the application.
+type loadStep struct {
+	// start and end are seconds from the start of the warm-up.
+	start, end int
+	rate       float64
+	// arrivalCounts and answerCounts are indexed by kind. An answer counts in the step in
+	// which it is given, and commitCount counts those of transactions that write.
+	arrivalCounts, answerCounts [maxKindCount]int
+	commitCount                 int
+}
+
+func (s *loadStep) isPastCapacity() bool {
+	for kind, arrivalCount := range s.arrivalCounts {
+		if answerCount := s.answerCounts[kind]; arrivalCount-answerCount >= minDeficit && float64(answerCount) < sustainedShare*float64(arrivalCount) {
+			return true
+		}
+	}
+	return false
+}
+
+// loadRamp raises the load of an application past its capacity, and lowers it again.
+type loadRamp struct {
+	app *application
+
+	mutex sync.Mutex
+	steps []loadStep
+	// steps[saturatedIndex] is the first step past capacity, and steps[recoveryIndex] the
+	// first after the overload. Both are 0 if the load never passed the capacity.
+	saturatedIndex, recoveryIndex int
+}
+
+// startRamp calls execute in a new goroutine for each arrival, and ends the load of d after the last step.
+func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, execute func(a arrival, kindIndex int, timeout time.Duration) Response) {
+	r.app = app
+	roundTrip, random := (app.minLatency+app.maxLatency)/2, d.newRandom()
+	stepSeconds := min(max(int((stepRoundTrips*roundTrip).Seconds()), minStepSeconds), maxStepSeconds)
+	timeout := max(defaultTimeout, timeoutRoundTrips*roundTrip)
+	var weightedKinds []int
+	for index, kind := range app.kinds {
+		weightedKinds = append(weightedKinds, slices.Repeat([]int{index}, kind.weight)...)
+	}
+	handleArrival := func(a arrival) {
+		kindIndex := weightedKinds[a.random.IntN(len(weightedKinds))]
+		r.updateCurrentStep(func(step *loadStep) { step.arrivalCounts[kindIndex]++ })
+		if response := execute(a, kindIndex, timeout); response.ErrorClass == "" && time.Since(a.time) <= timeout {
+			r.updateCurrentStep(func(step *loadStep) {
+				if step.answerCounts[kindIndex]++; response.CommitTimestamp != 0 {
+					step.commitCount++
+				}
+			})
+		}
+	}
+	second := int(d.options.WarmUp.Seconds()) + baselineSeconds
+	// runSteps holds rate for at least minSeconds, and returns the last step.
+	runSteps := func(rate float64, minSeconds int) (last loadStep) {
+		for end := second + minSeconds; second < end; second += stepSeconds {
+			last = r.runStep(ctx, d, loadStep{start: second, end: second + stepSeconds, rate: rate}, random, handleArrival)
+		}
+		return last
+	}
+	d.tasks.Go(func() {
+		defer d.endLoad()
+		rate := 1 / (initialRoundTrips * roundTrip).Seconds()
+		for index := 0; index < maxRisingStepCount; index, rate = index+1, 2*rate {
+			if step := runSteps(rate, stepSeconds); step.isPastCapacity() {
+				runSteps(2*rate, max(minOverloadSeconds, 2*stepSeconds))
+				r.saturatedIndex, r.recoveryIndex = index, len(r.steps)
+				runSteps(rate/4, minRecoverySeconds)
+				return
+			}
+		}
+	})
+}
+
+// runStep sends the Poisson arrivals of step, and returns it with its counts.
+func (r *loadRamp) runStep(ctx context.Context, d *driver, step loadStep, random *rand.Rand, handle func(arrival)) loadStep {
+	r.mutex.Lock()
+	r.steps = append(r.steps, step)
+	r.mutex.Unlock()
+	d.sendArrivals(random, step.rate, float64(step.start), float64(step.end), handle)
+	sleepFor(ctx, time.Until(d.startTime.Add(time.Duration(step.end)*time.Second)))
+	r.updateCurrentStep(func(current *loadStep) { step = *current })
+	kindCount := len(r.app.kinds)
+	d.reportStep("Application at %.1f/s until %d s: arrivals by kind %v, answers %v", step.rate, step.end, step.arrivalCounts[:kindCount], step.answerCounts[:kindCount])
+	return step
+}
+
+func (r *loadRamp) updateCurrentStep(update func(*loadStep)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	update(&r.steps[len(r.steps)-1])
+}
