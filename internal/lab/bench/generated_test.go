@@ -1,18 +1,22 @@
 package bench
 
 import (
+	"context"
 	"flag"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
-var generatedSeedCount = flag.Uint64("seeds", 0, "TestGeneratedSeeds runs this many seeds from -seed, instead of its fixed ones")
+var generatedSeedCount = flag.Uint64("seeds", 0, "TestGeneratedSeeds runs this many seeds from -seed")
 
 func runGenerated(t *testing.T, seed uint64, wrapOperation func(operation) operation) *report.Report {
 	t.Helper()
@@ -25,21 +29,15 @@ func runGenerated(t *testing.T, seed uint64, wrapOperation func(operation) opera
 //
 //	go test ./internal/lab/bench -timeout 0 -run TestGeneratedSeeds -args -seed=1000 -seeds=200
 func TestGeneratedSeeds(t *testing.T) {
-	seeds := []uint64{1}
-	if *generatedSeedCount > 0 {
-		seeds = nil
-		for offset := range *generatedSeedCount {
-			seeds = append(seeds, virtualOptions.Seed+offset)
-		}
-	}
 	var mutex sync.Mutex
 	failureCounts := map[string]int{}
 	t.Cleanup(func() {
 		for _, name := range slices.Sorted(maps.Keys(failureCounts)) {
-			fmt.Printf("%s: %d of %d seeds fail\n", name, failureCounts[name], len(seeds))
+			fmt.Printf("%s: %d of %d seeds fail\n", name, failureCounts[name], *generatedSeedCount)
 		}
 	})
-	for _, seed := range seeds {
+	for offset := range *generatedSeedCount {
+		seed := virtualOptions.Seed + offset
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			result := runGenerated(t, seed, nil)
@@ -63,5 +61,51 @@ func TestGeneratedSeeds(t *testing.T) {
 				t.Fail()
 			}
 		})
+	}
+}
+
+// Each step lasts 10 s. The third is past capacity, and the next two are the overload.
+func TestGeneratedFiguresDescribeACollapse(t *testing.T) {
+	ramp := &loadRamp{app: &application{kinds: []transactionKind{{name: "kind_0"}}}, saturatedIndex: 2, recoveryIndex: 5}
+	for index, commitCount := range []int{50, 100, 80, 60, 20, 50, 50, 50} {
+		ramp.steps = append(ramp.steps, loadStep{start: 40 + 10*index, end: 50 + 10*index, rate: 20, commitCount: commitCount})
+	}
+	recorder := report.NewRecorder(0, time.Hour)
+	for second := range 120 {
+		offset, latency, requestCount, errorClass := time.Duration(second)*time.Second, time.Millisecond, 100.0, ""
+		if second >= 40 {
+			requestCount = 150
+		}
+		if second >= 70 && second < 107 {
+			latency, requestCount, errorClass = 2*time.Millisecond, 250, classRetryable
+		}
+		recorder.AddTimelineValue(offset, report.SumInstanceGets, requestCount)
+		recorder.RecordSample(report.Sample{Name: "publish", Arrival: offset, Latency: latency})
+		recorder.RecordSample(report.Sample{Name: "kind_0", Arrival: offset, ErrorClass: errorClass})
+	}
+	expected := map[string]float64{
+		figureCapacityPassed: 1, figureSaturatingRate: 20, figurePeakGoodput: 10,
+		figureGoodputRatio: 0.2, figureRequestRatio: 3, figurePublishRatio: 2, figureAnsweredShare: 0, figureRecovery: 17,
+	}
+	if figures := ramp.computeFigures(recorder.GetMeasurements()); !maps.Equal(figures, expected) {
+		t.Errorf("figures=%v, expected %v", figures, expected)
+	}
+}
+
+// The instances refuse every transaction after the first 60, which the checks must accept and the properties must not.
+func TestGeneratedReportsAnApplicationThatStops(t *testing.T) {
+	t.Parallel()
+	var count atomic.Int64
+	result := runGenerated(t, 1, replaceOperation(func(ctx context.Context, s *server, response *Response, o generatedOperation) error {
+		if count.Add(1) > 60 {
+			return ledger.ErrTooLarge
+		}
+		return o.executeOperation(ctx, s, response)
+	}))
+	checkNoViolations(t, result)
+	for name, isExpectedMet := range map[string]bool{figureCapacityPassed: true, figureGoodputRatio: false, figureAnsweredShare: false, figureRecovery: false} {
+		if target := findTarget(t, result.Targets, name); target.IsMet != isExpectedMet {
+			t.Errorf("target=%+v, expected IsMet=%t", target, isExpectedMet)
+		}
 	}
 }
