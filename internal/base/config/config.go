@@ -13,6 +13,8 @@ import (
 	"go.opentelemetry.io/otel"
 	"go.opentelemetry.io/otel/metric"
 	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
 // MergeFunction computes a key's next value. exists is false if it has none.
@@ -44,6 +46,8 @@ type Config struct {
 	MeterProvider  metric.MeterProvider
 	TracerProvider trace.TracerProvider
 	MergeFunctions map[MergeID]MergeFunction
+	// Peers is the transport to other instances, or nil in store-only mode.
+	Peers transport.Transport
 
 	// CreateIfMissing creates the database when the store has none.
 	CreateIfMissing bool

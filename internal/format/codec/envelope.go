@@ -24,6 +24,8 @@ const (
 	KindReclaimed     Kind = 'X'
 	KindOutbox        Kind = 'O'
 	KindLease         Kind = 'L'
+	KindRoster        Kind = 'M'
+	KindJoinRecord    Kind = 'J'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'

@@ -1,0 +1,44 @@
+// Package transport declares how the instances of a database exchange messages in peer mode.
+package transport
+
+import (
+	"context"
+	"errors"
+)
+
+// MaxPayloadSize bounds the payload of a request or reply. MaxMessageSize adds room for its header.
+const (
+	MaxPayloadSize = 24 << 20
+	MaxMessageSize = MaxPayloadSize + 1<<10
+)
+
+// ErrOverloaded means that a bounded queue of the sender or the receiver is full.
+var ErrOverloaded = errors.New("peer is overloaded")
+
+// Key is the public key of one Transport.
+type Key [32]byte
+
+// Endpoint is what a caller needs to reach and authenticate a Transport.
+type Endpoint struct {
+	Address string
+	Key     Key
+}
+
+// Server receives the requests of a Transport.
+type Server interface {
+	// AuthorizeKey reports whether the holder of key may send requests.
+	AuthorizeKey(ctx context.Context, key Key) bool
+	// HandleMessage returns the reply to an authorized caller. It runs in its own goroutine and
+	// owns request. ctx ends when the caller's connection does.
+	HandleMessage(ctx context.Context, caller Key, request []byte) []byte
+}
+
+// Transport is one instance's access to the network. It is safe for concurrent use.
+type Transport interface {
+	GetEndpoint() Endpoint
+	// ServeRequests passes requests to server until ctx ends, and then releases every resource.
+	ServeRequests(ctx context.Context, server Server)
+	// SendRequest returns the reply of target, which the caller owns. It returns promptly when ctx
+	// ends. After an error the request may still be handled. The caller never modifies request.
+	SendRequest(ctx context.Context, target Endpoint, request []byte) ([]byte, error)
+}

@@ -1,0 +1,92 @@
+package mesh
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+)
+
+// getCallTimeout bounds a call to a member that still answers pings.
+func (m *Mesh) getCallTimeout() time.Duration { return m.store.ScaleDelay(5 * time.Second) }
+
+// CallMember runs the handler of method in the member id, which may be this instance. It does not
+// retain payload. The error is that of ctx, ErrUnavailable, ErrOverloaded or a RemoteError; or
+// ErrInvalidArgument if payload exceeds MaxPayloadSize.
+func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
+	if len(payload) > MaxPayloadSize {
+		return nil, fmt.Errorf("%w: payload size %d exceeds %d bytes", failure.ErrInvalidArgument, len(payload), MaxPayloadSize)
+	}
+	request := message{kind: kindCall, method: method, payload: payload}
+	var reply message
+	var err error
+	if id == m.self.ID && id != 0 {
+		request.payload = bytes.Clone(payload)
+		reply = m.serveCall(ctx, request)
+	} else {
+		reply, err = m.sendCall(ctx, id, request)
+	}
+	switch {
+	case reply.kind == kindSuccess:
+		return reply.payload, nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	case reply.kind == kindFailure:
+		return nil, RemoteError(reply.payload)
+	case reply.kind == kindOverloaded || errors.Is(err, ErrOverloaded):
+		return nil, ErrOverloaded
+	default:
+		return nil, ErrUnavailable
+	}
+}
+
+func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (message, error) {
+	if span := trace.SpanFromContext(ctx); span.IsRecording() {
+		request.span = span.SpanContext()
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+	defer cancel()
+	call := &pendingCall{startedAt: time.Now(), cancel: cancel}
+	p := m.beginCall(id, call)
+	if p == nil {
+		return message{}, ErrUnavailable
+	}
+	defer m.endCall(p, call)
+	reply, err := m.exchangeMessages(ctx, p, request)
+	if reply.kind == kindSuccess {
+		m.callTime.addSample(time.Since(call.startedAt))
+	}
+	return reply, err
+}
+
+// exchangeMessages sends request, and records what the outcome shows about the health of p.
+func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (reply message, err error) {
+	sentAt := time.Now()
+	encoded, err := m.Settings.Peers.SendRequest(ctx, p.endpoint, m.prepareMessage(request))
+	if err == nil {
+		reply, err = m.receiveMessage(encoded)
+	}
+	if err == nil {
+		m.recordReply(p, request.kind, reply, sentAt)
+	} else if ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
+		m.markUnreachable(p, err)
+	}
+	return reply, err
+}
+
+// prepareMessage encodes outgoing with the state that every message spreads.
+func (m *Mesh) prepareMessage(outgoing message) []byte {
+	outgoing.rosterVersion = m.view.Load().version
+	return encodeMessage(outgoing)
+}
+
+func (m *Mesh) receiveMessage(encoded []byte) (message, error) {
+	incoming, err := decodeMessage(encoded)
+	m.observeVersion(incoming.rosterVersion)
+	return incoming, err
+}

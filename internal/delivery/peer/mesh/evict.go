@@ -1,0 +1,84 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"math/bits"
+	"time"
+)
+
+const (
+	// suspicionDelay is how long a member is unreachable before the roster says so.
+	suspicionDelay = time.Second
+	// evictionDelay lets a live suspect poll the roster and clear the suspicion.
+	evictionDelay = pollInterval*3/2 + 3*admissionTimeout
+	// maxSuspicionDelay bounds the backoff for a member that is alive but unreachable.
+	maxSuspicionDelay = 10 * time.Minute
+)
+
+// suspicionTable has the time at which this instance first saw each suspicion in the roster.
+type suspicionTable map[suspicion]time.Time
+
+type suspicion struct {
+	id      MemberID
+	version uint64
+}
+
+// evictMembers marks unreachable members as suspects, and removes suspects that have not objected.
+// A suspect objects through the store, so an instance that is cut off from its peers cannot evict them.
+//
+// The healthy member that precedes a failed one in order of ID acts first. The others wait longer
+// with their distance, so that one failure costs few PUTs.
+func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *suspicionTable) error {
+	var unreachable, expired []MemberID
+	isDue, healthyCount, now, seen := false, uint(0), time.Now(), suspicionTable{}
+	selfIndex, _ := current.findMember(m.self.ID)
+	for offset := 1; offset < len(current.members); offset++ {
+		index := (selfIndex + offset) % len(current.members)
+		var overdue time.Duration
+		switch member := &current.members[index]; {
+		case member.SuspectedVersion != 0:
+			key := suspicion{member.ID, member.SuspectedVersion}
+			seen[key] = cmp.Or((*suspicions)[key], now)
+			if overdue = now.Sub(seen[key]) - m.store.ScaleDelay(evictionDelay); overdue > 0 {
+				expired = append(expired, member.ID)
+			}
+		case current.isDown[index].Load():
+			if overdue = m.getSuspicionOverdue(member.ID); overdue > 0 {
+				unreachable = append(unreachable, member.ID)
+			}
+		default:
+			healthyCount++
+			continue
+		}
+		isDue = isDue || overdue > time.Duration(bits.Len(healthyCount))*m.store.ScaleDelay(2*maintenanceInterval)
+	}
+	if *suspicions = seen; !isDue {
+		return nil
+	}
+	_, err := m.changeRoster(ctx, current, func(next *roster) {
+		for _, id := range unreachable {
+			index, _ := next.findMember(id)
+			next.members[index].SuspectedVersion = next.version
+		}
+		for _, id := range expired {
+			next.removeMember(id)
+		}
+	})
+	return err
+}
+
+// getSuspicionOverdue is positive if the member should be a suspect. The time between
+// suspicions doubles while the member clears them and stays unreachable.
+func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.peers[id]
+	if p == nil || p.unreachableAt.IsZero() {
+		return 0
+	}
+	if p.suspectedAt.After(p.unreachableAt) {
+		return time.Since(p.suspectedAt) - min(evictionDelay+p.suspectedAt.Sub(p.unreachableAt), maxSuspicionDelay)
+	}
+	return time.Since(p.unreachableAt) - suspicionDelay
+}

@@ -1,0 +1,154 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+const (
+	methodEcho Method = iota
+	// methodSleep sleeps for the duration in its payload.
+	methodSleep
+)
+
+// testFleet is a set of instances in virtual time, on a store whose requests take 20 to 80 ms.
+type testFleet struct {
+	t         *testing.T
+	store     objectstore.Store
+	network   *memnet.Network
+	instances []*testInstance
+	// putCount includes LISTs, which have the same price.
+	getCount, putCount atomic.Int64
+}
+
+type testInstance struct {
+	*Mesh
+	fleet                  *testFleet
+	node                   *memnet.Node
+	isStoreCut, isReadOnly atomic.Bool
+}
+
+func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		f := &testFleet{t: t, store: memstore.NewStore(), network: memnet.NewNetwork(1, memnet.Conditions{Delay: 250 * time.Microsecond, Jitter: 250 * time.Microsecond})}
+		defer func() {
+			var group sync.WaitGroup
+			for _, member := range f.instances {
+				group.Go(member.killInstance)
+			}
+			group.Wait()
+		}()
+		f.waitForRoster(f.startInstances(instanceCount), 20*time.Second)
+		test(t, f)
+	})
+}
+
+func (f *testFleet) createInstance(database storeio.DatabaseID) *testInstance {
+	member := &testInstance{fleet: f, node: f.network.AddNode()}
+	settings := config.NewConfig()
+	settings.Peers, settings.Logger = member.node, slog.New(slog.DiscardHandler)
+	client, err := storeio.NewClient(member, settings)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	member.Mesh = NewMesh(client, storeio.NewNames(database))
+	member.HandleMethod(methodEcho, func(_ context.Context, payload []byte) ([]byte, error) { return payload, nil })
+	member.HandleMethod(methodSleep, func(ctx context.Context, payload []byte) ([]byte, error) {
+		duration, err := time.ParseDuration(string(payload))
+		if err != nil {
+			return nil, err
+		}
+		return nil, background.SleepFor(ctx, duration)
+	})
+	f.instances = append(f.instances, member)
+	return member
+}
+
+func (f *testFleet) startInstances(count int) (started []*testInstance) {
+	for range count {
+		member := f.createInstance(storeio.DatabaseID{})
+		member.Start()
+		started = append(started, member)
+	}
+	return started
+}
+
+func (f *testFleet) waitUntil(description string, timeout time.Duration, isMet func() bool) time.Duration {
+	f.t.Helper()
+	startedAt := time.Now()
+	for !isMet() {
+		if time.Since(startedAt) > timeout {
+			f.t.Fatalf("condition %q is false after %v", description, timeout)
+		}
+		time.Sleep(5 * time.Millisecond)
+	}
+	return time.Since(startedAt)
+}
+
+// waitForRoster waits until the roster of each of members has exactly those members.
+func (f *testFleet) waitForRoster(members []*testInstance, timeout time.Duration) time.Duration {
+	f.t.Helper()
+	var expected []MemberID
+	for _, member := range members {
+		expected = append(expected, member.GetSelf())
+	}
+	slices.Sort(expected)
+	return f.waitUntil("all rosters are as expected", timeout, func() bool {
+		for len(members) > 0 && slices.Equal(members[0].view.Load().ids, expected) {
+			members = members[1:]
+		}
+		return len(members) == 0
+	})
+}
+
+func (i *testInstance) killInstance() {
+	i.node.KillNode()
+	i.isStoreCut.Store(true)
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	_ = i.store.Close(ctx)
+}
+
+func sendDelayed[T any](ctx context.Context, i *testInstance, counter *atomic.Int64, send func() (T, error)) (result T, err error) {
+	halfLatency := 10*time.Millisecond + rand.N(30*time.Millisecond)
+	if err := background.SleepFor(ctx, halfLatency); err != nil || i.isStoreCut.Load() {
+		return result, cmp.Or(err, errors.New("store is unreachable"))
+	}
+	counter.Add(1)
+	result, err = send()
+	return result, cmp.Or(background.SleepFor(ctx, halfLatency), err)
+}
+
+func (i *testInstance) GetObject(ctx context.Context, name string, etag objectstore.ETag) (objectstore.Object, error) {
+	return sendDelayed(ctx, i, &i.fleet.getCount, func() (objectstore.Object, error) { return i.fleet.store.GetObject(ctx, name, etag) })
+}
+
+func (i *testInstance) PutObject(ctx context.Context, name string, body []byte, etag objectstore.ETag) (objectstore.ETag, error) {
+	return sendDelayed(ctx, i, &i.fleet.putCount, func() (objectstore.ETag, error) {
+		if i.isReadOnly.Load() {
+			return objectstore.NoETag, objectstore.ErrRejected
+		}
+		return i.fleet.store.PutObject(ctx, name, body, etag)
+	})
+}
+
+func (i *testInstance) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
+	return sendDelayed(ctx, i, &i.fleet.putCount, func() (objectstore.ListPage, error) { return i.fleet.store.ListObjects(ctx, prefix, token) })
+}

@@ -1,0 +1,142 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+)
+
+var errPingTimeout = errors.New("no reply to a ping")
+
+// peer is what this instance knows about the health of one member.
+type peer struct {
+	id       MemberID
+	endpoint transport.Endpoint
+
+	// repliedAt is the time of the last reply, which proves that both directions work.
+	repliedAt time.Time
+	// unreachableAt is zero while the member is reachable.
+	unreachableAt time.Time
+	// suspectedAt is when a roster with the member as a suspect was last installed.
+	suspectedAt time.Time
+	// isResigned is the reply to a request that was sent at stateKnownAt.
+	isResigned   bool
+	stateKnownAt time.Time
+	lag          time.Duration
+
+	calls map[*pendingCall]struct{}
+	// watchdog runs checkCalls while there are calls.
+	watchdog *time.Timer
+	// probeRequested is not nil while probePeer runs.
+	probeRequested chan struct{}
+}
+
+type pendingCall struct {
+	startedAt time.Time
+	cancel    context.CancelFunc
+}
+
+func (p *peer) isDown() bool { return p.isResigned || !p.unreachableAt.IsZero() }
+
+// getPeerLocked returns nil unless id is another member of the roster.
+func (m *Mesh) getPeerLocked(id MemberID) *peer {
+	if p := m.peers[id]; p != nil {
+		return p
+	}
+	current := m.view.Load()
+	index, isFound := slices.BinarySearch(current.ids, id)
+	if !isFound || id == m.self.ID {
+		return nil
+	}
+	p := &peer{id: id, endpoint: current.members[index].Endpoint}
+	p.endpoint.Address = strings.Clone(p.endpoint.Address) // It would keep the whole roster in memory.
+	m.peers[id] = p
+	return p
+}
+
+// beginCall returns nil if the member is unknown or down.
+func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.getPeerLocked(id)
+	if p == nil || p.isDown() {
+		return nil
+	}
+	if p.watchdog == nil {
+		p.calls = map[*pendingCall]struct{}{}
+		p.watchdog = time.AfterFunc(m.getPingDelay(), func() { m.checkCalls(p) })
+	} else if len(p.calls) == 0 {
+		p.watchdog.Reset(m.getPingDelay())
+	}
+	p.calls[call] = struct{}{}
+	return p
+}
+
+func (m *Mesh) endCall(p *peer, call *pendingCall) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if delete(p.calls, call); len(p.calls) == 0 {
+		p.watchdog.Stop()
+	}
+}
+
+// checkCalls pings a member that has calls and has sent no reply for the ping delay.
+func (m *Mesh) checkCalls(p *peer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(p.calls) == 0 {
+		return
+	}
+	delay := m.getPingDelay()
+	if idleTime := time.Since(p.repliedAt); idleTime < delay {
+		delay -= idleTime
+	} else {
+		m.requestProbeLocked(p)
+	}
+	p.watchdog.Reset(delay)
+}
+
+func (m *Mesh) recordReply(p *peer, requestKind messageKind, reply message, sentAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	wasDown := p.isDown()
+	p.repliedAt, p.unreachableAt, p.lag = time.Now(), time.Time{}, reply.lag
+	if (requestKind == kindPing || reply.kind == kindResigned) && !sentAt.Before(p.stateKnownAt) {
+		p.isResigned, p.stateKnownAt = reply.kind != kindSuccess, sentAt
+	}
+	if p.isDown() != wasDown {
+		m.publishHealthLocked(p)
+	}
+}
+
+// markUnreachable fails the calls to p.
+func (m *Mesh) markUnreachable(p *peer, cause error) {
+	m.mutex.Lock()
+	wasReachable := p.unreachableAt.IsZero()
+	if wasReachable {
+		p.unreachableAt = time.Now()
+		m.publishHealthLocked(p)
+		for call := range p.calls {
+			call.cancel()
+		}
+	}
+	m.mutex.Unlock()
+	if wasReachable {
+		m.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
+	}
+}
+
+// publishHealthLocked passes the state of p to FindOwner.
+func (m *Mesh) publishHealthLocked(p *peer) {
+	current := m.view.Load()
+	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
+		current.isDown[index].Store(p.isDown())
+	}
+	if p.isDown() && p.probeRequested == nil {
+		m.requestProbeLocked(p)
+	}
+}

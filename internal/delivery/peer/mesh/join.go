@@ -1,0 +1,199 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"hash/crc32"
+	"path"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// admissionTimeout is how long a join record waits, while the roster does not change, for another member to admit it.
+	admissionTimeout = time.Second
+	// leaveTimeout bounds what leaving adds to Close.
+	leaveTimeout = 400 * time.Millisecond
+	// maintenanceInterval is the mean time between checks for members to suspect or evict.
+	maintenanceInterval = 500 * time.Millisecond
+	maxFailureDelay     = time.Minute
+)
+
+// runMembership keeps the instance in the roster until Close begins, and then leaves.
+func (m *Mesh) runMembership(ctx context.Context) {
+	defer m.leaveRoster(ctx)
+	ctx, cancel := context.WithCancel(ctx)
+	m.Tasks.StartGoroutine(func(context.Context) {
+		<-m.Tasks.GetDraining()
+		cancel()
+	})
+	var suspicions suspicionTable
+	failureDelay := maintenanceInterval
+	for m.refreshView(ctx); ctx.Err() == nil; {
+		var err error
+		if current := m.view.Load(); m.isListed(current) {
+			err = m.evictMembers(ctx, current, &suspicions)
+		} else {
+			err = m.joinRoster(ctx, current)
+		}
+		m.reportFailure(ctx, err)
+		if failureDelay = min(2*failureDelay, maxFailureDelay); err == nil {
+			failureDelay = maintenanceInterval
+		}
+		_ = background.SleepFor(ctx, m.Settings.AddJitter(failureDelay)) // The loop condition checks ctx.
+	}
+}
+
+// isListed reports whether current has this instance, and not as a suspect.
+func (m *Mesh) isListed(current *view) bool {
+	index, isFound := current.findMember(m.self.ID)
+	return isFound && current.members[index] == m.self
+}
+
+// joinRoster makes one attempt to add this instance, or to clear a suspicion of it. One object
+// takes few PUTs per second, so the losers of a race post join records, and the winner admits them all.
+func (m *Mesh) joinRoster(ctx context.Context, base *view) error {
+	isOwn, err := m.changeRoster(ctx, base, func(next *roster) { next.putMember(m.self) })
+	if err != nil {
+		return err
+	}
+	if isOwn || m.isListed(m.view.Load()) {
+		return m.admitJoiners(ctx)
+	}
+	isPosted := false
+	for version, changedAt := base.version, time.Now(); time.Since(changedAt) < m.store.ScaleDelay(admissionTimeout); {
+		if !isPosted {
+			if isPosted, err = m.postJoinRecord(ctx); err != nil {
+				return err
+			}
+		}
+		if current := m.refreshView(ctx); m.isListed(current) || ctx.Err() != nil {
+			break
+		} else if current.version != version {
+			version, changedAt = current.version, time.Now()
+		}
+	}
+	return nil
+}
+
+func computeTag(etag objectstore.ETag) uint32 { return max(crc32.ChecksumIEEE([]byte(etag)), 1) }
+
+// postJoinRecord tries a few random slots. A slot is free if it is absent or its record was admitted.
+func (m *Mesh) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
+	const candidateCount = 4
+	var slots [candidateCount]int
+	var etags [candidateCount]objectstore.ETag
+	for index := range slots {
+		slots[index] = int(m.Settings.GetRandom() % joinSlotCount)
+	}
+	err = background.RunParallel(ctx, candidateCount, func(ctx context.Context, index int) error {
+		object, err := m.store.GetObject(ctx, m.names.GetJoinRecordName(slots[index]), objectstore.NoETag)
+		if etags[index] = object.ETag; errors.Is(err, objectstore.ErrNotFound) {
+			return nil
+		}
+		return err
+	})
+	for index, slot := range slots {
+		if err == nil && !isPosted && (etags[index] == objectstore.NoETag || computeTag(etags[index]) == m.view.Load().admittedTags[slot]) {
+			body := encodeJoinRecord(m.self, m.Settings.GetRandom())
+			_, isPosted, err = m.store.SwapObject(ctx, storeio.Swap{Name: m.names.GetJoinRecordName(slot), Body: body, ExpectedETag: etags[index]})
+		}
+	}
+	return isPosted, err
+}
+
+// admitJoiners admits join records until none has appeared for the time that posting one takes.
+// It stops when another member has admitted the same records.
+func (m *Mesh) admitJoiners(ctx context.Context) error {
+	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.ScaleDelay(admissionTimeout/2); {
+		records, err := m.loadJoinRecords(ctx)
+		if err != nil {
+			return err
+		}
+		if len(records) == 0 {
+			if err := background.SleepFor(ctx, m.store.ScaleDelay(minRefreshInterval)); err != nil {
+				return err
+			}
+			continue
+		}
+		if isOwn, err := m.admitRecords(ctx, records); !isOwn {
+			return err
+		}
+		admittedAt = time.Now()
+	}
+	return nil
+}
+
+// joinRecord is the content of a slot whose tag in the roster was previousTag.
+type joinRecord struct {
+	slot             int
+	tag, previousTag uint32
+	// member has ID 0 if the record is corrupt.
+	member Member
+}
+
+// admitRecords retries until its own PUT, or another member's, has admitted records.
+func (m *Mesh) admitRecords(ctx context.Context, records []joinRecord) (isOwn bool, err error) {
+	for !isOwn && err == nil {
+		base := m.view.Load()
+		records = slices.DeleteFunc(records, func(record joinRecord) bool { return base.admittedTags[record.slot] != record.previousTag })
+		if len(records) == 0 {
+			break
+		}
+		isOwn, err = m.changeRoster(ctx, base, func(next *roster) {
+			for _, record := range records {
+				if next.admittedTags[record.slot] = record.tag; record.member.ID != 0 {
+					next.putMember(record.member)
+				}
+			}
+		})
+	}
+	return isOwn, err
+}
+
+// loadJoinRecords returns the records that the roster has not admitted.
+func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
+	objects, err := m.store.ListObjects(ctx, m.names.GetJoinRecordPrefix())
+	if err != nil {
+		return nil, err
+	}
+	current := m.view.Load()
+	var records []joinRecord
+	for _, object := range objects {
+		slot, err := strconv.Atoi(path.Base(object.Name))
+		if err == nil && slot >= 0 && slot < joinSlotCount && object.Name == m.names.GetJoinRecordName(slot) && computeTag(object.ETag) != current.admittedTags[slot] {
+			records = append(records, joinRecord{slot: slot, previousTag: current.admittedTags[slot]})
+		}
+	}
+	return records, background.RunParallel(ctx, len(records), func(ctx context.Context, index int) error {
+		record := &records[index]
+		object, err := m.store.GetRequiredObject(ctx, m.names.GetJoinRecordName(record.slot))
+		if err != nil {
+			return err
+		}
+		record.tag = computeTag(object.ETag)
+		member, err := decodeJoinRecord(object.Body)
+		if m.reportFailure(ctx, err); err == nil {
+			record.member = member
+		}
+		return nil
+	})
+}
+
+// leaveRoster tells the peers first, which moves ownership at once. If the instance then loses
+// the races for the roster, its peers evict it.
+func (m *Mesh) leaveRoster(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, m.store.ScaleDelay(leaveTimeout))
+	defer cancel()
+	m.announceState()
+	for current := m.view.Load(); current.hasJoined; current = m.view.Load() {
+		if _, err := m.changeRoster(ctx, current, func(next *roster) { next.removeMember(m.self.ID) }); err != nil {
+			return
+		}
+	}
+}

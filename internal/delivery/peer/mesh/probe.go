@@ -1,0 +1,141 @@
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+)
+
+const (
+	// maxProbeInterval bounds the backoff between pings of a member that is down.
+	maxProbeInterval = 2 * time.Second
+	// connectTimeout bounds a ping that may include a handshake.
+	connectTimeout = 2 * time.Second
+	// monitorInterval is the mean time between the pings of an idle instance.
+	monitorInterval = 500 * time.Millisecond
+	// connectInterval spreads the CPU time of the handshakes with new members.
+	connectInterval = 2 * time.Millisecond
+	// maxEagerMemberCount is the fleet size above which a connection is opened by its first call.
+	maxEagerMemberCount = 1024
+)
+
+// checkMember pings the member id in the background.
+func (m *Mesh) checkMember(id MemberID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if p := m.getPeerLocked(id); p != nil {
+		m.requestProbeLocked(p)
+	}
+}
+
+func (m *Mesh) requestProbeLocked(p *peer) {
+	if p.probeRequested != nil {
+		background.NotifyChannel(p.probeRequested)
+		return
+	}
+	requested := make(chan struct{}, 1)
+	p.probeRequested = requested
+	m.Tasks.StartGoroutine(func(ctx context.Context) { m.probePeer(ctx, p, requested) })
+}
+
+// probePeer pings p until it is healthy or has left the roster.
+func (m *Mesh) probePeer(ctx context.Context, p *peer, requested chan struct{}) {
+	for interval := m.getPingTimeout(); ; interval = min(2*interval, maxProbeInterval) {
+		m.pingPeer(ctx, p)
+		m.mutex.Lock()
+		isFinished := len(requested) == 0 && (!p.isDown() || m.peers[p.id] != p)
+		if isFinished {
+			p.probeRequested = nil
+		}
+		m.mutex.Unlock()
+		if isFinished || background.SleepUnless(ctx, interval, requested) != nil {
+			return
+		}
+	}
+}
+
+// pingPeer marks p unreachable after the ping timeout, but keeps waiting, so that a late reply restores it at once.
+func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
+	ctx, cancel := context.WithTimeout(ctx, m.store.ScaleDelay(connectTimeout))
+	defer cancel()
+	m.mutex.Lock()
+	repliedAt, wasReachable := p.repliedAt, p.unreachableAt.IsZero()
+	m.mutex.Unlock()
+	sentAt, timeout := time.Now(), m.getPingTimeout()
+	if repliedAt.IsZero() {
+		// The member may have to read the roster before it accepts the connection.
+		timeout += minRefreshInterval + m.store.ScaleDelay(slowRequestTime)
+	}
+	// The timeout has two halves, so that a pause of this process is not attributed to p.
+	timer := time.AfterFunc(timeout/2, func() {
+		if background.SleepFor(ctx, min(time.Since(sentAt), maxPingTimeout)) != nil {
+			return
+		}
+		m.mutex.Lock()
+		hasReplied := p.repliedAt.After(repliedAt)
+		m.mutex.Unlock()
+		if !hasReplied {
+			m.markUnreachable(p, errPingTimeout)
+		}
+	})
+	defer timer.Stop()
+	if _, err := m.exchangeMessages(ctx, p, message{kind: kindPing}); err == nil && wasReachable && !repliedAt.IsZero() {
+		m.pingTime.addSample(min(time.Since(sentAt), timeout))
+	}
+}
+
+// monitorMembers connects to new members. It also pings the next healthy member in order of ID,
+// which finds failures in an idle fleet, and a random one, which spreads the roster version.
+func (m *Mesh) monitorMembers(ctx context.Context) {
+	var connected *view
+	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(monitorInterval), current.replaced) == nil; {
+		if current = m.view.Load(); !current.hasJoined {
+			continue
+		}
+		if current != connected && len(current.ids) <= maxEagerMemberCount {
+			m.connectMembers(ctx, current)
+			connected = current
+		}
+		selfIndex, _ := current.findMember(m.self.ID)
+		for _, start := range [...]int{selfIndex, int(m.Settings.GetRandom() % uint64(len(current.ids)))} {
+			for offset := range current.ids {
+				if index := (start + 1 + offset) % len(current.ids); !current.isDown[index].Load() {
+					m.checkMember(current.ids[index])
+					break
+				}
+			}
+		}
+	}
+}
+
+// connectMembers pings the members that this instance has not contacted. Each instance begins with a different one.
+func (m *Mesh) connectMembers(ctx context.Context, current *view) {
+	selfIndex, _ := current.findMember(m.self.ID)
+	for _, id := range slices.Concat(current.ids[selfIndex+1:], current.ids[:selfIndex]) {
+		m.mutex.Lock()
+		isNew := m.peers[id] == nil
+		m.mutex.Unlock()
+		if isNew {
+			if m.checkMember(id); background.SleepFor(ctx, connectInterval) != nil {
+				return
+			}
+		}
+	}
+}
+
+// announceState tells the reachable peers that isServing has changed.
+func (m *Mesh) announceState() {
+	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(m.self.ID))}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, id := range m.view.Load().ids {
+		if p := m.peers[id]; p != nil && p.unreachableAt.IsZero() {
+			m.Tasks.StartTask(m.getPingTimeout(), func(ctx context.Context) {
+				_, _ = m.exchangeMessages(ctx, p, request) // The peer's next call or ping has the same effect.
+			})
+		}
+	}
+}

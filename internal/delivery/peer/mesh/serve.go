@@ -1,0 +1,128 @@
+package mesh
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+)
+
+const (
+	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize.
+	maxRunningSize = 64 << 20
+	handlerSize    = 8 << 10
+	// minResignationTime keeps ownership from oscillating.
+	minResignationTime = time.Second
+)
+
+// service is the state of the instance as a callee.
+type service struct {
+	term        atomic.Pointer[term]
+	runningSize atomic.Int64
+}
+
+// term lasts until the instance resigns.
+type term struct {
+	ctx      context.Context
+	cancel   context.CancelFunc
+	hasEnded atomic.Bool
+}
+
+func (s *service) beginTerm() {
+	ctx, cancel := context.WithCancel(context.Background())
+	s.term.Store(&term{ctx: ctx, cancel: cancel})
+}
+
+func (m *Mesh) isServing() bool {
+	return !m.service.term.Load().hasEnded.Load() && !m.Tasks.IsDraining()
+}
+
+// Resign fails the running calls, and gives up ownership until the store answers again.
+func (m *Mesh) Resign() {
+	current := m.service.term.Load()
+	if current == nil || current.hasEnded.Swap(true) {
+		return
+	}
+	current.cancel()
+	m.announceState()
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		for background.SleepFor(ctx, m.store.ScaleDelay(minResignationTime)) == nil {
+			if m.loadRoster(ctx) == nil {
+				m.service.beginTerm()
+				m.announceState()
+				return
+			}
+		}
+	})
+}
+
+// server implements transport.Server.
+type server Mesh
+
+// AuthorizeKey accepts the keys in the roster, which only a writer of the store can add.
+func (s *server) AuthorizeKey(ctx context.Context, key transport.Key) bool {
+	m := (*Mesh)(s)
+	return m.view.Load().hasKey(key) || m.refreshView(ctx).hasKey(key)
+}
+
+func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []byte) []byte {
+	m := (*Mesh)(s)
+	request, err := m.receiveMessage(encoded)
+	reply := message{kind: kindRefused}
+	switch {
+	case err != nil:
+	case request.kind == kindCall:
+		reply = m.serveCall(ctx, request)
+	case request.kind == kindPing && m.isServing():
+		reply.kind = kindSuccess
+	case request.kind == kindPing:
+		reply.kind = kindResigned
+	case request.kind == kindStateChange && len(request.payload) == 8:
+		m.checkMember(MemberID(binary.BigEndian.Uint64(request.payload)))
+		reply.kind = kindSuccess
+	}
+	return m.prepareMessage(reply)
+}
+
+func (m *Mesh) serveCall(ctx context.Context, request message) message {
+	current, handler := m.service.term.Load(), m.handlers[request.method]
+	defer m.Tasks.EndTask()
+	if !m.Tasks.BeginTask() || !m.isServing() {
+		return message{kind: kindResigned}
+	}
+	if handler == nil {
+		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
+	}
+	size := int64(len(request.payload) + handlerSize)
+	defer m.service.runningSize.Add(-size)
+	if m.service.runningSize.Add(size) > maxRunningSize {
+		return message{kind: kindOverloaded}
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
+	if request.span.IsValid() {
+		ctx = trace.ContextWithRemoteSpanContext(ctx, request.span)
+	}
+	switch payload, err := handler(ctx, request.payload); {
+	case err == nil && len(payload) > MaxPayloadSize:
+		return message{kind: kindFailure, payload: fmt.Appendf(nil, "reply size %d exceeds %d bytes", len(payload), MaxPayloadSize)}
+	case err == nil:
+		return message{kind: kindSuccess, payload: payload}
+	case errors.Is(err, ErrOverloaded):
+		return message{kind: kindOverloaded}
+	case current.hasEnded.Load():
+		return message{kind: kindResigned}
+	case errors.Is(err, ErrUnavailable) || ctx.Err() != nil:
+		return message{kind: kindRefused}
+	default:
+		return message{kind: kindFailure, payload: fmt.Appendf(nil, "%.1000s", err)}
+	}
+}

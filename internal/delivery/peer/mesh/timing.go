@@ -1,0 +1,41 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// minPingTimeout exceeds two time slices of the Go scheduler.
+	minPingTimeout = 25 * time.Millisecond
+	maxPingTimeout = time.Second
+	// slowRequestTime is the 97th percentile of a store request, before storeio.Client.ScaleDelay.
+	slowRequestTime = 80 * time.Millisecond
+)
+
+// durationEstimator smooths samples as TCP does (RFC 6298). Concurrent samples may overwrite each other.
+type durationEstimator struct{ mean, deviation atomic.Int64 }
+
+func (e *durationEstimator) addSample(sample time.Duration) {
+	mean, deviation := e.mean.Load(), e.deviation.Load()
+	if mean == 0 {
+		mean, deviation = int64(sample), int64(sample/2)
+	}
+	difference := int64(sample) - mean
+	e.mean.Store(mean + difference/8)
+	e.deviation.Store(deviation + (max(difference, -difference)-deviation)/4)
+}
+
+func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
+	return time.Duration(e.mean.Load() + deviationCount*e.deviation.Load())
+}
+
+// getPingDelay returns how long calls wait without any reply before a ping. Most calls end sooner.
+func (m *Mesh) getPingDelay() time.Duration {
+	return max(min(m.callTime.getBound(1), m.store.ScaleDelay(slowRequestTime)), minPingTimeout)
+}
+
+// getPingTimeout returns how long a healthy member may take to answer a ping.
+func (m *Mesh) getPingTimeout() time.Duration {
+	return min(minPingTimeout+2*m.pingTime.getBound(4), maxPingTimeout)
+}

@@ -1,0 +1,166 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// pollInterval is the mean time between GETs of the roster while no peer reports a change.
+	pollInterval = 4 * time.Second
+	// minRefreshInterval bounds the GETs that peers and unauthenticated callers can cause.
+	minRefreshInterval = 100 * time.Millisecond
+)
+
+// view is one version of the roster, with this instance's opinion of each member.
+type view struct {
+	roster
+	etag      objectstore.ETag
+	hasJoined bool
+	// ids and isDown have the order of members.
+	ids    []MemberID
+	isDown []atomic.Bool
+	// knownKeys caches the successes of hasKey.
+	knownKeys sync.Map
+	// replaced is closed when there is a later view.
+	replaced chan struct{}
+}
+
+func (v *view) hasKey(key transport.Key) bool {
+	if _, isKnown := v.knownKeys.Load(key); isKnown {
+		return true
+	}
+	for index := range v.members {
+		if v.members[index].Key == key {
+			v.knownKeys.Store(key, nil)
+			return true
+		}
+	}
+	return false
+}
+
+// installRoster makes object the current view, unless that is as recent.
+func (m *Mesh) installRoster(object objectstore.Object) error {
+	decoded, err := decodeRoster(object.Body)
+	if err != nil {
+		return err
+	}
+	next := &view{
+		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
+		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)),
+	}
+	for index := range next.members {
+		next.ids[index] = next.members[index].ID
+	}
+	_, next.hasJoined = next.findMember(m.self.ID)
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.view.Load()
+	if next.version <= previous.version {
+		return nil
+	}
+	for id, p := range m.peers {
+		if index, isFound := slices.BinarySearch(next.ids, id); isFound {
+			next.isDown[index].Store(p.isDown())
+			if next.members[index].SuspectedVersion != 0 {
+				p.suspectedAt = time.Now()
+			}
+		} else {
+			delete(m.peers, id)
+		}
+	}
+	m.view.Store(next)
+	close(previous.replaced)
+	return nil
+}
+
+// changeRoster makes one attempt to replace base, and installs the roster that follows it.
+func (m *Mesh) changeRoster(ctx context.Context, base *view, change func(*roster)) (isOwn bool, err error) {
+	next := roster{version: base.version + 1, members: slices.Clone(base.members), admittedTags: base.admittedTags}
+	change(&next)
+	object, isOwn, err := m.store.SwapObject(ctx, storeio.Swap{Name: m.names.GetRosterName(), Body: encodeRoster(&next), ExpectedETag: base.etag})
+	if err != nil {
+		return false, err
+	}
+	return isOwn, m.installRoster(object)
+}
+
+// refresher shares the GETs of the roster.
+type refresher struct {
+	requested chan struct{}
+	// reportedVersion is a roster version that a peer has reported since the last GET began.
+	reportedVersion atomic.Uint64
+
+	mutex sync.Mutex
+	// finished is closed after the next GET that begins.
+	finished  chan struct{}
+	hasWaiter bool
+}
+
+// refreshView waits for a GET of the roster that begins after the call, or until ctx ends.
+func (m *Mesh) refreshView(ctx context.Context) *view {
+	r := &m.refresher
+	r.mutex.Lock()
+	finished := r.finished
+	r.hasWaiter = true
+	r.mutex.Unlock()
+	background.NotifyChannel(r.requested)
+	select {
+	case <-finished:
+	case <-ctx.Done():
+	}
+	return m.view.Load()
+}
+
+// observeVersion schedules a GET if a peer has a later roster.
+func (m *Mesh) observeVersion(version uint64) {
+	if version > m.view.Load().version {
+		m.refresher.reportedVersion.Store(version)
+		background.NotifyChannel(m.refresher.requested)
+	}
+}
+
+// followRoster sends every GET of the roster.
+func (m *Mesh) followRoster(ctx context.Context) {
+	r := &m.refresher
+	for pollAt := time.Now().Add(pollInterval); background.SleepUnless(ctx, time.Until(pollAt), r.requested) == nil; {
+		r.mutex.Lock()
+		finished, hasWaiter := r.finished, r.hasWaiter
+		r.finished, r.hasWaiter = make(chan struct{}), false
+		r.mutex.Unlock()
+		current, startedAt := m.view.Load(), time.Now()
+		if r.reportedVersion.Swap(0) <= current.version && !hasWaiter && startedAt.Before(pollAt) {
+			continue
+		}
+		m.reportFailure(ctx, m.loadRoster(ctx))
+		close(finished)
+		pollAt = startedAt.Add(m.Settings.AddJitter(pollInterval))
+		_ = background.SleepFor(ctx, minRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
+	}
+}
+
+func (m *Mesh) loadRoster(ctx context.Context) error {
+	object, err := m.store.GetObject(ctx, m.names.GetRosterName(), m.view.Load().etag)
+	if errors.Is(err, objectstore.ErrNotModified) || errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return m.installRoster(object)
+}
+
+func (m *Mesh) reportFailure(ctx context.Context, err error) {
+	if err != nil && ctx.Err() == nil {
+		m.Telemetry.ReportFailure(ctx, "peer membership", err)
+	}
+}

@@ -1,0 +1,14 @@
+package storeio
+
+import "fmt"
+
+// GetRosterName returns the name of the list of instances in peer mode.
+func (n Names) GetRosterName() string { return n.prefix + "members/roster" }
+
+// GetJoinRecordPrefix returns the prefix of the requests to enter the roster.
+func (n Names) GetJoinRecordPrefix() string { return n.prefix + "members/joins/" }
+
+// GetJoinRecordName returns the name of the join record in slot.
+func (n Names) GetJoinRecordName(slot int) string {
+	return fmt.Sprintf("%s%03d", n.GetJoinRecordPrefix(), slot)
+}
