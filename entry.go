@@ -70,7 +70,8 @@ type Query struct {
 	// After is the last key of the previous page, for paging without a cursor.
 	After   string
 	Reverse bool
-	// Limit is the size of a page, 100 if it is 0. For a scan it is the total, unlimited if it is 0.
+	// Limit is the most entries to return. If it is 0, GetRange returns all, or ErrTooLarge
+	// above MaxPageSize; a scan yields all; ListPage returns 100 and a cursor.
 	Limit int
 }
 

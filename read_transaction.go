@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // Reader is the reads that *Tx and *ReadTx have in common. They use the context
@@ -18,9 +19,10 @@ type Reader interface {
 	GetRange(query Query) ([]Entry, error)
 }
 
-// RunReadTransaction calls run with a consistent view of the database. It takes
-// no locks and never waits for a writer. As in RunTransaction, run may be called
-// several times, and only the last call counts.
+// RunReadTransaction calls run with the state of the database at one instant during
+// the call. It never waits for a writer. After repeated conflicts, it delays new writers
+// of its keys briefly. As in RunTransaction, run may be called several times, and only
+// the last call counts.
 func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error, options ...ReadOption) error {
 	return db.getEngine().RunOperation(ctx, "read_transaction", func(ctx context.Context) error {
 		return db.getEngine().RunReadTransaction(ctx, newReadOptions(options), func(tx *engine.ReadTx) error { return run((*ReadTx)(tx)) })
@@ -65,12 +67,10 @@ func (tx *ReadTx) GetEntry(key string) (Entry, error) { return tx.getSource().ge
 // GetEntries reads keys in parallel and returns one Entry for each.
 func (tx *ReadTx) GetEntries(keys ...string) ([]Entry, error) { return tx.getSource().getEntries(keys) }
 
-// GetRange returns one page of query.
+// GetRange returns the first query.Limit entries of query or, if that is 0, all of them.
 func (tx *ReadTx) GetRange(query Query) ([]Entry, error) { return tx.getSource().getRange(query) }
 
-// IsTimestampSnapshot reports whether the transaction reads at a timestamp, as it
-// does with AsOf or after repeated conflicts. Such a snapshot follows timestamp
-// order, which can differ from real time for unrelated commits that overlap the call.
+// IsTimestampSnapshot reports whether the transaction reads at a timestamp, as it does only with AsOf.
 func (tx *ReadTx) IsTimestampSnapshot() bool { return (*engine.ReadTx)(tx).GetSession().IsSnapshot() }
 
 // source implements Reader's methods for both transaction types.
@@ -111,7 +111,10 @@ func (s source) getRange(query Query) ([]Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	entries, err := s.reads.GetRange(s.ctx, scan)
+	entries, err := read.GetLimitedRange(query.Limit, MaxPageSize, func(limit int) ([]tree.Entry, error) {
+		scan.Limit = limit
+		return s.reads.GetRange(s.ctx, scan)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -30,9 +30,9 @@ func (db *DB) GetEntry(ctx context.Context, key string, options ...ReadOption) (
 	return entry, err
 }
 
-// GetRange returns one page of query, read in a transaction of its own. Its cost
-// does not depend on the size of the range. A consumer of appends that continues
-// from the last key with Query.After misses none.
+// GetRange returns the first query.Limit entries of query, read in a transaction of
+// its own. Without a limit it returns all, or ErrTooLarge above MaxPageSize. A consumer
+// of appends that continues from the last key with Query.After misses none.
 func (db *DB) GetRange(ctx context.Context, query Query, options ...ReadOption) (entries []Entry, err error) {
 	err = db.RunReadTransaction(ctx, func(tx *ReadTx) (err error) {
 		entries, err = tx.GetRange(query)
@@ -47,7 +47,8 @@ func (db *DB) GetRange(ctx context.Context, query Query, options ...ReadOption) 
 // ListPage returns one page of query. An empty cursor opens a snapshot, which
 // takes requests to every partition of the query. A Page.Cursor continues that
 // snapshot, on any instance and at any later time. The query must be the same,
-// except for Limit.
+// except for Limit. The snapshot is strictly serializable if the query spans at most
+// 64 partitions, and follows timestamp order otherwise.
 func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options ...ReadOption) (Page, error) {
 	scan, err := query.getPageScan()
 	if err != nil {
@@ -64,7 +65,8 @@ func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options 
 	return Page{Entries: exportEntries(page.Entries), Cursor: page.Cursor}, nil
 }
 
-// ScanEntries yields all of query from one snapshot, with read-ahead and in bounded memory. An error ends it.
+// ScanEntries yields all of query from one snapshot, like that of ListPage, with
+// read-ahead and in bounded memory. An error ends it.
 func (db *DB) ScanEntries(ctx context.Context, query Query, options ...ReadOption) iter.Seq2[Entry, error] {
 	return db.newIterator(ctx, "scan", func(ctx context.Context, yield func(tree.Entry) bool) error {
 		scan, err := query.getScan()

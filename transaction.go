@@ -102,8 +102,8 @@ func (tx *Tx) GetEntry(key string) (Entry, error) { return tx.getSource().getEnt
 // GetEntries reads keys in parallel and returns one Entry for each.
 func (tx *Tx) GetEntries(keys ...string) ([]Entry, error) { return tx.getSource().getEntries(keys) }
 
-// GetRange returns one page of query. The transaction conflicts with any write
-// in the keys that the page covers, including absent ones.
+// GetRange returns the first query.Limit entries of query or, if that is 0, all of them. The
+// transaction conflicts with any write in the keys that the result covers, including absent ones.
 func (tx *Tx) GetRange(query Query) ([]Entry, error) { return tx.getSource().getRange(query) }
 
 func (tx *Tx) addWrite(key string, write head.Write) {

@@ -62,7 +62,9 @@ func TestFeaturesAtScale(t *testing.T) {
 			measureFeature("scan "+name, agentCount, func(db *ledger.DB) int {
 				return len(requireResult(collectRecords(l.ScanRecords(t.Context(), db, table.Query{})))(t))
 			})
-			measureFeature("page "+name, 100, func(db *ledger.DB) int { return len(requireResult(l.LoadRange(t.Context(), db, table.Query{}))(t)) })
+			measureFeature("page "+name, 100, func(db *ledger.DB) int {
+				return len(requireResult(l.LoadRange(t.Context(), db, table.Query{Limit: 100}))(t))
+			})
 		}
 		measureFeature("page of one org", min(50, agentCount/orgCount), func(db *ledger.DB) int {
 			return len(requireResult(s.agents.LoadRange(t.Context(), db, table.Query{Prefix: tuple.Tuple{getOrg(orgCount - 1)}, Limit: 50}))(t))

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -26,16 +27,23 @@ func newListing[K, V any](records *collection[K, V]) listing[K, V] {
 	return listing[K, V]{records: records, encodePrefix: records.keys.EncodePrefix}
 }
 
-// GetRange returns one page of query. A read-write transaction sees its own
-// writes, except appends, and conflicts with any write in the keys that the page covers.
+// GetRange returns the first query.Limit records of query or, if that is 0, all of them. A read-write
+// transaction sees its own writes, except appends, and conflicts with any write in the keys that the result covers.
 func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, V], error) {
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return nil, err
 	}
-	if err := query.applyPageLimit(); err != nil {
+	if err := query.checkPageLimit(); err != nil {
 		return nil, err
 	}
+	return read.GetLimitedRange(query.Limit, ledger.MaxPageSize, func(limit int) ([]Record[K, V], error) {
+		query.Limit = limit
+		return l.getPage(run, query)
+	})
+}
+
+func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], error) {
 	if l.index != nil {
 		return l.readIndex(getRunState(run), func(index *boundIndex) (read.Scan, error) { return query.getScan(index.layout, l.encodePrefix) })
 	}
@@ -79,7 +87,7 @@ func (l listing[K, V]) decodeRecords(listedLayout layout, listed, versions []tre
 	return records, nil
 }
 
-// LoadRange is GetRange in a transaction of its own. Its cost does not depend on
+// LoadRange is GetRange in a transaction of its own. With a limit, its cost does not depend on
 // the size of the range. A consumer of one stream of a Log that continues with
 // Query.After misses no event.
 func (l listing[K, V]) LoadRange(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) ([]Record[K, V], error) {
@@ -145,9 +153,10 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, entrie
 // snapshot, on any instance and at any later time. The query must be the same,
 // except for Limit.
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
-	if err := query.applyPageLimit(); err != nil {
+	if err := query.checkPageLimit(); err != nil {
 		return page, err
 	}
+	query.Limit = cmp.Or(query.Limit, defaultPageSize)
 	e := (*engine.Engine)(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
@@ -208,11 +217,9 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 			return r.layout.scanRecords(ctx, e, r.scan, r.options, visitEntry)
 		}, func(entry tree.Entry) (bool, error) { return visit(entry, entry) })
 	}
-	snapshot := r.options.AsOf
-	if snapshot == nil {
-		if snapshot, err = e.GetReader().OpenSnapshot(ctx, r.scan.Keys, e.GetResolver().Partitions.RequireFresh()); err != nil {
-			return err
-		}
+	snapshot, err := e.GetReader().OpenListing(ctx, r.scan, r.options)
+	if err != nil {
+		return err
 	}
 	return r.layout.visitPages(ctx, e, snapshot, r.scan, func(page []tree.Entry) (bool, error) { return visitPage(page, page) })
 }

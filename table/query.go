@@ -37,7 +37,8 @@ type Query struct {
 	// After is the Position of the last record of the previous page, for paging without a cursor.
 	After   Position
 	Reverse bool
-	// Limit is the size of a page, 100 if it is 0. For a scan it is the total, unlimited if it is 0.
+	// Limit is the most records to return. If it is 0, GetRange and LoadRange return all, or
+	// ledger.ErrTooLarge above ledger.MaxPageSize; a scan yields all; ListPage returns 100 and a cursor.
 	Limit int
 }
 
@@ -55,13 +56,9 @@ func checkLimit(limit int) error {
 	return nil
 }
 
-// applyPageLimit checks the Limit of a page, and sets its default.
-func (q *Query) applyPageLimit() error {
+func (q Query) checkPageLimit() error {
 	if q.Limit > ledger.MaxPageSize {
 		return fmt.Errorf("%w: limit %d is above the page size limit of %d", ledger.ErrTooLarge, q.Limit, ledger.MaxPageSize)
-	}
-	if q.Limit == 0 {
-		q.Limit = defaultPageSize
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ type merger struct {
 func newMerger(ctx context.Context, source tree.Source, view *partition.View, options tree.ScanOptions, snapshot *Snapshot) *merger {
 	m := &merger{reverse: options.Reverse, snapshot: snapshot}
 	if snapshot != nil {
-		options.Include = func(summary tree.Summary) bool { return summary.MinTimestamp <= snapshot.Timestamp }
+		options.Include = func(summary tree.Summary) bool { return summary.MinTimestamp <= snapshot.MaxTimestamp }
 	}
 	m.streams = []*stream{
 		{entries: tree.SelectEntries(view.Live, options.Keys)},
@@ -66,13 +66,24 @@ func newMerger(ctx context.Context, source tree.Source, view *partition.View, op
 		// Only a version that was replaced after the snapshot can be visible in the history.
 		options.Keys = head.GetHistoryRange(options.Keys)
 		options.Include = func(summary tree.Summary) bool {
-			return summary.MinTimestamp <= snapshot.Timestamp && summary.MaxTimestamp > snapshot.StableTimestamp
+			return summary.MinTimestamp <= snapshot.MaxTimestamp && summary.MaxTimestamp > snapshot.StableTimestamp
 		}
 		m.streams = append(m.streams,
 			&stream{entries: tree.SelectEntries(view.History, options.Keys), isHistory: true},
 			&stream{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, options), isHistory: true})
 	}
 	return m
+}
+
+// newVersionMerger returns the streams of all stored versions in segment. The caller must call closeScanners.
+func newVersionMerger(ctx context.Context, source tree.Source, segment partition.Segment, historyKeys keyrange.Range, include func(tree.Summary) bool) *merger {
+	view := segment.View
+	return &merger{streams: []*stream{
+		{entries: tree.SelectEntries(view.Live, segment.Keys)},
+		{scanner: tree.NewScanner(ctx, source, view.LiveRoot, tree.ScanOptions{Keys: segment.Keys, Include: include})},
+		{entries: tree.SelectEntries(view.History, historyKeys), isHistory: true},
+		{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
+	}}
 }
 
 // addEntries adds the versions of committed intents.
@@ -136,20 +147,29 @@ func (m *merger) isVisible(s *stream) bool {
 // Snapshot is a state of the database that stays readable forever.
 type Snapshot struct {
 	Timestamp uint64
-	// Excluded lists attempts that were pending when the snapshot opened and may
-	// commit at or below Timestamp. It saves pushing them. Nothing at or below
-	// StableTimestamp is excluded.
+	// Excluded lists attempts that had not committed when the snapshot opened, and
+	// may commit at or below Timestamp. Nothing at or below StableTimestamp is excluded.
 	Excluded        []tree.TransactionID
 	StableTimestamp uint64
+	// Included lists the snapshot's commits above Timestamp. None is above MaxTimestamp.
+	Included     []tree.TransactionID
+	MaxTimestamp uint64
 }
 
 // NewSnapshot returns the snapshot of all commits at or below timestamp.
 func NewSnapshot(timestamp uint64) *Snapshot {
-	return &Snapshot{Timestamp: timestamp, StableTimestamp: timestamp}
+	return &Snapshot{Timestamp: timestamp, StableTimestamp: timestamp, MaxTimestamp: timestamp}
+}
+
+func (s *Snapshot) includesCommit(id tree.TransactionID, timestamp uint64) bool {
+	if timestamp > s.Timestamp {
+		return slices.Contains(s.Included, id)
+	}
+	return !slices.Contains(s.Excluded, id)
 }
 
 func (s *Snapshot) includesVersion(entry *tree.Entry) bool {
-	return entry.Timestamp <= s.Timestamp && !slices.Contains(s.Excluded, entry.Transaction)
+	return s.includesCommit(entry.Transaction, entry.Timestamp)
 }
 
 // selectIntents returns the intents of view that write in keys.

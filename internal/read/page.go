@@ -9,11 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 )
-
-// maxExcludedCount bounds the size of a cursor.
-const maxExcludedCount = 16
 
 // Page is one page of a snapshot. Cursor is empty on the last page.
 type Page struct {
@@ -25,69 +21,32 @@ type Page struct {
 func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options Options) (Page, error) {
 	digest, pageSize := r.getScanDigest(scan), scan.Limit
 	scan.Limit++ // One more entry tells whether there is another page.
-	snapshot := options.AsOf
-	var entries []tree.Entry
-	var err error
 	if cursor != "" {
-		var lastKey string
-		if snapshot, lastKey, err = decodeCursor(cursor, digest); err != nil {
+		snapshot, lastKey, err := decodeCursor(cursor, digest)
+		if err != nil {
 			return Page{}, err
 		}
-		scan.Keys = scan.Keys.GetRemainder(lastKey, scan.Reverse)
+		options.AsOf, scan.Keys = snapshot, scan.Keys.GetRemainder(lastKey, scan.Reverse)
 	}
-	if snapshot == nil && !scan.Keys.IsEmpty() {
-		freshness := r.getFreshness(options)
-		if entries, snapshot, err = r.readFromOneHead(ctx, scan, freshness, options); err == nil && snapshot == nil {
-			snapshot, err = r.OpenSnapshot(ctx, scan.Keys, freshness)
-		}
+	s, err := r.openListingSession(ctx, scan, options)
+	if err != nil {
+		return Page{}, err
 	}
-	if err == nil && entries == nil && snapshot != nil {
-		entries, err = options.getPage(ctx, r.NewSnapshotSession(snapshot, options.Fences), scan)
-	}
+	entries, err := options.getPage(ctx, s, scan)
 	if err != nil || len(entries) <= pageSize {
 		return Page{Entries: entries}, err
 	}
-	return Page{entries[:pageSize], encodeCursor(snapshot, entries[pageSize-1].Key, digest)}, nil
-}
-
-// readFromOneHead reads scan from a single GET, if one head owns the whole range
-// and none of its intents there has committed. That revision is a snapshot without any PUT.
-func (r Reader) readFromOneHead(ctx context.Context, scan Scan, freshness partition.Freshness, options Options) ([]tree.Entry, *Snapshot, error) {
-	if len(r.Partitions.Directory.ListNextStarts(scan.Keys, false, 1)) > 0 {
-		return nil, nil, nil
-	}
-	s := r.newReadOnlySession(freshness, options)
-	p, err := s.getPin(ctx, scan.getFirstPosition())
-	if err != nil || !p.view.Keys.ContainsRange(scan.Keys) {
-		return nil, nil, err
-	}
-	entries, err := options.getPage(ctx, s, scan)
-	if err != nil || len(s.pins) > 1 || len(p.observed) > 0 {
-		return nil, nil, err
-	}
-	snapshot := NewSnapshot(p.view.MaxCommitTimestamp)
-	for _, in := range selectIntents(p.view, scan.Keys) {
-		if in.MinTimestamp <= snapshot.Timestamp && p.statuses[in.ID].State == head.StatePending {
-			snapshot.Excluded = append(snapshot.Excluded, in.ID)
-			snapshot.StableTimestamp = min(snapshot.StableTimestamp, in.MinTimestamp-1)
-		}
-	}
-	if len(snapshot.Excluded) > maxExcludedCount {
-		return nil, nil, nil
-	}
-	return entries, snapshot, nil
+	return Page{entries[:pageSize], encodeCursor(s.snapshot, entries[pageSize-1].Key, digest)}, nil
 }
 
 // ScanEntries passes the entries of scan in one snapshot to yield, in bounded memory.
-func (r Reader) ScanEntries(ctx context.Context, scan Scan, options Options, yield func(tree.Entry) bool) (err error) {
-	snapshot := options.AsOf
-	if snapshot == nil {
-		if snapshot, err = r.OpenSnapshot(ctx, scan.Keys, r.getFreshness(options)); err != nil {
-			return err
-		}
+func (r Reader) ScanEntries(ctx context.Context, scan Scan, options Options, yield func(tree.Entry) bool) error {
+	s, err := r.openListingSession(ctx, scan, options)
+	if err != nil {
+		return err
 	}
 	values := &batcher{reader: r, yield: yield}
-	err = r.NewSnapshotSession(snapshot, options.Fences).visitRange(ctx, scan, func(entry tree.Entry) bool { return values.addEntry(ctx, entry) })
+	err = s.visitRange(ctx, scan, func(entry tree.Entry) bool { return values.addEntry(ctx, entry) })
 	return values.finishStream(ctx, err)
 }
 
@@ -111,6 +70,8 @@ func encodeCursor(snapshot *Snapshot, lastKey string, digest scanDigest) string 
 	e.PutDelta(snapshot.StableTimestamp, snapshot.Timestamp)
 	codec.PutList(&e, snapshot.Excluded, head.PutTransactionID)
 	e.PutString(lastKey)
+	e.PutDelta(snapshot.MaxTimestamp, snapshot.Timestamp)
+	codec.PutList(&e, snapshot.Included, head.PutTransactionID)
 	return codec.SealText(codec.KindCursor, e.Bytes)
 }
 
@@ -124,7 +85,11 @@ func decodeCursor(cursor string, expectedDigest scanDigest) (*Snapshot, string, 
 	snapshot := &Snapshot{Timestamp: d.GetUint()}
 	snapshot.StableTimestamp, snapshot.Excluded = d.GetDelta(snapshot.Timestamp), codec.GetList(d, head.GetTransactionID)
 	lastKey := d.GetString()
-	if d.FinishDecoding() != nil || lastKey == "" || snapshot.StableTimestamp > snapshot.Timestamp || snapshot.Timestamp > head.MaxTimestamp {
+	if snapshot.MaxTimestamp = snapshot.Timestamp; d.GetVersion() >= 2 {
+		snapshot.MaxTimestamp, snapshot.Included = d.GetDelta(snapshot.Timestamp), codec.GetList(d, head.GetTransactionID)
+	}
+	if d.FinishDecoding() != nil || lastKey == "" || snapshot.StableTimestamp > snapshot.Timestamp ||
+		snapshot.Timestamp > snapshot.MaxTimestamp || snapshot.MaxTimestamp > head.MaxTimestamp {
 		return nil, "", fmt.Errorf("%w: cursor is malformed", failure.ErrInvalidArgument)
 	}
 	if digest != expectedDigest {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -105,14 +104,19 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 			if err != nil || view.LiveRoot.GetSummary().ByteCount >= nodeBudget {
 				return err
 			}
-			scanner := tree.NewScanner(ctx, s.reader.Partitions.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, Reverse: reverse})
-			defer scanner.Close()
-			for {
-				if entry, err := scanner.GetNextEntry(); entry == nil {
-					return err
-				}
-			}
+			return s.reader.fetchNodes(ctx, view, Scan{Keys: keys, Reverse: reverse})
 		})
+	}
+}
+
+// fetchNodes loads the nodes of view's live tree that scan reads into the cache.
+func (r Reader) fetchNodes(ctx context.Context, view *partition.View, scan Scan) error {
+	scanner := tree.NewScanner(ctx, r.Partitions.Objects, view.LiveRoot, tree.ScanOptions{Keys: scan.Keys, Reverse: scan.Reverse, ExpectedCount: scan.Limit})
+	defer scanner.Close()
+	for entryCount := 1; ; entryCount++ {
+		if entry, err := scanner.GetNextEntry(); entry == nil || entryCount == scan.Limit {
+			return err
+		}
 	}
 }
 
@@ -126,9 +130,6 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 		return err
 	}
 	entries.addEntries(committed)
-	if s.isReadOnly && s.snapshot == nil {
-		s.checkAppendOrder(p, keys)
-	}
 	var lastKey string
 	var skipped keyrange.Range
 	for skippedCount := 0; !w.isDone && skippedCount < maxSkippedRecordCount; {
@@ -203,20 +204,6 @@ func (w *rangeWalk) finishHead(p *pin, keys keyrange.Range) {
 	defer s.mutex.Unlock()
 	if len(s.pins) > maxHeadReadAhead {
 		s.pins = slices.Delete(s.pins, 0, 1)
-	}
-}
-
-// checkAppendOrder notes if an append could later appear below a key that this
-// read returns. A consumer that continues from its last key would miss it, so
-// such a read is repeated at a timestamp, which pushes the pending appends.
-func (s *Session) checkAppendOrder(p *pin, keys keyrange.Range) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, in := range selectIntents(p.view, keys) {
-		state := p.statuses[in.ID].State
-		if in.HasAppendIn(keys) && (state == head.StateCommitted || state == head.StatePending && in.MinTimestamp <= p.view.MaxCommitTimestamp) {
-			s.needsSnapshot = true
-		}
 	}
 }
 

@@ -45,17 +45,15 @@ type Session struct {
 	own        tree.TransactionID
 	isReadOnly bool
 	snapshot   *Snapshot
-	// opened lists the ranges whose commits snapshot is known to cover. It is nil
-	// if the snapshot is fixed.
-	opened *openedRanges
+	// cut, if set, is the instant whose state the session tries to read.
+	cut *cut
 
 	mutex sync.Mutex
 	pins  []*pin
 	// Fences lists the declared fences.
 	Fences []head.Fence
 	// failure is the first error that makes the run's result meaningless.
-	failure       error
-	needsSnapshot bool
+	failure error
 }
 
 // pin is one revision of a head, and what the session has read from it.
@@ -71,10 +69,6 @@ type pin struct {
 	// loadedAt follows the GET, and settledAt also every lookup that found a commit.
 	loadedAt, settledAt uint64
 }
-
-// errRestart ends a run whose snapshot has become invalid. Applications may see
-// it from a read, but the run is repeated whatever they return.
-var errRestart = errors.New("read transaction restarts with a later snapshot")
 
 // errStalePin asks usePin for a later revision.
 var errStalePin = errors.New("the read needs a later revision of the head")
@@ -100,7 +94,7 @@ func (s *Session) GetFailure() error {
 func (s *Session) recordFailure(err error) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.failure == nil || errors.Is(err, errRestart) {
+	if s.failure == nil {
 		s.failure = err
 	}
 	return err
@@ -157,7 +151,7 @@ func (s *Session) addPin(ctx context.Context, position directory.Position, view 
 	}
 	p := &pin{view: view, loadedAt: s.reader.Partitions.GetSequence()}
 	p.settledAt = p.loadedAt
-	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && len(s.pins) == 2 && s.canAnchor(p) {
+	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && s.cut == nil && len(s.pins) == 2 && s.canAnchor(p) {
 		// Start the second pass now, beside this head's node fetches.
 		s.prefetchHead(ctx, directory.Position{Key: s.pins[0].view.Keys.Start}, partition.Freshness{Sequence: p.loadedAt})
 	}
@@ -246,7 +240,7 @@ func (s *Session) getCommittedEntries(ctx context.Context, p *pin, keys keyrange
 	err := background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
 		status, err := s.getStatus(ctx, p, in)
-		if status.State == head.StateCommitted && (s.snapshot == nil || status.Timestamp <= s.snapshot.Timestamp) {
+		if status.State == head.StateCommitted && (s.snapshot == nil || s.snapshot.includesCommit(in.ID, status.Timestamp)) {
 			groups[index] = in.GetEntries(keys, status.Timestamp)
 		}
 		return err
@@ -262,9 +256,13 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 	switch {
 	case found || in.ID == s.own:
 		return status, nil
-	case s.snapshot == nil:
+	case s.snapshot == nil || slices.Contains(s.snapshot.Included, in.ID):
+		holder := p.view
+		if anchor := s.findAnchor(keyrange.ForKey(in.PrimaryKey)); anchor != nil {
+			holder = anchor
+		}
 		// The lookup is a round trip that most reads do not have, so it decides their tail.
-		status, err = s.reader.Resolver.GetStatus(storeio.MarkUrgent(ctx), p.view, &in.Owner)
+		status, err = s.reader.Resolver.GetStatus(storeio.MarkUrgent(ctx), holder, &in.Owner)
 	case in.MinTimestamp <= s.snapshot.Timestamp && !slices.Contains(s.snapshot.Excluded, in.ID):
 		status, err = s.reader.Resolver.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -19,32 +18,6 @@ import (
 // maxFutureTime is how far a requested timestamp may be ahead of every clock.
 // Reading at a timestamp moves clocks up to it, which cannot be undone.
 const maxFutureTime = 24 * time.Hour
-
-// openedRanges is what a read transaction knows, across its runs, about the
-// commits that were acknowledged before it began.
-type openedRanges struct {
-	mutex     sync.Mutex
-	ranges    []keyrange.Range
-	timestamp uint64
-}
-
-func (o *openedRanges) containsRange(keys keyrange.Range) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return slices.ContainsFunc(o.ranges, func(opened keyrange.Range) bool { return opened.ContainsRange(keys) })
-}
-
-// openView raises the timestamp to cover every commit in view, and returns it.
-func (o *openedRanges) openView(ctx context.Context, r Reader, view *partition.View) (uint64, error) {
-	timestamp, err := r.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: view.Keys, View: view})
-	if err != nil {
-		return 0, err
-	}
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.ranges, o.timestamp = append(o.ranges, view.Keys), max(o.timestamp, timestamp)
-	return o.timestamp, nil
-}
 
 // FindMaxCommitTimestamp returns a timestamp at or above every commit in segment, intents included.
 func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Segment) (uint64, error) {
@@ -65,20 +38,8 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 func (s *Session) loadSnapshotView(ctx context.Context, position directory.Position, freshness partition.Freshness) (*partition.View, error) {
 	r, timestamp := s.reader, s.snapshot.Timestamp
 	view, err := r.Partitions.LoadHeadAt(ctx, position, freshness)
-	if err != nil {
-		return nil, err
-	}
-	if s.opened != nil && !s.opened.containsRange(view.Keys) {
-		required, err := s.opened.openView(ctx, r, view)
-		if err != nil {
-			return nil, err
-		}
-		if required > timestamp {
-			return nil, errRestart
-		}
-	}
 	for err == nil && view.Clock < timestamp {
-		if timestamp > r.Settings.GetWallMicros()+uint64(maxFutureTime.Microseconds()) && s.opened == nil {
+		if timestamp > r.Settings.GetWallMicros()+uint64(maxFutureTime.Microseconds()) {
 			if view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh()); err == nil && view.Clock < timestamp {
 				err = fmt.Errorf("%w: timestamp %d is more than %v in the future", failure.ErrInvalidArgument, timestamp, maxFutureTime)
 			}
@@ -91,15 +52,19 @@ func (s *Session) loadSnapshotView(ctx context.Context, position directory.Posit
 	return view, err
 }
 
-// OpenSnapshot returns a snapshot that has every commit in keys that was
-// acknowledged before the call, and none that starts after it.
+// OpenSnapshot returns a snapshot in timestamp order that has every commit in
+// keys that was acknowledged before the call, and none that starts after it.
 func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness partition.Freshness) (*Snapshot, error) {
 	segments, err := r.Partitions.LoadRange(ctx, keys, freshness)
 	if err != nil {
 		return nil, err
 	}
+	return r.openSegments(ctx, segments)
+}
+
+func (r Reader) openSegments(ctx context.Context, segments []partition.Segment) (*Snapshot, error) {
 	timestamps := make([]uint64, len(segments), len(segments)+1)
-	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) (err error) {
+	err := background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) (err error) {
 		timestamps[index], err = r.FindMaxCommitTimestamp(ctx, segments[index])
 		return err
 	})
@@ -108,23 +73,39 @@ func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness
 	}
 	snapshot := NewSnapshot(slices.Max(append(timestamps, 0)))
 	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
-		for rest, view := segments[index].Keys, segments[index].View; ; {
-			advanced, err := r.Partitions.AdvanceClock(ctx, view, rest.Start, snapshot.Timestamp)
-			if err != nil || advanced.Keys.ContainsRange(rest) {
-				return err
-			}
-			rest.Start = advanced.Keys.End
-			if view, err = r.Partitions.LoadHead(ctx, rest.Start, r.Partitions.RequireFresh()); err != nil {
-				return err
-			}
-		}
+		return r.advanceClocks(ctx, segments[index], snapshot.Timestamp, func(partition.Segment) error { return nil })
 	})
 	return snapshot, err
 }
 
+// advanceClocks raises the clock of each head that owns a part of segment now, and passes that part to visit.
+func (r Reader) advanceClocks(ctx context.Context, segment partition.Segment, timestamp uint64, visit func(partition.Segment) error) (err error) {
+	for rest, view := segment.Keys, segment.View; ; {
+		if view, err = r.Partitions.AdvanceClock(ctx, view, rest.Start, timestamp); err != nil {
+			return err
+		}
+		err = r.Partitions.ReadTrees(ctx, view, rest.Start, func(current *partition.View) error {
+			view = current
+			return visit(partition.Segment{Keys: rest.IntersectRange(view.Keys), View: view})
+		})
+		if err != nil || view.Keys.ContainsRange(rest) {
+			return err
+		}
+		rest.Start = view.Keys.End
+		if view, err = r.Partitions.LoadHead(ctx, rest.Start, r.Partitions.RequireFresh()); err != nil {
+			return err
+		}
+	}
+}
+
 // NewSnapshotSession returns a session that reads at snapshot.
 func (r Reader) NewSnapshotSession(snapshot *Snapshot, fences []head.Fence) *Session {
-	return &Session{reader: r, isReadOnly: true, snapshot: snapshot, Fences: slices.Clone(fences)}
+	s := &Session{reader: r, isReadOnly: true, snapshot: snapshot, Fences: slices.Clone(fences)}
+	if snapshot != nil && len(snapshot.Included) > 0 {
+		// The clock of a cached head does not tell whether that has those intents.
+		s.freshness = r.Partitions.RequireFresh()
+	}
+	return s
 }
 
 // VersionReference names the version of Key that a committed transaction wrote

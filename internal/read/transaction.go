@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // Options selects the state that a read sees. The zero value is the current state.
@@ -33,9 +33,6 @@ func (o Options) getPage(ctx context.Context, s *Session, scan Scan) ([]tree.Ent
 	return s.GetRange(ctx, scan)
 }
 
-// maxSecondPassFailures is the count of failed second passes after which a read uses a timestamp.
-const maxSecondPassFailures = 2
-
 func (r Reader) getFreshness(options Options) partition.Freshness {
 	if options.MaxStaleness > 0 {
 		return partition.Freshness{MaxAge: options.MaxStaleness}
@@ -49,31 +46,38 @@ func (r Reader) newReadOnlySession(freshness partition.Freshness, options Option
 	return s
 }
 
-// RunTransaction calls run until its reads are consistent, and returns its error.
+// RunTransaction calls run until its reads are the state of one instant during the call, and returns its error.
 func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*Session) error) error {
 	if options.AsOf != nil {
 		return r.NewSnapshotSession(options.AsOf, options.Fences).runOnce(run)
 	}
-	freshness := r.getFreshness(options)
-	for failureCount := 1; ; failureCount++ {
-		s := r.newReadOnlySession(freshness, options)
-		runErr := s.runOnce(run)
-		if s.failure != nil {
-			return runErr
-		}
-		if !s.needsSnapshot {
-			freshness = r.Partitions.RequireFresh() // The next run can use the heads of the second pass.
-			if isValid, err := s.ValidateReads(ctx); err != nil {
-				return err
-			} else if isValid {
-				return runErr
-			}
-			r.Telemetry.CountEvent(telemetry.RetrySecondPass)
-		}
-		if s.needsSnapshot || failureCount == maxSecondPassFailures {
-			return r.runAtTimestamp(ctx, s, options, run)
+	first := r.newReadOnlySession(r.getFreshness(options), options)
+	runErr := first.runOnce(run)
+	if first.failure != nil {
+		return runErr
+	}
+	c := first.findStatusCut(ctx) // It precedes the second pass, so the next run can use those heads.
+	err := first.confirmReads(ctx)
+	change, isChange := errors.AsType[*changeError](err)
+	if !isChange {
+		return cmp.Or(err, runErr)
+	}
+	r.Telemetry.CountEvent(telemetry.RetrySecondPass)
+	if c == nil {
+		if c, err = first.loadCut(ctx, change.key); err != nil {
+			return err
 		}
 	}
+	err = r.readAtCut(ctx, c, first.addReadRanges(nil), options, func(s *Session) error {
+		for _, p := range s.pins {
+			p.reads = nil // Only what this run reads counts.
+		}
+		if runErr = s.runOnce(run); s.failure != nil {
+			return nil
+		}
+		return s.confirmReads(ctx)
+	})
+	return cmp.Or(err, runErr)
 }
 
 // runOnce calls run. A failed read fails the run, whatever run returns.
@@ -83,34 +87,6 @@ func (s *Session) runOnce(run func(*Session) error) error {
 		return s.failure
 	}
 	return err
-}
-
-// runAtTimestamp opens the heads that failed read, and calls run at a timestamp
-// that covers them. A run restarts only when it reaches a new partition with a later commit.
-func (r Reader) runAtTimestamp(ctx context.Context, failed *Session, options Options, run func(*Session) error) error {
-	opened := &openedRanges{}
-	err := background.RunParallel(ctx, len(failed.pins), func(ctx context.Context, index int) error {
-		_, err := opened.openView(ctx, r, failed.pins[index].view)
-		return err
-	})
-	for err == nil || errors.Is(err, errRestart) {
-		r.Telemetry.CountEvent(telemetry.RetrySnapshot)
-		s := r.newReadOnlySession(failed.freshness, options)
-		s.snapshot, s.opened = NewSnapshot(opened.timestamp), opened
-		s.prefetchPins(ctx, failed.pins)
-		if err = s.runOnce(run); !errors.Is(err, errRestart) {
-			break
-		}
-	}
-	return err
-}
-
-// prefetchPins advances the clocks of the heads of earlier, in parallel. The reads report errors.
-func (s *Session) prefetchPins(ctx context.Context, earlier []*pin) {
-	_ = background.RunParallel(ctx, len(earlier), func(ctx context.Context, index int) error {
-		_, err := s.getPin(ctx, directory.Position{Key: earlier[index].view.Keys.Start})
-		return err
-	})
 }
 
 // GetEntry reads one key. That is linearizable without a second pass.
@@ -140,13 +116,7 @@ func (r Reader) WaitUntil(ctx context.Context, options Options, run func(*Sessio
 		if err != nil || isDone {
 			return err
 		}
-		if last.snapshot != nil {
-			// A snapshot has no revisions to compare.
-			err = background.SleepFor(ctx, r.Settings.PollInterval)
-		} else {
-			err = last.waitForChange(ctx)
-		}
-		if err != nil {
+		if err := last.waitForChange(ctx); err != nil {
 			return err
 		}
 	}
@@ -155,18 +125,7 @@ func (r Reader) WaitUntil(ctx context.Context, options Options, run func(*Sessio
 // WaitForChange returns when a transaction that commits after the call's first GET has written in keys.
 func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
 	s := r.NewSession(r.Partitions.RequireFresh(), tree.TransactionID{})
-	segments, err := r.Partitions.LoadRange(ctx, keys, s.freshness)
-	if err != nil {
-		return err
-	}
-	for _, segment := range segments {
-		s.pins = append(s.pins, &pin{view: segment.View, reads: []keyrange.Range{segment.Keys}})
-	}
-	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
-		_, err := s.getCommittedEntries(ctx, s.pins[index], segments[index].Keys)
-		return err
-	})
-	if err != nil {
+	if err := s.pinRanges(ctx, []keyrange.Range{keys}); err != nil {
 		return err
 	}
 	return s.waitForChange(ctx)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -24,14 +23,12 @@ func (s *Session) GetReads() (reads []head.Read) {
 	return reads
 }
 
+// getRanges returns the keys of p's reads in order, without overlaps.
+func (p *pin) getRanges() []keyrange.Range { return mergeRanges(p.reads) }
+
 // getReads returns p's reads in key order, without overlaps.
 func (p *pin) getReads() (reads []head.Read) {
-	slices.SortFunc(p.reads, func(first, second keyrange.Range) int { return strings.Compare(first.Start, second.Start) })
-	for _, keys := range p.reads {
-		if count := len(reads); count > 0 && reads[count-1].Keys.EndsAfter(keys.Start) {
-			reads[count-1].Keys = reads[count-1].Keys.ExtendRange(keys)
-			continue
-		}
+	for _, keys := range p.getRanges() {
 		reads = append(reads, head.Read{Keys: keys, Revision: p.view.Revision})
 	}
 	for index, id := range p.observed {
@@ -69,15 +66,51 @@ func (s *Session) canAnchor(anchor *pin) bool {
 	})
 }
 
-// ValidateReads reports whether the reads were all current at one instant. One
-// GET of one head needs no check. Otherwise it reads the heads again (the second
-// pass), except the last if that was read after all others.
+// changeError means that a session's reads may not be the state of one instant.
+type changeError struct {
+	// key belongs to the head that has the cause: a version, or the status of an intent.
+	key string
+}
+
+func (e *changeError) Error() string { return "a read is no longer current" }
+
+// classifyCheck converts the result of a check to whether it passed.
+func classifyCheck(err error) (bool, error) {
+	if _, isChange := errors.AsType[*changeError](err); isChange {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// ValidateReads reports whether the reads can be returned without a commit: they were
+// all current at one instant, and no append can appear below one that they returned.
 func (s *Session) ValidateReads(ctx context.Context) (bool, error) {
-	if s.snapshot != nil || len(s.pins) == 0 {
-		return true, nil
+	return classifyCheck(s.confirmReads(ctx))
+}
+
+// confirmReads is ValidateReads that returns a *changeError instead of false.
+func (s *Session) confirmReads(ctx context.Context) (err error) {
+	isAtCut := false
+	if s.cut != nil {
+		isAtCut, err = classifyCheck(s.checkCut(ctx))
+	}
+	if err == nil && !isAtCut {
+		err = s.runSecondPass(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	return s.sealAppends(ctx)
+}
+
+// runSecondPass reads the heads again, except the last if that was read after all others.
+// One GET of one head therefore needs no request. At a cut, a status can be older than its head.
+func (s *Session) runSecondPass(ctx context.Context) error {
+	if len(s.pins) == 0 {
+		return nil
 	}
 	pins, freshness := s.pins, s.reader.Partitions.RequireFresh()
-	if last := pins[len(pins)-1]; s.canAnchor(last) {
+	if last := pins[len(pins)-1]; s.cut == nil && s.canAnchor(last) {
 		pins, freshness.Sequence = pins[:len(pins)-1], last.loadedAt
 	}
 	return s.checkPins(ctx, pins, freshness)
@@ -85,17 +118,15 @@ func (s *Session) ValidateReads(ctx context.Context) (bool, error) {
 
 // AreReadsCurrent reports whether the reads are unchanged in heads that freshness accepts.
 func (s *Session) AreReadsCurrent(ctx context.Context, freshness partition.Freshness) (bool, error) {
-	return s.checkPins(ctx, s.pins, freshness)
+	return classifyCheck(s.checkPins(ctx, s.pins, freshness))
 }
 
-var errChanged = errors.New("a read is no longer current")
-
-func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partition.Freshness) (bool, error) {
+func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partition.Freshness) error {
 	var reads []head.Read
 	for _, p := range pins {
 		reads = append(reads, p.getReads()...)
 	}
-	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
+	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		for read, isDone := reads[index], false; !isDone; {
 			view, err := s.reader.Partitions.LoadHead(ctx, read.Keys.Start, freshness)
 			if err != nil {
@@ -114,33 +145,34 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 		}
 		return nil
 	})
-	if errors.Is(err, errChanged) {
-		return false, nil
-	}
-	return err == nil, err
 }
 
-// checkRead returns errChanged if view shows a commit that read did not see. It
+// selectUnseenIntents returns the other attempts' intents in view whose writes read has not returned.
+func (s *Session) selectUnseenIntents(view *partition.View, read head.Read) []*head.Intent {
+	return slices.DeleteFunc(selectIntents(view, read.Keys), func(in *head.Intent) bool {
+		return in.ID == s.own || slices.Contains(read.Observed, in.ID)
+	})
+}
+
+// checkRead returns a *changeError if view shows a commit that read did not see. It
 // repeats status lookups, because a commit changes only the status object.
 func (s *Session) checkRead(ctx context.Context, view *partition.View, read head.Read) error {
 	if _, violated := view.FindViolatedFence(s.Fences); violated {
 		return failure.ErrFenced
 	}
 	read.Keys = read.Keys.IntersectRange(view.Keys)
-	intents := slices.DeleteFunc(selectIntents(view, read.Keys), func(in *head.Intent) bool {
-		return in.ID == s.own || slices.Contains(read.Observed, in.ID)
-	})
+	intents := s.selectUnseenIntents(view, read)
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
-		var changed bool
+		changed, key := false, read.Keys.Start
 		if index == len(intents) {
 			changed, err = view.HasChanged(ctx, s.reader.Partitions.Objects, read)
 		} else {
 			var status head.Status
 			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)
-			changed = status.State == head.StateCommitted
+			changed, key = status.State == head.StateCommitted, intents[index].PrimaryKey
 		}
 		if changed {
-			return errChanged
+			return &changeError{key}
 		}
 		return err
 	})

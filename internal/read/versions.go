@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // ScanVersions passes every version in keys up to timestamp to yield, deletions
@@ -39,12 +40,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
 	include := func(summary tree.Summary) bool { return summary.MinTimestamp <= s.snapshot.Timestamp }
-	sources := &merger{streams: []*stream{
-		{entries: tree.SelectEntries(p.view.Live, keys)},
-		{scanner: tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, Include: include})},
-		{entries: tree.SelectEntries(p.view.History, historyKeys), isHistory: true},
-		{scanner: tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
-	}}
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, include)
 	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {

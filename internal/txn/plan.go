@@ -141,8 +141,21 @@ func selectPrimary(parts []*part) *part {
 	written := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return len(p.writes) == 0 })
 	return slices.MaxFunc(written, func(first, second *part) int {
 		return cmp.Or(cmp.Compare(rank(first), rank(second)), cmp.Compare(len(first.writes), len(second.writes)),
-			cmp.Compare(first.view.Load.GetRate(), second.view.Load.GetRate()))
+			compareRates(&first.view.Load, &second.view.Load))
 	})
+}
+
+// combinedRateError is the factor by which batches can distort the rate of a combined head.
+const combinedRateError = 8
+
+// compareRates treats combined heads of similar rates as equal. The transactions that
+// write both then all flip on one of them, whose revisions order them for readers.
+func compareRates(first, second *head.Load) int {
+	firstRate, secondRate := first.GetRate(), second.GetRate()
+	if first.Group != 0 && second.Group != 0 && max(firstRate, secondRate) < combinedRateError*min(firstRate, secondRate) {
+		return 0
+	}
+	return cmp.Compare(firstRate, secondRate)
 }
 
 // newStatusKey returns a random primary key among the dedicated status objects.

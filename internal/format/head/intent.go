@@ -102,11 +102,6 @@ func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
 }
 
-// HasAppendIn reports whether the intent may append in keys.
-func (in *Intent) HasAppendIn(keys keyrange.Range) bool {
-	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.overlapsRange(keys, in.MinTimestamp) })
-}
-
 // IsStackable reports whether other attempts may write the intent's keys before it commits.
 func (in *Intent) IsStackable() bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsStackable })

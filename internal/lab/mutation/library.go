@@ -46,13 +46,13 @@ var libraryMutations = []Mutation{
 		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
 	}},
 	{"cursor-ignores-exclusions", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
-		{"internal/read/merge.go", ` && !slices.Contains(s.Excluded, entry.Transaction)`, ` && (true || slices.Contains(s.Excluded, entry.Transaction))`},
+		{"internal/read/merge.go", `return !slices.Contains(s.Excluded, id)`, `return true`},
 	}},
 	{"cursor-keeps-stable-timestamp", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
-		{"internal/read/page.go", `snapshot.StableTimestamp = min(snapshot.StableTimestamp, in.MinTimestamp-1)`, ``},
+		{"internal/read/listing.go", `snapshot.StableTimestamp = min(snapshot.StableTimestamp, excluded.minTimestamp-1)`, ``},
 	}},
 	{"cursor-in-one-head-accepts-committed-intent", scenarios, "TestCursorInOneHeadIncludesCommittedIntent", []Edit{
-		{"internal/read/page.go", ` || len(p.observed) > 0`, ``},
+		{"internal/read/listing.go", `committedAt > timestamp {`, `false {`},
 	}},
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
 		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
@@ -115,7 +115,7 @@ var libraryMutations = []Mutation{
 		{"internal/read/scan.go", `s.usePinAt(ctx, walk.getPosition,`, `s.usePin(ctx, walk.getPosition(),`},
 	}},
 	{"skip-append-push", scenarios, "TestConsumerThatPagesByLastKeyMissesNoAppend", []Edit{
-		{"internal/read/scan.go", `s.needsSnapshot = true`, ``},
+		{"internal/read/appends.go", `in.Attempt, last.Timestamp)`, `in.Attempt, 0)`},
 	}},
 	{"append-conflicts-with-no-read", scenarios, "TestRangeReadConflictsWithTentativeAppend", []Edit{
 		{"internal/format/head/intent.go", `return keys.EndsAfter(w.Key) &&`, `return false &&`},

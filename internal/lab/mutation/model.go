@@ -12,7 +12,7 @@ var modelMutations = []Mutation{
 		{"internal/read/snapshot.go", `for err == nil && view.Clock < timestamp {`, `for false {`},
 	}},
 	{"skip-advance-clock-at-open", scenarios, "TestCursorExcludesCommitsThatStartAfterItOpened", []Edit{
-		{"internal/read/snapshot.go", `rest.Start, snapshot.Timestamp)`, `rest.Start, 0)`},
+		{"internal/read/snapshot.go", `rest.Start, timestamp)`, `rest.Start, 0)`},
 	}},
 	{"flip-ignores-append-intents", heads, "TestCommitBesideRemoteAppendIsRejectedUnlessOrdered", []Edit{
 		{"internal/format/head/apply.go", `outcome.Rejection.Reason = ReasonAppendOrder`, `_ = ReasonAppendOrder`},
@@ -36,7 +36,7 @@ var modelMutations = []Mutation{
 		{"internal/format/head/apply.go", `h.FindResult(r.ID); result != nil {`, `h.FindResult(r.ID); result != nil && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},
 	}},
 	{"skip-second-read", scenarios, "TestReadTransactionRepeatsAfterCommitBetweenItsReads", []Edit{
-		{"internal/read/validate.go", `s.snapshot != nil || len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
+		{"internal/read/validate.go", `len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
 	}},
 	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
 		{"internal/delivery/direct/direct.go", `if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`, `if p.Request.Kind == head.KindCommit && !p.MayApply { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current) } else if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`},
@@ -62,7 +62,7 @@ var modelMutations = []Mutation{
 	{"accept-committed-intent-in-one-get", scenarios, "TestCommittedIntentInOneGetNeedsSecondPass", []Edit{
 		{"internal/read/validate.go", `len(anchor.observed) == 0 && `, ``},
 	}},
-	{"open-snapshot-without-intents", scenarios, "TestSnapshotContainsAcknowledgedCommitThatIsStillAnIntent", []Edit{
+	{"open-snapshot-without-intents", scenarios, "TestWideListingHasExactlyTheEarlierCommits", []Edit{
 		{"internal/read/snapshot.go", `timestamps[index] = status.Timestamp`, ``},
 	}},
 	{"split-drops-results", scenarios, "TestOutcomeOfAmbiguousPutSurvivesSplit", []Edit{
@@ -129,11 +129,8 @@ var modelMutations = []Mutation{
 	{"continue-one-get-read-at-clock", scenarios, "TestReadTransactionStaysConsistentAcrossReclaimedNode", []Edit{
 		{"internal/read/session.go", `p.isRetired, s.freshness.Sequence = true,`, `p.reads = nil; p.isRetired, s.freshness.Sequence = true,`},
 	}},
-	{"open-snapshot-without-tree", scenarios, "TestSnapshotContainsAcknowledgedCommitThatIsFlushed", []Edit{
+	{"open-snapshot-without-tree", scenarios, "TestWideListingHasExactlyTheEarlierCommits", []Edit{
 		{"internal/read/snapshot.go", `return slices.Max(append(timestamps, segment.View.MaxCommitTimestamp))`, `for _, entry := range segment.View.Live { timestamps = append(timestamps, entry.Timestamp) }; return slices.Max(append(timestamps, 0))`},
-	}},
-	{"view-skips-intents-above-timestamp", scenarios, "TestTimestampReadIncludesAcknowledgedCommitInNewPartition", []Edit{
-		{"internal/read/snapshot.go", `if required > timestamp {`, `if required > timestamp && view.MaxCommitTimestamp > timestamp {`},
 	}},
 	{"index-fetch-ignores-intents", scenarios, "TestIndexLookupAgreesWithRecordAtEveryStepOfCommit", []Edit{
 		{"internal/read/snapshot.go", `view.FindIntent(reference.Transaction); in != nil`, `view.FindIntent(reference.Transaction); false`},

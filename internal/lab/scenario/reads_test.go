@@ -103,9 +103,8 @@ func TestReadTransactionStaysConsistentAcrossReclaimedNode(t *testing.T) {
 	})
 }
 
-// Two failed second passes make the read use a timestamp. Only then does it reach c,
-// whose acknowledged commit is above that timestamp.
-func TestTimestampReadIncludesAcknowledgedCommitInNewPartition(t *testing.T) {
+// Only the second run reaches c, whose acknowledged commit is above every timestamp that the first has seen.
+func TestRerunIncludesAcknowledgedCommitInNewPartition(t *testing.T) {
 	for name, isResolved := range map[string]bool{"version": true, "intent": false} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
@@ -115,8 +114,9 @@ func TestTimestampReadIncludesAcknowledgedCommitInNewPartition(t *testing.T) {
 					c.commitWithoutResolving(putValues("c=acknowledged"), ahead, withDedicatedStatus, withLongExpiry)
 				}
 				var value string
+				runCount := 0
 				requireNoError(c.t, c.openInstance().RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) (err error) {
-					if tx.IsTimestampSnapshot() {
+					if runCount++; runCount > 1 {
 						value, err = readValue(tx, "c")
 						return err
 					}

@@ -37,8 +37,19 @@ func TestCursorExcludesCommitsThatStartAfterItOpened(t *testing.T) {
 	})
 }
 
-// The first page passes over the pending intent on a1. The writer must then commit above the snapshot.
+// The first read passes over the pending intent on a1. The writer must then commit above the snapshot.
 func TestSnapshotPushesPendingWriter(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		paused := c.openInstance(withSlowClock, withDedicatedStatus, withLongExpiry).pauseBeforeFlip(putValues("a1=new", "c=new"))
+		asOf := ledger.AsOf(c.operator.commitValues("a2=1").Timestamp)
+		requireEqual(c.t, "first read", c.openInstance().scanDatabase(asOf), "a2=1")
+		paused.resumeFlip().requireCommit()
+		requireEqual(c.t, "runCount", paused.runCount, 1)
+		requireEqual(c.t, "second read", c.openInstance().scanDatabase(asOf), "a2=1")
+	})
+}
+
+func TestCursorExcludesPendingWriterOfSeveralHeads(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		paused := c.openInstance(withSlowClock, withDedicatedStatus, withLongExpiry).pauseBeforeFlip(putValues("a1=new", "c=new"))
 		c.operator.commitValues("a2=1", "a3=1")

@@ -1,0 +1,47 @@
+package mutation
+
+// readMutations break the strict serializability of reads, and the order of appends for their consumers.
+var readMutations = []Mutation{
+	{"listing-follows-timestamp-order", scenarios, "TestRangeReadFollowsRealTimeAtAnyClockOffset", []Edit{
+		{"internal/read/listing.go", `countHeads(segments) > MaxStrictPartitionCount`, `countHeads(segments) > 1`},
+	}},
+	{"cut-accepts-later-version", scenarios, "TestCutRejectsVersionThatFollowsIt", []Edit{
+		{"internal/read/cut.go", `if hasNewVersion ||`, `if hasNewVersion && false ||`},
+	}},
+	{"cut-accepts-later-flip", scenarios, "TestCutRejectsIntentThatCommitsDuringItsLookups", []Edit{
+		{"internal/read/cut.go", `&& !slices.Contains(s.cut.committed, in.ID)`, `&& false`},
+	}},
+	{"cut-accepts-unknown-head", scenarios, "TestRerunValidatesReadsOutsideItsCut", []Edit{
+		{"internal/read/cut.go", "if index < 0 {\n\t\t\treturn &changeError{keys.Start}", `if index < 0 { return nil`},
+	}},
+	{"cut-ignores-anchor-statuses", scenarios, "TestPageBesideCommitsOfOneStatusObjectTakesNoLock", []Edit{
+		{"internal/read/session.go", `holder = anchor`, ``},
+	}},
+	{"read-takes-no-locks", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
+		{"internal/read/cut.go", `cutCount >= maxUnlockedCutCount &&`, `false &&`},
+	}},
+	{"locks-end-before-dependent-read", scenarios, "TestReadWhoseKeysDependOnBusyKeyEnds", []Edit{
+		{"internal/read/cut.go", `keepsLocks, ranges = true,`, `keepsLocks, ranges = false,`},
+	}},
+	{"cursor-includes-later-version", scenarios, "TestCursorExcludesLaterCommitsBelowItsTimestamp", []Edit{
+		{"internal/read/listing.go", `if view.MaxCommitTimestamp <= lower {`, `if view != nil {`},
+	}},
+	{"cursor-trusts-head-without-included-intent", scenarios, "TestPageOfOneHeadWithCommittedIntentNeedsNoPut", []Edit{
+		{"internal/read/snapshot.go", `len(snapshot.Included) > 0`, `false`},
+	}},
+	{"listing-skips-append-push", scenarios, "TestEveryRangeReadPushesPendingAppend", []Edit{
+		{"internal/read/listing.go", `err := s.sealAppends(ctx);`, `err := ctx.Err();`},
+	}},
+	{"writeless-transaction-skips-append-push", scenarios, "TestEveryRangeReadPushesPendingAppend", []Edit{
+		{"internal/read/validate.go", `return s.sealAppends(ctx)`, `if !s.isReadOnly { return nil }; return s.sealAppends(ctx)`},
+	}},
+	{"consumer-leaves-clock-below-append", scenarios, "TestConsumerMissesNoAppendBelowCommittedIntent", []Edit{
+		{"internal/read/appends.go", `keys.Start, last.Timestamp)`, `keys.Start, 0)`},
+	}},
+	{"consumer-ignores-resolved-append", scenarios, "TestConsumerMissesNoAppendBelowCommittedIntent", []Edit{
+		{"internal/read/appends.go", `if hasMissed {`, `if hasMissed && false {`},
+	}},
+	{"consumer-ignores-late-push", scenarios, "TestConsumerRereadsIfAppendCommitsBeforeItsPush", []Edit{
+		{"internal/read/appends.go", `if status.State == head.StateCommitted &&`, `if false &&`},
+	}},
+}

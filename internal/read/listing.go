@@ -1,0 +1,214 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// MaxStrictPartitionCount is the most partitions of a strictly serializable listing.
+// A wider one follows timestamp order, because its locks would stop too many writers.
+const MaxStrictPartitionCount = 64
+
+const (
+	// maxListedCount is the length of a snapshot's lists from which it spends PUTs to shorten them.
+	maxListedCount = 32
+	// maxExcludedCount keeps a cursor within the limit of codec.OpenText.
+	maxExcludedCount = 256
+)
+
+// OpenListing returns the snapshot of a listing of scan. Up to MaxStrictPartitionCount partitions,
+// it has the state of scan.Keys at one instant during the call. It is not valid for other keys.
+func (r Reader) OpenListing(ctx context.Context, scan Scan, options Options) (*Snapshot, error) {
+	s, err := r.openListingSession(ctx, scan, options)
+	if err != nil {
+		return nil, err
+	}
+	return s.snapshot, nil
+}
+
+// openListingSession returns a session at the snapshot of OpenListing.
+func (r Reader) openListingSession(ctx context.Context, scan Scan, options Options) (*Session, error) {
+	if options.AsOf != nil {
+		return r.NewSnapshotSession(options.AsOf, options.Fences), nil
+	}
+	s := r.newReadOnlySession(r.getFreshness(options), options)
+	segments, err := r.Partitions.LoadRange(ctx, scan.Keys, s.freshness)
+	if err != nil {
+		return nil, err
+	}
+	if countHeads(segments) > MaxStrictPartitionCount {
+		snapshot, err := r.openSegments(ctx, segments)
+		return r.NewSnapshotSession(snapshot, options.Fences), err
+	}
+	if len(segments) == 1 && scan.Limit > 0 && len(selectIntents(segments[0].View, scan.Keys)) > 0 {
+		// Fetch the page's nodes beside the status lookups.
+		r.startPrefetch(ctx, func(ctx context.Context) error { return r.fetchNodes(ctx, segments[0].View, scan) })
+	}
+	if err := s.pinSegments(ctx, segments); err != nil {
+		return nil, err
+	}
+	if len(s.pins) == 0 || len(s.pins) == 1 && len(s.pins[0].observed) == 0 {
+		// The instant is that of the only GET.
+		if err := s.fixSnapshot(ctx); !errors.As(err, new(*changeError)) {
+			return s, err
+		}
+	}
+	err = r.readAtCut(ctx, s.selectCut(ctx), []keyrange.Range{scan.Keys}, options, func(pinned *Session) error {
+		s = pinned
+		return s.fixSnapshot(ctx)
+	})
+	return s, err
+}
+
+func countHeads(segments []partition.Segment) (count int) {
+	for index, segment := range segments {
+		if index == 0 || segment.View.Keys.Start != segments[index-1].View.Keys.Start {
+			count++
+		}
+	}
+	return count
+}
+
+// exclusion is a transaction that a snapshot lacks, and that may commit at or below its timestamp.
+type exclusion struct {
+	// attempt has only an ID if the transaction was found as a version.
+	attempt      head.Attempt
+	minTimestamp uint64
+}
+
+// fixSnapshot gives the session a snapshot that has, in the ranges that the session has read,
+// exactly the commits that it has seen. It selects the same ones from every later revision.
+func (s *Session) fixSnapshot(ctx context.Context) error {
+	if err := s.sealAppends(ctx); err != nil {
+		return err
+	}
+	snapshot := s.coverCommits()
+	groups := make([][]exclusion, len(s.pins))
+	err := background.RunParallel(ctx, len(s.pins), func(ctx context.Context, index int) (err error) {
+		groups[index], err = s.reader.listExclusions(ctx, s.pins[index], snapshot.Timestamp)
+		return err
+	})
+	exclusions := slices.Concat(groups...)
+	if err == nil && len(exclusions) > maxListedCount {
+		exclusions, err = s.reader.pushExclusions(ctx, exclusions, snapshot.Timestamp)
+	}
+	if err != nil {
+		return err
+	}
+	for _, excluded := range exclusions {
+		snapshot.Excluded = addID(snapshot.Excluded, excluded.attempt.ID)
+		snapshot.StableTimestamp = min(snapshot.StableTimestamp, excluded.minTimestamp-1)
+	}
+	if len(snapshot.Excluded) > maxExcludedCount {
+		return &changeError{s.pins[0].view.Keys.Start}
+	}
+	s.snapshot = snapshot
+	return nil
+}
+
+func addID(ids []tree.TransactionID, id tree.TransactionID) []tree.TransactionID {
+	if slices.Contains(ids, id) {
+		return ids
+	}
+	return append(ids, id)
+}
+
+// coverCommits returns a snapshot with every commit that the session has seen. It names the
+// committed intents above all versions, so that the snapshot of one head needs no PUT.
+func (s *Session) coverCommits() *Snapshot {
+	var timestamp uint64
+	for _, p := range s.pins {
+		if len(p.reads) > 0 { // An anchor may be only a status object.
+			timestamp = max(timestamp, p.view.MaxCommitTimestamp)
+		}
+	}
+	snapshot := NewSnapshot(timestamp)
+	for _, p := range s.pins {
+		for _, id := range p.observed {
+			if committedAt := p.statuses[id].Timestamp; committedAt > timestamp {
+				snapshot.Included, snapshot.MaxTimestamp = addID(snapshot.Included, id), max(snapshot.MaxTimestamp, committedAt)
+			}
+		}
+	}
+	if len(snapshot.Included) > maxListedCount {
+		return NewSnapshot(snapshot.MaxTimestamp)
+	}
+	return snapshot
+}
+
+// listExclusions advances the clocks of p's reads to timestamp. It returns the writers
+// there that p lacks, or has as pending, and that those clocks do not keep above timestamp.
+func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (exclusions []exclusion, err error) {
+	addSegment := func(segment partition.Segment) error {
+		for _, in := range selectIntents(segment.View, segment.Keys) {
+			if in.MinTimestamp <= timestamp && p.statuses[in.ID].State == head.StatePending {
+				exclusions = append(exclusions, exclusion{in.Attempt, in.MinTimestamp})
+			}
+		}
+		// A commit that is neither a version nor an intent in p is above p's clock.
+		return r.visitVersionsBetween(ctx, segment, p.view.Clock, timestamp, func(entry *tree.Entry) {
+			if !slices.Contains(p.observed, entry.Transaction) {
+				exclusions = append(exclusions, exclusion{head.Attempt{ID: entry.Transaction}, entry.Timestamp})
+			}
+		})
+	}
+	for _, keys := range p.getRanges() {
+		pinned := partition.Segment{Keys: keys, View: p.view}
+		if err = addSegment(pinned); err == nil && p.view.Clock < timestamp {
+			err = r.advanceClocks(ctx, pinned, timestamp, addSegment)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return exclusions, nil
+}
+
+// visitVersionsBetween passes the versions in segment with a timestamp in (lower, upper] to visit.
+func (r Reader) visitVersionsBetween(ctx context.Context, segment partition.Segment, lower, upper uint64, visit func(*tree.Entry)) error {
+	view, historyKeys := segment.View, head.GetHistoryRange(segment.Keys)
+	if view.MaxCommitTimestamp <= lower {
+		return nil
+	}
+	include := func(summary tree.Summary) bool { return summary.MaxTimestamp > lower && summary.MinTimestamp <= upper }
+	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, include)
+	defer sources.closeScanners()
+	for _, source := range sources.streams {
+		for {
+			if err := source.loadNextVersion(); err != nil {
+				return err
+			}
+			if source.current == nil {
+				break
+			}
+			if source.current.Timestamp > lower && source.current.Timestamp <= upper {
+				visit(source.current)
+			}
+			source.isLoaded = false
+		}
+	}
+	return nil
+}
+
+// pushExclusions pushes the pending attempts past timestamp, and returns the exclusions that remain necessary.
+func (r Reader) pushExclusions(ctx context.Context, exclusions []exclusion, timestamp uint64) ([]exclusion, error) {
+	err := background.RunParallel(ctx, len(exclusions), func(ctx context.Context, index int) error {
+		excluded := &exclusions[index]
+		if excluded.attempt.PrimaryKey == "" {
+			return nil
+		}
+		status, err := r.Resolver.PushAttempt(ctx, excluded.attempt, timestamp)
+		if status.State != head.StateCommitted || status.Timestamp > timestamp {
+			excluded.minTimestamp = timestamp + 1
+		}
+		return err
+	})
+	return slices.DeleteFunc(exclusions, func(excluded exclusion) bool { return excluded.minTimestamp > timestamp }), err
+}
