@@ -106,7 +106,7 @@ func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner 
 }
 
 // ValidateUnlockedReads reports whether owner's unlocked reads are unchanged and
-// have no write intent. It returns the heads that show this.
+// have no write intent or new fence. It returns the heads that show this.
 func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner, freshness partition.Freshness) (views []*partition.View, isValid bool, err error) {
 	views = make([]*partition.View, len(owner.UnlockedReads))
 	changed := make([]bool, len(views))
@@ -118,7 +118,8 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 		}
 		return r.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) (err error) {
 			views[index] = view
-			changed[index] = !view.Keys.ContainsRange(read.Keys) || slices.ContainsFunc(view.Intents, func(in head.Intent) bool {
+			_, isFenced := view.FindViolatedFence(owner.Fences)
+			changed[index] = isFenced || !view.Keys.ContainsRange(read.Keys) || slices.ContainsFunc(view.Intents, func(in head.Intent) bool {
 				return in.HasWriteIn(read.Keys) && !slices.Contains(read.Observed, in.ID)
 			})
 			if !changed[index] {

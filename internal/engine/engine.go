@@ -160,7 +160,8 @@ type Source interface {
 }
 
 // RaiseFence makes every partition of prefix refuse transactions that declare a
-// version below version. Intents that were placed earlier may still commit.
+// version below version. Writes that are intents already may still commit.
+// Earlier reads do not, because later writers may no longer conflict with them.
 func (e *Engine) RaiseFence(ctx context.Context, prefix string, version uint64) error {
 	return e.raiseFenceIn(ctx, keyrange.ForPrefix(prefix), head.Fence{Prefix: prefix, Version: version})
 }
@@ -174,10 +175,28 @@ func (e *Engine) raiseFenceIn(ctx context.Context, keys keyrange.Range, fence he
 		rest := segments[index].Keys
 		request := &head.Request{Kind: head.KindRaiseFence, RoutingKey: rest.Start, Fences: []head.Fence{fence}}
 		result, err := e.resolver.Partitions.SubmitRequest(ctx, segments[index].View, request)
+		if err == nil {
+			err = e.settleLocks(ctx, partition.Segment{Keys: rest, View: result.View})
+		}
 		if err != nil || result.View.Keys.ContainsRange(rest) {
 			return err
 		}
 		rest.Start = result.View.Keys.End
 		return e.raiseFenceIn(ctx, rest, fence)
+	})
+}
+
+// settleLocks aborts the attempts that hold locks in segment, and advances its clock past those that have committed.
+func (e *Engine) settleLocks(ctx context.Context, segment partition.Segment) error {
+	return background.RunParallel(ctx, len(segment.View.Intents), func(ctx context.Context, index int) error {
+		in := &segment.View.Intents[index]
+		if !in.HasLockIn(segment.Keys) {
+			return nil
+		}
+		status, _, err := e.resolver.AbortAttempt(ctx, in.Attempt)
+		if err == nil && status.State == head.StateCommitted {
+			_, err = e.resolver.Partitions.AdvanceClock(ctx, segment.View, segment.Keys.Start, status.Timestamp)
+		}
+		return err
 	})
 }

@@ -2,22 +2,15 @@ package read
 
 import (
 	"context"
-	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
-
-// maxFutureTime is how far a requested timestamp may be ahead of every clock.
-// Reading at a timestamp moves clocks up to it, which cannot be undone.
-const maxFutureTime = 24 * time.Hour
 
 // FindMaxCommitTimestamp returns a timestamp at or above every commit in segment, intents included.
 func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Segment) (uint64, error) {
@@ -39,12 +32,6 @@ func (s *Session) loadSnapshotView(ctx context.Context, position directory.Posit
 	r, timestamp := s.reader, s.snapshot.Timestamp
 	view, err := r.Partitions.LoadHeadAt(ctx, position, freshness)
 	for err == nil && view.Clock < timestamp {
-		if timestamp > r.Settings.GetWallMicros()+uint64(maxFutureTime.Microseconds()) {
-			if view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh()); err == nil && view.Clock < timestamp {
-				err = fmt.Errorf("%w: timestamp %d is more than %v in the future", failure.ErrInvalidArgument, timestamp, maxFutureTime)
-			}
-			break
-		}
 		if view, err = r.Partitions.AdvanceClock(ctx, view, view.Keys.Start, timestamp); err == nil && !position.IsIn(view.Keys) {
 			view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh())
 		}

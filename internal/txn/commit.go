@@ -123,6 +123,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	for _, p := range shared {
 		a.owner.UnlockedReads = append(a.owner.UnlockedReads, p.reads...)
 	}
+	a.owner.SetFences(a.call.fences)
 	if len(shared) == 0 && a.canRepair(t, all, parts) {
 		a.repair = &repair{fences: a.call.fences}
 	}

@@ -202,6 +202,7 @@ func putOwner(e *codec.Encoder, owner Owner) {
 	e.PutUint(owner.Expiry)
 	codec.PutList(e, owner.Participants, (*codec.Encoder).PutString)
 	codec.PutList(e, owner.UnlockedReads, putRead)
+	codec.PutList(e, owner.Fences, putFence)
 }
 
 func getOwner(d *codec.Decoder) Owner {
@@ -209,6 +210,9 @@ func getOwner(d *codec.Decoder) Owner {
 	owner.CreatedAt, owner.Expiry = d.GetDelta(owner.Priority), d.GetUint()
 	owner.Participants = codec.GetList(d, (*codec.Decoder).GetString)
 	owner.UnlockedReads = codec.GetList(d, getRead)
+	if d.GetVersion() >= 2 {
+		owner.Fences = codec.GetList(d, getFence)
+	}
 	return owner
 }
 

@@ -28,6 +28,18 @@ type Owner struct {
 	// locking them. It is serialized before any later write to them, so whoever
 	// relies on it being pending must first check that they are unchanged.
 	UnlockedReads []Read
+	// Fences are the declared fences that overlap UnlockedReads. Raising one changes those reads.
+	Fences []Fence
+}
+
+// SetFences keeps those of declared that overlap o.UnlockedReads.
+func (o *Owner) SetFences(declared []Fence) {
+	o.Fences = nil
+	for _, fence := range declared {
+		if slices.ContainsFunc(o.UnlockedReads, func(read Read) bool { return read.Keys.OverlapsRange(keyrange.ForPrefix(fence.Prefix)) }) {
+			o.Fences = append(o.Fences, fence)
+		}
+	}
 }
 
 // HasPriorityOver reports whether o wins a conflict with other.
@@ -100,6 +112,11 @@ func (w *TentativeWrite) makeEntry(id tree.TransactionID, timestamp uint64) tree
 // HasWriteIn reports whether the intent may create a version in keys.
 func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
+}
+
+// HasLockIn reports whether the intent locks any of keys.
+func (in *Intent) HasLockIn(keys keyrange.Range) bool {
+	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
 }
 
 // IsStackable reports whether other attempts may write the intent's keys before it commits.

@@ -44,4 +44,16 @@ var readMutations = []Mutation{
 	{"consumer-ignores-late-push", scenarios, "TestConsumerRereadsIfAppendCommitsBeforeItsPush", []Edit{
 		{"internal/read/appends.go", `if status.State == head.StateCommitted &&`, `if false &&`},
 	}},
+	{"fence-spares-locked-reader", "table", "TestReaderOfDroppedIndexDoesNotCommit", []Edit{
+		{"internal/engine/engine.go", `!in.HasLockIn(segment.Keys)`, `true`},
+	}},
+	{"unlocked-read-ignores-fence", "table", "TestReaderOfDroppedIndexDoesNotCommit", []Edit{
+		{"internal/conflict/status.go", `= isFenced ||`, `= isFenced && false ||`},
+	}},
+	{"fence-ignores-committed-reader", "table", "TestWriteAfterDropFollowsCommittedReaderOfIndex", []Edit{
+		{"internal/engine/engine.go", `segment.Keys.Start, status.Timestamp)`, `segment.Keys.Start, 0)`},
+	}},
+	{"range-without-limit-is-truncated", "table", "TestRangeWithoutLimitIsCompleteOrTooLarge", []Edit{
+		{"internal/read/limit.go", `getRange(maxCount + 1)`, `getRange(100)`},
+	}},
 }

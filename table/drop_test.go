@@ -1,0 +1,84 @@
+package table_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+func withLongExpiry(c *config.Config) { c.IntentExpiry = time.Hour }
+
+// markIndexShared makes transactions read the first index without locks.
+func markIndexShared(h *head.Head) {
+	if h.Keys.Start == table.GetEntryPrefix(1) {
+		h.Load.SharedScore = 48
+	}
+}
+
+// retireTag writes the key "retired" if the index lists no agent with the tag "gpu".
+func (s schema) retireTag(t *testing.T, db *ledger.DB, afterRead func()) (ledger.Commit, error) {
+	return db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+		records, err := s.byTag.GetRange(tx, table.Query{Prefix: tuple.Tuple{"gpu"}})
+		if afterRead(); len(records) == 0 {
+			tx.PutValue("retired", nil)
+		}
+		return err
+	})
+}
+
+func (s schema) dropIndexAndUseTag(t *testing.T, db *ledger.DB) ledger.Commit {
+	requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+	return requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+		s.agents.PutRecord(tx, agentKey{getOrg(0), 7}, agent{Tags: []string{"gpu"}})
+	}))(t)
+}
+
+// The reader of the index has missed the tagged agent, so it precedes that commit. A
+// later read finds no "retired", so the reader can no longer commit in any serial order.
+func TestReaderOfDroppedIndexDoesNotCommit(t *testing.T) {
+	for name, test := range map[string]struct {
+		headEdits   []func(*head.Head)
+		isValidated bool
+	}{
+		"before its lock":       {nil, false},
+		"with a lock":           {nil, true},
+		"before its validation": {[]func(*head.Head){markIndexShared}, false},
+		"after its validation":  {[]func(*head.Head){markIndexShared}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDeployment(t, 1, func(t *testing.T, d deployment) {
+				s, operator := newSchema("tag"), d.openDatabase()
+				s.insertAgents(t, operator, 1, 1)
+				beforeFlip, afterRead := func() {}, sync.OnceFunc(func() {
+					s.dropIndexAndUseTag(t, operator)
+					requireError(t, getError(operator.GetValue(t.Context(), "retired")), ledger.ErrNotFound)
+				})
+				if test.isValidated {
+					beforeFlip, afterRead = afterRead, beforeFlip
+				}
+				requireError(t, getError(s.retireTag(t, d.openDatabase(withLongExpiry, withBeforeFlip(beforeFlip)), afterRead)), table.ErrIndexNotReady)
+			}, test.headEdits...)
+		})
+	}
+}
+
+// The reader has committed and its lock is unresolved, so the index's clock is below its timestamp.
+func TestWriteAfterDropFollowsCommittedReaderOfIndex(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		s, operator := newSchema("tag"), d.openDatabase()
+		s.insertAgents(t, operator, 1, 1)
+		slowStore := fixedLatency
+		slowStore.MinLatency, slowStore.MaxLatency = 40*roundTrip, 40*roundTrip
+		reader := d.openInstance(slowStore, withLongExpiry, withClockOffset(time.Minute))
+		retirement := requireResult(s.retireTag(t, reader.DB, func() {}))(t)
+		if use := s.dropIndexAndUseTag(t, operator); use.Timestamp <= retirement.Timestamp {
+			t.Fatalf("the tagged agent has timestamp %d, expected above %d of the commit that found none", use.Timestamp, retirement.Timestamp)
+		}
+	})
+}
