@@ -265,8 +265,8 @@ func (c *cluster) startBusyWriters(keys ...string) (stopWriters func() (maxLaten
 		c.editHead(key, func(h *head.Head) {
 			h.Load.Group, h.Load.MeanInterval, h.Load.UpdatedAt = 1, 1, uint64(time.Now().UnixMicro())
 		})
-		writer := c.openInstance()
-		commitIncrement := func() {
+		writers := c.openInstances(2)
+		commitIncrement := func(writer *instance) {
 			startedAt := time.Now()
 			if _, err := writer.RunTransaction(c.t.Context(), incrementValues(key)); err != nil && running.Err() == nil {
 				c.t.Errorf("key=%q: %v", key, err)
@@ -276,8 +276,9 @@ func (c *cluster) startBusyWriters(keys ...string) (stopWriters func() (maxLaten
 			maxLatency = max(maxLatency, time.Since(startedAt))
 		}
 		group.Go(func() {
-			for ; running.Err() == nil; time.Sleep(scenario.RoundTrip * 2 / 3) {
-				group.Go(commitIncrement)
+			for index := 0; running.Err() == nil; index++ {
+				group.Go(func() { commitIncrement(writers[index%len(writers)]) })
+				time.Sleep(scenario.RoundTrip * 2 / 5)
 			}
 		})
 	}
@@ -305,7 +306,7 @@ func TestReadOfBusyHeadsTakesShortLocks(t *testing.T) {
 		// The locks do not last for the time of the closure.
 		reader.readInTurn([]string{"a", "b", "c"}, func(int) { time.Sleep(400 * time.Millisecond) })
 		requireEqual(c.t, "lockedReadCount", reader.getCounter("retries:snapshot"), 2)
-		requireAtMost(c.t, "maxCommitLatency", stopWriters(), 10*scenario.RoundTrip)
+		requireAtMost(c.t, "maxCommitLatency", stopWriters(), reader.getResolver().Settings.IntentExpiry*3/4)
 		requireEqual(c.t, "intentCount", c.countIntents(), 0)
 	}, withCombining)
 }
