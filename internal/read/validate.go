@@ -163,7 +163,8 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 	read.Keys = read.Keys.IntersectRange(view.Keys)
 	intents := s.selectUnseenIntents(view, read)
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
-		changed, key := false, read.Keys.Start
+		var changed bool
+		key := read.Keys.Start
 		if index == len(intents) {
 			changed, err = view.HasChanged(ctx, s.reader.Partitions.Objects, read)
 		} else {
