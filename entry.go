@@ -36,8 +36,6 @@ const (
 // AppendSuffixSize (44) is the count of bytes that Tx.AppendValue adds to its prefix.
 const AppendSuffixSize = head.AppendSuffixSize
 
-const defaultPageSize = 100
-
 // Timestamp orders the versions of a key, and transactions that conflict. It
 // counts microseconds since the Unix epoch. A commit that begins after another was
 // acknowledged has the higher one: in one instance, and across instances whose clocks agree.
@@ -129,9 +127,6 @@ func exportEntries(entries []tree.Entry) []Entry {
 }
 
 func (q Query) getScan() (read.Scan, error) {
-	if q.Limit < 0 {
-		return read.Scan{}, fmt.Errorf("%w: limit %d is negative", ErrInvalidArgument, q.Limit)
-	}
 	// A bound may be one byte longer than a key, in order to lie just above it.
 	if size := max(len(q.Prefix), len(q.Start), len(q.End), len(q.After)); size > MaxKeySize+1 {
 		return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ErrTooLarge, size, MaxKeySize+1)
@@ -143,15 +138,5 @@ func (q Query) getScan() (read.Scan, error) {
 	if q.After != "" {
 		keys = keys.GetRemainder(keyrange.UserNamespace+q.After, q.Reverse)
 	}
-	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, nil
-}
-
-func (q Query) getPageScan() (read.Scan, error) {
-	if q.Limit > MaxPageSize {
-		return read.Scan{}, fmt.Errorf("%w: limit %d is above the page size limit of %d", ErrTooLarge, q.Limit, MaxPageSize)
-	}
-	if q.Limit == 0 {
-		q.Limit = defaultPageSize
-	}
-	return q.getScan()
+	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, read.CheckLimit(q.Limit)
 }

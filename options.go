@@ -95,10 +95,3 @@ func AsOf(timestamp Timestamp) ReadOption {
 		options.AsOf = read.NewSnapshot(min(uint64(timestamp), head.MaxTimestamp))
 	}
 }
-
-func newReadOptions(options []ReadOption) (combined read.Options) {
-	for _, option := range options {
-		option(&combined)
-	}
-	return combined
-}

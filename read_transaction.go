@@ -25,7 +25,7 @@ type Reader interface {
 // the last call counts.
 func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error, options ...ReadOption) error {
 	return db.getEngine().RunOperation(ctx, "read_transaction", func(ctx context.Context) error {
-		return db.getEngine().RunReadTransaction(ctx, newReadOptions(options), func(tx *engine.ReadTx) error { return run((*ReadTx)(tx)) })
+		return db.getEngine().RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error { return run((*ReadTx)(tx)) })
 	})
 }
 
@@ -107,11 +107,11 @@ func (s source) getEntry(key string) (Entry, error) {
 }
 
 func (s source) getRange(query Query) ([]Entry, error) {
-	scan, err := query.getPageScan()
+	scan, err := query.getScan()
 	if err != nil {
 		return nil, err
 	}
-	entries, err := read.GetLimitedRange(query.Limit, MaxPageSize, func(limit int) ([]tree.Entry, error) {
+	entries, err := read.GetLimitedRange(query.Limit, func(limit int) ([]tree.Entry, error) {
 		scan.Limit = limit
 		return s.reads.GetRange(s.ctx, scan)
 	})

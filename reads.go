@@ -2,9 +2,9 @@ package ledger
 
 import (
 	"context"
-	"fmt"
 	"iter"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -21,7 +21,7 @@ func (db *DB) GetEntry(ctx context.Context, key string, options ...ReadOption) (
 		return Entry{}, err
 	}
 	err = db.getEngine().RunOperation(ctx, "get", func(ctx context.Context) error {
-		version, err := db.getEngine().GetReader().GetEntry(ctx, internalKey, newReadOptions(options))
+		version, err := db.getEngine().GetReader().GetEntry(ctx, internalKey, read.BuildOptions(options))
 		if err == nil {
 			entry, err = requireValue(version)
 		}
@@ -50,13 +50,13 @@ func (db *DB) GetRange(ctx context.Context, query Query, options ...ReadOption) 
 // except for Limit. The snapshot is strictly serializable if the query spans at most
 // 64 partitions, and follows timestamp order otherwise.
 func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options ...ReadOption) (Page, error) {
-	scan, err := query.getPageScan()
+	scan, err := query.getScan()
 	if err != nil {
 		return Page{}, err
 	}
 	var page read.Page
 	err = db.getEngine().RunOperation(ctx, "list_page", func(ctx context.Context) (err error) {
-		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, newReadOptions(options))
+		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, read.BuildOptions(options))
 		return err
 	})
 	if err != nil {
@@ -68,37 +68,27 @@ func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options 
 // ScanEntries yields all of query from one snapshot, like that of ListPage, with
 // read-ahead and in bounded memory. An error ends it.
 func (db *DB) ScanEntries(ctx context.Context, query Query, options ...ReadOption) iter.Seq2[Entry, error] {
-	return db.newIterator(ctx, "scan", func(ctx context.Context, yield func(tree.Entry) bool) error {
+	return engine.NewIterator(ctx, db.getEngine(), "scan", func(ctx context.Context, yield func(Entry) bool) error {
 		scan, err := query.getScan()
 		if err != nil {
 			return err
 		}
-		return db.getEngine().GetReader().ScanEntries(ctx, scan, newReadOptions(options), yield)
+		return db.getEngine().GetReader().ScanEntries(ctx, scan, read.BuildOptions(options), exportVersionsTo(yield))
 	})
 }
 
 // ScanHistory yields the committed versions of key, deletions included. An error ends it.
 func (db *DB) ScanHistory(ctx context.Context, key string, query HistoryQuery) iter.Seq2[Entry, error] {
-	return db.newIterator(ctx, "history", func(ctx context.Context, yield func(tree.Entry) bool) error {
+	return engine.NewIterator(ctx, db.getEngine(), "history", func(ctx context.Context, yield func(Entry) bool) error {
 		internalKey, err := importKey(key)
 		if err != nil {
 			return err
 		}
-		if query.Limit < 0 {
-			return fmt.Errorf("%w: limit %d is negative", ErrInvalidArgument, query.Limit)
-		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
-		return db.getEngine().GetReader().ScanHistory(ctx, scan, read.Options{}, yield)
+		return db.getEngine().GetReader().ScanHistory(ctx, scan, read.Options{}, exportVersionsTo(yield))
 	})
 }
 
-func (db *DB) newIterator(ctx context.Context, name string, scan func(context.Context, func(tree.Entry) bool) error) iter.Seq2[Entry, error] {
-	return func(yield func(Entry, error) bool) {
-		err := db.getEngine().RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
-			return scan(ctx, func(entry tree.Entry) bool { return yield(exportVersion(entry), nil) })
-		})
-		if err != nil {
-			yield(Entry{}, err)
-		}
-	}
+func exportVersionsTo(yield func(Entry) bool) func(tree.Entry) bool {
+	return func(entry tree.Entry) bool { return yield(exportVersion(entry)) }
 }

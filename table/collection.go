@@ -153,7 +153,7 @@ func (p pointReads[K, V]) LoadRecord(ctx context.Context, db *ledger.DB, key K, 
 	var entry tree.Entry
 	e := (*engine.Engine)(db)
 	err = e.RunOperation(ctx, "get", func(ctx context.Context) (err error) {
-		entry, err = e.GetReader().GetEntry(ctx, internalKey, newReadOptions(options))
+		entry, err = e.GetReader().GetEntry(ctx, internalKey, read.BuildOptions(options))
 		return err
 	})
 	if err != nil {
@@ -172,12 +172,9 @@ func (p pointReads[K, V]) requireRecord(entry tree.Entry) (Record[K, V], error) 
 // ScanHistory yields the committed versions of the record with key, deletions included. An error ends it.
 func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K, query ledger.HistoryQuery) iter.Seq2[Record[K, V], error] {
 	e := (*engine.Engine)(db)
-	return newIterator(ctx, e, "history", func(ctx context.Context, yield func(Record[K, V]) bool) error {
+	return engine.NewIterator(ctx, e, "history", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		internalKey, err := p.records.encodeKey(key)
 		if err != nil {
-			return err
-		}
-		if err := checkLimit(query.Limit); err != nil {
 			return err
 		}
 		scan := read.HistoryScan{Key: internalKey, Reverse: query.Reverse, After: uint64(query.After), Limit: query.Limit}
@@ -201,27 +198,4 @@ func consumeEntries(scan func(visit func(tree.Entry) bool) error, visit func(tre
 		return visitErr
 	}
 	return err
-}
-
-func newIterator[T any](ctx context.Context, e *engine.Engine, name string, scan func(context.Context, func(T) bool) error) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		isStopped := false
-		err := e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error {
-			return scan(ctx, func(item T) bool {
-				isStopped = !yield(item, nil)
-				return !isStopped
-			})
-		})
-		if err != nil && !isStopped {
-			var zero T
-			yield(zero, err)
-		}
-	}
-}
-
-func newReadOptions(options []ledger.ReadOption) (combined read.Options) {
-	for _, option := range options {
-		option(&combined)
-	}
-	return combined
 }

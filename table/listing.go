@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"iter"
@@ -34,10 +33,7 @@ func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, 
 	if err != nil {
 		return nil, err
 	}
-	if err := query.checkPageLimit(); err != nil {
-		return nil, err
-	}
-	return read.GetLimitedRange(query.Limit, ledger.MaxPageSize, func(limit int) ([]Record[K, V], error) {
+	return read.GetLimitedRange(query.Limit, func(limit int) ([]Record[K, V], error) {
 		query.Limit = limit
 		return l.getPage(run, query)
 	})
@@ -118,7 +114,7 @@ type snapshotRead struct {
 // runSnapshotRead calls run with the read of query, and again if the index has been replaced.
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
 	for {
-		r := snapshotRead{layout: l.records.getQueryLayout(query), options: newReadOptions(options)}
+		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options)}
 		if l.index != nil {
 			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
@@ -153,10 +149,6 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, entrie
 // snapshot, on any instance and at any later time. The query must be the same,
 // except for Limit.
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
-	if err := query.checkPageLimit(); err != nil {
-		return page, err
-	}
-	query.Limit = cmp.Or(query.Limit, defaultPageSize)
 	e := (*engine.Engine)(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
@@ -183,7 +175,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := (*engine.Engine)(db)
-	return newIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
+	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {

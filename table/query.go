@@ -13,11 +13,8 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-const (
-	defaultPageSize = 100
-	// positionMarker starts every Position, so that the position of an empty key is not empty.
-	positionMarker = "p"
-)
+// positionMarker starts every Position, so that the position of an empty key is not empty.
+const positionMarker = "p"
 
 // Position is the encoded last key of a page. It is safe in a URL, and is not secret:
 // it contains the record's key and index value. It can only narrow a Query.
@@ -49,20 +46,6 @@ type Page[K, V any] struct {
 	Cursor string
 }
 
-func checkLimit(limit int) error {
-	if limit < 0 {
-		return fmt.Errorf("%w: limit %d is negative", ledger.ErrInvalidArgument, limit)
-	}
-	return nil
-}
-
-func (q Query) checkPageLimit() error {
-	if q.Limit > ledger.MaxPageSize {
-		return fmt.Errorf("%w: limit %d is above the page size limit of %d", ledger.ErrTooLarge, q.Limit, ledger.MaxPageSize)
-	}
-	return nil
-}
-
 func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
 	if q.getInterval() != nil && l.interval == nil {
 		return read.Scan{}, fmt.Errorf("%w: the query has Since or Until, and the collection is not a log", ledger.ErrInvalidArgument)
@@ -90,7 +73,7 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 		}
 		keys = keys.GetRemainder(l.prefix+string(suffix), q.Reverse)
 	}
-	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, checkLimit(q.Limit)
+	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, read.CheckLimit(q.Limit)
 }
 
 func (l layout) getPosition(key string) Position {

@@ -26,6 +26,9 @@ func compareTimestamps(first, second tree.Entry) int {
 
 // ScanHistory passes the selected versions, deletions included, to yield.
 func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Options, yield func(tree.Entry) bool) error {
+	if err := CheckLimit(scan.Limit); err != nil {
+		return err
+	}
 	s := r.NewSnapshotSession(options.AsOf, options.Fences)
 	s.freshness = r.getFreshness(options)
 	values := &batcher{reader: r, yield: yield}

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -17,8 +18,13 @@ type Page struct {
 	Cursor  string
 }
 
-// ListPage returns scan.Limit entries, from a new snapshot or from that of cursor.
+// ListPage returns scan.Limit entries, or defaultPageSize if that is 0,
+// from a new snapshot or from that of cursor.
 func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options Options) (Page, error) {
+	if err := checkPageLimit(scan.Limit); err != nil {
+		return Page{}, err
+	}
+	scan.Limit = cmp.Or(scan.Limit, defaultPageSize)
 	digest, pageSize := r.getScanDigest(scan), scan.Limit
 	scan.Limit++ // One more entry tells whether there is another page.
 	if cursor != "" {

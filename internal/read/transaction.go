@@ -26,6 +26,14 @@ type Options struct {
 	GetPage func(ctx context.Context, s *Session, scan Scan) ([]tree.Entry, error)
 }
 
+// BuildOptions applies options to the zero value.
+func BuildOptions[Option ~func(*Options)](options []Option) (combined Options) {
+	for _, option := range options {
+		option(&combined)
+	}
+	return combined
+}
+
 func (o Options) getPage(ctx context.Context, s *Session, scan Scan) ([]tree.Entry, error) {
 	if o.GetPage != nil {
 		return o.GetPage(ctx, s, scan)

@@ -54,6 +54,6 @@ var readMutations = []Mutation{
 		{"internal/engine/engine.go", `segment.Keys.Start, status.Timestamp)`, `segment.Keys.Start, 0)`},
 	}},
 	{"range-without-limit-is-truncated", "table", "TestRangeWithoutLimitIsCompleteOrTooLarge", []Edit{
-		{"internal/read/limit.go", `getRange(maxCount + 1)`, `getRange(100)`},
+		{"internal/read/limit.go", `getRange(MaxPageSize + 1)`, `getRange(100)`},
 	}},
 }
