@@ -11,9 +11,11 @@ import (
 
 // DB is one instance's handle on a database. It is safe for concurrent use. A
 // process opens one and shares it, so that its requests share caches and PUTs.
-type DB engine.Engine
+type DB struct{ engineHandle }
 
-func (db *DB) getEngine() *engine.Engine { return (*engine.Engine)(db) }
+type engineHandle = engine.Handle[engine.Engine]
+
+func (db *DB) getEngine() *engine.Engine { return engine.UnwrapHandle(db) }
 
 // OpenDatabase opens the database in store, and creates it if there is none. It
 // returns ErrUnsafeStore if the store ignores conditional writes.
@@ -26,7 +28,7 @@ func OpenDatabase(ctx context.Context, store objectstore.Store, options ...Optio
 	if err != nil {
 		return nil, fmt.Errorf("open database: %w", err)
 	}
-	return (*DB)(opened), nil
+	return &DB{engine.NewHandle(opened)}, nil
 }
 
 // Close refuses new calls, waits until ctx ends for running calls and background

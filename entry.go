@@ -6,11 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // Limits. Exceeding one gives ErrTooLarge and changes nothing.
@@ -18,23 +16,23 @@ const (
 	// MaxKeySize is the most bytes in a key.
 	MaxKeySize = 1024
 	// MaxValueSize (1 MiB) is the most bytes in a value.
-	MaxValueSize = txn.MaxValueSize
+	MaxValueSize = 1 << 20
 	// MaxMergeSize (4 KiB) is the most bytes in the value, operand and result of a merge.
-	MaxMergeSize = head.MaxMergeSize
-	// MaxTransactionKeys (4,096) is the most keys that one transaction writes.
-	MaxTransactionKeys = txn.MaxKeyCount
+	MaxMergeSize = 4 << 10
+	// MaxTransactionKeys is the most keys that one transaction writes.
+	MaxTransactionKeys = 4096
 	// MaxTransactionSize (16 MiB) is the most bytes of keys and values that one transaction writes.
-	MaxTransactionSize = txn.MaxSize
-	// MaxTransactionReads (32,768) is the most keys and ranges that a transaction with writes reads.
-	MaxTransactionReads = txn.MaxReadCount
+	MaxTransactionSize = 16 << 20
+	// MaxTransactionReads is the most keys and ranges that a transaction with writes reads.
+	MaxTransactionReads = 32768
 	// MaxTransactionReadSize (10 MiB) is the most bytes in the bounds of those reads. A key counts twice.
-	MaxTransactionReadSize = txn.MaxReadSize
+	MaxTransactionReadSize = 10 << 20
 	// MaxPageSize is the highest Query.Limit of a page.
 	MaxPageSize = 10000
 )
 
-// AppendSuffixSize (44) is the count of bytes that Tx.AppendValue adds to its prefix.
-const AppendSuffixSize = head.AppendSuffixSize
+// AppendSuffixSize is the count of bytes that Tx.AppendValue adds to its prefix.
+const AppendSuffixSize = 44
 
 // Timestamp orders the versions of a key, and transactions that conflict. It
 // counts microseconds since the Unix epoch. A commit that begins after another was

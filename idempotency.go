@@ -13,7 +13,9 @@ import (
 const requestDigestSize = 16
 
 // TransactionOption configures one call of DB.RunTransaction.
-type TransactionOption func(*engine.TransactionOptions)
+type TransactionOption func(*transactionOptions)
+
+type transactionOptions = engine.TransactionOptions
 
 // WithIdempotencyKey makes at most one call with key commit, across all
 // instances. Later calls return its Commit, with IsReplay set.

@@ -13,7 +13,9 @@ import (
 )
 
 // Option configures one instance. Instances with different options can share a database.
-type Option func(*config.Config)
+type Option func(*instanceOptions)
+
+type instanceOptions = config.Config
 
 // StatusPlacement selects the object whose conditional PUT commits a transaction.
 type StatusPlacement int
@@ -79,7 +81,9 @@ func WithTracerProvider(provider trace.TracerProvider) Option {
 
 // ReadOption selects the state that a read sees. Without one, it sees every
 // commit that was acknowledged before it began.
-type ReadOption func(*read.Options)
+type ReadOption func(*readOptions)
+
+type readOptions = read.Options
 
 // WithMaxStaleness lets a read miss commits that were acknowledged less than
 // staleness ago, so that it can be answered from the cache. It is still consistent.

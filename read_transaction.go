@@ -25,7 +25,7 @@ type Reader interface {
 // the last call counts.
 func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error, options ...ReadOption) error {
 	return db.getEngine().RunOperation(ctx, "read_transaction", func(ctx context.Context) error {
-		return db.getEngine().RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error { return run((*ReadTx)(tx)) })
+		return db.getEngine().RunReadTransaction(ctx, read.BuildOptions(options), func(tx *engine.ReadTx) error { return run(&ReadTx{engine.NewHandle(tx)}) })
 	})
 }
 
@@ -34,7 +34,7 @@ func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error
 // GET per partition and poll interval.
 func (db *DB) WaitUntil(ctx context.Context, run func(tx *ReadTx) (bool, error)) error {
 	return db.getEngine().RunUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run((*ReadTx)(tx)) })
+		return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run(&ReadTx{engine.NewHandle(tx)}) })
 	})
 }
 
@@ -52,10 +52,12 @@ func (db *DB) WaitForChange(ctx context.Context, query Query) error {
 
 // ReadTx is a read-only transaction. It is not safe for concurrent use, and panics
 // if it is read after its closure.
-type ReadTx engine.ReadTx
+type ReadTx struct{ readTxHandle }
+
+type readTxHandle = engine.Handle[engine.ReadTx]
 
 func (tx *ReadTx) getSource() source {
-	return source{(*engine.ReadTx)(tx).GetContext(), (*engine.ReadTx)(tx).GetSession()}
+	return source{engine.UnwrapHandle(tx).GetContext(), engine.UnwrapHandle(tx).GetSession()}
 }
 
 // GetValue returns the value of key, or ErrNotFound.
@@ -71,7 +73,9 @@ func (tx *ReadTx) GetEntries(keys ...string) ([]Entry, error) { return tx.getSou
 func (tx *ReadTx) GetRange(query Query) ([]Entry, error) { return tx.getSource().getRange(query) }
 
 // IsTimestampSnapshot reports whether the transaction reads at a timestamp, as it does only with AsOf.
-func (tx *ReadTx) IsTimestampSnapshot() bool { return (*engine.ReadTx)(tx).GetSession().IsSnapshot() }
+func (tx *ReadTx) IsTimestampSnapshot() bool {
+	return engine.UnwrapHandle(tx).GetSession().IsSnapshot()
+}
 
 // source implements Reader's methods for both transaction types.
 type source struct {

@@ -50,7 +50,7 @@ func (db *DB) RunTransaction(ctx context.Context, run func(tx *Tx) error, option
 	}
 	var commit txn.Commit
 	err = db.getEngine().RunOperation(ctx, "transaction", func(ctx context.Context) (err error) {
-		commit, err = db.getEngine().RunIdempotentTransaction(ctx, key, func(tx *engine.Tx) error { return run((*Tx)(tx)) })
+		commit, err = db.getEngine().RunIdempotentTransaction(ctx, key, func(tx *engine.Tx) error { return run(&Tx{engine.NewHandle(tx)}) })
 		return err
 	})
 	if err != nil {
@@ -74,12 +74,14 @@ func (db *DB) ResolveToken(ctx context.Context, token string) (commit Commit, co
 // Tx is a read-write transaction. It is not safe for concurrent use, and panics if
 // it is used after its closure. Reads see its own writes, except appends. Writes are
 // buffered: an invalid argument or a failed condition fails the commit.
-type Tx engine.Tx
+type Tx struct{ txHandle }
 
-func (tx *Tx) getTransaction() *txn.Transaction { return (*engine.Tx)(tx).GetTransaction() }
+type txHandle = engine.Handle[engine.Tx]
+
+func (tx *Tx) getTransaction() *txn.Transaction { return engine.UnwrapHandle(tx).GetTransaction() }
 
 func (tx *Tx) getSource() source {
-	return source{(*engine.Tx)(tx).GetContext(), tx.getTransaction()}
+	return source{engine.UnwrapHandle(tx).GetContext(), tx.getTransaction()}
 }
 
 // GetValue returns the value of key, or ErrNotFound. Concurrent closures of one DB
@@ -89,7 +91,7 @@ func (tx *Tx) GetValue(key string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry, err := tx.getTransaction().GetUnversionedEntry((*engine.Tx)(tx).GetContext(), internalKey)
+	entry, err := tx.getTransaction().GetUnversionedEntry(engine.UnwrapHandle(tx).GetContext(), internalKey)
 	if err != nil {
 		return nil, err
 	}

@@ -54,13 +54,13 @@ type ExportReport struct {
 //
 // After an error the output lacks its last line, and ImportRecords refuses it.
 func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions) (report ExportReport, err error) {
-	job := &exportJob{reader: (*engine.Engine)(db).GetReader(), timestamp: uint64(options.AsOf), hasHistory: options.History}
+	job := &exportJob{reader: engine.UnwrapHandle(db).GetReader(), timestamp: uint64(options.AsOf), hasHistory: options.History}
 	keys := allExportedKeys
 	if options.Prefix != "" {
 		keys = keyrange.ForPrefix(keyrange.UserNamespace + options.Prefix)
 	}
 	encoder, progress := jsonl.NewEncoder(output), newProgressCounter(options.OnProgress, "records exported", 0)
-	err = (*engine.Engine)(db).RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
+	err = engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "export", func(ctx context.Context) error {
 		if options.AsOf == 0 {
 			snapshot, err := job.reader.OpenSnapshot(ctx, keys, job.reader.Partitions.RequireFresh())
 			if err != nil {

@@ -50,12 +50,12 @@ type GCReport struct {
 // It is safe beside writers and open cursors, and drops no committed version. It
 // keeps corrupt objects, and reports them in an ErrCorrupt after it has finished.
 func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCReport, error) {
-	manager := (*engine.Engine)(db).GetResolver().Partitions
+	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	c := &collection{
 		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), isFull: options.Full,
 		progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
 	}
-	err := (*engine.Engine)(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
+	err := engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
 		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
 		if err != nil {
 			return err

@@ -49,7 +49,7 @@ type batch struct {
 
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCount int64, err error) {
-	c := &committer{engine: (*engine.Engine)(db), progressKey: progressKeyPrefix + string(j.digest[:])}
+	c := &committer{engine: engine.UnwrapHandle(db), progressKey: progressKeyPrefix + string(j.digest[:])}
 	err = c.engine.RunOperation(ctx, "import", func(ctx context.Context) error {
 		entry, err := c.engine.GetReader().GetEntry(ctx, c.progressKey, read.Options{})
 		if err == nil {

@@ -98,10 +98,10 @@ type IntentInfo struct {
 // InspectDatabase reads every head once and changes nothing, so it does not resolve the
 // intents that it reports. The heads are not read at one instant.
 func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection, err error) {
-	manager := (*engine.Engine)(db).GetResolver().Partitions
+	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	reader := headReader{manager.Store, manager.Directory.Names}
 	var mutex sync.Mutex
-	err = (*engine.Engine)(db).RunUnboundedOperation(ctx, "inspect", func(ctx context.Context) error {
+	err = engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "inspect", func(ctx context.Context) error {
 		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
 		if err != nil {
 			return err

@@ -20,7 +20,7 @@ import (
 
 func loadView(t *testing.T, db *ledger.DB, key string) (*partition.Manager, *partition.View) {
 	t.Helper()
-	manager := (*engine.Engine)(db).GetResolver().Partitions
+	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	view, err := manager.LoadHead(t.Context(), keyrange.UserNamespace+key, manager.RequireFresh())
 	mustSucceed(t, err)
 	return manager, view
@@ -96,7 +96,7 @@ func TestVersionScanResumesAfterReclaimedNode(t *testing.T) {
 		db := openDatabase(t, store, useSmallThresholds)
 		_, view := loadView(t, db, "")
 		count := 0
-		_, err := (*engine.Engine)(db).GetReader().ScanVersions(t.Context(), view.Keys, view.Clock, func(entry tree.Entry) bool {
+		_, err := engine.UnwrapHandle(db).GetReader().ScanVersions(t.Context(), view.Keys, view.Clock, func(entry tree.Entry) bool {
 			if count == 0 {
 				writeRecords(t, openDatabase(t, store, useSmallThresholds), "key/7900/", 100)
 				time.Sleep(time.Minute)

@@ -32,7 +32,7 @@ type BuildOptions struct {
 // any error, or a crash, call it again on any instance to resume, or call
 // Table.DropIndex. Concurrent calls are safe.
 func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options BuildOptions) error {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "build_index", func(ctx context.Context) error { return buildIndex(ctx, e, x.index, options) })
 }
 
@@ -104,7 +104,7 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 // Its cost does not depend on the count of entries. They stay in the store, as all
 // committed versions do, and are never read again.
 func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "drop_index", func(ctx context.Context) error { return dropIndex(ctx, e, t.declaration, name) })
 }
 
@@ -179,7 +179,7 @@ func (t *storedTable) describeIndexes() (indexes []IndexInfo) {
 
 // ListIndexes returns the indexes that the database has for the table, declared or not.
 func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes []IndexInfo, err error) {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_indexes", func(ctx context.Context) error {
 		c, err := loadTableCatalog(ctx, e, t.declaration)
 		if err != nil {

@@ -151,7 +151,7 @@ func (p pointReads[K, V]) LoadRecord(ctx context.Context, db *ledger.DB, key K, 
 		return Record[K, V]{}, err
 	}
 	var entry tree.Entry
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "get", func(ctx context.Context) (err error) {
 		entry, err = e.GetReader().GetEntry(ctx, internalKey, read.BuildOptions(options))
 		return err
@@ -171,7 +171,7 @@ func (p pointReads[K, V]) requireRecord(entry tree.Entry) (Record[K, V], error) 
 
 // ScanHistory yields the committed versions of the record with key, deletions included. An error ends it.
 func (p pointReads[K, V]) ScanHistory(ctx context.Context, db *ledger.DB, key K, query ledger.HistoryQuery) iter.Seq2[Record[K, V], error] {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "history", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		internalKey, err := p.records.encodeKey(key)
 		if err != nil {

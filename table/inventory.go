@@ -84,7 +84,7 @@ func ListCollections(ctx context.Context, db *ledger.DB, options InventoryOption
 // HasCollections reports, with one seek, whether the database has a table, log or counter.
 func HasCollections(ctx context.Context, db *ledger.DB) (bool, error) {
 	return runRead(ctx, db, nil, func(tx *ledger.ReadTx) (bool, error) {
-		run := (*engine.ReadTx)(tx).GetRun()
+		run := engine.UnwrapHandle(tx).GetRun()
 		first, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(keyrange.TableNamespace), Limit: 1})
 		return len(first) > 0, err
 	})
@@ -103,7 +103,7 @@ type collectionID struct {
 }
 
 func newCollectionSearch(db *ledger.DB) *collectionSearch {
-	return &collectionSearch{engine: (*engine.Engine)(db), found: map[collectionID]CollectionInfo{}}
+	return &collectionSearch{engine: engine.UnwrapHandle(db), found: map[collectionID]CollectionInfo{}}
 }
 
 func (s *collectionSearch) addTables(ctx context.Context) error {

@@ -149,7 +149,7 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, entrie
 // snapshot, on any instance and at any later time. The query must be the same,
 // except for Limit.
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
@@ -174,7 +174,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
-	e := (*engine.Engine)(db)
+	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
 			hasYielded := false

@@ -27,7 +27,7 @@ func NewLogWithCodec[K, V any](name string, codec Codec[V], options ...Option) *
 // AppendRecord adds an event to the end of stream. Appends do not conflict with
 // each other, and the transaction's own reads do not see them.
 func (l *Log[K, V]) AppendRecord(tx *ledger.Tx, stream K, event V) {
-	transaction := (*engine.Tx)(tx).GetTransaction()
+	transaction := engine.UnwrapHandle(tx).GetTransaction()
 	write, err := l.records.encodeWrite(head.OperationAppend, stream, event)
 	if err != nil {
 		transaction.RecordError(err)

@@ -15,7 +15,7 @@ import (
 
 func writeInternalKey(t *testing.T, db *ledger.DB, write head.Write) {
 	t.Helper()
-	requireResult(commitWrites(t, db, func(tx *ledger.Tx) { (*engine.Tx)(tx).GetTransaction().AddWrite(write) }))(t)
+	requireResult(commitWrites(t, db, func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(write) }))(t)
 }
 
 func (s schema) deleteAgent(t *testing.T, db *ledger.DB, key agentKey) error {

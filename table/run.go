@@ -47,9 +47,9 @@ type counterKey struct {
 func getEngineRun(reader ledger.Reader) (*engine.Run, error) {
 	switch tx := reader.(type) {
 	case *ledger.Tx:
-		return (*engine.Tx)(tx).GetRun(), nil
+		return engine.UnwrapHandle(tx).GetRun(), nil
 	case *ledger.ReadTx:
-		return (*engine.ReadTx)(tx).GetRun(), nil
+		return engine.UnwrapHandle(tx).GetRun(), nil
 	}
 	return nil, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx or *ledger.ReadTx", ledger.ErrInvalidArgument, reader)
 }
@@ -61,7 +61,7 @@ func getRunState(run *engine.Run) *runState {
 	return run.Extension.(*runState)
 }
 
-func getWriteState(tx *ledger.Tx) *runState { return getRunState((*engine.Tx)(tx).GetRun()) }
+func getWriteState(tx *ledger.Tx) *runState { return getRunState(engine.UnwrapHandle(tx).GetRun()) }
 
 func (s *runState) recordFailure(err error) error {
 	if s.failure == nil {

@@ -116,7 +116,7 @@ func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
 // OpenSnapshot returns a timestamp for ledger.AsOf that includes every acknowledged
 // commit to a table, log or counter, so that several scans can read one snapshot.
 func OpenSnapshot(ctx context.Context, db *ledger.DB) (ledger.Timestamp, error) {
-	snapshot, err := openSnapshot(ctx, (*engine.Engine)(db), keyrange.ForPrefix(keyrange.TableNamespace))
+	snapshot, err := openSnapshot(ctx, engine.UnwrapHandle(db), keyrange.ForPrefix(keyrange.TableNamespace))
 	if err != nil {
 		return 0, err
 	}

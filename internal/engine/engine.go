@@ -1,6 +1,6 @@
 // Package engine assembles one instance. It works on internal keys, which start
-// with a namespace byte. Packages ledger, table and admin are views of it:
-// *ledger.DB converts to *Engine, *ledger.Tx to *Tx and *ledger.ReadTx to *ReadTx.
+// with a namespace byte. Packages ledger, table and admin are views of it, through
+// UnwrapHandle.
 package engine
 
 import (

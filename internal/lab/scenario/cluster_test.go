@@ -136,7 +136,7 @@ func (c *cluster) tryOpenInstance(options ...ledger.Option) (*instance, error) {
 	return i, nil
 }
 
-func (i *instance) getResolver() *conflict.Resolver { return (*engine.Engine)(i.DB).GetResolver() }
+func (i *instance) getResolver() *conflict.Resolver { return engine.UnwrapHandle(i.DB).GetResolver() }
 
 func (i *instance) getCounter(name string) uint64 {
 	i.t.Helper()

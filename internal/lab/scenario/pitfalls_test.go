@@ -163,7 +163,7 @@ func (i *instance) lookUpIndex() string {
 			Key: makeInternalKey(string(entry.Value)), Timestamp: uint64(entry.Timestamp), Transaction: tree.TransactionID(entry.TransactionID),
 		})
 	}
-	records, err := (*engine.Engine)(i.DB).GetReader().GetVersions(i.t.Context(), references)
+	records, err := engine.UnwrapHandle(i.DB).GetReader().GetVersions(i.t.Context(), references)
 	requireNoError(i.t, err)
 	var pairs []string
 	for index, record := range records {

@@ -13,7 +13,7 @@ import (
 // that key, or at a key in its head. The library's own policy would seldom cut
 // through a running transaction. Only this request and the merge are outside the public API.
 func (e *execution) splitPartition(ctx context.Context) error {
-	instance := (*engine.Engine)(e.db)
+	instance := engine.UnwrapHandle(e.db)
 	return instance.RunOperation(ctx, "split", func(ctx context.Context) error {
 		manager, separator := instance.GetResolver().Partitions, e.request.SplitKey
 		view, err := manager.LoadHead(ctx, separator, manager.RequireFresh())
@@ -46,7 +46,7 @@ func (e *execution) splitPartition(ctx context.Context) error {
 // whatever the two hold. The library's own policy merges only idle, empty ones.
 func (e *execution) mergePartition(ctx context.Context) error {
 	const maxTryCount = 4 // An intent or a commit makes the head refuse.
-	instance := (*engine.Engine)(e.db)
+	instance := engine.UnwrapHandle(e.db)
 	return instance.RunOperation(ctx, "merge", func(ctx context.Context) error {
 		manager := instance.GetResolver().Partitions
 		for range maxTryCount {
