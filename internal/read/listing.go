@@ -177,8 +177,8 @@ func (r Reader) visitVersionsBetween(ctx context.Context, segment partition.Segm
 	if view.MaxCommitTimestamp <= lower {
 		return nil
 	}
-	include := func(summary tree.Summary) bool { return summary.MaxTimestamp > lower && summary.MinTimestamp <= upper }
-	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, include)
+	window := tree.Window{MinTimestamp: lower + 1, EndTimestamp: upper + 1}
+	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, window)
 	defer sources.closeScanners()
 	for _, source := range sources.streams {
 		for {

@@ -56,7 +56,7 @@ type merger struct {
 func newMerger(ctx context.Context, source tree.Source, view *partition.View, options tree.ScanOptions, snapshot *Snapshot) *merger {
 	m := &merger{reverse: options.Reverse, snapshot: snapshot}
 	if snapshot != nil {
-		options.Include = func(summary tree.Summary) bool { return summary.MinTimestamp <= snapshot.MaxTimestamp }
+		options.Window.EndTimestamp = snapshot.MaxTimestamp + 1
 	}
 	m.streams = []*stream{
 		{entries: tree.SelectEntries(view.Live, options.Keys)},
@@ -65,9 +65,7 @@ func newMerger(ctx context.Context, source tree.Source, view *partition.View, op
 	if snapshot != nil && snapshot.StableTimestamp < view.MaxCommitTimestamp {
 		// Only a version that was replaced after the snapshot can be visible in the history.
 		options.Keys = head.GetHistoryRange(options.Keys)
-		options.Include = func(summary tree.Summary) bool {
-			return summary.MinTimestamp <= snapshot.MaxTimestamp && summary.MaxTimestamp > snapshot.StableTimestamp
-		}
+		options.Window.MinTimestamp = snapshot.StableTimestamp + 1
 		m.streams = append(m.streams,
 			&stream{entries: tree.SelectEntries(view.History, options.Keys), isHistory: true},
 			&stream{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, options), isHistory: true})
@@ -76,13 +74,13 @@ func newMerger(ctx context.Context, source tree.Source, view *partition.View, op
 }
 
 // newVersionMerger returns the streams of all stored versions in segment. The caller must call closeScanners.
-func newVersionMerger(ctx context.Context, source tree.Source, segment partition.Segment, historyKeys keyrange.Range, include func(tree.Summary) bool) *merger {
+func newVersionMerger(ctx context.Context, source tree.Source, segment partition.Segment, historyKeys keyrange.Range, window tree.Window) *merger {
 	view := segment.View
 	return &merger{streams: []*stream{
 		{entries: tree.SelectEntries(view.Live, segment.Keys)},
-		{scanner: tree.NewScanner(ctx, source, view.LiveRoot, tree.ScanOptions{Keys: segment.Keys, Include: include})},
+		{scanner: tree.NewScanner(ctx, source, view.LiveRoot, tree.ScanOptions{Keys: segment.Keys, Window: window})},
 		{entries: tree.SelectEntries(view.History, historyKeys), isHistory: true},
-		{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Include: include}), isHistory: true},
+		{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Window: window}), isHistory: true},
 	}}
 }
 

@@ -39,8 +39,8 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
-	include := func(summary tree.Summary) bool { return summary.MinTimestamp <= s.snapshot.Timestamp }
-	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, include)
+	window := tree.Window{EndTimestamp: s.snapshot.Timestamp + 1}
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, window)
 	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {

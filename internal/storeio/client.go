@@ -3,6 +3,7 @@
 package storeio
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync/atomic"
@@ -34,6 +35,9 @@ type Client struct {
 	// getLocalTime is the wall clock without its correction.
 	getLocalTime func() time.Time
 	lastFailure  atomic.Pointer[transientFailure]
+	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
+	unansweredSince atomic.Int64
+	exchangeCount   atomic.Int64
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
 	probes       singleflight.Group
@@ -63,6 +67,19 @@ func (c *Client) GetUptime() time.Duration { return time.Since(c.startedAt) }
 // Close drains background tasks until ctx ends, and stops every goroutine.
 func (c *Client) Close(ctx context.Context) error {
 	return c.Tasks.Close(ctx)
+}
+
+// GetRoundTrip returns the median duration of recent GETs.
+func (c *Client) GetRoundTrip() time.Duration {
+	return min(cmp.Or(time.Duration(c.getLatency.median.Load()), initialQuantile/2), maxQuantile)
+}
+
+// GetSilence returns for how long the store has left all requests unanswered.
+func (c *Client) GetSilence() time.Duration {
+	if since := time.Duration(c.unansweredSince.Load()); since != 0 && c.exchangeCount.Load() > 0 {
+		return c.GetUptime() - since
+	}
+	return 0
 }
 
 // ScaleDelay stretches a delay that was chosen for 80 ms requests to a slower store.

@@ -63,6 +63,7 @@ type exchange struct {
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration, repeats *repeatBudget) *exchange {
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	c.exchangeCount.Add(1)
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
 		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff, overloadDelay: overloadDelayCount * hedgeDelay,
@@ -72,6 +73,7 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 
 // finishExchange gives outstanding requests one more hedge delay, and drainTimeout, to complete.
 func (x *exchange) finishExchange() {
+	x.client.exchangeCount.Add(-1)
 	x.timer.Stop()
 	if x.outstandingCount == 0 {
 		x.cancel()
@@ -99,6 +101,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		x.overloadAt = x.sentAt.Add(x.overloadDelay)
 	}
 	x.client.Telemetry.CountEvent(counter)
+	x.client.unansweredSince.CompareAndSwap(0, int64(x.client.GetUptime()))
 	x.client.Tasks.StartGoroutine(func(context.Context) {
 		ctx, cancel := context.WithTimeout(x.requestContext, requestTimeout)
 		defer cancel()
@@ -108,6 +111,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		if isDefinite(result.err) {
 			tracker.addSample(time.Since(sentAt))
 			x.client.hedges.addReply()
+			x.client.unansweredSince.Store(0)
 			x.client.congestion.recordReply(x.name)
 		} else if errors.Is(result.err, objectstore.ErrThrottled) {
 			x.client.congestion.recordOverload(x.name, sentAt)

@@ -85,6 +85,10 @@ type Config struct {
 	MaxHeadSize int
 	// LeafSize, NodeBufferSize, MaxFanout and MaxRootFanout shape the trees.
 	LeafSize, NodeBufferSize, MaxFanout, MaxRootFanout int
+	// MinPooledTreeSize is the size from which a tree's lower nodes are cached by other peers than its owner.
+	MinPooledTreeSize uint64
+	// MaxResolveDelay is how long an owner waits for a PUT that can carry a Resolve.
+	MaxResolveDelay time.Duration
 	// DirectoryPageSize is the count of partitions at which a directory page splits.
 	DirectoryPageSize int
 
@@ -152,6 +156,8 @@ func NewConfig() *Config {
 		NodeBufferSize:     64 << 10,
 		MaxFanout:          256,
 		MaxRootFanout:      32,
+		MinPooledTreeSize:  32 << 20,
+		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
 
 		SplitRate:         0.25,

@@ -66,6 +66,12 @@ const (
 	CombineEarly
 	CombineOutdated
 	CombineStarved
+	OwnerRead
+	OwnerSubtreeRead
+	OwnerRequest
+	OwnerRelayed
+	OwnerBypassed
+	OwnerExcerptExpired
 	BackgroundFailed
 	counterCount
 )
@@ -90,6 +96,8 @@ var counterNames = [counterCount]string{
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
+	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
+	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired",
 	BackgroundFailed: "background:failed",
 }
 
@@ -104,6 +112,7 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"attempts":       {"{attempt}", "Commit attempts that left the optimistic path."},
 	"maintenance":    {"{event}", "Flushes, splits, merges and reclaimed objects."},
 	"combining":      {"{event}", "Outbox requests and changes of the combiner role."},
+	"owner":          {"{event}", "Work done for peers, and reads that no owner answered."},
 	"background":     {"{task}", "Background tasks that failed."},
 }
 

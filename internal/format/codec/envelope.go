@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
-	"unsafe"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
@@ -74,6 +73,7 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", failure.ErrCorrupt, err)
 	}
-	// payload has no other reference, so it is immutable from here on.
-	return &Decoder{rest: unsafe.String(unsafe.SliceData(payload), len(payload)), version: body[2]}, nil
+	d := TakeBytes(payload)
+	d.version = body[2]
+	return d, nil
 }

@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"fmt"
+	"unsafe"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -65,6 +66,11 @@ type Decoder struct {
 
 // NewDecoder returns a Decoder for payload.
 func NewDecoder(payload string) *Decoder { return &Decoder{rest: payload, version: FormatVersion} }
+
+// TakeBytes returns a Decoder for payload, which nobody may modify afterwards.
+func TakeBytes(payload []byte) *Decoder {
+	return NewDecoder(unsafe.String(unsafe.SliceData(payload), len(payload)))
+}
 
 // GetVersion returns the format version of the payload.
 func (d *Decoder) GetVersion() int { return int(d.version) }

@@ -19,6 +19,12 @@ func (h *Head) getNumbers() [22]*uint64 {
 // EncodeHead returns the stored form of h.
 func EncodeHead(h *Head) []byte {
 	e := &codec.Encoder{Bytes: make([]byte, 0, h.GetWriteSize()+64*len(h.Statuses)+4096)}
+	PutHead(e, h)
+	return codec.SealEnvelope(codec.KindHead, e.Bytes)
+}
+
+// PutHead appends h.
+func PutHead(e *codec.Encoder, h *Head) {
 	e.PutRange(h.Keys)
 	e.PutString(h.OriginalEnd)
 	e.PutString(h.Parent)
@@ -57,7 +63,6 @@ func EncodeHead(h *Head) []byte {
 	tree.PutEntries(e, h.Live)
 	tree.PutEntries(e, h.History)
 	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
-	return codec.SealEnvelope(codec.KindHead, e.Bytes)
 }
 
 // DecodeHead reads what EncodeHead wrote for the head that starts at start. It
@@ -68,7 +73,17 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 		return nil, 0, err
 	}
 	payloadSize := d.GetRemainingSize()
-	h = &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
+	h = GetHead(d, start)
+	if err := d.FinishDecoding(); err != nil {
+		return nil, 0, err
+	}
+	const recordSize, fixedSize = 96, 2048
+	return h, payloadSize + recordSize*(len(h.Live)+len(h.History)+len(h.Statuses)+len(h.Results)) + fixedSize, nil
+}
+
+// GetHead reads what PutHead wrote for the head that starts at start.
+func GetHead(d *codec.Decoder, start string) *Head {
+	h := &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
 	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
 	for _, number := range h.getNumbers() {
 		*number = d.GetUint()
@@ -101,11 +116,7 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 	if h.Phase > PhaseForwarding || !h.IsActive() && h.Absorber >= start {
 		d.RecordError("invalid merge phase")
 	}
-	if err := d.FinishDecoding(); err != nil {
-		return nil, 0, err
-	}
-	const recordSize, fixedSize = 96, 2048
-	return h, payloadSize + recordSize*(len(h.Live)+len(h.History)+len(h.Statuses)+len(h.Results)) + fixedSize, nil
+	return h
 }
 
 // DecodeAnyHead is DecodeHead for a head whose start key is not known.

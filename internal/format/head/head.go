@@ -72,6 +72,9 @@ type Head struct {
 	SweptRevision uint64
 
 	Load Load
+
+	// Excerpt is nil in a complete revision. It is never stored.
+	Excerpt *Excerpt
 }
 
 // Link names a head that was split off. Links are sorted by Start.

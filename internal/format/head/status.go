@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -105,6 +106,9 @@ func (h *Head) setStatus(status Status) {
 
 // GetStatus returns the status of attempt at this revision. h must own attempt.PrimaryKey.
 func (h *Head) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
+	if !h.hasStatusOf(attempt) {
+		return Status{}, failure.ErrNotInExcerpt
+	}
 	if status := h.findStatus(attempt); status != nil {
 		return *status, nil
 	}
@@ -115,7 +119,7 @@ func (h *Head) GetStatus(ctx context.Context, source tree.Source, attempt Attemp
 	record, found := findBufferedEntry(h.History, key)
 	if !found && attempt.BaseRevision < h.FlushedStatusBound {
 		var err error
-		if record, found, err = tree.FindEntry(ctx, source, h.HistoryRoot, key, nil); err != nil {
+		if record, found, err = tree.FindEntry(ctx, source, h.HistoryRoot, key); err != nil {
 			return Status{}, err
 		}
 	}

@@ -53,7 +53,7 @@ func (h *Head) FindVersion(ctx context.Context, source tree.Source, key string) 
 	if entry, found := h.FindBufferedVersion(key); found {
 		return entry, true, nil
 	}
-	return tree.FindEntry(ctx, source, h.LiveRoot, key, nil)
+	return tree.FindEntry(ctx, source, h.LiveRoot, key)
 }
 
 // HasChanged reports whether h has a version in read.Keys that the read did not

@@ -20,7 +20,7 @@ func TestFilterSavesGetsOfAbsentKeys(t *testing.T) {
 	for name, root := range map[string]Root{"built": built, "edited": edited} {
 		source.getCount = 0
 		for index := range entryCount {
-			if _, found, err := FindEntry(t.Context(), source, root, fmt.Sprintf("slug/%08d", 2*index+1), nil); found || err != nil {
+			if _, found, err := FindEntry(t.Context(), source, root, fmt.Sprintf("slug/%08d", 2*index+1)); found || err != nil {
 				t.Fatalf("%s: absent key %d: found=%t err=%v", name, index, found, err)
 			}
 		}

@@ -6,19 +6,32 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-// FindEntry returns the newest entry of key, which may be a tombstone. It skips
-// subtrees for which include, if not nil, returns false. It starts no goroutine.
-func FindEntry(ctx context.Context, source Source, root Root, key string, include func(Summary) bool) (Entry, bool, error) {
-	pointer := findPointer(root, key)
-	for pointer != nil && pointer.Filter.mayContainKey(key) && (include == nil || include(pointer.Summary)) {
-		node, err := loadNode(ctx, source, pointer)
+// loadContent returns the top of pointer's subtree, which has at least options.Keys.
+func loadContent(ctx context.Context, source Source, pointer *Pointer, options ScanOptions) (*Fragment, error) {
+	if pointer.Remote != nil {
+		return loadRemoteContent(ctx, pointer, options)
+	}
+	node, err := loadNode(ctx, source, pointer)
+	if err != nil {
+		return nil, err
+	}
+	return &Fragment{Layers: [][]Entry{node.Entries}, Pointers: node.Children}, nil
+}
+
+// FindEntry returns the newest entry of key, which may be a tombstone. It starts no goroutine.
+func FindEntry(ctx context.Context, source Source, root Root, key string) (Entry, bool, error) {
+	options := ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}
+	for pointer := findPointer(root, key); pointer != nil && pointer.Filter.mayContainKey(key); {
+		content, err := loadContent(ctx, source, pointer, options)
 		if err != nil {
 			return Entry{}, false, err
 		}
-		if index := searchEntries(node.Entries, key); index < len(node.Entries) && node.Entries[index].Key == key {
-			return node.Entries[index], true, nil
+		for _, layer := range content.Layers {
+			if index := searchEntries(layer, key); index < len(layer) && layer[index].Key == key {
+				return layer[index], true, nil
+			}
 		}
-		pointer = findPointer(node.Children, key)
+		pointer = findPointer(content.Pointers, key)
 	}
 	return Entry{}, false, nil
 }
@@ -34,17 +47,19 @@ func FindChange(ctx context.Context, source Source, root Root, keys keyrange.Ran
 		if pointers[index].MaxRevision <= revision {
 			continue
 		}
-		node, err := loadNode(ctx, source, &pointers[index])
+		content, err := loadContent(ctx, source, &pointers[index], ScanOptions{Keys: keys, Window: Window{MinRevision: revision + 1}})
 		if err != nil {
 			return false, err
 		}
-		entries := SelectEntries(node.Entries, keys)
-		for index := range entries {
-			if entry := &entries[index]; entry.Revision > revision && (ignore == nil || !ignore(entry)) {
-				return true, nil
+		for _, layer := range content.Layers {
+			entries := SelectEntries(layer, keys)
+			for index := range entries {
+				if entry := &entries[index]; entry.Revision > revision && (ignore == nil || !ignore(entry)) {
+					return true, nil
+				}
 			}
 		}
-		if found, err := FindChange(ctx, source, node.Children, keys, revision, ignore); found || err != nil {
+		if found, err := FindChange(ctx, source, content.Pointers, keys, revision, ignore); found || err != nil {
 			return found, err
 		}
 	}

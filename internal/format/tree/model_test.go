@@ -226,7 +226,7 @@ func (m *model) checkReads() {
 		revision := m.clock/8 - m.random.Uint64N(m.clock/32+1)
 		isOld := func(entry Entry) bool { return entry.Revision <= revision }
 		changes := slices.DeleteFunc(expected, isOld)
-		options.Include = func(summary Summary) bool { return summary.MaxRevision > revision }
+		options.Window.MinRevision = revision + 1
 		m.compareEntries(slices.DeleteFunc(m.source.scanEntries(m, m.root, options, -1), isOld), changes)
 		found, err := FindChange(m.Context(), m.source, m.root, keys, revision, (*Entry).IsTombstone)
 		if expected := slices.ContainsFunc(changes, func(entry Entry) bool { return !entry.IsTombstone() }); found != expected || err != nil {
@@ -242,7 +242,7 @@ func (m *model) checkReads() {
 	}
 	for range 20 {
 		key := m.createKey()
-		entry, found, err := FindEntry(m.Context(), m.source, m.root, key, nil)
+		entry, found, err := FindEntry(m.Context(), m.source, m.root, key)
 		if expected, exists := m.newest[key]; entry != expected || found != exists || err != nil {
 			m.Fatalf("FindEntry(%q) = %+v, %t, %v; expected %+v", key, entry, found, err, expected)
 		}

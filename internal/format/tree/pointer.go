@@ -18,6 +18,18 @@ type Summary struct {
 	MaxTimestamp uint64
 }
 
+// Window selects subtrees by their Summary. The zero Window selects all.
+type Window struct {
+	// A subtree's timestamps must overlap [MinTimestamp, EndTimestamp). EndTimestamp 0 is unbounded.
+	MinTimestamp, EndTimestamp uint64
+	// MinRevision also allows a reader to skip single entries.
+	MinRevision uint64
+}
+
+func (w Window) selectsSubtree(s Summary) bool {
+	return s.MaxTimestamp >= w.MinTimestamp && (w.EndTimestamp == 0 || s.MinTimestamp < w.EndTimestamp) && s.MaxRevision >= w.MinRevision
+}
+
 func (s *Summary) addSummary(other Summary) {
 	s.EntryCount += other.EntryCount
 	s.ByteCount += other.ByteCount
@@ -53,6 +65,8 @@ type Pointer struct {
 	Height, ChildCount int
 	// Filter is empty unless the pointer is in a Root.
 	Filter Filter
+	// Remote, if set, provides the subtree. It is never stored.
+	Remote RemoteSubtree
 }
 
 // Root is the top level of a tree, which is stored in the head. Its pointers

@@ -19,9 +19,8 @@ const (
 type ScanOptions struct {
 	Keys    keyrange.Range
 	Reverse bool
-	// Include, if not nil, skips the subtrees for which it returns false. It is
-	// called from several goroutines, one at a time.
-	Include func(Summary) bool
+	// Window skips the subtrees that it does not select.
+	Window Window
 	// ExpectedCount is how many entries the caller will probably consume, or 0 for
 	// all. The scan fetches the nodes of that many entries in parallel. Past that
 	// count its read-ahead grows exponentially.
@@ -50,9 +49,11 @@ type segment struct {
 type Scanner struct {
 	source  Source
 	options ScanOptions
-	ctx     context.Context
-	cancel  context.CancelFunc
-	fetches sync.WaitGroup
+	// skipSubtree, if set, is called under the mutex, at most once for a subtree for which it is true.
+	skipSubtree func(*Pointer) bool
+	ctx         context.Context
+	cancel      context.CancelFunc
+	fetches     sync.WaitGroup
 	// current holds the rest of the layers that GetNextEntry is merging.
 	current [][]Entry
 
@@ -65,15 +66,23 @@ type Scanner struct {
 
 // NewScanner starts the first fetches and returns without waiting for them.
 func NewScanner(ctx context.Context, source Source, root Root, options ScanOptions) *Scanner {
-	s := &Scanner{source: source, options: options, targetCount: options.ExpectedCount}
+	return newScanner(ctx, source, nil, root, options, nil)
+}
+
+// newScanner is NewScanner with the sorted entries in options.Keys that are above root.
+func newScanner(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions, skipSubtree func(*Pointer) bool) *Scanner {
+	s := &Scanner{source: source, options: options, skipSubtree: skipSubtree, targetCount: options.ExpectedCount}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if options.ExpectedCount <= 0 {
 		s.targetCount = math.MaxInt
 	}
-	if !options.Keys.IsEmpty() && len(root) > 0 {
+	if !options.Keys.IsEmpty() && len(root)+len(buffer) > 0 {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.front = &segment{pointers: selectPointers(root, options.Keys)}
+		if len(buffer) > 0 {
+			s.front.layers = [][]Entry{buffer}
+		}
 		s.startFetches()
 	}
 	return s
@@ -153,8 +162,7 @@ func (s *Scanner) startFetches() {
 		if len(current.pointers) == 1 {
 			pointer := &current.pointers[0]
 			if current.done == nil && (pointer.Height > 0 || windowSize < maxWindowSize && leafCount < maxWindowLeafCount) {
-				if node := s.source.GetCachedNode(pointer.ID); node != nil {
-					s.expandUnit(current, node, checkHeight(node, pointer))
+				if s.expandFromCache(current) {
 					continue
 				}
 				s.startFetch(current)
@@ -192,32 +200,57 @@ func (s *Scanner) estimateEntryCount(pointer *Pointer) int {
 	}
 }
 
+// expandFromCache reports whether it has expanded unit without I/O.
+func (s *Scanner) expandFromCache(unit *segment) bool {
+	pointer := &unit.pointers[0]
+	if pointer.Remote != nil {
+		content := findRemoteContent(pointer, s.options)
+		if content != nil {
+			s.expandUnit(unit, content.Pointers, content.Layers...)
+		}
+		return content != nil
+	}
+	node := s.source.GetCachedNode(pointer.ID)
+	if node == nil {
+		return false
+	}
+	if unit.err = checkHeight(node, pointer); unit.err == nil {
+		s.expandUnit(unit, node.Children, node.Entries)
+	}
+	return true
+}
+
 func (s *Scanner) startFetch(unit *segment) {
 	done, pointer := make(chan struct{}), &unit.pointers[0]
+	options := s.options
+	if options.ExpectedCount > 0 {
+		options.ExpectedCount = max(s.targetCount-s.takenCount, 1)
+	}
 	unit.done = done
 	s.fetches.Go(func() {
 		defer close(done)
-		node, err := loadNode(s.ctx, s.source, pointer)
+		content, err := loadContent(s.ctx, s.source, pointer, options)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.expandUnit(unit, node, err)
+		if unit.err = err; err == nil {
+			s.expandUnit(unit, content.Pointers, content.Layers...)
+		}
 		if pointer.Height > 0 || s.takenCount < s.options.ExpectedCount {
 			s.startFetches()
 		}
 	})
 }
 
-// expandUnit replaces the subtree of unit by the content of its node, or records err.
-func (s *Scanner) expandUnit(unit *segment, node *Node, err error) {
-	if unit.err = err; err != nil {
-		return
-	}
-	if node.Height == 0 {
+// expandUnit replaces the subtree of unit by its content.
+func (s *Scanner) expandUnit(unit *segment, children []Pointer, layers ...[]Entry) {
+	if unit.pointers[0].Height == 0 {
 		unit.leafSize = unit.pointers[0].ByteCount
 	}
-	unit.pointers, unit.isUnit, unit.done = selectPointers(node.Children, s.options.Keys), false, nil
-	if entries := SelectEntries(node.Entries, s.options.Keys); len(entries) > 0 {
-		unit.layers = append(unit.layers, entries)
+	unit.pointers, unit.isUnit, unit.done = selectPointers(children, s.options.Keys), false, nil
+	for _, layer := range layers {
+		if entries := SelectEntries(layer, s.options.Keys); len(entries) > 0 {
+			unit.layers = append(unit.layers, entries)
+		}
 	}
 }
 
@@ -230,7 +263,7 @@ func (s *Scanner) isolateUnit(current *segment) {
 	reverse := s.options.Reverse
 	for len(current.pointers) > 0 {
 		first, rest := splitList(current.pointers, 1, reverse)
-		if s.options.Include != nil && !s.options.Include(first[0].Summary) {
+		if !s.options.Window.selectsSubtree(first[0].Summary) || s.skipSubtree != nil && s.skipSubtree(&first[0]) {
 			current.pointers = rest
 			continue
 		}

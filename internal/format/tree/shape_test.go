@@ -65,7 +65,7 @@ func TestKeyShapesKeepTreeValidAndShallow(t *testing.T) {
 					collector.faults, len(collector.nodes), root.GetDepth(), len(source.bodies), maxDepth)
 			}
 			for key, hasValue := range expected {
-				entry, found, err := FindEntry(t.Context(), source, root, key, nil)
+				entry, found, err := FindEntry(t.Context(), source, root, key)
 				if mustSucceed(t, err); hasValue != (found && !entry.IsTombstone()) {
 					t.Fatalf("key=%q: found=%v entry=%+v, expected hasValue=%v", key, found, entry, hasValue)
 				}

@@ -1,0 +1,93 @@
+package head
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// Extent says which part of a head a caller is about to use.
+type Extent struct {
+	// Keys selects the intents, and with Count the versions.
+	Keys keyrange.Range
+	// Count is how many entries of a scan of Keys the caller will probably read. It may be 0.
+	Count   int
+	Reverse bool
+	// HasHistory means that the caller scans the history of Keys too.
+	HasHistory bool
+	// Attempt, if set, adds its status and its intent.
+	Attempt Attempt
+}
+
+// Excerpt marks a Head that is a part of a revision, and says which part. No request can be applied to it.
+//
+// It has every version, but in its roots: Live and History are empty. It has the
+// statuses of its own intents, and no results. It has Links unless it owns all keys of its Extent.
+type Excerpt struct {
+	// IntentKeys is a range in which no omitted intent writes.
+	IntentKeys keyrange.Range
+	// Attempt is that of the Extent.
+	Attempt Attempt
+}
+
+// HasIntentsIn reports whether h has every intent of its revision that writes in keys.
+func (h *Head) HasIntentsIn(keys keyrange.Range) bool {
+	return h.Excerpt == nil || h.Excerpt.IntentKeys.ContainsRange(keys)
+}
+
+// hasStatusOf reports whether h has the status of attempt if its revision does.
+func (h *Head) hasStatusOf(attempt Attempt) bool {
+	if h.Excerpt == nil || h.Excerpt.Attempt == attempt {
+		return true
+	}
+	in := h.FindIntent(attempt.ID)
+	return in != nil && in.Attempt == attempt
+}
+
+// MakeExcerpt returns the excerpt of a complete head for extent. The caller sets its roots.
+func (h *Head) MakeExcerpt(extent *Extent) *Head {
+	part := *h
+	part.Excerpt = &Excerpt{Attempt: extent.Attempt}
+	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
+	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Samples = nil, nil, nil, nil, nil, nil
+	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.
+	if h.Keys.ContainsRange(extent.Keys) {
+		part.Links = nil
+	}
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(extent.Keys) {
+			part.Intents = append(part.Intents, *in)
+		} else {
+			part.Excerpt.omitIntent(in, extent.Keys)
+		}
+	}
+	if len(part.Intents) > 0 || extent.Attempt != (Attempt{}) {
+		for index := range h.Statuses {
+			if status := &h.Statuses[index]; part.hasStatusOf(status.Attempt) {
+				part.Statuses = append(part.Statuses, *status)
+			}
+		}
+	}
+	return &part
+}
+
+func (in *Intent) touchesRange(keys keyrange.Range) bool {
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
+		return w.overlapsRange(keys, 0) || w.IsAppend && keys.ContainsKey(w.getRoutingKey())
+	}) ||
+		slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
+}
+
+// omitIntent shrinks IntentKeys, which contains keys, to exclude the writes of in.
+func (e *Excerpt) omitIntent(in *Intent, keys keyrange.Range) {
+	for index := range in.Writes {
+		switch write := &in.Writes[index]; {
+		case write.getRoutingKey() > keys.Start:
+			e.IntentKeys = e.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
+		case write.IsAppend:
+			e.IntentKeys.Start = max(e.IntentKeys.Start, getAppendRange(write.Key, 0).End)
+		case write.Key >= e.IntentKeys.Start:
+			e.IntentKeys.Start = keyrange.ForKey(write.Key).End
+		}
+	}
+}
