@@ -19,6 +19,8 @@ const (
 	minTableRecordCount, maxTableRecordCount   = 20, 5000
 	// maxTableSize bounds the bytes of a table's initial values.
 	maxTableSize = 2 << 20
+
+	maxHandleLifetime = 10 * time.Second
 )
 
 // action is what one step of a generated transaction does.
@@ -88,7 +90,7 @@ func drawApplication(seed uint64) *application {
 	random := rand.New(rand.NewPCG(dataset.HashNumbers(seed), seed))
 	app := &application{instanceCount: drawLogUniform(random, 2, 100)}
 	if random.IntN(3) == 0 {
-		app.lifetime, app.skipsClose = time.Duration(drawLogUniform(random, 100, 10_000))*time.Millisecond, random.IntN(2) == 0
+		app.lifetime, app.skipsClose = time.Duration(drawLogUniform(random, 100, int(maxHandleLifetime.Milliseconds())))*time.Millisecond, random.IntN(2) == 0
 	}
 	maxLatency := drawLogUniform(random, 2, 400)
 	app.minLatency, app.maxLatency = time.Duration(max(1, maxLatency/(2+random.IntN(7))))*time.Millisecond, time.Duration(maxLatency)*time.Millisecond

@@ -142,7 +142,7 @@ func newVirtualCluster(t *testing.T, seed uint64) *virtualCluster {
 	cluster.profiled = newProfileStore(usageStore{cluster.objects, cluster}, seed)
 	cluster.Store = faultstore.NewStore(cluster.profiled, faultstore.Profile{}, seed)
 	t.Cleanup(func() {
-		time.Sleep(2 * closeTimeout) // Handles that operations opened close in the background.
+		time.Sleep(maxHandleLifetime + 2*closeTimeout) // Handles that operations opened close in the background.
 		cluster.Close()
 	})
 	return cluster
