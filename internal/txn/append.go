@@ -22,13 +22,13 @@ func selectAppends(parts ...*part) (appends []head.Write) {
 	return slices.CompactFunc(appends, func(first, second head.Write) bool { return first.Key == second.Key })
 }
 
-// prepareFlip returns the Commit of flipped. If its head would reject an append, because
+// prepareCommit returns the Commit of p. If its head would reject an append, because
 // of other attempts' intents on that prefix, it first orders the attempt after those.
-func (a *attempt) prepareFlip(ctx context.Context, flipped *part) (*head.Request, error) {
-	request, err := a.newRequest(ctx, head.KindCommit, flipped, a.owner.BaseRevision)
-	appends := selectAppends(flipped)
-	hasRival := func(write head.Write) bool { return len(flipped.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
-	if err != nil || a.early != nil || !a.call.ordersAppends && !slices.ContainsFunc(appends, hasRival) {
+func (a *attempt) prepareCommit(ctx context.Context, p *part) (*head.Request, error) {
+	request, err := a.newRequest(ctx, head.KindCommit, p, a.owner.BaseRevision)
+	appends := selectAppends(p)
+	hasOtherAppender := func(write head.Write) bool { return len(p.view.GetRemoteAppenders(write.Key, a.owner.ID)) > 0 }
+	if err != nil || a.conditional != nil || !a.call.ordersAppends && !slices.ContainsFunc(appends, hasOtherAppender) {
 		return request, err
 	}
 	request.IsAppendOrdered = true
@@ -40,11 +40,11 @@ func (a *attempt) prepareFlip(ctx context.Context, flipped *part) (*head.Request
 // prewriteAndOrderAppends prewrites parts. Meanwhile it orders the attempt after
 // the appends to the same prefixes that committed before the call began. Appends
 // do not conflict, so such a commit can still be an intent, above its head's clock.
-func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part, stackable *part) error {
+func (a *attempt) prewriteAndOrderAppends(ctx context.Context, parts []*part) error {
 	appends := selectAppends(parts...)
 	return background.RunParallel(ctx, 1+len(appends), func(ctx context.Context, index int) error {
 		if index == 0 {
-			return a.prewriteParts(ctx, parts, stackable)
+			return a.prewriteParts(ctx, parts)
 		}
 		return a.followCommittedAppends(ctx, &appends[index-1])
 	})

@@ -9,16 +9,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// submitRequest sends submission, clearing each intent that blocks it. onQueued
-// runs after the first SendRequest. repairableReads has the reads of a prewrite that can be repaired.
-func (a *attempt) submitRequest(
-	ctx context.Context, submission *partition.Submission, view *partition.View, repairableReads []head.Read, onQueued func(),
-) (partition.Result, error) {
-	if a.owner.IsWide() {
-		submission.MarkLatencyCritical()
-	}
-	submission.SendRequest(view)
-	for onQueued(); ; submission.SendRequest(view) {
+// waitForOutcome returns the outcome of submission, which has been sent with the items of p. It clears each intent that blocks it.
+func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Submission, p *part) (partition.Result, error) {
+	for {
 		result, err := submission.WaitForOutcome(ctx)
 		if err != nil || result.Code != head.CodeBlocked {
 			return result, err
@@ -27,15 +20,16 @@ func (a *attempt) submitRequest(
 		if err != nil {
 			return result, err
 		}
-		view = result.View
-		for _, read := range repairableReads {
-			if status.State == head.StateCommitted && view.FindIntent(status.ID).InvalidatesRead(read, view.Revision, status.Timestamp) {
+		view := result.View
+		for _, read := range p.reads {
+			if a.repair != nil && status.State == head.StateCommitted && view.FindIntent(status.ID).InvalidatesRead(read, view.Revision, status.Timestamp) {
 				// No copy of the request can succeed. The repair's PUT resolves the blocker's intent.
 				result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead, Key: read.Keys.Start}}
 				return result, nil
 			}
 		}
 		a.resolver.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
+		submission.SendRequest(view)
 	}
 }
 
@@ -47,16 +41,4 @@ func (a *attempt) waitForBlocker(ctx context.Context, blocker *head.Owner) (head
 		a.startStatusRequest(head.KindHold)
 	}
 	return a.resolver.WaitForBlocker(ctx, &a.owner, blocker)
-}
-
-// waitForWritersAhead clears the intents in view that precede the advisory locks of p.
-func (a *attempt) waitForWritersAhead(ctx context.Context, view *partition.View, p *part) error {
-	for _, writer := range view.GetWritersAhead(a.owner.ID, p.locks) {
-		status, err := a.waitForBlocker(ctx, &writer)
-		if err != nil {
-			return err
-		}
-		a.resolver.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
-	}
-	return nil
 }

@@ -2,210 +2,114 @@ package txn
 
 import (
 	"context"
-	"slices"
+	"fmt"
+	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// maxYieldingFailures is the count of failed attempts after which a transaction queues for its locks at once.
-const maxYieldingFailures = 4
-
-// refreshRate is the request rate from which a status object is reloaded during the prewrites.
-const refreshRate = 0.25
-
-// getPlanFreshness accepts the heads of this call whose revisions are still well above the watermark.
-func (c *call) getPlanFreshness() partition.Freshness {
-	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.store.ScaleDelay(c.Settings.ResultRetention / 4)}
-}
-
-// planWithStatus is planParts that in parallel chooses a dedicated status object if the attempt needs one.
-func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part, err error) {
-	stepCount := 1
-	if a.statusView == nil && a.Settings.DedicatedStatus {
-		stepCount++
-	}
-	err = background.RunParallel(ctx, stepCount, func(ctx context.Context, index int) (err error) {
-		if index == 0 {
-			parts, err = a.call.planParts(ctx, all, a.call.getPlanFreshness())
-			return err
-		}
-		key := a.call.newStatusKey()
-		view, err := a.call.loadHeadForWrite(ctx, key, a.call.getPlanFreshness())
-		if err == nil {
-			a.setPrimary(key, view)
-		}
-		return err
-	})
-	return parts, err
-}
-
-// acquireLocks locks what the previous attempt read and wrote, so that the next
-// run's reads stay valid, and holds the status object's watermark for the attempt.
-func (a *attempt) acquireLocks(ctx context.Context) error {
-	a.Telemetry.CountEvent(telemetry.CommitLocked)
-	if a.call.failureCount < maxYieldingFailures {
-		if _, err := a.call.waitForWriters(ctx, a.call.previous.rewrittenKeys); err != nil {
-			return err
-		}
-	}
-	parts, err := a.planWithStatus(ctx, items{locks: a.call.previous.locks})
-	if err != nil {
-		return err
-	}
-	if a.statusView == nil {
-		view, err := a.call.loadHeadForWrite(ctx, a.call.previous.primaryKey, a.call.getPlanFreshness())
-		if err != nil {
-			return err
-		}
-		a.setPrimary(a.call.previous.primaryKey, view)
-	}
-	a.setParticipants(parts)
-	a.hasHold = true
-	return background.RunParallel(ctx, 2, func(ctx context.Context, index int) error {
-		if index == 1 {
-			return a.prewriteParts(ctx, parts, nil)
-		}
-		hold := &head.Request{Kind: head.KindHold, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
-		result, err := a.partitions.SubmitRequest(ctx, a.statusView, hold)
-		if err != nil {
-			return err
-		}
-		return a.explainOutcome(result.Outcome)
-	})
-}
-
-// commitTransaction takes t through plan, prewrite and flip.
+// commitTransaction commits one run of a closure. It returns nil if the attempt has committed.
+//
+// Invariants:
+//   - An attempt has one status object, and commits exactly when that head applies its Commit.
+//     Anyone may abort it until then. Both outcomes are final.
+//   - A Commit can apply only after every other write of the attempt is an intent, and every
+//     other read is locked or has been validated after those intents were placed.
+//   - The writes of an intent never change, and an attempt has at most one intent in a head.
+//   - The commit timestamp is above the clock of every head at the time of the attempt's Prewrite there.
+//   - While isInDoubt is set, only the status object can tell the outcome. Otherwise an attempt
+//     that has not committed never will, and may roll back its intents without recording that.
+//
+// The steps are:
+//  1. Plan: group the reads and writes by head, and choose the status object.
+//  2. Prewrite: in each other head, validate and lock the reads, and place the writes as an intent.
+//  3. Validate: check the reads that have no lock.
+//  4. Commit: one request validates and writes the status object's own items, and records the status.
+//  5. Resolve: intents become versions, or are dropped. That is resolveAttempt, which follows every outcome.
 func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	all := items{reads: t.getReads(), writes: t.getWrites()}
-	if a.call.isContended(ctx, all.writes) {
-		ctx = storeio.MarkUrgent(ctx)
-	}
-	a.minTimestamp = max(a.minTimestamp, t.minTimestamp)
-	if err := checkReadLimits(all.reads); err != nil {
-		return err
-	}
-	if len(all.reads) > 0 {
-		a.conditionFreshness = a.partitions.RequireFresh()
-	}
-	if a.repair != nil {
-		return a.commitRepair(ctx, t, all)
-	}
-	planParts := a.planWithStatus
-	if a.postEarlyCommit(ctx, all); a.early != nil {
-		ctx, planParts = storeio.MarkUrgent(ctx), a.planEarlyCommit
-	}
-	parts, err := planParts(ctx, all)
+	ctx = a.partitions.AnnounceWrites(ctx, all.writes)
+	defer a.withdrawConditionalCommit()
+
+	chosen, err := a.choosePlan(ctx, t, all)
 	if err != nil {
 		return err
 	}
-	if a.statusView == nil {
-		primary := selectPrimary(parts)
-		key := primary.writes[0].GetRoutingKey()
-		if !primary.view.Keys.ContainsKey(key) {
-			return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
-		}
-		a.setPrimary(key, primary.view)
+	commit, err := a.prewritePlan(ctx, chosen)
+	if err != nil {
+		return a.settleOutcome(ctx, err)
 	}
-	if err := a.checkTimeToCommit(ctx); err != nil {
+	if err := a.validateAttempt(ctx, commit); err != nil {
 		return err
 	}
-	a.call.previous = newFootprint(all, a.owner.PrimaryKey, parts)
-
-	var shared []*part
-	if !a.hasHold {
-		parts, shared = takeSharedParts(parts)
-	}
-	for _, p := range shared {
-		a.owner.UnlockedReads = append(a.owner.UnlockedReads, p.reads...)
-	}
-	a.owner.SetFences(a.call.fences)
-	if len(shared) == 0 && a.canRepair(t, all, parts) {
-		a.repair = &repair{fences: a.call.fences}
-	}
-	// The primary's writes ride on the flip, unless unlocked reads must be validated
-	// after them, or a stale read there would waste the other parts' intents.
-	flipped, stackable := a.newEmptyFlip(), (*part)(nil)
-	index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.statusView.Keys.Start })
-	if index >= 0 && !a.Settings.DedicatedStatus && a.repair == nil {
-		flipped.addSpan(parts[index].span)
-		if len(shared) > 0 {
-			stackable = parts[index]
-		} else {
-			flipped.items = parts[index].items
-			parts = slices.Delete(parts, index, index+1)
-		}
-	}
-	a.setParticipants(parts)
-	return a.prewriteAndFlip(ctx, t, parts, stackable, flipped)
+	return a.call.runWithHooks(ctx, func() error { return a.sendCommit(ctx, t, chosen.commit, commit) })
 }
 
-// newEmptyFlip returns the part of a Commit that changes only the status.
-func (a *attempt) newEmptyFlip() *part {
-	return &part{view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey)}
-}
-
-// prewriteAndFlip prewrites parts and then commits with the items of flipped.
-func (a *attempt) prewriteAndFlip(ctx context.Context, t *Transaction, parts []*part, stackable, flipped *part) error {
-	prewriteContext, stopWatching := a.watchStatus(ctx)
-	request, err := a.prewriteAndPrepareFlip(prewriteContext, parts, stackable, flipped)
-	if isAborted := stopWatching(); isAborted {
-		err = &retryError{cause: telemetry.RetryAborted}
-	}
-	if err != nil {
-		return a.settleEarlyCommit(ctx, err)
-	}
+// validateAttempt returns nil if commit may be sent, after setting the bounds of its timestamp.
+func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) error {
 	if a.repair != nil && len(a.repair.rejected) > 0 {
 		return errNeedsRepair
 	}
-	request.RoutingKey, request.MinTimestamp, request.MaxTimestamp = a.owner.PrimaryKey, a.minTimestamp, head.MaxTimestamp
+	commit.RoutingKey, commit.MinTimestamp, commit.MaxTimestamp = a.owner.PrimaryKey, a.minTimestamp, head.MaxTimestamp
 	if len(a.owner.UnlockedReads) > 0 {
-		if err := a.validateUnlockedReads(ctx, request); err != nil {
+		if err := a.validateUnlockedReads(ctx, commit); err != nil {
 			return err
 		}
 	}
-	if a.early == nil || !a.early.mayApply {
-		if err := a.checkTimeToCommit(ctx); err != nil {
-			return err
-		}
-	}
-	if a.Settings.BeforeFlip != nil && !a.call.isRefusal() {
-		if err := a.Settings.BeforeFlip(ctx); err != nil {
-			a.statusView, a.isInDoubt = nil, a.early != nil && a.early.mayApply
-			return err
-		}
-	}
-	request.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
-	withdraw := func() {}
-	defer func() { withdraw() }()
-	return a.flipStatus(ctx, request, func() { withdraw = a.call.passTurn(t, a.owner.ID) })
+	return a.checkTimeToCommit(ctx)
 }
 
-// prewriteAndPrepareFlip prewrites parts. Meanwhile it stores the large values of
-// flipped and loads what the flip will need, so that the flip is one round trip.
-func (a *attempt) prewriteAndPrepareFlip(ctx context.Context, parts []*part, stackable, flipped *part) (request *head.Request, err error) {
-	if len(parts) == 0 {
-		return a.prepareFlip(ctx, flipped)
+// sendCommit sends commit, which has the items of p. It returns nil if the attempt has committed.
+func (a *attempt) sendCommit(ctx context.Context, t *Transaction, p *part, commit *head.Request) error {
+	if err := ctx.Err(); err != nil {
+		return a.settleOutcome(ctx, err)
 	}
-	a.partitions.PrepareWrite(a.statusView, stackable == nil && a.statusView.Load.GetRate() >= refreshRate)
-	for _, write := range flipped.writes {
-		if !write.IsUnconditional() && a.statusView.Load.Group == 0 {
-			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
-		}
+	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
+	submission := a.newSubmission(commit)
+	if a.isInDoubt {
+		submission.MarkCopySent()
+	} else {
+		a.withdrawConditionalCommit()
 	}
-	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
-		if index == 0 && a.early != nil && len(parts) == 1 && len(a.owner.UnlockedReads) == 0 {
-			return a.prewriteForEarlyCommit(ctx, parts[0])
-		}
-		if index == 0 {
-			return a.prewriteAndOrderAppends(ctx, parts, stackable)
-		}
-		request, err = a.prepareFlip(ctx, flipped)
+	submission.SendRequest(a.statusView)
+	defer a.call.passTurn(t, a.owner.ID)()
+	result, err := a.waitForOutcome(ctx, submission, p)
+	if err != nil {
+		a.isInDoubt = submission.MayApply()
 		return err
-	})
-	return request, err
+	}
+	// The Commit may have applied before its record was pruned, or may still apply. Even
+	// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
+	a.isInDoubt = result.Code != head.CodeDone && (result.Code == head.CodeBelowWatermark || submission.MayApply())
+	a.statusView, a.status = result.View, result.Status
+	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
+}
+
+// settleOutcome aborts the attempt if it is in doubt. It returns nil if the attempt has committed, and otherwise cause.
+func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
+	if a.isInDoubt {
+		status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt)
+		if err != nil {
+			return err
+		}
+		a.status, a.isInDoubt = status, false
+	}
+	if a.status.State == head.StateCommitted {
+		return nil
+	}
+	return cause
+}
+
+// checkTimeToCommit returns failure.ErrRetryable if a Commit would probably have no outcome
+// by the deadline of ctx, and none is on its way.
+func (a *attempt) checkTimeToCommit(ctx context.Context) error {
+	deadline, hasDeadline := ctx.Deadline()
+	required := a.store.EstimateWriteTime(a.partitions.GetHeadName(a.statusView.Keys.Start))
+	if a.isInDoubt || !hasDeadline || time.Until(deadline) >= required {
+		return nil
+	}
+	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
+	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), time.Until(deadline).Round(time.Millisecond))
 }

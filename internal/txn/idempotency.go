@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 var errSuperseded = fmt.Errorf("%w: a concurrent call with the same idempotency key has failed", failure.ErrRetryable)
@@ -88,15 +87,10 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 	state := c.idempotency
 	c.Tasks.StartGoroutine(func(context.Context) {
 		defer close(state.hasFirstView)
-		if c.isContended(ctx, []head.Write{{Key: state.RecordKey}}) {
-			ctx = storeio.MarkUrgent(ctx)
-		}
-		state.firstView, state.firstViewErr = c.loadHeadForWrite(ctx, state.RecordKey, c.getPlanFreshness())
+		ctx := c.partitions.AnnounceWrites(ctx, []head.Write{{Key: state.RecordKey}})
+		state.firstView, state.firstViewErr = c.partitions.LoadHeadForWrite(ctx, state.RecordKey, c.getPlanFreshness())
 	})
 }
-
-// isRefusal reports whether the call writes a refusal, and nothing of the application's.
-func (c *call) isRefusal() bool { return c.idempotency != nil && c.idempotency.isRefusing }
 
 // addRecordWrites makes t write the record, on condition that it is as the call last read it, or absent.
 func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {

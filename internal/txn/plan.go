@@ -4,158 +4,114 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// items is the reads, writes and locks of a transaction, or of one partition of it.
-type items struct {
-	reads  []head.Read
-	writes []head.Write
-	locks  []head.Lock
+// plan says which request carries each item of a run. It is chosen once, before any intent of that run is placed.
+type plan struct {
+	// prewrites become intents.
+	prewrites []*part
+	// commit has the items that the Commit itself validates and writes in the status object.
+	commit *part
 }
 
-// getRanges returns the keys of each read, lock and write, in that order.
-func (all items) getRanges() []keyrange.Range {
-	ranges := make([]keyrange.Range, 0, len(all.reads)+len(all.locks)+len(all.writes))
-	for _, read := range all.reads {
-		ranges = append(ranges, read.Keys)
+// choosePlan loads the heads of the items of t, and chooses the status object unless the attempt has one.
+func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) (plan, error) {
+	if err := checkReadLimits(all.reads); err != nil {
+		return plan{}, err
 	}
-	for _, lock := range all.locks {
-		ranges = append(ranges, lock.Keys)
+	if a.minTimestamp = max(a.minTimestamp, t.minTimestamp); len(all.reads) > 0 {
+		a.conditionFreshness = a.partitions.RequireFresh()
 	}
-	for index := range all.writes {
-		ranges = append(ranges, keyrange.ForKey(all.writes[index].GetRoutingKey()))
+	if a.repair != nil {
+		return a.planRepair(ctx, all)
 	}
-	return ranges
+	parts, err := a.planConditionalCommit(ctx, all)
+	if err == nil && a.conditional == nil {
+		parts, err = a.planWithStatus(ctx, all)
+	}
+	if err != nil {
+		return plan{}, err
+	}
+	if a.statusView == nil {
+		primary := a.selectPrimary(parts)
+		key := primary.writes[0].GetRoutingKey()
+		if !primary.view.Keys.ContainsKey(key) {
+			return plan{}, &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
+		}
+		a.setPrimary(key, primary.view)
+	}
+	a.call.previous = newFootprint(all, a.owner.PrimaryKey, parts)
+	if !a.call.isLocking {
+		parts, a.owner.UnlockedReads = takeUnlockedReads(parts)
+	}
+	a.owner.SetFences(a.call.fences)
+	if a.canRepair(t, all, parts) {
+		a.repair = &repair{fences: a.call.fences}
+	}
+	chosen := a.assignParts(parts)
+	a.setParticipants(chosen.prewrites)
+	return chosen, a.checkTimeToCommit(ctx)
 }
 
-// part is the items that one head owns.
-type part struct {
-	items
-	view *partition.View
-	span keyrange.Range
-}
-
-func (p *part) addSpan(keys keyrange.Range) {
-	if p.span == (keyrange.Range{}) {
-		p.span = keys
+// assignParts puts the status object's items in the Commit, unless unlocked reads must be
+// validated after them, or a stale read there would waste the intents of a repairable attempt.
+func (a *attempt) assignParts(parts []*part) plan {
+	commit := &part{view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey)}
+	index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.statusView.Keys.Start })
+	if index < 0 || a.Settings.DedicatedStatus || a.repair != nil {
+		return plan{parts, commit}
 	}
-	p.span = p.span.ExtendRange(keys)
+	commit.addSpan(parts[index].span)
+	if len(a.owner.UnlockedReads) > 0 {
+		parts[index].isStackable = true
+		return plan{parts, commit}
+	}
+	commit.items = parts[index].items
+	return plan{slices.Delete(parts, index, index+1), commit}
 }
 
-// planParts loads the heads of all items, in parallel, and groups the items by head.
-func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
-	ranges := all.getRanges()
-	segments := make([][]partition.Segment, len(ranges))
-	inserted := selectAbsenceChecks(all.writes[:min(len(all.writes), maxUrgentWriteCount)])
-	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
-		if keys := ranges[index]; keys.IsSingleKey() {
-			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
-			segments[index] = []partition.Segment{{Keys: keys, View: view}}
-			if err == nil && view.Load.Group == 0 && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
-				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.
-			}
+// getPlanFreshness accepts the heads of this call whose revisions are still well above the watermark.
+func (c *call) getPlanFreshness() partition.Freshness {
+	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.store.ScaleDelay(c.Settings.ResultRetention / 4)}
+}
+
+// planWithStatus is planParts that in parallel chooses a dedicated status object if the attempt needs one.
+func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part, err error) {
+	stepCount := 1
+	if a.statusView == nil && a.Settings.DedicatedStatus {
+		stepCount++
+	}
+	err = background.RunParallel(ctx, stepCount, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			parts, err = a.call.planParts(ctx, all, a.call.getPlanFreshness())
 			return err
 		}
-		segments[index], err = c.partitions.LoadRange(ctx, ranges[index], freshness)
+		key := a.call.newStatusKey()
+		view, err := a.partitions.LoadHeadForWrite(ctx, key, a.call.getPlanFreshness())
+		if err == nil {
+			a.setPrimary(key, view)
+		}
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
-	var parts []*part
-	byStart := map[string]*part{}
-	for index := range segments {
-		for _, segment := range segments[index] {
-			p := byStart[segment.View.Keys.Start]
-			if p == nil {
-				p = &part{view: segment.View}
-				byStart[p.view.Keys.Start], parts = p, append(parts, p)
-			} else if segment.View.Revision > p.view.Revision {
-				p.view = segment.View
-			}
-			p.addItem(all, index, segment.Keys)
-		}
-	}
-	slices.SortFunc(parts, func(first, second *part) int { return strings.Compare(first.span.Start, second.span.Start) })
-	if hasSharedHead(parts) || hasLostKeys(parts) {
-		return c.planParts(ctx, all, c.partitions.RequireFresh())
-	}
-	return parts, nil
+	return parts, err
 }
 
-// hasSharedHead reports whether a part that was planned before a split has keys in
-// a head that another part was planned for. Their two prewrites would extend one
-// intent, and a reader of its first revision would see half of the commit. The
-// writes to one key could also be in both parts.
-func hasSharedHead(parts []*part) bool {
-	sorted := slices.SortedFunc(slices.Values(parts), func(first, second *part) int {
-		return strings.Compare(first.view.Keys.Start, second.view.Keys.Start)
-	})
-	for index := 1; index < len(sorted); index++ {
-		if sorted[index-1].span.EndsAfter(sorted[index].view.Keys.Start) {
-			return true
-		}
-	}
-	return false
-}
-
-// hasLostKeys reports whether the view of a part, which gives its base revision, lacks some of its keys.
-// That revision could be above the watermark of a merge that makes the refused request applicable again.
-func hasLostKeys(parts []*part) bool {
-	return slices.ContainsFunc(parts, func(p *part) bool { return !p.view.Keys.ContainsRange(p.span) })
-}
-
-// addItem adds the part in keys of an item. index counts through reads, locks and writes.
-func (p *part) addItem(all items, index int, keys keyrange.Range) {
-	p.addSpan(keys)
-	if index < len(all.reads) {
-		read := all.reads[index]
-		read.Keys = keys
-		p.reads = append(p.reads, read)
-	} else if index -= len(all.reads); index < len(all.locks) {
-		p.locks = append(p.locks, head.Lock{Keys: keys, IsExclusive: all.locks[index].IsExclusive, IsAdvisory: true})
-	} else {
-		p.writes = append(p.writes, all.writes[index-len(all.locks)])
-	}
-}
-
-// loadHeadForWrite skips the GET of a head that a combiner writes: the request
-// needs only a recent base revision from it.
-func (c *call) loadHeadForWrite(ctx context.Context, key string, freshness partition.Freshness) (*partition.View, error) {
-	if view := c.partitions.FindCachedHead(ctx, key); view != nil && view.Load.Group != 0 && freshness.MaxAge != 0 {
-		freshness.Sequence = 0
-	}
-	return c.partitions.LoadHead(ctx, key, freshness)
-}
-
-// selectPrimary returns the part whose writes gain most from riding on the flip:
-// one that a combiner writes, else the one with most writes, else the busiest.
-func selectPrimary(parts []*part) *part {
-	rank := func(p *part) (isCombined int) { return int(min(p.view.Load.Group, 1)) }
+// selectPrimary returns the part whose writes gain most from being in the Commit:
+// one that is slow to reach, else the one with most writes, else the busiest.
+func (a *attempt) selectPrimary(parts []*part) *part {
 	written := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return len(p.writes) == 0 })
-	return slices.MaxFunc(written, func(first, second *part) int {
-		return cmp.Or(cmp.Compare(rank(first), rank(second)), cmp.Compare(len(first.writes), len(second.writes)),
-			compareRates(&first.view.Load, &second.view.Load))
-	})
-}
-
-// combinedRateError is the factor by which batches can distort the rate of a combined head.
-const combinedRateError = 8
-
-// compareRates treats combined heads of similar rates as equal. The transactions that
-// write both then all flip on one of them, whose revisions order them for readers.
-func compareRates(first, second *head.Load) int {
-	firstRate, secondRate := first.GetRate(), second.GetRate()
-	if first.Group != 0 && second.Group != 0 && max(firstRate, secondRate) < combinedRateError*min(firstRate, secondRate) {
-		return 0
+	if indirect := slices.DeleteFunc(slices.Clone(written), func(p *part) bool { return !a.partitions.IsIndirect(p.view) }); len(indirect) > 0 {
+		written = indirect
 	}
-	return cmp.Compare(firstRate, secondRate)
+	return slices.MaxFunc(written, func(first, second *part) int {
+		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)), partition.CompareRates(first.view, second.view))
+	})
 }
 
 // newStatusKey returns a random primary key among the dedicated status objects.
@@ -168,26 +124,14 @@ func (c *call) newStatusKey() string {
 // maxUnlockedReadCount bounds what readers of a pending intent have to check.
 const maxUnlockedReadCount = 8
 
-// takeSharedParts removes the parts whose reads are validated without locks.
-func takeSharedParts(parts []*part) (rest, shared []*part) {
-	readCount := 0
+// takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
+func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && readCount+len(p.reads) <= maxUnlockedReadCount {
-			shared, readCount = append(shared, p), readCount+len(p.reads)
+		if len(p.writes) == 0 && p.view.Load.IsShared() && len(reads)+len(p.reads) <= maxUnlockedReadCount {
+			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)
 		}
 	}
-	return rest, shared
-}
-
-// maxUrgentWriteCount keeps large transactions from duplicating their GETs.
-const maxUrgentWriteCount = 8
-
-// isContended reports whether a small transaction writes a head that was busy when last read.
-func (c *call) isContended(ctx context.Context, writes []head.Write) bool {
-	return len(writes) <= maxUrgentWriteCount && slices.ContainsFunc(writes, func(write head.Write) bool {
-		view := c.partitions.FindCachedHead(ctx, write.GetRoutingKey())
-		return c.Settings.UrgentRate == 0 || view != nil && (view.Load.Group != 0 || view.Load.GetRate() >= c.Settings.UrgentRate)
-	})
+	return rest, reads
 }

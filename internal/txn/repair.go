@@ -42,7 +42,7 @@ type repair struct {
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	return len(parts) >= a.Settings.RepairPartitionCount && len(all.reads) > 0 &&
-		a.early == nil && !a.call.membership.hasTurn && t.runDuration < maxRepairRunDuration
+		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.hasTurn && t.runDuration < maxRepairRunDuration
 }
 
 // recordPrewrite reports whether the attempt goes on although outcome is a rejection of p.
@@ -93,20 +93,17 @@ func (r *repair) selectRemainingItems(all items) (rest items, isRepairable bool)
 	return rest, slices.Equal(sortWrites(acceptedWrites), repeatedWrites)
 }
 
-// commitRepair prewrites what the previous runs of the attempt could not, and flips.
-func (a *attempt) commitRepair(ctx context.Context, t *Transaction, all items) error {
+// planRepair plans the prewrites that the previous runs of the attempt could not place.
+func (a *attempt) planRepair(ctx context.Context, all items) (plan, error) {
 	rest, isRepairable := a.repair.selectRemainingItems(all)
 	if !isRepairable || !slices.Equal(a.call.fences, a.repair.fences) {
 		a.repair = nil
-		return &retryError{cause: telemetry.RetryStaleRead}
+		return plan{}, &retryError{cause: telemetry.RetryStaleRead}
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
 	a.repair.count, a.repair.rejected = a.repair.count+1, nil
 	parts, err := a.call.planParts(ctx, rest, a.call.freshness)
-	if err != nil {
-		return err
-	}
-	return a.prewriteAndFlip(ctx, t, parts, nil, a.newEmptyFlip())
+	return a.assignParts(parts), err
 }
 
 // watchStatus polls the status object while a repairable attempt prewrites. That

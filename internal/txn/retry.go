@@ -18,8 +18,8 @@ const (
 	// The expiry of an attempt doubles after each abort, up to maxExpiry.
 	maxExpiry = 16 * time.Second
 	// A transaction with lockingReadCount reads takes locks after one failure, others after two.
-	lockingReadCount = 64
-	peerFailureCount = 6
+	lockingReadCount    = 64
+	rewriteFailureCount = 6
 	// A repairable attempt fails only if it is aborted, which locks would not prevent.
 	repairableFailureCount = 3
 
@@ -86,9 +86,9 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 		// Some of the many heads that the attempt read have changed since.
 		lockingFailureCount, c.freshness = repairableFailureCount, c.partitions.RequireFresh()
 	}
-	if isRewrite && runDuration < maxRaceDuration && c.hasLostToPeer(ctx, retry.staleKey) {
+	if isRewrite && runDuration < maxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey) {
 		// Each retry has the same chance as the winner had, and a lock would delay all of them.
-		lockingFailureCount = peerFailureCount
+		lockingFailureCount = rewriteFailureCount
 	}
 	c.isLocking = c.previous.primaryKey != "" && (c.failureCount >= lockingFailureCount || c.previous.readCount >= lockingReadCount && !c.wasRepairable)
 	if c.failureCount > lockingFailureCount+1 {
@@ -102,17 +102,17 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 // and winning a race takes less than one.
 func (c *call) isRacing(ctx context.Context, key string) bool {
 	view := c.partitions.FindCachedHead(ctx, key)
-	if view == nil || !c.previous.isOnePart || c.Settings.DedicatedStatus || !c.hasLostToPeer(ctx, key) {
+	if view == nil || !c.previous.isOnePart || c.Settings.DedicatedStatus || !c.hasLostToRewrite(ctx, key) {
 		return false
 	}
 	entry, _ := view.FindBufferedVersion(key)
 	return view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp
 }
 
-// hasLostToPeer reports whether a small transaction has lost key to one that read it too.
-func (c *call) hasLostToPeer(ctx context.Context, key string) bool {
+// hasLostToRewrite reports whether a small transaction has lost key to one that read it too.
+func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
 	view := c.partitions.FindCachedHead(ctx, key)
-	if view == nil || c.previous.readCount > maxUrgentWriteCount {
+	if view == nil || c.previous.readCount > maxSmallCount {
 		return false
 	}
 	entry, found := view.FindBufferedVersion(key)

@@ -127,9 +127,13 @@ func (r *Runner) newCall(idempotency *Idempotency) *call {
 
 // runAttempt also returns the time that run spent outside reads.
 func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
-	defer a.finishAttempt() // Also after a panic in run.
-	defer c.releaseTurn()
-	defer func() { c.wasRepairable = a.repair != nil }()
+	defer func() { // Also after a panic in run.
+		c.wasRepairable = a.repair != nil
+		c.releaseTurn()
+		if _, isCrash := errors.AsType[crashError](err); !isCrash {
+			a.resolveAttempt()
+		}
+	}()
 	if c.isLocking {
 		c.fences = nil
 		if err := a.acquireLocks(ctx); err != nil {
@@ -172,9 +176,6 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 
 	c.fences, c.membership.isSuspended = t.session.Fences, false
 	err = a.commitTransaction(ctx, t)
-	if err == nil && c.Settings.AfterFlip != nil && !c.isRefusal() {
-		err = c.Settings.AfterFlip(ctx)
-	}
 	var condition *ConditionError
 	switch {
 	case err == nil:

@@ -14,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // Limits of a transaction.
@@ -209,9 +208,7 @@ func (t *Transaction) GetStoredEntries(ctx context.Context, keys ...string) ([]t
 
 // readKeys first waits for the transactions that are writing keys, since a read of the old values would fail validation.
 func (t *Transaction) readKeys(ctx context.Context, keys []string) ([]tree.Entry, error) {
-	if len(keys) >= head.WideParticipantCount {
-		ctx = storeio.MarkUrgent(ctx) // The first heads go stale while the slowest GET is outstanding.
-	}
+	ctx = t.call.partitions.AnnounceReads(ctx, len(keys))
 	if c := t.call; !t.holdsIntents {
 		// The read meets the same error.
 		if freshness, err := c.waitForWriters(ctx, keys); err == nil {

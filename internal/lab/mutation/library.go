@@ -39,11 +39,11 @@ var libraryMutations = []Mutation{
 		{"internal/txn/transaction.go", `mayChain && t.readFromChain`, `t.readFromChain`},
 	}},
 	{"skip-deferred-insert-check", scenarios, "TestInsertFindsKeyInTree", []Edit{
-		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},
+		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},
 	}},
 	{"check-insert-before-prewrite", scenarios, "TestInsertFindsKeyFlushedAfterItsHeadWasRead", []Edit{
-		{"internal/txn/attempt.go", `inserted := selectAbsenceChecks(p.writes)`, `inserted, planned := selectAbsenceChecks(p.writes), p.view`},
-		{"internal/txn/attempt.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
+		{"internal/txn/prewrite.go", `inserted := selectAbsenceChecks(p.writes)`, `inserted, planned := selectAbsenceChecks(p.writes), p.view`},
+		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
 	}},
 	{"cursor-ignores-exclusions", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
 		{"internal/read/merge.go", `return !slices.Contains(s.Excluded, id)`, `return true`},
@@ -55,11 +55,11 @@ var libraryMutations = []Mutation{
 		{"internal/read/listing.go", `committedAt > timestamp {`, `false {`},
 	}},
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
-		{"internal/txn/attempt.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
+		{"internal/txn/prewrite.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
 		acceptSecondPrewrite,
 	}},
 	{"prewrite-is-sent-again-across-split", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort", []Edit{
-		{"internal/txn/attempt.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
+		{"internal/txn/prewrite.go", ` && result.View.Keys.ContainsRange(p.span)`, ``},
 		acceptSecondPrewrite,
 	}},
 	{"hold-is-pruned", scenarios, "TestHoldLetsAttemptCommitBelowWatermark", []Edit{
@@ -97,13 +97,13 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/outbox/conditional.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
 	}},
 	{"early-commit-skips-insert-check", scenarios, "TestEarlyCommitDoesNotClaimSlugThatIsInTree", []Edit{
-		{"internal/txn/early.go", `a.checkAbsence(ctx, p.view, inserted) != nil`, `false`},
+		{"internal/txn/conditional.go", `a.checkAbsence(ctx, p.view, inserted) != nil`, `false`},
 	}},
 	{"early-insert-check-is-not-validated", scenarios, "TestEarlyCommitDoesNotClaimSlugFlushedAfterItsCheck", []Edit{
-		{"internal/txn/early.go", `range inserted {`, `range inserted[:0] {`},
+		{"internal/txn/conditional.go", `range inserted {`, `range inserted[:0] {`},
 	}},
 	{"early-commit-is-treated-as-unsent", scenarios, "TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome", []Edit{
-		{"internal/txn/early.go", `a.early == nil || !a.early.mayApply`, `true`},
+		{"internal/txn/conditional.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
 	}},
 	{"reject-without-put-despite-early-copy", scenarios, "TestRejectedCommitDoesNotApplyFromEarlyCopyLater", []Edit{
 		{"internal/partition/submission.go", `MarkCopySent() { s.mayApply = true }`, `MarkCopySent() {}`},
@@ -148,7 +148,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/edit.go", ` || edit.TreeVersion != h.TreeVersion`, ``},
 	}},
 	{"plan-loads-head-per-operation", scenarios, "TestOperationsOnOneKeyStayTogetherAcrossSplit", []Edit{
-		{"internal/txn/plan.go", `hasSharedHead(parts) || `, ``},
+		{"internal/txn/parts.go", `hasSharedHead(parts) || `, ``},
 	}},
 	{"repair-keeps-changed-writes", scenarios, "TestRerunWithOtherWritesStartsNewAttempt", []Edit{
 		{"internal/txn/repair.go", `return rest, slices.Equal(`, `return rest, true || slices.Equal(`},

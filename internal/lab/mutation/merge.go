@@ -63,13 +63,13 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
 	}},
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
-		{"internal/txn/attempt.go", `|| submission.MayApply() {`, `|| submission.MayApply() && result.Code != head.CodeWrongRange {`},
+		{"internal/txn/commit.go", `|| submission.MayApply())`, `|| submission.MayApply() && result.Code != head.CodeWrongRange)`},
 	}},
 	{"early-commit-ignores-merge", scenarios, "TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions", []Edit{
-		{"internal/txn/early.go", `isMerged || `, `isMerged && false || `},
+		{"internal/txn/conditional.go", `isMerged || `, `isMerged && false || `},
 	}},
 	{"base-revision-of-former-owner", "internal/txn", "TestPartWhoseViewWasSplitIsPlannedAgain", []Edit{
-		{"internal/txn/plan.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
+		{"internal/txn/parts.go", `return !p.view.Keys.ContainsRange(p.span)`, `return false`},
 	}},
 	{"second-prewrite-extends-intent", heads, "TestSecondPrewriteWithWritesIsRejected", []Edit{acceptSecondPrewrite}},
 	{"reader-combines-two-prewrites", scenarios, "TestIntentIsNotExtendedAfterMergeOfTwoParticipants", []Edit{

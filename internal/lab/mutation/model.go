@@ -42,7 +42,7 @@ var modelMutations = []Mutation{
 		{"internal/delivery/direct/direct.go", `if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`, `if p.Request.Kind == head.KindCommit && !p.MayApply { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current) } else if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
-		{"internal/txn/attempt.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
+		{"internal/txn/commit.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
 	}},
 	{"skip-watermark-check-of-commit", scenarios, "TestPausedWriterResumesAfterAbortRecordIsPruned", []Edit{
 		{"internal/format/head/apply.go", `status == nil && r.Owner.BaseRevision < h.LowWatermark`, `status == nil && r.Owner.BaseRevision < h.LowWatermark && (r.Kind != KindCommit || slices.ContainsFunc(h.History, func(e tree.Entry) bool { return e.Transaction == r.Owner.ID }))`},
@@ -51,10 +51,10 @@ var modelMutations = []Mutation{
 		{"internal/format/head/apply.go", `if r.BaseRevision < h.LowWatermark {`, `if r.BaseRevision < h.LowWatermark && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},
 	}},
 	{"treat-watermark-as-abort", scenarios, "TestCommittedStatusOutlivesWatermarkWhileOwnerIsInDoubt", []Edit{
-		{"internal/txn/attempt.go", `result.Code == head.CodeBelowWatermark || submission.MayApply()`, `result.Code != head.CodeBelowWatermark && submission.MayApply()`},
+		{"internal/txn/commit.go", `result.Code == head.CodeBelowWatermark || submission.MayApply()`, `result.Code != head.CodeBelowWatermark && submission.MayApply()`},
 	}},
 	{"ignore-participant-clocks", scenarios, "TestCommitTimestampIsAboveParticipantClocks", []Edit{
-		{"internal/txn/attempt.go", `max(a.minTimestamp, result.MinTimestamp)`, `a.minTimestamp`},
+		{"internal/txn/prewrite.go", `a.raiseMinTimestamp(result.MinTimestamp)`, ``},
 	}},
 	{"release-read-lock-without-clock", scenarios, "TestWriteIsOrderedAfterCommittedReadLock", []Edit{
 		{"internal/format/head/intent.go", `if status.State == StateCommitted {`, `if status.State == StateCommitted && len(in.Writes) > 0 {`},

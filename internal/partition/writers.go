@@ -1,0 +1,77 @@
+package partition
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// This file has what the write path needs to know of routes and speculative requests.
+
+const (
+	// maxDuplicatingWriteCount keeps large transactions from duplicating their GETs.
+	maxDuplicatingWriteCount = 8
+	// reloadRate is the request rate from which a status object is reloaded during the prewrites.
+	reloadRate = 0.25
+	// combinedRateError is the factor by which batches can distort the rate of a combined head.
+	combinedRateError = 8
+)
+
+// AnnounceWrites returns the context for committing writes. It duplicates the GETs of
+// a small transaction that writes a head that was busy when last read.
+func (m *Manager) AnnounceWrites(ctx context.Context, writes []head.Write) context.Context {
+	isBusy := func(write head.Write) bool {
+		view := m.FindCachedHead(ctx, write.GetRoutingKey())
+		return m.Settings.UrgentRate == 0 || view != nil && (m.IsIndirect(view) || view.Load.GetRate() >= m.Settings.UrgentRate) ||
+			m.FindIndirectHead(ctx, write.GetRoutingKey()) != nil
+	}
+	if len(writes) <= maxDuplicatingWriteCount && slices.ContainsFunc(writes, isBusy) {
+		return storeio.MarkUrgent(ctx)
+	}
+	return ctx
+}
+
+// AnnounceReads returns the context for a transaction's read of keyCount keys. It duplicates
+// the GETs of many keys, since the first heads go stale while the slowest GET is outstanding.
+func (m *Manager) AnnounceReads(ctx context.Context, keyCount int) context.Context {
+	if keyCount >= head.WideParticipantCount {
+		return storeio.MarkUrgent(ctx)
+	}
+	return ctx
+}
+
+// AnnounceCommit is PrepareWrite for a Commit that follows prewrites to other heads.
+func (m *Manager) AnnounceCommit(status *View) {
+	m.PrepareWrite(status, status.Load.GetRate() >= reloadRate)
+}
+
+// LoadHeadForWrite is LoadHead that skips the GET of an indirect head: a request needs only a recent base revision from it.
+func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
+	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) && freshness.MaxAge != 0 {
+		freshness.Sequence = 0
+	}
+	return m.LoadHead(ctx, key, freshness)
+}
+
+// NewAttemptSubmission is NewSubmission for a request of an attempt whose status object is status.
+func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshness, status *View) *Submission {
+	submission := m.NewSubmission(request, freshness)
+	// Commits to an indirect head are the slowest, and other transactions wait for a Hold or an Abort.
+	if request.Owner.IsWide() || request.Kind != head.KindCommit && (request.Kind != head.KindPrewrite || m.IsIndirect(status)) {
+		submission.MarkLatencyCritical()
+	}
+	return submission
+}
+
+// CompareRates orders two heads by their request rates. Combined heads of similar rates are equal, so
+// that the transactions that write both all commit on one of them, whose revisions order them for readers.
+func CompareRates(first, second *View) int {
+	firstRate, secondRate := first.Load.GetRate(), second.Load.GetRate()
+	if first.Load.Group != 0 && second.Load.Group != 0 && max(firstRate, secondRate) < combinedRateError*min(firstRate, secondRate) {
+		return 0
+	}
+	return cmp.Compare(firstRate, secondRate)
+}

@@ -1,0 +1,132 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// prewritePlan places the intents of chosen, and returns its Commit. It stores the large
+// values of that and loads what it will need meanwhile, so that it takes one round trip.
+func (a *attempt) prewritePlan(ctx context.Context, chosen plan) (commit *head.Request, err error) {
+	if len(chosen.prewrites) == 0 {
+		return a.prepareCommit(ctx, chosen.commit)
+	}
+	if !slices.ContainsFunc(chosen.prewrites, func(p *part) bool { return p.isStackable }) {
+		a.partitions.AnnounceCommit(a.statusView)
+	}
+	for _, write := range chosen.commit.writes {
+		if !write.IsUnconditional() && !a.partitions.IsIndirect(a.statusView) {
+			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
+		}
+	}
+	ctx, stopWatching := a.watchStatus(ctx)
+	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+		switch {
+		case index == 1:
+			commit, err = a.prepareCommit(ctx, chosen.commit)
+		case a.conditional != nil && len(chosen.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
+			err = a.prewritePrerequisite(ctx, chosen.prewrites[0])
+		default:
+			err = a.prewriteAndOrderAppends(ctx, chosen.prewrites)
+		}
+		return err
+	})
+	if isAborted := stopWatching(); isAborted {
+		err = &retryError{cause: telemetry.RetryAborted}
+	}
+	return commit, err
+}
+
+// prewriteParts places the intents of parts, in parallel.
+func (a *attempt) prewriteParts(ctx context.Context, parts []*part) error {
+	return background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) error {
+		return a.prewritePart(ctx, parts[index])
+	})
+}
+
+func (a *attempt) prewritePart(ctx context.Context, p *part) error {
+	inserted := selectAbsenceChecks(p.writes)
+	for _, write := range inserted {
+		a.reader.PrefetchVersion(ctx, p.view, write.Key)
+	}
+	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
+	if err != nil {
+		return err
+	}
+	result, err := a.sendPrewrite(ctx, p, a.newSubmission(request))
+	if err != nil {
+		return err
+	}
+	if result.Code == head.CodeWrongRange && !p.isStackable {
+		// The request spans a split and can never apply, so new requests are safe.
+		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: result.View.Sequence})
+		if err != nil {
+			return err
+		}
+		return a.prewriteParts(ctx, parts)
+	}
+	if result.Code == head.CodeBelowWatermark && result.View.Keys.ContainsRange(p.span) && !result.View.HasWritesOf(a.owner.ID) {
+		// The request can never apply, and has left no write, so a new one is safe. Starting
+		// over instead would starve a transaction that needs many busy heads at once.
+		return a.prewritePart(ctx, p)
+	}
+	if a.recordPrewrite(p, result.Outcome) {
+		return nil
+	}
+	if err := a.explainOutcome(result.Outcome); err != nil {
+		return err
+	}
+	if err := a.waitForWritersAhead(ctx, result.View, p); err != nil {
+		return err
+	}
+	return a.checkAbsence(ctx, result.View, inserted)
+}
+
+func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
+	a.mutex.Lock()
+	a.prewritten = append(a.prewritten, p)
+	a.mutex.Unlock()
+	submission.SendRequest(p.view)
+	result, err := a.waitForOutcome(ctx, submission, p)
+	if err == nil {
+		p.view = result.View
+		a.raiseMinTimestamp(result.MinTimestamp)
+	}
+	return result, err
+}
+
+// selectAbsenceChecks returns the writes whose condition a Prewrite leaves to its sender.
+func selectAbsenceChecks(writes []head.Write) (checks []head.Write) {
+	for ; len(writes) > 0; writes = writes[head.CountWritesToKey(writes):] {
+		if writes[0].IsAbsenceCheck() {
+			checks = append(checks, writes[0])
+		}
+	}
+	return checks
+}
+
+// checkAbsence completes the check of prewritten inserts. view follows the
+// prewrite, and the intent keeps their keys unchanged for as long as the attempt can commit.
+func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write) error {
+	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
+		key, owner := checks[index].Key, view
+		if !owner.Keys.ContainsKey(key) {
+			if owner, err = a.partitions.LoadHead(ctx, key, a.partitions.RequireFresh()); err != nil {
+				return err
+			}
+		}
+		return a.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
+			entry, found, err := view.FindVersion(ctx, a.partitions.Objects, key)
+			if !found {
+				return err
+			}
+			_, rejection := head.EvaluateWrite(&checks[index], head.Value{Bytes: entry.Value, Flags: entry.Flags}, nil)
+			return a.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
+		})
+	})
+}
