@@ -35,7 +35,7 @@ var (
 	ErrInvalidArgument = failure.ErrInvalidArgument
 	// ErrTooLarge means that a key, value, transaction or page exceeds its limit.
 	ErrTooLarge = failure.ErrTooLarge
-	// ErrUnsafeStore means that the store accepted a PUT whose condition was false.
+	// ErrUnsafeStore means that the store accepted a PUT whose condition was false, or refused a true condition.
 	ErrUnsafeStore = failure.ErrUnsafeStore
 	// ErrDatabaseNotFound means that the store has no database and WithoutCreate was given.
 	ErrDatabaseNotFound = failure.ErrDatabaseNotFound

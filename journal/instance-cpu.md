@@ -24,7 +24,7 @@ Three alternating runs each, on a machine that other jobs kept busy. The figures
 | Build | `GOMAXPROCS` | Instances | Driver |
 | --- | --- | --- | --- |
 | `net/rpc` on blocking pipes | 2 | 1,522, 1,511, 1,462 | 382, 375, 373 |
-| Non-blocking pipes without notice to the scheduler (`internal/rawio`) | 2 | 1,442, 1,278, 1,373 | 277, 242, 270 |
+| Non-blocking pipes without notice to the scheduler (`internal/lab/rawio`) | 2 | 1,442, 1,278, 1,373 | 277, 242, 270 |
 | The same for the S3 adapter's sockets | 2 | 1,274, 1,078, 1,099 | 288, 247, 257 |
 | The same | 1 | 1,026, 840, 709 | 309, 255, 209 |
 | Also a 16 KiB stack for each background goroutine from its start, and one CPU for the driver | 1 | 1,001, 906, 721 | 184, 165, 130 |

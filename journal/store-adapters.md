@@ -1,5 +1,7 @@
 # Store adapters
 
+[S3 behaviour](s3-behaviour.md) later replaced the connection pool and the raw socket calls, and moved the routing out of the adapter.
+
 ## CPU per S3 request
 
 The full load is about 160,000 requests/s over 600 processes, so 10 µs per request is 1.6 cores.
