@@ -4,6 +4,7 @@ package jsonl
 import (
 	"bufio"
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -65,6 +66,10 @@ func decodeLine[Line any](text []byte, line *Line) error {
 	decoder := json.NewDecoder(bytes.NewReader(text))
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(line)
+	// Since Go 1.27, an UnmarshalTypeError wraps this error.
+	if base64Error, matches := errors.AsType[base64.CorruptInputError](err); matches {
+		err = base64Error
+	}
 	if typeError, matches := errors.AsType[*json.UnmarshalTypeError](err); matches {
 		return fmt.Errorf("%w: field %q is a JSON %s, expected %s", failure.ErrInvalidArgument, typeError.Field, typeError.Value, typeError.Type.Kind())
 	}
