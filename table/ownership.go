@@ -1,6 +1,7 @@
 package table
 
 import (
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -83,6 +84,8 @@ func (e *entrySearch) confirmCandidates(s *runState) error {
 	for position, entry := range candidates {
 		if entry.isStoredAs(stored[position]) {
 			e.owned = append(e.owned, entry)
+		} else if s.mayPrecedeBackfill(entry.index) {
+			return engine.ErrRerun
 		} else if entry.index.stored.State == IndexReady {
 			return entry.index.newChangedFunctionError(entry.index.table.makeKey(entry.recordKey))
 		}

@@ -153,12 +153,16 @@ func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 		return nil, err // The closure may fall back on another read.
 	case err != nil:
 		return nil, s.recordFailure(err)
-	case index.wasBackfilled() && index.catalog.loadedSequence > s.StartSequence || index.isNewerThan(s.Options.MaxStaleness):
-		// The run may use heads from before the end of the backfill.
+	case s.mayPrecedeBackfill(index):
 		return nil, s.recordFailure(engine.ErrRerun)
 	}
 	s.requireFence(index.prefix, index.catalog.Version)
 	return index, nil
+}
+
+// mayPrecedeBackfill reports whether the run may use heads from before the end of index's backfill.
+func (s *runState) mayPrecedeBackfill(index *boundIndex) bool {
+	return index.wasBackfilled() && index.catalog.loadedSequence > s.StartSequence || index.isNewerThan(s.Options.MaxStaleness)
 }
 
 // readIndex returns the entries of scan, and the version of the record that each names.
