@@ -16,6 +16,8 @@ func BuildConfig[Option ~func(*Config)](options []Option) (*Config, error) {
 		option(c)
 	}
 	switch {
+	case c.OptionError != nil:
+		return nil, fmt.Errorf("%w: %w", failure.ErrInvalidArgument, c.OptionError)
 	case c.CacheSize < 0:
 		return nil, fmt.Errorf("%w: cache size %d is negative", failure.ErrInvalidArgument, c.CacheSize)
 	case c.OperationTimeout <= 0 || c.PollInterval <= 0:

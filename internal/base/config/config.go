@@ -48,6 +48,8 @@ type Config struct {
 	MergeFunctions map[MergeID]MergeFunction
 	// Peers is the transport to other instances, or nil in store-only mode.
 	Peers transport.Transport
+	// OptionError is set by an option whose arguments are invalid.
+	OptionError error
 
 	// CreateIfMissing creates the database when the store has none.
 	CreateIfMissing bool

@@ -72,6 +72,16 @@ const (
 	OwnerRelayed
 	OwnerBypassed
 	OwnerExcerptExpired
+	PeerCallSucceeded
+	PeerCallFailed
+	PeerCallUnavailable
+	PeerCallOverloaded
+	PeerPinged
+	PeerUnreachable
+	PeerResigned
+	PeerStarved
+	PeerBytesSent
+	PeerBytesReceived
 	BackgroundFailed
 	counterCount
 )
@@ -98,6 +108,10 @@ var counterNames = [counterCount]string{
 	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
 	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
 	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired",
+	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
+	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
+	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerStarved: "peer.health:starved",
+	PeerBytesSent: "peer.io:sent", PeerBytesReceived: "peer.io:received",
 	BackgroundFailed: "background:failed",
 }
 
@@ -113,6 +127,9 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"maintenance":    {"{event}", "Flushes, splits, merges and reclaimed objects."},
 	"combining":      {"{event}", "Outbox requests and changes of the combiner role."},
 	"owner":          {"{event}", "Work done for peers, and reads that no owner answered."},
+	"peer.calls":     {"{call}", "Calls to owners, by outcome."},
+	"peer.health":    {"{event}", "Pings, peers found unreachable, and ownership given up."},
+	"peer.io":        {"By", "Size of the messages exchanged with other instances."},
 	"background":     {"{task}", "Background tasks that failed."},
 }
 
@@ -162,10 +179,13 @@ func NewRecorder(settings *config.Config) (*Recorder, error) {
 }
 
 // CountEvent adds 1 to counter.
-func (r *Recorder) CountEvent(counter Counter) {
+func (r *Recorder) CountEvent(counter Counter) { r.AddCount(counter, 1) }
+
+// AddCount adds count to counter.
+func (r *Recorder) AddCount(counter Counter, count int) {
 	target := &r.counters[counter]
-	target.value.Add(1)
-	target.instrument.Add(context.Background(), 1, target.options...)
+	target.value.Add(uint64(count))
+	target.instrument.Add(context.Background(), int64(count), target.options...)
 }
 
 // GetCounters returns every counter by name.

@@ -8,7 +8,6 @@ import (
 	"container/list"
 	"context"
 	"fmt"
-	"runtime"
 	"sync"
 	"time"
 
@@ -62,10 +61,7 @@ func NewController(tasks *background.Group, maxDelay time.Duration, getStoreLoad
 }
 
 func measureSchedulingDelay() time.Duration {
-	startedAt := time.Now()
-	time.Sleep(probeInterval)
-	runtime.Gosched() // A timer's goroutine skips the run queue.
-	return time.Since(startedAt) - probeInterval
+	return background.MeasureSchedulingDelay(context.Background(), probeInterval)
 }
 
 // AdmitOperation returns the current time once an operation may run, and the caller then
