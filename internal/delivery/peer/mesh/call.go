@@ -10,6 +10,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 // getCallTimeout bounds a call to a member that still answers pings.
@@ -33,14 +34,18 @@ func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, paylo
 	}
 	switch {
 	case reply.kind == kindSuccess:
+		m.Telemetry.CountEvent(telemetry.PeerCallSucceeded)
 		return reply.payload, nil
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case reply.kind == kindFailure:
+		m.Telemetry.CountEvent(telemetry.PeerCallFailed)
 		return nil, RemoteError(reply.payload)
 	case reply.kind == kindOverloaded || errors.Is(err, ErrOverloaded):
+		m.Telemetry.CountEvent(telemetry.PeerCallOverloaded)
 		return nil, ErrOverloaded
 	default:
+		m.Telemetry.CountEvent(telemetry.PeerCallUnavailable)
 		return nil, ErrUnavailable
 	}
 }
@@ -72,7 +77,7 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 		reply, err = m.receiveMessage(encoded)
 	}
 	if err == nil {
-		m.recordReply(p, request.kind, reply, sentAt)
+		m.recordReply(p, reply, sentAt)
 	} else if ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
 		m.markUnreachable(p, err)
 	}
@@ -81,11 +86,20 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (m *Mesh) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion = m.view.Load().version
-	return encodeMessage(outgoing)
+	outgoing.rosterVersion, outgoing.lag = m.view.Load().version, time.Duration(m.service.lag.Load())
+	if !m.isServing() {
+		outgoing.flags |= flagResigned
+	}
+	if m.service.isStarved.Load() {
+		outgoing.flags |= flagStarved
+	}
+	encoded := encodeMessage(outgoing)
+	m.Telemetry.AddCount(telemetry.PeerBytesSent, len(encoded))
+	return encoded
 }
 
 func (m *Mesh) receiveMessage(encoded []byte) (message, error) {
+	m.Telemetry.AddCount(telemetry.PeerBytesReceived, len(encoded))
 	incoming, err := decodeMessage(encoded)
 	m.observeVersion(incoming.rosterVersion)
 	return incoming, err

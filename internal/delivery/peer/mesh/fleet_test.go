@@ -42,6 +42,7 @@ type testInstance struct {
 	fleet                  *testFleet
 	node                   *memnet.Node
 	isStoreCut, isReadOnly atomic.Bool
+	schedulingDelay        atomic.Int64
 }
 
 func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
@@ -69,6 +70,9 @@ func (f *testFleet) createInstance(database storeio.DatabaseID) *testInstance {
 		f.t.Fatal(err)
 	}
 	member.Mesh = NewMesh(client, storeio.NewNames(database))
+	member.measureDelay = func(ctx context.Context, duration time.Duration) time.Duration {
+		return background.MeasureSchedulingDelay(ctx, duration) + time.Duration(member.schedulingDelay.Load())
+	}
 	member.HandleMethod(methodEcho, func(_ context.Context, payload []byte) ([]byte, error) { return payload, nil })
 	member.HandleMethod(methodSleep, func(ctx context.Context, payload []byte) ([]byte, error) {
 		duration, err := time.ParseDuration(string(payload))
@@ -151,4 +155,37 @@ func (i *testInstance) PutObject(ctx context.Context, name string, body []byte, 
 
 func (i *testInstance) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
 	return sendDelayed(ctx, i, &i.fleet.putCount, func() (objectstore.ListPage, error) { return i.fleet.store.ListObjects(ctx, prefix, token) })
+}
+
+// findOwnedHash returns a hash for which the instance ranks highest.
+func (i *testInstance) findOwnedHash() (hash uint64) {
+	for FindOwnerAmong(i.view.Load().ids, hash) != i.GetSelf() {
+		hash++
+	}
+	return hash
+}
+
+func (i *testInstance) isOwnerFor(caller *testInstance, hash uint64) bool {
+	owner, _ := caller.FindOwner(hash)
+	return owner == i.GetSelf()
+}
+
+func (i *testInstance) callSleep(target *testInstance, duration time.Duration) error {
+	_, err := i.CallMember(context.Background(), target.GetSelf(), methodSleep, []byte(duration.String()))
+	return err
+}
+
+func (f *testFleet) sumCounter(name string) (sum uint64) {
+	for _, member := range f.instances {
+		sum += member.Telemetry.GetCounters()[name]
+	}
+	return sum
+}
+
+// measureMonthlyCost returns the dollars that S3 would bill for 30 days at the request rate during run.
+func (f *testFleet) measureMonthlyCost(run func()) float64 {
+	startedAt, getCount, putCount := time.Now(), f.getCount.Load(), f.putCount.Load()
+	run()
+	cost := float64(f.getCount.Load()-getCount)*0.4e-6 + float64(f.putCount.Load()-putCount)*5e-6
+	return cost * 30 * 24 / time.Since(startedAt).Hours()
 }

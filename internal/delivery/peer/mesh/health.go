@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -23,10 +24,10 @@ type peer struct {
 	unreachableAt time.Time
 	// suspectedAt is when a roster with the member as a suspect was last installed.
 	suspectedAt time.Time
-	// isResigned is the reply to a request that was sent at stateKnownAt.
-	isResigned   bool
-	stateKnownAt time.Time
-	lag          time.Duration
+	// isResigned and isStarved are from the reply to a request that was sent at stateKnownAt.
+	isResigned, isStarved bool
+	stateKnownAt          time.Time
+	lag                   time.Duration
 
 	calls map[*pendingCall]struct{}
 	// watchdog runs checkCalls while there are calls.
@@ -100,15 +101,15 @@ func (m *Mesh) checkCalls(p *peer) {
 	p.watchdog.Reset(delay)
 }
 
-func (m *Mesh) recordReply(p *peer, requestKind messageKind, reply message, sentAt time.Time) {
+func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasDown := p.isDown()
+	wasDown, wasStarved := p.isDown(), p.isStarved
 	p.repliedAt, p.unreachableAt, p.lag = time.Now(), time.Time{}, reply.lag
-	if (requestKind == kindPing || reply.kind == kindResigned) && !sentAt.Before(p.stateKnownAt) {
-		p.isResigned, p.stateKnownAt = reply.kind != kindSuccess, sentAt
+	if !sentAt.Before(p.stateKnownAt) {
+		p.isResigned, p.isStarved, p.stateKnownAt = reply.flags&flagResigned != 0, reply.flags&flagStarved != 0, sentAt
 	}
-	if p.isDown() != wasDown {
+	if p.isDown() != wasDown || p.isStarved != wasStarved {
 		m.publishHealthLocked(p)
 	}
 }
@@ -126,6 +127,7 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 	}
 	m.mutex.Unlock()
 	if wasReachable {
+		m.Telemetry.CountEvent(telemetry.PeerUnreachable)
 		m.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
 	}
 }
@@ -134,9 +136,9 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 func (m *Mesh) publishHealthLocked(p *peer) {
 	current := m.view.Load()
 	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
-		current.isDown[index].Store(p.isDown())
+		current.setHealth(index, p)
 	}
-	if p.isDown() && p.probeRequested == nil {
+	if (p.isDown() || p.isStarved) && p.probeRequested == nil {
 		m.requestProbeLocked(p)
 	}
 }

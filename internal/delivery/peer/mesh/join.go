@@ -39,6 +39,9 @@ func (m *Mesh) runMembership(ctx context.Context) {
 		if current := m.view.Load(); m.isListed(current) {
 			err = m.evictMembers(ctx, current, &suspicions)
 		} else {
+			if current.hasJoined {
+				m.Settings.Logger.Warn("ledger: another instance cannot reach this one", "advertised_address", m.self.Address)
+			}
 			err = m.joinRoster(ctx, current)
 		}
 		m.reportFailure(ctx, err)

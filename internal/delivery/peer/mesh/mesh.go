@@ -11,7 +11,9 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -52,9 +54,10 @@ type Mesh struct {
 	self     Member
 	handlers [256]Handler
 
-	view      atomic.Pointer[view]
-	refresher refresher
-	service   service
+	view         atomic.Pointer[view]
+	refresher    refresher
+	service      service
+	measureDelay func(context.Context, time.Duration) time.Duration
 	// pingTime and callTime are measured over all members.
 	pingTime, callTime durationEstimator
 
@@ -65,7 +68,7 @@ type Mesh struct {
 
 // NewMesh returns a Mesh on the transport Settings.Peers. If that is nil, it never joins.
 func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
-	m := &Mesh{Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}}
+	m := &Mesh{Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, measureDelay: background.MeasureSchedulingDelay}
 	m.view.Store(&view{replaced: make(chan struct{})})
 	m.refresher.requested, m.refresher.finished = make(chan struct{}, 1), make(chan struct{})
 	if m.Settings.Peers != nil {
@@ -86,6 +89,7 @@ func (m *Mesh) Start() {
 	m.Tasks.StartGoroutine(func(ctx context.Context) { m.Settings.Peers.ServeRequests(ctx, (*server)(m)) })
 	m.Tasks.StartGoroutine(m.followRoster)
 	m.Tasks.StartGoroutine(m.monitorMembers)
+	m.Tasks.StartGoroutine(m.monitorLag)
 	m.Tasks.BeginTask()
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer m.Tasks.EndTask()
@@ -111,15 +115,22 @@ func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	if !current.hasJoined {
 		return 0, false
 	}
+	var starvedOwner MemberID
 	for _, index := range rankMembers(current.ids, hash) {
 		if index < 0 {
 			break
 		}
-		if id := current.ids[index]; !current.isDown[index].Load() && (id != m.self.ID || m.isServing()) {
+		id, isDown, isStarved := current.ids[index], current.isDown[index].Load(), current.isStarved[index].Load()
+		if id == m.self.ID {
+			isDown, isStarved = !m.isServing(), m.service.isStarved.Load()
+		}
+		if !isDown && !isStarved {
 			return id, true
+		} else if !isDown && starvedOwner == 0 {
+			starvedOwner = id
 		}
 	}
-	return 0, false
+	return starvedOwner, starvedOwner != 0
 }
 
 // rankMembers returns the indexes of the ids with the highest scores, padded with -1.

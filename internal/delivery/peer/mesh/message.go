@@ -21,9 +21,18 @@ const (
 	// Replies.
 	kindSuccess
 	kindFailure
-	kindResigned
 	kindOverloaded
 	kindRefused
+)
+
+type messageFlags byte
+
+const (
+	// flagResigned and flagStarved describe the sender.
+	flagResigned messageFlags = 1 << iota
+	flagStarved
+	// flagSpan means that a span context follows the header. It exists only in the encoding.
+	flagSpan
 )
 
 const (
@@ -38,6 +47,7 @@ var errMalformedMessage = errors.New("malformed peer message")
 type message struct {
 	kind   messageKind
 	method Method
+	flags  messageFlags
 	// rosterVersion and lag are the sender's. lag is how long its goroutines wait for a CPU.
 	rosterVersion uint64
 	lag           time.Duration
@@ -50,10 +60,10 @@ func encodeMessage(m message) []byte {
 	encoded = binary.BigEndian.AppendUint64(encoded, m.rosterVersion)
 	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(m.lag/lagUnit, math.MaxUint16)))
 	if !m.span.IsValid() {
-		return append(append(encoded, 0), m.payload...)
+		return append(append(encoded, byte(m.flags)), m.payload...)
 	}
 	traceID, spanID := m.span.TraceID(), m.span.SpanID()
-	encoded = append(append(append(encoded, spanContextSize), traceID[:]...), spanID[:]...)
+	encoded = append(append(append(encoded, byte(m.flags|flagSpan)), traceID[:]...), spanID[:]...)
 	return append(append(encoded, byte(m.span.TraceFlags())), m.payload...)
 }
 
@@ -66,8 +76,11 @@ func decodeMessage(encoded []byte) (message, error) {
 		kind: messageKind(encoded[0]), method: Method(encoded[1]), rosterVersion: binary.BigEndian.Uint64(encoded[2:]),
 		lag: time.Duration(binary.BigEndian.Uint16(encoded[10:])) * lagUnit,
 	}
-	spanSize, rest := int(encoded[12]), encoded[headerSize:]
-	if m.kind < kindCall || m.kind > kindRefused || (spanSize != 0 && spanSize != spanContextSize) || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {
+	spanSize, rest := 0, encoded[headerSize:]
+	if m.flags = messageFlags(encoded[12]); m.flags&flagSpan != 0 {
+		spanSize, m.flags = spanContextSize, m.flags&^flagSpan
+	}
+	if m.kind < kindCall || m.kind > kindRefused || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {
 		return message{}, errMalformedMessage
 	}
 	if spanSize != 0 {

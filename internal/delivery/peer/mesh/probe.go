@@ -12,6 +12,8 @@ import (
 const (
 	// maxProbeInterval bounds the backoff between pings of a member that is down.
 	maxProbeInterval = 2 * time.Second
+	// recheckInterval is the mean time between pings of a resigned or starved member, in case its announcement is lost.
+	recheckInterval = 8 * time.Second
 	// connectTimeout bounds a ping that may include a handshake.
 	connectTimeout = 2 * time.Second
 	// monitorInterval is the mean time between the pings of an idle instance.
@@ -46,9 +48,11 @@ func (m *Mesh) probePeer(ctx context.Context, p *peer, requested chan struct{}) 
 	for interval := m.getPingTimeout(); ; interval = min(2*interval, maxProbeInterval) {
 		m.pingPeer(ctx, p)
 		m.mutex.Lock()
-		isFinished := len(requested) == 0 && (!p.isDown() || m.peers[p.id] != p)
+		isFinished := len(requested) == 0 && (!p.isDown() && !p.isStarved || m.peers[p.id] != p)
 		if isFinished {
 			p.probeRequested = nil
+		} else if p.unreachableAt.IsZero() {
+			interval = m.Settings.AddJitter(recheckInterval)
 		}
 		m.mutex.Unlock()
 		if isFinished || background.SleepUnless(ctx, interval, requested) != nil {
@@ -100,15 +104,20 @@ func (m *Mesh) monitorMembers(ctx context.Context) {
 			connected = current
 		}
 		selfIndex, _ := current.findMember(m.self.ID)
-		for _, start := range [...]int{selfIndex, int(m.Settings.GetRandom() % uint64(len(current.ids)))} {
-			for offset := range current.ids {
-				if index := (start + 1 + offset) % len(current.ids); !current.isDown[index].Load() {
-					m.checkMember(current.ids[index])
-					break
-				}
-			}
+		m.checkPeersAfter(current, selfIndex, 1)
+		m.checkRandomPeers(1)
+	}
+}
+
+// checkPeersAfter pings the first count peers after startIndex that are not down, and returns them.
+func (m *Mesh) checkPeersAfter(current *view, startIndex, count int) (checked []MemberID) {
+	for offset := 1; offset <= len(current.ids) && len(checked) < count; offset++ {
+		if index := (startIndex + offset) % len(current.ids); !current.isDown[index].Load() && current.ids[index] != m.self.ID {
+			m.checkMember(current.ids[index])
+			checked = append(checked, current.ids[index])
 		}
 	}
+	return checked
 }
 
 // connectMembers pings the members that this instance has not contacted. Each instance begins with a different one.

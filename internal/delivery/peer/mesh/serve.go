@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -18,14 +16,16 @@ const (
 	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize.
 	maxRunningSize = 64 << 20
 	handlerSize    = 8 << 10
-	// minResignationTime keeps ownership from oscillating.
-	minResignationTime = time.Second
 )
 
 // service is the state of the instance as a callee.
 type service struct {
 	term        atomic.Pointer[term]
 	runningSize atomic.Int64
+	lag         atomic.Int64
+	isStarved   atomic.Bool
+	// resignationHold belongs to the goroutine that begins the next term.
+	resignationHold holdTimer
 }
 
 // term lasts until the instance resigns.
@@ -42,25 +42,6 @@ func (s *service) beginTerm() {
 
 func (m *Mesh) isServing() bool {
 	return !m.service.term.Load().hasEnded.Load() && !m.Tasks.IsDraining()
-}
-
-// Resign fails the running calls, and gives up ownership until the store answers again.
-func (m *Mesh) Resign() {
-	current := m.service.term.Load()
-	if current == nil || current.hasEnded.Swap(true) {
-		return
-	}
-	current.cancel()
-	m.announceState()
-	m.Tasks.StartGoroutine(func(ctx context.Context) {
-		for background.SleepFor(ctx, m.store.ScaleDelay(minResignationTime)) == nil {
-			if m.loadRoster(ctx) == nil {
-				m.service.beginTerm()
-				m.announceState()
-				return
-			}
-		}
-	})
 }
 
 // server implements transport.Server.
@@ -80,10 +61,8 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 	case err != nil:
 	case request.kind == kindCall:
 		reply = m.serveCall(ctx, request)
-	case request.kind == kindPing && m.isServing():
-		reply.kind = kindSuccess
 	case request.kind == kindPing:
-		reply.kind = kindResigned
+		reply.kind = kindSuccess
 	case request.kind == kindStateChange && len(request.payload) == 8:
 		m.checkMember(MemberID(binary.BigEndian.Uint64(request.payload)))
 		reply.kind = kindSuccess
@@ -95,7 +74,7 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	current, handler := m.service.term.Load(), m.handlers[request.method]
 	defer m.Tasks.EndTask()
 	if !m.Tasks.BeginTask() || !m.isServing() {
-		return message{kind: kindResigned}
+		return message{kind: kindRefused}
 	}
 	if handler == nil {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
@@ -108,6 +87,7 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
 	defer context.AfterFunc(current.ctx, cancel)()
+	defer m.delayCloseForReply()
 	if request.span.IsValid() {
 		ctx = trace.ContextWithRemoteSpanContext(ctx, request.span)
 	}
@@ -118,11 +98,16 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 		return message{kind: kindSuccess, payload: payload}
 	case errors.Is(err, ErrOverloaded):
 		return message{kind: kindOverloaded}
-	case current.hasEnded.Load():
-		return message{kind: kindResigned}
-	case errors.Is(err, ErrUnavailable) || ctx.Err() != nil:
+	case errors.Is(err, ErrUnavailable) || current.hasEnded.Load() || ctx.Err() != nil:
 		return message{kind: kindRefused}
 	default:
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "%.1000s", err)}
+	}
+}
+
+// delayCloseForReply keeps the transport open for the time that it takes to send a reply.
+func (m *Mesh) delayCloseForReply() {
+	if m.Tasks.IsDraining() {
+		m.Tasks.StartTask(m.getPingTimeout(), func(ctx context.Context) { <-ctx.Done() })
 	}
 }

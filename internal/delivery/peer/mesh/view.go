@@ -26,13 +26,18 @@ type view struct {
 	roster
 	etag      objectstore.ETag
 	hasJoined bool
-	// ids and isDown have the order of members.
-	ids    []MemberID
-	isDown []atomic.Bool
+	// ids, isDown and isStarved have the order of members.
+	ids               []MemberID
+	isDown, isStarved []atomic.Bool
 	// knownKeys caches the successes of hasKey.
 	knownKeys sync.Map
 	// replaced is closed when there is a later view.
 	replaced chan struct{}
+}
+
+func (v *view) setHealth(index int, p *peer) {
+	v.isDown[index].Store(p.isDown())
+	v.isStarved[index].Store(p.isStarved)
 }
 
 func (v *view) hasKey(key transport.Key) bool {
@@ -56,7 +61,7 @@ func (m *Mesh) installRoster(object objectstore.Object) error {
 	}
 	next := &view{
 		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
-		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)),
+		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)), isStarved: make([]atomic.Bool, len(decoded.members)),
 	}
 	for index := range next.members {
 		next.ids[index] = next.members[index].ID
@@ -71,7 +76,11 @@ func (m *Mesh) installRoster(object objectstore.Object) error {
 	}
 	for id, p := range m.peers {
 		if index, isFound := slices.BinarySearch(next.ids, id); isFound {
-			next.isDown[index].Store(p.isDown())
+			next.setHealth(index, p)
+			if next.hasJoined && !previous.hasJoined && !p.unreachableAt.IsZero() {
+				p.unreachableAt = time.Now() // p was right to refuse this instance until now.
+				m.requestProbeLocked(p)
+			}
 			if next.members[index].SuspectedVersion != 0 {
 				p.suspectedAt = time.Now()
 			}
@@ -160,7 +169,5 @@ func (m *Mesh) loadRoster(ctx context.Context) error {
 }
 
 func (m *Mesh) reportFailure(ctx context.Context, err error) {
-	if err != nil && ctx.Err() == nil {
-		m.Telemetry.ReportFailure(ctx, "peer membership", err)
-	}
+	m.Telemetry.ReportFailure(ctx, "peer membership", err)
 }

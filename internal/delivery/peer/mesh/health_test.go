@@ -1,0 +1,147 @@
+package mesh
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+)
+
+func TestFailedOwnerIsSkippedUntilItRecovers(t *testing.T) {
+	for name, test := range map[string]struct {
+		injectFault func(owner *testInstance)
+		maxDelay    time.Duration
+	}{
+		"killed":       {(*testInstance).killInstance, time.Millisecond},
+		"paused":       {func(owner *testInstance) { owner.node.SetPaused(true) }, 100 * time.Millisecond},
+		"inbound cut":  {func(owner *testInstance) { owner.node.SetCut(true, false) }, 100 * time.Millisecond},
+		"outbound cut": {func(owner *testInstance) { owner.node.SetCut(false, true) }, 100 * time.Millisecond},
+		"store cut":    {func(owner *testInstance) { owner.isStoreCut.Store(true); owner.Resign() }, time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFleet(t, 5, func(t *testing.T, f *testFleet) {
+				caller, owner := f.instances[0], f.instances[1]
+				hash := owner.findOwnedHash()
+				for range 20 {
+					if err := caller.callSleep(owner, 50*time.Millisecond); err != nil {
+						t.Fatal(err)
+					}
+				}
+				faultAt := time.Now().Add(5 * time.Millisecond)
+				time.AfterFunc(time.Until(faultAt), func() { test.injectFault(owner) })
+				err := caller.callSleep(owner, time.Second)
+				t.Logf("the call failed %v after the fault", time.Since(faultAt))
+				if delay := time.Since(faultAt); !errors.Is(err, ErrUnavailable) || delay > test.maxDelay {
+					t.Fatalf("err=%v after %v, expected ErrUnavailable within %v", err, delay, test.maxDelay)
+				}
+				for range 30 {
+					if next, isFound := caller.FindOwner(hash); !isFound || next == owner.GetSelf() {
+						t.Fatalf("%v after the fault: isFound=%v, expected another owner", time.Since(faultAt), isFound)
+					}
+					time.Sleep(100 * time.Millisecond)
+				}
+				if name != "killed" {
+					f.network.HealFaults()
+					owner.isStoreCut.Store(false)
+					f.waitUntil("ownership has returned", 10*time.Second, func() bool { return owner.isOwnerFor(caller, hash) && caller.callSleep(owner, 0) == nil })
+				}
+			})
+		})
+	}
+}
+
+func TestSlowHandlerDoesNotCostOwnership(t *testing.T) {
+	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+		caller, owner := f.instances[0], f.instances[1]
+		if err := caller.callSleep(owner, 3*time.Second); err != nil {
+			t.Fatal(err)
+		}
+		if err := caller.callSleep(owner, time.Minute); !errors.Is(err, ErrUnavailable) {
+			t.Fatalf("err=%v, expected ErrUnavailable from the call timeout", err)
+		}
+		if !owner.isOwnerFor(caller, owner.findOwnedHash()) {
+			t.Fatal("a member that answers pings lost its ownership")
+		}
+	})
+}
+
+func TestPingTimeoutFollowsRoundTripTime(t *testing.T) {
+	runFleet(t, 3, func(t *testing.T, f *testFleet) {
+		f.network.SetConditions(memnet.Conditions{Delay: 60 * time.Millisecond, Jitter: 20 * time.Millisecond})
+		time.Sleep(5 * time.Second)
+		for range 50 {
+			if err := f.instances[0].callSleep(f.instances[1], 300*time.Millisecond); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestStarvedMemberGivesUpOwnership(t *testing.T) {
+	runFleet(t, 10, func(t *testing.T, f *testFleet) {
+		caller, owner := f.instances[0], f.instances[1]
+		hash := owner.findOwnedHash()
+		owner.schedulingDelay.Store(int64(30 * time.Millisecond))
+		t.Log(f.waitUntil("ownership has moved", 2*time.Second, func() bool { return !owner.isOwnerFor(caller, hash) && !owner.isOwnerFor(owner, hash) }))
+		if err := caller.callSleep(owner, 0); err != nil {
+			t.Fatal(err)
+		}
+		owner.schedulingDelay.Store(0)
+		f.waitUntil("ownership has returned", 2*time.Second, func() bool { return owner.isOwnerFor(caller, hash) })
+	})
+}
+
+func TestEquallyStarvedMembersKeepOwnership(t *testing.T) {
+	runFleet(t, 10, func(t *testing.T, f *testFleet) {
+		for _, member := range f.instances {
+			member.schedulingDelay.Store(int64(30 * time.Millisecond))
+		}
+		time.Sleep(10 * time.Second)
+		if count := f.sumCounter("peer.health:starved"); count != 0 {
+			t.Fatalf("members gave up ownership %d times, expected 0", count)
+		}
+	})
+}
+
+func TestHashKeepsOwnerWhenAllCandidatesAreStarved(t *testing.T) {
+	runFleet(t, 10, func(t *testing.T, f *testFleet) {
+		ids := f.instances[0].view.Load().ids
+		ranks := rankMembers(ids, 0)
+		for _, member := range f.instances {
+			if slices.Contains(ranks[:], slices.Index(ids, member.GetSelf())) {
+				member.schedulingDelay.Store(int64(30 * time.Millisecond))
+			}
+		}
+		f.waitUntil("three members are starved", 2*time.Second, func() bool { return f.sumCounter("peer.health:starved") == 3 })
+		time.Sleep(time.Second)
+		for _, member := range f.instances {
+			if owner, _ := member.FindOwner(0); owner != ids[ranks[0]] {
+				t.Fatalf("owner=%d, expected %d", owner, ids[ranks[0]])
+			}
+		}
+	})
+}
+
+func TestCloseMovesOwnershipAndFinishesCalls(t *testing.T) {
+	runFleet(t, 5, func(t *testing.T, f *testFleet) {
+		time.Sleep(time.Second)
+		owner, caller := f.instances[0], f.instances[1]
+		hash := owner.findOwnedHash()
+		results := make(chan error, 2)
+		go func() { results <- caller.callSleep(owner, time.Second) }()
+		time.Sleep(5 * time.Millisecond)
+		go func() { results <- owner.store.Close(t.Context()) }()
+		time.Sleep(2 * time.Millisecond)
+		for index, member := range f.instances {
+			if owner.isOwnerFor(member, hash) {
+				t.Errorf("instance %d still uses the closing owner", index)
+			}
+		}
+		if err := errors.Join(<-results, <-results); err != nil {
+			t.Fatal(err)
+		}
+		f.waitForRoster(f.instances[1:], 6*time.Second)
+	})
+}

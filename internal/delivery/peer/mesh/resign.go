@@ -1,0 +1,114 @@
+package mesh
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+)
+
+const (
+	// Ownership is given up for at least a hold time, which doubles while the cause recurs.
+	minHoldTime, maxHoldTime = time.Second, 32 * time.Second
+	// A round of lagSampleCount samples, about lagSampleInterval apart, gives one value of the lag.
+	lagSampleInterval = 50 * time.Millisecond
+	lagSampleCount    = 6
+	// An instance is starved if its lag is starvationRatio times the median of comparedPeerCount peers.
+	starvationRatio   = 4
+	comparedPeerCount = 7
+	// starvedRoundCount consecutive rounds exclude a single pause, and give the peers time to measure a common load.
+	starvedRoundCount = 3
+)
+
+// holdTimer keeps ownership from oscillating when owning is what causes the failure.
+type holdTimer struct {
+	holdTime   time.Duration
+	releasedAt time.Time
+}
+
+func (h *holdTimer) chooseHoldTime() time.Duration {
+	if h.holdTime = min(2*h.holdTime, maxHoldTime); time.Since(h.releasedAt) > maxHoldTime {
+		h.holdTime = minHoldTime
+	}
+	return h.holdTime
+}
+
+// Resign fails the running calls, and gives up ownership until the store answers again.
+func (m *Mesh) Resign() {
+	current := m.service.term.Load()
+	if current == nil || current.hasEnded.Swap(true) {
+		return
+	}
+	current.cancel()
+	m.Telemetry.CountEvent(telemetry.PeerResigned)
+	m.announceState()
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		hold := &m.service.resignationHold
+		for holdTime := hold.chooseHoldTime(); background.SleepFor(ctx, holdTime) == nil; {
+			if m.loadRoster(ctx) == nil {
+				hold.releasedAt = time.Now()
+				m.service.beginTerm()
+				m.announceState()
+				return
+			}
+		}
+	})
+}
+
+// monitorLag declares the instance starved while it waits much longer for a CPU than its peers do.
+// A starved member still serves calls, and FindOwner prefers it to no owner, so that a load that
+// starves each of its owners in turn keeps one.
+func (m *Mesh) monitorLag(ctx context.Context) {
+	var hold holdTimer
+	var heldUntil time.Time
+	var compared []MemberID
+	for slowRoundCount := 0; ctx.Err() == nil; {
+		var lag time.Duration
+		for range lagSampleCount {
+			lag += m.measureDelay(ctx, m.Settings.AddJitter(lagSampleInterval)) / lagSampleCount
+		}
+		m.service.lag.Store(int64(lag))
+		isStarved := m.service.isStarved.Load()
+		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, starvationRatio*m.getMedianLag(compared)) {
+			slowRoundCount = 0
+		}
+		if compared = nil; lag >= m.Settings.MaxSchedulingDelay {
+			compared = m.checkRandomPeers(comparedPeerCount)
+		}
+		switch {
+		case !isStarved && slowRoundCount >= starvedRoundCount && len(compared) > 0:
+			heldUntil = time.Now().Add(hold.chooseHoldTime())
+			m.Telemetry.CountEvent(telemetry.PeerStarved)
+		case isStarved && slowRoundCount == 0 && time.Now().After(heldUntil):
+			hold.releasedAt = time.Now()
+		default:
+			continue
+		}
+		m.service.isStarved.Store(!isStarved)
+		m.announceState()
+	}
+}
+
+// checkRandomPeers pings up to count peers that are not down, and returns them.
+func (m *Mesh) checkRandomPeers(count int) (checked []MemberID) {
+	current := m.view.Load()
+	return m.checkPeersAfter(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))), count)
+}
+
+// getMedianLag returns 0 if no member of ids is known.
+func (m *Mesh) getMedianLag(ids []MemberID) time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var lags []time.Duration
+	for _, id := range ids {
+		if p := m.peers[id]; p != nil {
+			lags = append(lags, p.lag)
+		}
+	}
+	if slices.Sort(lags); len(lags) == 0 {
+		return 0
+	}
+	return lags[len(lags)/2]
+}
