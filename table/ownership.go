@@ -82,11 +82,12 @@ func (e *entrySearch) confirmCandidates(s *runState) error {
 		return err
 	}
 	for position, entry := range candidates {
-		if entry.isStoredAs(stored[position]) {
+		switch {
+		case entry.isStoredAs(stored[position]):
 			e.owned = append(e.owned, entry)
-		} else if s.mayPrecedeBackfill(entry.index) {
+		case s.mayPrecedeBackfill(entry.index):
 			return engine.ErrRerun
-		} else if entry.index.stored.State == IndexReady {
+		case entry.index.stored.State == IndexReady:
 			return entry.index.newChangedFunctionError(entry.index.table.makeKey(entry.recordKey))
 		}
 	}

@@ -30,7 +30,7 @@ var tableMutations = []Mutation{
 		{"table/ownership.go", `err != nil && computeErr == nil`, `err != nil && false`},
 	}},
 	{"computed-entry-is-trusted", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
-		{"table/ownership.go", `if entry.isStoredAs(stored[position]) {`, `if !stored[position].IsTombstone() {`},
+		{"table/ownership.go", `case entry.isStoredAs(stored[position]):`, `case !stored[position].IsTombstone():`},
 	}},
 	{"undecodable-record-keeps-entries", "table", "TestUndecodableRecordCanBeOverwrittenAndDeleted", []Edit{
 		{"table/ownership.go", `range search.scannedIndexes`, `range search.scannedIndexes[:0]`},
