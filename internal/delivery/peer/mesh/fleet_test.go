@@ -15,6 +15,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -62,9 +63,16 @@ func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)
 }
 
 func (f *testFleet) createInstance(database storeio.DatabaseID) *testInstance {
-	member := &testInstance{fleet: f, node: f.network.AddNode()}
+	node := f.network.AddNode()
+	member := f.createInstanceOn(node, database)
+	member.node = node
+	return member
+}
+
+func (f *testFleet) createInstanceOn(peers transport.Transport, database storeio.DatabaseID) *testInstance {
+	member := &testInstance{fleet: f}
 	settings := config.NewConfig()
-	settings.Peers, settings.Logger = member.node, slog.New(slog.DiscardHandler)
+	settings.Peers, settings.Logger = peers, slog.New(slog.DiscardHandler)
 	client, err := storeio.NewClient(member, settings)
 	if err != nil {
 		f.t.Fatal(err)

@@ -24,9 +24,9 @@ type peer struct {
 	unreachableAt time.Time
 	// suspectedAt is when a roster with the member as a suspect was last installed.
 	suspectedAt time.Time
-	// isResigned and isStarved are from the reply to a request that was sent at stateKnownAt.
+	// isResigned and isStarved are the member's flags. One was last set at flaggedAt.
 	isResigned, isStarved bool
-	stateKnownAt          time.Time
+	flaggedAt             time.Time
 	lag                   time.Duration
 
 	calls map[*pendingCall]struct{}
@@ -106,8 +106,11 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	defer m.mutex.Unlock()
 	wasDown, wasStarved := p.isDown(), p.isStarved
 	p.repliedAt, p.unreachableAt, p.lag = time.Now(), time.Time{}, reply.lag
-	if !sentAt.Before(p.stateKnownAt) {
-		p.isResigned, p.isStarved, p.stateKnownAt = reply.flags&flagResigned != 0, reply.flags&flagStarved != 0, sentAt
+	// Replies arrive in any order. Any of them sets a flag, and only one to a later request clears it.
+	if isResigned, isStarved := reply.flags&flagResigned != 0, reply.flags&flagStarved != 0; isResigned && !p.isResigned || isStarved && !p.isStarved {
+		p.isResigned, p.isStarved, p.flaggedAt = p.isResigned || isResigned, p.isStarved || isStarved, p.repliedAt
+	} else if !sentAt.Before(p.flaggedAt) {
+		p.isResigned, p.isStarved = isResigned, isStarved
 	}
 	if p.isDown() != wasDown || p.isStarved != wasStarved {
 		m.publishHealthLocked(p)

@@ -145,3 +145,15 @@ func TestCloseMovesOwnershipAndFinishesCalls(t *testing.T) {
 		f.waitForRoster(f.instances[1:], 6*time.Second)
 	})
 }
+
+func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
+	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+		caller, p := f.instances[0], &peer{probeRequested: make(chan struct{}, 1)}
+		pingSentAt := time.Now().Add(-time.Millisecond)
+		caller.recordReply(p, message{}, pingSentAt)
+		caller.recordReply(p, message{flags: flagResigned}, pingSentAt.Add(-time.Second))
+		if caller.recordReply(p, message{}, pingSentAt); !p.isResigned {
+			t.Fatal("isResigned=false, expected true")
+		}
+	})
+}

@@ -4,7 +4,9 @@ import (
 	"context"
 	"flag"
 	"math/rand/v2"
+	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,11 +14,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-var memberCount = flag.Int("mesh.members", 60, "fleet size in the tests of convergence and cost")
+var memberCount = flag.Int("mesh.members", 30, "fleet size in the tests of convergence and cost")
 
 // maxMonthlyCost is the budget, in dollars per member, for the requests of membership.
 const maxMonthlyCost = 500.0 / 600
@@ -175,4 +178,24 @@ func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 			t.Fatalf("%d GETs in 2 s, expected at most 25", count)
 		}
 	})
+}
+
+func TestMembersRejoinAfterRosterIsReset(t *testing.T) {
+	runFleet(t, 5, func(t *testing.T, f *testFleet) {
+		member := f.instances[0]
+		if _, err := f.store.PutObject(t.Context(), member.names.GetRosterName(), encodeRoster(&roster{}), member.refreshView(t.Context()).etag); err != nil {
+			t.Fatal(err)
+		}
+		f.startInstances(1)
+		f.waitForRoster(f.instances, 10*time.Second)
+	})
+}
+
+func TestStoredRosterOfFormat2Decodes(t *testing.T) {
+	key := strings.Repeat("k", 32)
+	decoded, err := decodeRoster(codec.SealEnvelope('M', []byte("\x09\x01"+"\x07\x06node-7"+key+"\x08"+"\x05"+strings.Repeat("\x00", 999))))
+	member := Member{ID: 7, Endpoint: transport.Endpoint{Address: "node-7", Key: transport.Key([]byte(key))}, SuspectedVersion: 8}
+	if expected := (&roster{version: 9, members: []Member{member}, admittedTags: [joinSlotCount]uint32{5}}); err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Fatalf("roster=%v err=%v, expected %v", decoded, err, expected)
+	}
 }

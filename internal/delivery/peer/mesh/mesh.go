@@ -108,8 +108,8 @@ func (m *Mesh) GetMemberCount() int {
 	return 0
 }
 
-// FindOwner returns the best healthy member among the three that rank highest for hash. An
-// instance that reaches no peer therefore uses the store, and does not take itself for every owner.
+// FindOwner returns the best healthy member, or else the best starved one, among the three that rank
+// highest for hash. An instance that reaches no peer therefore uses the store for most hashes.
 func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	current := m.view.Load()
 	if !current.hasJoined {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 const (
@@ -86,6 +87,7 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 		}
 	})
 	defer timer.Stop()
+	m.Telemetry.CountEvent(telemetry.PeerPinged)
 	if _, err := m.exchangeMessages(ctx, p, message{kind: kindPing}); err == nil && wasReachable && !repliedAt.IsZero() {
 		m.pingTime.addSample(min(time.Since(sentAt), timeout))
 	}
@@ -135,7 +137,7 @@ func (m *Mesh) connectMembers(ctx context.Context, current *view) {
 	}
 }
 
-// announceState tells the reachable peers that isServing has changed.
+// announceState tells the reachable peers that the flags of this instance have changed.
 func (m *Mesh) announceState() {
 	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(m.self.ID))}
 	m.mutex.Lock()

@@ -12,7 +12,7 @@ import (
 const (
 	// Ownership is given up for at least a hold time, which doubles while the cause recurs.
 	minHoldTime, maxHoldTime = time.Second, 32 * time.Second
-	// A round of lagSampleCount samples, about lagSampleInterval apart, gives one value of the lag.
+	// The lag is the moving average of lagSampleCount samples, about lagSampleInterval apart. So many samples are one round.
 	lagSampleInterval = 50 * time.Millisecond
 	lagSampleCount    = 6
 	// An instance is starved if its lag is starvationRatio times the median of comparedPeerCount peers.
@@ -64,12 +64,14 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 	var hold holdTimer
 	var heldUntil time.Time
 	var compared []MemberID
+	var lag time.Duration
+	var terms [lagSampleCount]time.Duration
 	for slowRoundCount := 0; ctx.Err() == nil; {
-		var lag time.Duration
-		for range lagSampleCount {
-			lag += m.measureDelay(ctx, m.Settings.AddJitter(lagSampleInterval)) / lagSampleCount
+		for index, previous := range terms {
+			terms[index] = m.measureDelay(ctx, m.Settings.AddJitter(lagSampleInterval)) / lagSampleCount
+			lag += terms[index] - previous
+			m.service.lag.Store(int64(lag))
 		}
-		m.service.lag.Store(int64(lag))
 		isStarved := m.service.isStarved.Load()
 		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, starvationRatio*m.getMedianLag(compared)) {
 			slowRoundCount = 0

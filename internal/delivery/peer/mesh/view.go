@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -53,11 +54,17 @@ func (v *view) hasKey(key transport.Key) bool {
 	return false
 }
 
-// installRoster makes object the current view, unless that is as recent.
-func (m *Mesh) installRoster(object objectstore.Object) error {
-	decoded, err := decodeRoster(object.Body)
-	if err != nil {
-		return err
+// installRoster makes object, the result of a request that was sent after base was installed, the
+// current view. Its version may be lower, or it may be absent, if an operator has deleted the roster.
+func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) {
+	if object.ETag == base.etag {
+		return nil
+	}
+	decoded := &roster{}
+	if object.ETag != objectstore.NoETag {
+		if decoded, err = decodeRoster(object.Body); err != nil {
+			return fmt.Errorf("object %s: %w", m.names.GetRosterName(), err)
+		}
 	}
 	next := &view{
 		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
@@ -71,7 +78,7 @@ func (m *Mesh) installRoster(object objectstore.Object) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	previous := m.view.Load()
-	if next.version <= previous.version {
+	if previous != base && next.version <= previous.version {
 		return nil
 	}
 	for id, p := range m.peers {
@@ -101,7 +108,7 @@ func (m *Mesh) changeRoster(ctx context.Context, base *view, change func(*roster
 	if err != nil {
 		return false, err
 	}
-	return isOwn, m.installRoster(object)
+	return isOwn, m.installRoster(base, object)
 }
 
 // refresher shares the GETs of the roster.
@@ -159,13 +166,14 @@ func (m *Mesh) followRoster(ctx context.Context) {
 }
 
 func (m *Mesh) loadRoster(ctx context.Context) error {
-	object, err := m.store.GetObject(ctx, m.names.GetRosterName(), m.view.Load().etag)
-	if errors.Is(err, objectstore.ErrNotModified) || errors.Is(err, objectstore.ErrNotFound) {
+	base := m.view.Load()
+	object, err := m.store.GetObject(ctx, m.names.GetRosterName(), base.etag)
+	if errors.Is(err, objectstore.ErrNotModified) {
 		return nil
-	} else if err != nil {
+	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
 		return err
 	}
-	return m.installRoster(object)
+	return m.installRoster(base, object)
 }
 
 func (m *Mesh) reportFailure(ctx context.Context, err error) {

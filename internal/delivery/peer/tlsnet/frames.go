@@ -24,6 +24,8 @@ const (
 	maxFragmentSize = 16<<10 - frameHeaderSize
 	// maxRecordSize bounds a TLS record, because the receiver keeps a buffer for the largest one.
 	maxRecordSize = 8 << 10
+	// socketBufferSize bounds the bytes of a large message that the kernel queues ahead of a ping.
+	socketBufferSize = 256 << 10
 	// maxBufferedSize is the limit of a byteBudget.
 	maxBufferedSize = 64 << 20
 	// maxExemptSize lets pings pass when a byteBudget is exhausted. maxCallCount bounds such messages.
@@ -225,6 +227,9 @@ type link struct {
 }
 
 func (t *Transport) newLink(connection *tls.Conn) *link {
+	if socket, isTCP := connection.NetConn().(*net.TCPConn); isTCP {
+		_ = socket.SetWriteBuffer(socketBufferSize) // The default size only costs latency.
+	}
 	return &link{
 		reader: frameReader{connection: connection, budget: &t.receiveBudget, incomplete: map[uint64]*incomingMessage{}},
 		writer: frameWriter{connection: connection, socket: connection.NetConn(), budget: &t.sendBudget},

@@ -285,3 +285,11 @@ func BenchmarkSendRequest(b *testing.B) {
 		})
 	}
 }
+
+func TestOversizedMessageIsRefusedByItsHeader(t *testing.T) {
+	input := bytes.NewReader(buildFrame(0, transport.MaxMessageSize+1, 100))
+	reader := frameReader{connection: inputConnection{input: input}, budget: &byteBudget{}, incomplete: map[uint64]*incomingMessage{}}
+	if _, _, err := reader.readMessage(); err == nil || input.Len() != 100 {
+		t.Fatalf("err=%v with %d unread bytes, expected an error with 100", err, input.Len())
+	}
+}

@@ -1,0 +1,35 @@
+package ledger_test
+
+import (
+	"errors"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func TestWithPeersValidatesItsArguments(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	for _, address := range []string{":7400", "0.0.0.0:7400", "[::]:7400", "127.0.0.1", "127.0.0.1:0", "127.0.0.1:70000", "http://127.0.0.1:7400", " 127.0.0.1:7400"} {
+		_, err := ledger.OpenDatabase(t.Context(), memstore.NewStore(), ledger.WithPeers(listener, address))
+		if !errors.Is(err, ledger.ErrInvalidArgument) || !strings.Contains(err.Error(), address) {
+			t.Errorf("address %q: err=%v, expected ErrInvalidArgument with the address", address, err)
+		}
+	}
+	if _, err := ledger.OpenDatabase(t.Context(), memstore.NewStore(), ledger.WithPeers(nil, "")); !errors.Is(err, ledger.ErrInvalidArgument) {
+		t.Errorf("nil listener: err=%v, expected ErrInvalidArgument", err)
+	}
+	db, err := ledger.OpenDatabase(t.Context(), memstore.NewStore(), ledger.WithPeers(listener, ""))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := db.Close(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+}
