@@ -41,6 +41,7 @@ func NewResolver(manager *partition.Manager) *Resolver {
 	r := &Resolver{Services: manager.Services, Store: manager.Store, Partitions: manager, suspects: map[tree.TransactionID]bool{}}
 	r.finalStatuses, _ = lru.New[head.Attempt, head.Status](finalStatusCacheSize) // Fails only for a size below 1.
 	manager.OnHeadLoaded = r.noticeExpiredIntents
+	manager.OnFinalStatus = func(status head.Status) { r.RememberStatus(status) }
 	return r
 }
 
@@ -73,7 +74,7 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 		return status, nil, nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-	view, err := r.Partitions.LoadHead(ctx, attempt.PrimaryKey, freshness)
+	view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)
 	if err != nil {
 		return head.Status{}, nil, err
 	}
@@ -112,7 +113,7 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 	changed := make([]bool, len(views))
 	err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
 		read := owner.UnlockedReads[index]
-		view, err := r.Partitions.LoadHead(ctx, read.Keys.Start, freshness)
+		view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: read.Keys}, freshness)
 		if err != nil {
 			return err
 		}
@@ -155,7 +156,10 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 	}
 	r.Telemetry.CountEvent(telemetry.IntentAborted)
 	request := &head.Request{Kind: head.KindAbort, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}}
-	result, err := r.Partitions.SubmitRequest(ctx, view, request)
+	submission := r.Partitions.NewSubmission(request, partition.Freshness{})
+	submission.AcceptExcerpt(ctx)
+	submission.SendRequest(view)
+	result, err := submission.WaitForOutcome(ctx)
 	if err != nil {
 		return status, false, err
 	}
@@ -173,6 +177,7 @@ func (r *Resolver) NewResolution(key string, status head.Status) *partition.Subm
 // before it returns. In the background, it continues in the heads that keys has been split into.
 func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, status head.Status) {
 	submission := r.NewResolution(keys.Start, status)
+	submission.AllowDeferral()
 	submission.SendRequest(view)
 	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
 		result, err := submission.WaitForOutcome(ctx)

@@ -45,7 +45,7 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 	var mutex sync.Mutex
 	seen := map[tree.TransactionID]bool{}
 	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-		view, err := r.Partitions.LoadHead(ctx, keys[index], freshness)
+		view, err := r.Partitions.PreviewKey(ctx, keys[index], freshness)
 		if err != nil {
 			return err
 		}
@@ -108,6 +108,9 @@ func (r *Resolver) getAge(owner *head.Owner) time.Duration {
 func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 	for index := range view.Intents {
 		owner := view.Intents[index].Owner
+		if _, isDeferred := r.Partitions.FindDeferredStatus(view, owner.Attempt); isDeferred {
+			continue
+		}
 		expiry := toDuration(owner.Expiry)
 		overdue := float64(r.getAge(&owner).Abs()-expiry) / float64(suspicionRampRatio*expiry)
 		isSuspect := isCombiner && r.getAge(&owner).Abs() > expiry/2 ||

@@ -3,6 +3,8 @@ package delivery
 import (
 	"time"
 
+	"go.opentelemetry.io/otel/trace"
+
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -22,7 +24,17 @@ type Pending struct {
 	Freshness Freshness
 	// IsUnattended marks a request from an outbox. Nobody in this instance waits for it.
 	IsUnattended bool
-	// MayApply means that a copy exists outside this process, in an outbox or in a
+	// IsForwarded marks a request that this instance has accepted as the head's owner.
+	IsForwarded bool
+	// MinRevision is a revision that the submitter has seen. No earlier one settles the request.
+	MinRevision uint64
+	// Extent, if set, accepts an excerpt as Result.View.
+	Extent *head.Extent
+	// IsDeferrable marks a Resolve that counts as done once an owner has it.
+	IsDeferrable bool
+	// Span is that of the operation that waits for the request, or nil.
+	Span trace.Span
+	// MayApply means that a copy exists outside this process, in a message, an outbox or in a
 	// PUT with an unknown outcome, so only a stored result settles the request.
 	MayApply bool
 	WasSent  bool

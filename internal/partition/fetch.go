@@ -2,7 +2,7 @@ package partition
 
 import (
 	"context"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -14,60 +14,84 @@ import (
 // while the head is congested. Further readers share the next fetch.
 const maxFetchCount = 8
 
-// fetch is a GET of a head, with its hedges and retries. The reader that created it sends it.
+// ownerFetchesPerRoundTrip paces an owner's GETs of one head. A read waits for a tenth of a round trip on average.
+const ownerFetchesPerRoundTrip = 5
+
+// fetch is a GET of a head, with its hedges and retries. It ends early if a later request, GET or PUT, is answered first.
 type fetch struct {
 	// sequence and requestedAt are set just before the GET is sent.
 	sequence    uint64
 	requestedAt time.Time
 	done        chan struct{}
-	view        *View // nil if the GET failed.
+	view        *View
+	err         error
 }
 
-// headFetches is the fetches of one head. Manager.mutex guards its changes.
+// headFetches is the fetches of one head. Manager.mutex guards it.
 type headFetches struct {
-	// latest is the last fetch that was sent, while it is outstanding.
-	latest *fetch
+	// sent has the unanswered fetches, oldest first.
+	sent []*fetch
 	// next has not been sent, so it is fresh enough for every reader.
 	next             *fetch
-	outstandingCount atomic.Int32
+	outstandingCount int
 	// ended wakes the sender of next.
 	ended chan struct{}
 }
 
-// loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
-func (m *Manager) loadView(ctx context.Context, start string, freshness Freshness) (*View, error) {
+// answerFetches ends the fetches that were sent before the request that showed view to be current.
+func (f *headFetches) answerFetches(view *View) {
+	for len(f.sent) > 0 && f.sent[0].sequence <= view.Sequence {
+		f.sent[0].view = view
+		close(f.sent[0].done)
+		f.sent = f.sent[1:]
+	}
+}
+
+// loadStoredView returns a complete view of the head that starts at start, or objectstore.ErrNotFound.
+func (m *Manager) loadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	for {
-		m.mutex.Lock()
-		if cached, _ := m.views.getValue(start); cached != nil && freshness.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
-			m.mutex.Unlock()
+		cached, shared, isOwn := m.joinFetch(ctx, start, freshness)
+		if cached != nil {
 			m.Telemetry.CountEvent(telemetry.CacheHeadHit)
 			return cached, nil
 		}
-		fetches := m.fetches[start]
-		if fetches == nil {
-			fetches = &headFetches{ended: make(chan struct{}, 1)}
-			m.fetches[start] = fetches
+		cancelled := ctx.Done()
+		if isOwn {
+			cancelled = nil // The fetch ends with ctx, and has the better error.
 		}
-		shared := fetches.next
-		if outstanding := fetches.latest; outstanding != nil && freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt) {
-			shared = outstanding
-		}
-		if shared == nil {
-			own := &fetch{done: make(chan struct{})}
-			fetches.next = own
-			m.mutex.Unlock()
-			return m.runFetch(ctx, start, fetches, own)
-		}
-		m.mutex.Unlock()
 		select {
 		case <-shared.done:
-		case <-ctx.Done():
+		case <-cancelled:
 			return nil, ctx.Err()
 		}
-		if shared.view != nil {
-			return shared.view, nil
+		if shared.view != nil || isOwn {
+			return shared.view, shared.err
 		}
 	}
+}
+
+// joinFetch returns a cached view or a fetch that freshness accepts. A fetch that it starts ends with ctx.
+func (m *Manager) joinFetch(ctx context.Context, start string, freshness Freshness) (cached *View, shared *fetch, isOwn bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if cached, _ := m.views.getValue(start); cached != nil && freshness.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
+		return cached, nil, false
+	}
+	fetches := m.fetches[start]
+	if fetches == nil {
+		fetches = &headFetches{ended: make(chan struct{}, 1)}
+		m.fetches[start] = fetches
+	}
+	for _, outstanding := range fetches.sent {
+		if freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt) {
+			return nil, outstanding, false
+		}
+	}
+	if isOwn = fetches.next == nil; isOwn {
+		fetches.next = &fetch{done: make(chan struct{})}
+		m.Tasks.StartGoroutine(func(context.Context) { m.runFetch(ctx, start, fetches) })
+	}
+	return nil, fetches.next, isOwn
 }
 
 func (m *Manager) hasUnsentFetch(start string) bool {
@@ -77,43 +101,50 @@ func (m *Manager) hasUnsentFetch(start string) bool {
 	return fetches != nil && fetches.next != nil
 }
 
-// runFetch sends own, which is fetches.next, as soon as the head may take another GET.
-func (m *Manager) runFetch(ctx context.Context, start string, fetches *headFetches, own *fetch) (view *View, err error) {
+// runFetch sends fetches.next as soon as the head may take another GET.
+func (m *Manager) runFetch(ctx context.Context, start string, fetches *headFetches) {
 	name := m.GetHeadName(start)
-	err = m.waitUntilFetchIsDue(ctx, name, fetches)
+	err := m.waitUntilFetchIsDue(ctx, name, fetches)
 	m.mutex.Lock()
+	own := fetches.next
 	own.sequence, own.requestedAt = m.GetSequence(), time.Now()
-	fetches.latest, fetches.next = own, nil
-	fetches.outstandingCount.Add(1)
+	fetches.sent, fetches.next = append(fetches.sent, own), nil
+	fetches.outstandingCount++
 	cached, _ := m.views.getValue(start)
 	m.mutex.Unlock()
 	if err == nil {
-		view, err = m.fetchView(ctx, name, start, cached, own)
+		err = m.fetchView(ctx, name, start, cached, own)
 	}
 
 	m.mutex.Lock()
-	if fetches.latest == own {
-		fetches.latest = nil
+	defer m.mutex.Unlock()
+	if index := slices.Index(fetches.sent, own); index >= 0 {
+		own.err, fetches.sent = err, slices.Delete(fetches.sent, index, index+1)
+		close(own.done)
 	}
-	if fetches.outstandingCount.Add(-1) == 0 && fetches.next == nil {
+	if fetches.outstandingCount--; fetches.outstandingCount == 0 && fetches.next == nil {
 		delete(m.fetches, start)
 	}
-	m.mutex.Unlock()
 	background.NotifyChannel(fetches.ended)
-	own.view = view
-	close(own.done)
-	return view, err
 }
 
 func (m *Manager) waitUntilFetchIsDue(ctx context.Context, name string, fetches *headFetches) error {
 	for {
-		if count := fetches.outstandingCount.Load(); count == 0 || count < maxFetchCount && !m.Store.IsCongested(name) {
+		var delay time.Duration
+		m.mutex.Lock()
+		count := fetches.outstandingCount
+		if last := len(fetches.sent) - 1; last >= 0 && m.Peers != nil {
+			delay = m.Store.GetRoundTrip()/ownerFetchesPerRoundTrip - time.Since(fetches.sent[last].requestedAt)
+		}
+		m.mutex.Unlock()
+		if count >= maxFetchCount || count > 0 && m.Store.IsCongested(name) {
+			delay = delivery.RoundTimeout
+		}
+		if delay <= 0 {
 			return m.Store.WaitUntilGetIsDue(ctx, name)
 		}
-		select {
-		case <-fetches.ended:
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := background.SleepUnless(ctx, delay, fetches.ended); err != nil {
+			return err
 		}
 	}
 }

@@ -10,23 +10,27 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// The types that a Manager shares with its routes.
-type (
-	View      = delivery.View
-	Freshness = delivery.Freshness
-	Result    = delivery.Result
-)
+// View is a stored revision of a head.
+type View = delivery.View
+
+// Freshness says which views a caller accepts.
+type Freshness = delivery.Freshness
+
+// Result is the outcome of a request.
+type Result = delivery.Result
 
 // Manager is one instance's access to all partitions.
 type Manager struct {
@@ -34,8 +38,12 @@ type Manager struct {
 	Store     *storeio.Client
 	Directory *directory.Directory
 	Objects   *Objects
+	// Peers is nil in store-only mode.
+	Peers *peer.Service
+	// OnFinalStatus sees the final statuses that peers report. It must be set before JoinPeers.
+	OnFinalStatus func(head.Status)
 	// OnHeadLoaded, if set, sees each head with intents that a GET returns, or that
-	// this instance has written as its combiner. It must not block.
+	// this instance has written as its combiner or owner. It must not block.
 	OnHeadLoaded func(view *View, isCombiner bool)
 	// SweepObjects, if set, runs after a flush or a merge. It reclaims objects that were
 	// written for view's head and never installed, and returns the new SweptRevision.
@@ -46,7 +54,9 @@ type Manager struct {
 	reads    readSample
 	merges   merges
 
-	observed observedClocks
+	observed  observedClocks
+	deferred  deferredResolves
+	locations background.SharedCalls[string, *View]
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
@@ -65,6 +75,15 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]*absorption{}
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
+}
+
+// JoinPeers starts peer mode, if it is configured. No other method may be running.
+func (m *Manager) JoinPeers() {
+	if m.Settings.Peers != nil {
+		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
+		m.startFlushingResolves()
+		m.Peers.Start()
+	}
 }
 
 // GetSequence returns a number above those of all GETs and PUTs sent so far. It
@@ -93,7 +112,8 @@ func (m *Manager) getCachedView(start string) *View {
 	return view
 }
 
-func (m *Manager) fetchView(ctx context.Context, name, start string, cached *View, own *fetch) (*View, error) {
+// fetchView sends the GET of own. If that succeeds, storeView answers own.
+func (m *Manager) fetchView(ctx context.Context, name, start string, cached *View, own *fetch) error {
 	cachedETag := objectstore.NoETag
 	if cached != nil {
 		cachedETag = cached.ETag
@@ -105,22 +125,22 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 		m.Telemetry.CountEvent(telemetry.CacheHeadHit)
 		view = &View{Head: cached.Head, ETag: cachedETag, MemorySize: cached.MemorySize}
 	case err != nil:
-		return nil, err
+		return err
 	default:
 		m.Telemetry.CountEvent(telemetry.CacheHeadMiss)
 		if view, err = m.decodeView(start, object, cached); err != nil {
-			return nil, err
+			return err
 		}
-		m.learnLinks(view)
 	}
 	view.Sequence, view.RequestedAt, view.IsCongested = own.sequence, own.requestedAt, m.Store.IsCongested(name)
-	if view = m.storeView(view); view.HasAbsorbed && view.IsActive() {
-		m.Directory.RemoveStarts(view.Keys)
+	if cached == nil || view.Head != cached.Head || view.HasAbsorbed {
+		m.learnStarts(view)
 	}
+	view = m.storeView(view)
 	if m.OnHeadLoaded != nil && len(view.Intents) > 0 {
 		m.OnHeadLoaded(view, false)
 	}
-	return view, nil
+	return nil
 }
 
 // decodeView decodes a revision that must not precede earlier, which was known before
@@ -134,9 +154,13 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 		return nil, failure.NewCorruptionError(m.GetHeadName(start),
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
-	m.Store.ObserveHintMicros(decoded.GetLatestHintTime())
-	m.observed.observeHead(decoded)
+	m.observeClocks(decoded)
 	return &View{Head: decoded, ETag: object.ETag, MemorySize: memorySize}, nil
+}
+
+func (m *Manager) observeClocks(h *head.Head) {
+	m.Store.ObserveHintMicros(h.GetLatestHintTime())
+	m.observed.observeHead(h)
 }
 
 // storeView caches view unless a later revision is cached, and returns the later of the two.
@@ -147,14 +171,17 @@ func (m *Manager) storeView(view *View) *View {
 	view = delivery.SelectLaterView(cached, view)
 	m.views.setValue(strings.Clone(view.Keys.Start), view)
 	m.outboxes.NoticeHead(view)
+	if fetches := m.fetches[view.Keys.Start]; fetches != nil {
+		fetches.answerFetches(view)
+	}
 	if q := m.queues[view.Keys.Start]; q != nil {
 		q.offerViewLocked(view)
 	}
 	return view
 }
 
-// learnLinks tells the directory of the heads that view's links show to exist.
-func (m *Manager) learnLinks(view *View) {
+// learnStarts tells the directory which heads view shows to exist, or to be merged.
+func (m *Manager) learnStarts(view *View) {
 	var starts []string
 	for _, link := range view.Links {
 		if link.InitialState == "" {
@@ -162,6 +189,9 @@ func (m *Manager) learnLinks(view *View) {
 		}
 	}
 	m.Directory.AddStarts(starts...)
+	if view.HasAbsorbed && view.IsActive() {
+		m.Directory.RemoveStarts(view.Keys)
+	}
 }
 
 // IsCombiner reports whether this instance writes hot heads for others.

@@ -196,7 +196,7 @@ func (m *Manager) RetireHead(ctx context.Context, start string) (*View, error) {
 		if err != nil || view.Phase != head.PhaseFrozen {
 			return view, err
 		}
-		owner, err := m.findSuccessor(ctx, view, m.RequireFresh())
+		owner, err := m.findSuccessor(ctx, view, demand{Freshness: m.RequireFresh()})
 		if err == nil && owner.Keys.Start == start {
 			err = m.finishMerge(ctx, view, false)
 		} else if err == nil {

@@ -23,7 +23,7 @@ type Objects struct {
 
 	mutex   sync.Mutex
 	nodes   *cache[tree.ObjectID, cachedNode]
-	fetches map[tree.ObjectID]chan struct{}
+	fetches background.SharedCalls[tree.ObjectID, *tree.Node]
 }
 
 type cachedNode struct {
@@ -33,7 +33,7 @@ type cachedNode struct {
 }
 
 func newObjects(client *storeio.Client, names storeio.Names, budget int) *Objects {
-	return &Objects{client: client, names: names, nodes: newCache[tree.ObjectID, cachedNode](budget), fetches: map[tree.ObjectID]chan struct{}{}}
+	return &Objects{client: client, names: names, nodes: newCache[tree.ObjectID, cachedNode](budget)}
 }
 
 func (o *Objects) getCacheSize() int {
@@ -65,30 +65,7 @@ func (o *Objects) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 	if node := o.GetCachedNode(id); node != nil {
 		return node, nil
 	}
-	o.mutex.Lock()
-	outstanding := o.fetches[id]
-	if outstanding == nil {
-		done := make(chan struct{})
-		o.fetches[id] = done
-		defer func() {
-			o.mutex.Lock()
-			defer o.mutex.Unlock()
-			delete(o.fetches, id)
-			close(done)
-		}()
-	}
-	o.mutex.Unlock()
-	if outstanding != nil {
-		select {
-		case <-outstanding:
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
-		if node := o.GetCachedNode(id); node != nil {
-			return node, nil
-		}
-	}
-	return o.fetchNode(ctx, id)
+	return o.fetches.ShareCall(ctx, id, func() (*tree.Node, error) { return o.fetchNode(ctx, id) })
 }
 
 func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
@@ -199,6 +176,9 @@ func (o *Objects) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error
 // reclaimed, it returns a view of the head that owns key now. If that head still
 // has the same trees, the marker is corruption.
 func (m *Manager) ReplaceStaleView(ctx context.Context, view *View, key string, err error) (*View, error) {
+	if errors.Is(err, failure.ErrNotInExcerpt) {
+		return m.LoadHead(ctx, key, m.RequireFresh())
+	}
 	var objectError *failure.ObjectError
 	if !errors.Is(err, failure.ErrReclaimed) || !errors.As(err, &objectError) {
 		return nil, err

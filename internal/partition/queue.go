@@ -22,8 +22,7 @@ const (
 	unattendedTimeout = 3 * time.Second
 )
 
-// queue is an instance's requests to one head. In each round, its goroutine finishes
-// those whose outcome the latest revision shows, and offers the others to the routes in order.
+// queue is an instance's requests to one head. In each round, its goroutine offers them to the routes in order.
 type queue struct {
 	manager *Manager
 	start   string
@@ -31,31 +30,38 @@ type queue struct {
 	routes  []delivery.Route
 
 	// Manager.mutex guards these fields.
+	// view is complete, or nil.
 	view     *View
 	requests []*delivery.Pending
 }
 
-func (m *Manager) enqueueRequest(view *View, p *delivery.Pending) {
+// enqueueRequests queues the deferred Resolves of the head at start, and then requests. view may be nil.
+func (m *Manager) enqueueRequests(start string, view *View, requests ...*delivery.Pending) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.queuedCount >= maxQueuedCount && len(p.Request.Writes) > 0 {
-		p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
-		return
-	}
-	q := m.queues[view.Keys.Start]
+	q := m.queues[start]
 	if q == nil {
-		q = &queue{manager: m, start: view.Keys.Start, wake: make(chan struct{}, 1)}
-		q.view, _ = m.views.getValue(q.start)
-		q.routes, m.queues[q.start] = m.newRoutes(q.start, q.wake), q
+		q = &queue{manager: m, start: start, wake: make(chan struct{}, 1)}
+		q.view, _ = m.views.getValue(start)
+		q.routes, m.queues[start] = m.newRoutes(q), q
 		m.Tasks.StartGoroutine(q.serveRequests)
 	}
-	q.view, q.requests = delivery.SelectLaterView(q.view, view), append(q.requests, p)
-	m.queuedCount++
+	if view != nil && view.Excerpt == nil {
+		q.view = delivery.SelectLaterView(q.view, view)
+	}
+	for _, p := range append(m.deferred.takeRequests(start), requests...) {
+		if m.queuedCount >= maxQueuedCount && len(p.Request.Writes) > 0 {
+			p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
+			continue
+		}
+		q.requests = append(q.requests, p)
+		m.queuedCount++
+	}
 	background.NotifyChannel(q.wake)
 }
 
 func (q *queue) offerViewLocked(view *View) {
-	if view.Revision > q.view.Revision {
+	if q.view == nil || view.Revision > q.view.Revision {
 		background.NotifyChannel(q.wake)
 	}
 	q.view = delivery.SelectLaterView(q.view, view)
@@ -109,7 +115,6 @@ func (q *queue) takeRequests() (*View, []*delivery.Pending) {
 }
 
 func (q *queue) runRound(ctx context.Context, view *View, requests []*delivery.Pending) (err error) {
-	requests = q.settleRequests(view, requests)
 	for _, route := range q.routes {
 		if len(requests) == 0 || err != nil {
 			break
@@ -117,6 +122,19 @@ func (q *queue) runRound(ctx context.Context, view *View, requests []*delivery.P
 		requests, err = route.DeliverRequests(ctx, view, requests)
 	}
 	return err
+}
+
+// settlement precedes the routes that work on a stored revision. It declines the requests whose outcome that does not show.
+type settlement struct{ queue *queue }
+
+func (settlement) ReleaseRequest(*delivery.Pending) {}
+
+func (s settlement) DeliverRequests(ctx context.Context, view *View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
+	if view == nil || slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.MinRevision > view.Revision }) {
+		_, err := s.queue.manager.LoadHeadByStart(ctx, s.queue.start)
+		return nil, err
+	}
+	return s.queue.settleRequests(view, requests), nil
 }
 
 // settleRequests finishes the requests whose outcome the stored revision shows, and

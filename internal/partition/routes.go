@@ -12,14 +12,18 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-func (m *Manager) newRoutes(start string, wake chan struct{}) []delivery.Route {
-	return []delivery.Route{m.outboxes.NewRoute(start, wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, start, wake)}
+func (m *Manager) newRoutes(q *queue) (routes []delivery.Route) {
+	if m.Peers != nil {
+		routes = append(routes, m.Peers.NewRoute(q.start, q.wake))
+	}
+	return append(routes, settlement{q}, m.outboxes.NewRoute(q.start, q.wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
 }
 
 // PrepareWrite announces a request to view's head that follows in about one round
 // trip. With reload, it reloads the head, so that the PUT is less likely to lose a race.
 func (m *Manager) PrepareWrite(view *View, reload bool) {
 	switch {
+	case view.Excerpt != nil:
 	case m.IsIndirect(view):
 		m.outboxes.PrepareOutbox(view.Load.Group)
 	case reload:
@@ -29,7 +33,7 @@ func (m *Manager) PrepareWrite(view *View, reload bool) {
 
 // IsIndirect reports whether requests to view's head travel through the store to another instance.
 func (m *Manager) IsIndirect(view *View) bool {
-	return view.Load.Group != 0 && m.Settings.CombineRate != 0
+	return view.Excerpt == nil && view.Load.Group != 0 && m.Settings.CombineRate != 0
 }
 
 // FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.
@@ -44,7 +48,13 @@ func (m *Manager) FindIndirectHead(ctx context.Context, key string) delivery.Ind
 // routeHost has the methods of a Manager that only its routes may call.
 type routeHost struct{ *Manager }
 
-func (h routeHost) EnqueueRequest(view *View, p *delivery.Pending) { h.enqueueRequest(view, p) }
+func (h routeHost) EnqueueRequest(view *View, p *delivery.Pending) {
+	h.enqueueRequests(view.Keys.Start, view, p)
+}
+
+func (h routeHost) IsActingOwner(start string) bool {
+	return h.Peers != nil && h.Peers.IsActingOwner(start)
+}
 
 func (h routeHost) WakeQueues() {
 	h.mutex.Lock()
@@ -56,7 +66,9 @@ func (h routeHost) WakeQueues() {
 
 func (h routeHost) PrepareRevision(next *head.Head) {
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
-	if next.Load.Group != 0 {
+	if h.IsActingOwner(next.Keys.Start) {
+		next.Load.Group, next.Load.ConflictScore = 0, 0
+	} else if next.Load.Group != 0 {
 		h.outboxes.AssignGroup(next)
 	}
 }
@@ -71,7 +83,7 @@ func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent
 }
 
 func (h routeHost) NoticeOwnRevision(view *View) {
-	if view.Load.Group != 0 && len(view.Intents) > 0 && h.OnHeadLoaded != nil {
+	if len(view.Intents) > 0 && h.OnHeadLoaded != nil && (view.Load.Group != 0 || h.IsActingOwner(view.Keys.Start)) {
 		h.OnHeadLoaded(view, true)
 	}
 }

@@ -22,11 +22,15 @@ func (m *Manager) LoadHead(ctx context.Context, key string, freshness Freshness)
 
 // LoadHeadAt returns a view of the head that owns position. That may be frozen.
 func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, freshness Freshness) (*View, error) {
+	return m.loadPosition(ctx, position, demand{Freshness: freshness})
+}
+
+func (m *Manager) loadPosition(ctx context.Context, position directory.Position, needed demand) (*View, error) {
 	start, err := m.Directory.FindStart(ctx, position)
 	if err != nil {
 		return nil, err
 	}
-	view, err := m.routePosition(ctx, start, position, freshness)
+	view, err := m.routePosition(ctx, start, position, needed)
 	if err == nil && view.IsCongested {
 		m.sampleCongestedRead(view, position.Key)
 	}
@@ -35,18 +39,18 @@ func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, f
 
 // routePosition finds the owner of position from the head at start, which is at or before
 // it. Each link leads to a higher start key than the previous one, so the search ends.
-func (m *Manager) routePosition(ctx context.Context, start string, position directory.Position, freshness Freshness) (view *View, err error) {
+func (m *Manager) routePosition(ctx context.Context, start string, position directory.Position, needed demand) (view *View, err error) {
 	for link := (head.Link{Start: start}); ctx.Err() == nil; {
 		// A revision of any age leads towards the keys that it does not own. If the
 		// head has absorbed those since, their former head leads back to it.
 		previous := view
 		if view = m.getCachedView(link.Start); view == nil || view.IsActive() && position.IsIn(view.Keys) {
-			if view, err = m.followLink(ctx, link, previous, freshness); err != nil {
+			if view, err = m.followLink(ctx, link, previous, needed); err != nil {
 				return nil, err
 			}
 		}
 		if !view.IsActive() {
-			if view, err = m.findSuccessor(ctx, view, freshness); err != nil {
+			if view, err = m.findSuccessor(ctx, view, needed); err != nil {
 				return nil, err
 			}
 		} else if link.Start > start {
@@ -65,10 +69,10 @@ func (m *Manager) routePosition(ctx context.Context, start string, position dire
 
 // findSuccessor returns the owner of the first key of a head that is not active. A frozen
 // head is still the owner at each instant at which its lower neighbor ends at that key.
-func (m *Manager) findSuccessor(ctx context.Context, view *View, freshness Freshness) (*View, error) {
+func (m *Manager) findSuccessor(ctx context.Context, view *View, needed demand) (*View, error) {
 	position := directory.Position{Key: view.Keys.Start, IsBefore: true}
 	if view.Phase == head.PhaseFrozen {
-		lower, err := m.LoadHeadAt(ctx, position, freshness)
+		lower, err := m.loadPosition(ctx, position, needed)
 		if err != nil || lower.Keys.End != view.Keys.Start {
 			return lower, err
 		}
@@ -76,8 +80,8 @@ func (m *Manager) findSuccessor(ctx context.Context, view *View, freshness Fresh
 		frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt
 		return &frozen, nil
 	}
-	for _, freshness := range []Freshness{freshness, m.RequireFresh()} {
-		if lower, err := m.routePosition(ctx, view.Absorber, position, freshness); err != nil || lower.Keys.End != view.Keys.Start {
+	for _, needed := range []demand{needed, m.demandFresh(needed)} {
+		if lower, err := m.routePosition(ctx, view.Absorber, position, needed); err != nil || lower.Keys.End != view.Keys.Start {
 			return lower, err
 		}
 	}
@@ -96,7 +100,7 @@ func (m *Manager) findNextLink(ctx context.Context, view *View, position directo
 		if view.OriginalEnd == "" || !position.IsAtOrAfter(view.OriginalEnd) || view.Parent >= view.Keys.Start || !view.IsActive() {
 			return next, nil
 		}
-		if view, err = m.followLink(ctx, head.Link{Start: view.Parent}, nil, Freshness{}); err != nil {
+		if view, err = m.followLink(ctx, head.Link{Start: view.Parent}, nil, demand{}); err != nil {
 			return next, err
 		}
 	}
@@ -104,13 +108,13 @@ func (m *Manager) findNextLink(ctx context.Context, view *View, position directo
 
 // followLink loads a head that must exist, unless a split has left it to be created. Its
 // initial state is then in link, or in source, which led to link, or in an ancestor of source.
-func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, freshness Freshness) (*View, error) {
-	view, err := m.loadView(ctx, link.Start, freshness)
+func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, needed demand) (*View, error) {
+	view, err := m.loadView(ctx, link.Start, needed)
 	if errors.Is(err, objectstore.ErrNotFound) && source != nil {
 		if err := m.createMissingHead(ctx, link, source); err != nil {
 			return nil, err
 		}
-		view, err = m.loadView(ctx, link.Start, m.RequireFresh())
+		view, err = m.loadView(ctx, link.Start, m.demandFresh(needed))
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
 		err = storeio.NewMissingObjectError(m.GetHeadName(link.Start))
@@ -145,7 +149,7 @@ func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
 
 // LoadHeadByStart returns a fresh view of the head that starts at start, in any phase.
 func (m *Manager) LoadHeadByStart(ctx context.Context, start string) (*View, error) {
-	return m.followLink(ctx, head.Link{Start: start}, nil, m.RequireFresh())
+	return m.followLink(ctx, head.Link{Start: start}, nil, demand{Freshness: m.RequireFresh()})
 }
 
 // FindCachedHead returns the cached view that owns key, of any age, or nil.

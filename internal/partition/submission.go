@@ -1,10 +1,15 @@
 package partition
 
 import (
+	"cmp"
 	"context"
+
+	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // Submission is a request on its way to a head. Its owner calls SendRequest and WaitForOutcome in
@@ -13,10 +18,12 @@ type Submission struct {
 	manager *Manager
 	request *head.Request
 	// freshness applies to a revision on which a failed condition is reported without a PUT.
-	freshness         Freshness
-	pending           *delivery.Pending
-	mayApply          bool
-	isLatencyCritical bool
+	freshness                       Freshness
+	pending                         *delivery.Pending
+	mayApply                        bool
+	isLatencyCritical, isDeferrable bool
+	extent                          *head.Extent
+	span                            trace.Span
 }
 
 // NewRequestID returns a random ID other than 0.
@@ -33,6 +40,20 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 // MarkLatencyCritical spends a GET on each PUT, so that a lost race costs one round trip instead of two.
 func (s *Submission) MarkLatencyCritical() { s.isLatencyCritical = true }
 
+// AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt. The request joins the trace of ctx.
+func (s *Submission) AcceptExcerpt(ctx context.Context) {
+	s.span = trace.SpanFromContext(ctx)
+	s.extent = &head.Extent{Keys: cmp.Or(s.request.Span, keyrange.ForKey(s.request.RoutingKey)), Attempt: s.request.Owner.Attempt}
+	if s.request.Kind == head.KindPrewrite && s.extent.Keys.IsSingleKey() && len(s.request.Writes) > 0 && s.request.Writes[0].IsAbsenceCheck() {
+		s.extent.Count = 1
+	}
+}
+
+// AllowDeferral lets an owner report a Resolve as done, and apply it with a later PUT. The result's view may have only the head's range.
+func (s *Submission) AllowDeferral() {
+	s.isDeferrable, s.extent = true, &head.Extent{Keys: keyrange.ForKey(s.request.RoutingKey + "\x00")}
+}
+
 // MarkCopySent records that an equivalent request is already on its way.
 func (s *Submission) MarkCopySent() { s.mayApply = true }
 
@@ -41,7 +62,8 @@ func (s *Submission) MarkCopySent() { s.mayApply = true }
 func (s *Submission) SendRequest(view *View) {
 	s.pending = delivery.NewPending(s.request)
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
-	s.manager.enqueueRequest(view, s.pending)
+	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
+	s.manager.enqueueRequests(view.Keys.Start, view, s.pending)
 }
 
 // WaitForOutcome returns the outcome from the head that owns the routing key. The code is
@@ -70,7 +92,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 				return Result{}, err
 			}
 		}
-		view, err := s.manager.LoadHead(ctx, s.request.RoutingKey, s.manager.RequireFresh())
+		view, err := s.manager.loadPosition(ctx, directory.Position{Key: s.request.RoutingKey}, demand{s.manager.RequireFresh(), s.extent})
 		if err != nil {
 			return Result{}, err
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // cut is an instant during a call, and the commits that are known to precede it.
@@ -140,7 +139,7 @@ func (r Reader) readAtCut(ctx context.Context, c *cut, ranges []keyrange.Range, 
 
 func (s *Session) pinCut(ctx context.Context, c *cut, ranges []keyrange.Range) error {
 	if s.cut = c; c.anchor != nil {
-		s.addPin(ctx, directory.Position{Key: c.anchor.Keys.Start}, c.anchor)
+		s.addPin(ctx, head.Extent{Keys: c.anchor.Keys}, c.anchor)
 	}
 	if err := s.pinRanges(ctx, ranges); err != nil {
 		return err
@@ -165,12 +164,12 @@ func (s *Session) pinRanges(ctx context.Context, ranges []keyrange.Range) error 
 
 func (s *Session) pinSegments(ctx context.Context, segments []partition.Segment) error {
 	for _, segment := range segments {
-		s.addPin(ctx, directory.Position{Key: segment.Keys.Start}, segment.View)
+		s.addPin(ctx, head.Extent{Keys: segment.Keys}, segment.View)
 	}
 	return background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
 		// Across a split or a merge, an earlier pin can own a part of the segment.
 		for rest := segments[index].Keys; ; {
-			p, err := s.getPin(ctx, directory.Position{Key: rest.Start})
+			p, err := s.getPin(ctx, head.Extent{Keys: rest})
 			if err != nil {
 				return err
 			}

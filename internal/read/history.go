@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // HistoryScan selects up to Limit versions of Key, or all if Limit is 0, that
@@ -32,7 +31,8 @@ func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Optio
 	s := r.NewSnapshotSession(options.AsOf, options.Fences)
 	s.freshness = r.getFreshness(options)
 	values := &batcher{reader: r, yield: yield}
-	err := s.usePin(ctx, directory.Position{Key: scan.Key}, func(p *pin) error {
+	extent := head.Extent{Keys: keyrange.ForKey(scan.Key), Count: scan.Limit, Reverse: scan.Reverse, HasHistory: scan.After == 0}
+	err := s.usePin(ctx, extent, func(p *pin) error {
 		if err := s.checkHistoryPosition(ctx, p, scan); err != nil {
 			return err
 		}
@@ -64,7 +64,7 @@ func (s *Session) visitHistory(ctx context.Context, p *pin, scan HistoryScan, vi
 	}
 	older := tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Reverse: scan.Reverse, ExpectedCount: scan.Limit})
 	defer older.Close()
-	live := tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: 1})
+	live := tree.NewScanner(ctx, s.reader.Partitions.Objects, p.view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: max(scan.Limit, 1)})
 	defer live.Close()
 	recent, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {

@@ -39,7 +39,7 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 		return r.NewSnapshotSession(options.AsOf, options.Fences), nil
 	}
 	s := r.newReadOnlySession(r.getFreshness(options), options)
-	segments, err := r.Partitions.LoadRange(ctx, scan.Keys, s.freshness)
+	segments, err := r.loadSegments(ctx, scan, s.freshness)
 	if err != nil {
 		return nil, err
 	}
@@ -65,6 +65,16 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 		return s.fixSnapshot(ctx)
 	})
 	return s, err
+}
+
+// loadSegments is LoadRange that accepts an excerpt if one head owns all keys of scan.
+func (r Reader) loadSegments(ctx context.Context, scan Scan, freshness partition.Freshness) ([]partition.Segment, error) {
+	if !scan.Keys.IsEmpty() && len(r.Partitions.Directory.ListNextStarts(scan.Keys, false, 1)) == 0 {
+		if view, err := r.loadExtent(ctx, scan.getExtent(), freshness); err != nil || view.Keys.ContainsRange(scan.Keys) {
+			return []partition.Segment{{Keys: scan.Keys, View: view}}, err
+		}
+	}
+	return r.Partitions.LoadRange(ctx, scan.Keys, freshness)
 }
 
 func countHeads(segments []partition.Segment) (count int) {

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // Scan selects up to Limit keys that have a value. Limit 0 selects all. A
@@ -21,11 +21,8 @@ type Scan struct {
 	IncludesRecords bool
 }
 
-func (scan Scan) getFirstPosition() directory.Position {
-	if scan.Reverse {
-		return directory.Position{Key: scan.Keys.End, IsBefore: true}
-	}
-	return directory.Position{Key: scan.Keys.Start}
+func (scan Scan) getExtent() head.Extent {
+	return head.Extent{Keys: scan.Keys, Count: scan.Limit, Reverse: scan.Reverse}
 }
 
 // maxHeadReadAhead bounds the heads that a scan loads before it reaches them.
@@ -61,7 +58,7 @@ func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Ent
 		if headCount > 0 {
 			walk.readAhead(ctx, min(headCount, maxHeadReadAhead))
 		}
-		if err := s.usePinAt(ctx, walk.getPosition, func(p *pin) error { return walk.visitHead(ctx, p) }); err != nil {
+		if err := s.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitHead(ctx, p) }); err != nil {
 			return err
 		}
 	}
@@ -82,7 +79,7 @@ type rangeWalk struct {
 	lastEmpty *partition.View
 }
 
-func (w *rangeWalk) getPosition() directory.Position { return w.rest.getFirstPosition() }
+func (w *rangeWalk) getExtent() head.Extent { return w.rest.getExtent() }
 
 // readAhead loads up to count heads in the background. An unlimited scan loads
 // the nodes of small partitions too, as far as the cache can keep them.

@@ -110,25 +110,27 @@ func (s *Session) RequireFence(prefix string, version uint64) {
 	}
 }
 
-func (s *Session) findPin(position directory.Position) *pin {
+// findPin returns a pin that owns the first key of extent, and has the intents in its part of extent.
+func (s *Session) findPin(extent head.Extent) *pin {
+	position := partition.GetFirstPosition(extent)
 	for _, p := range s.pins {
-		if !p.isRetired && position.IsIn(p.view.Keys) {
+		if !p.isRetired && position.IsIn(p.view.Keys) && p.view.HasIntentsIn(extent.Keys.IntersectRange(p.view.Keys)) {
 			return p
 		}
 	}
 	return nil
 }
 
-func (s *Session) getPin(ctx context.Context, position directory.Position) (*pin, error) {
+func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) {
 	s.mutex.Lock()
-	p, freshness := s.findPin(position), s.freshness
+	p, freshness := s.findPin(extent), s.freshness
 	s.mutex.Unlock()
 	if p == nil {
-		view, err := s.loadView(ctx, position, freshness)
+		view, err := s.loadView(ctx, extent, freshness)
 		if err != nil {
 			return nil, err
 		}
-		p = s.addPin(ctx, position, view)
+		p = s.addPin(ctx, extent, view)
 	}
 	if _, violated := p.view.FindViolatedFence(s.Fences); violated {
 		return nil, failure.ErrFenced
@@ -136,22 +138,33 @@ func (s *Session) getPin(ctx context.Context, position directory.Position) (*pin
 	return p, nil
 }
 
-func (s *Session) loadView(ctx context.Context, position directory.Position, freshness partition.Freshness) (*partition.View, error) {
+func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
 	if s.snapshot != nil {
-		return s.loadSnapshotView(ctx, position, freshness)
+		return s.loadSnapshotView(ctx, extent, freshness)
 	}
-	return s.reader.Partitions.LoadHeadAt(ctx, position, freshness)
+	return s.reader.loadExtent(ctx, extent, freshness)
 }
 
-func (s *Session) addPin(ctx context.Context, position directory.Position, view *partition.View) *pin {
+// maxExcerptCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
+const maxExcerptCount = 256
+
+// loadExtent returns a view of the head that owns the first key of extent. Count 0 means all entries.
+func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
+	if extent.Count == 0 || extent.Count > maxExcerptCount {
+		return r.Partitions.LoadHeadAt(ctx, partition.GetFirstPosition(extent), freshness)
+	}
+	return r.Partitions.LoadExcerpt(ctx, extent, freshness)
+}
+
+func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partition.View) *pin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if p := s.findPin(position); p != nil {
+	if p := s.findPin(extent); p != nil {
 		return p
 	}
 	p := &pin{view: view, loadedAt: s.reader.Partitions.GetSequence()}
 	p.settledAt = p.loadedAt
-	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && s.cut == nil && len(s.pins) == 2 && s.canAnchor(p) {
+	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && s.cut == nil && len(s.pins) == 2 && s.pins[0].view.Excerpt == nil && s.canAnchor(p) {
 		// Start the second pass now, beside this head's node fetches.
 		s.prefetchHead(ctx, directory.Position{Key: s.pins[0].view.Keys.Start}, partition.Freshness{Sequence: p.loadedAt})
 	}
@@ -190,16 +203,16 @@ func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key s
 	}
 }
 
-// usePin calls read with the pin for position, and again with a new pin after a reclaimed node.
-func (s *Session) usePin(ctx context.Context, position directory.Position, read func(*pin) error) error {
-	return s.usePinAt(ctx, func() directory.Position { return position }, read)
+// usePin calls read with the pin for extent, and again with a new pin after a reclaimed node.
+func (s *Session) usePin(ctx context.Context, extent head.Extent, read func(*pin) error) error {
+	return s.usePinAt(ctx, func() head.Extent { return extent }, read)
 }
 
 // usePinAt is usePin for a read that advances. After a split, the head of its
 // first position may not own its next one.
-func (s *Session) usePinAt(ctx context.Context, getPosition func() directory.Position, read func(*pin) error) error {
-	for {
-		p, err := s.getPin(ctx, getPosition())
+func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, read func(*pin) error) error {
+	for isRepeated := false; ; isRepeated = true {
+		p, err := s.getPin(ctx, getExtent())
 		if err != nil {
 			return err
 		}
@@ -207,7 +220,7 @@ func (s *Session) usePinAt(ctx context.Context, getPosition func() directory.Pos
 			return nil
 		}
 		sequence := s.reader.Partitions.GetSequence()
-		if !errors.Is(err, errStalePin) {
+		if !errors.Is(err, errStalePin) && (!errors.Is(err, failure.ErrNotInExcerpt) || isRepeated) {
 			if _, err := s.reader.Partitions.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
 				return err
 			}
@@ -296,7 +309,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 				s.reader.PrefetchVersion(ctx, view, key)
 			}
 		}
-		err := s.usePin(ctx, directory.Position{Key: key}, func(p *pin) (err error) {
+		err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(key), Count: 1}, func(p *pin) (err error) {
 			entries[index], err = s.readKey(ctx, p, key)
 			return err
 		})

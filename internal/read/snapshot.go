@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // FindMaxCommitTimestamp returns a timestamp at or above every commit in segment, intents included.
@@ -28,9 +27,9 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 
 // loadSnapshotView returns a view whose clock has reached the snapshot, so that
 // each commit in the snapshot is a version or an intent in it.
-func (s *Session) loadSnapshotView(ctx context.Context, position directory.Position, freshness partition.Freshness) (*partition.View, error) {
-	r, timestamp := s.reader, s.snapshot.Timestamp
-	view, err := r.Partitions.LoadHeadAt(ctx, position, freshness)
+func (s *Session) loadSnapshotView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
+	r, timestamp, position := s.reader, s.snapshot.Timestamp, partition.GetFirstPosition(extent)
+	view, err := r.loadExtent(ctx, extent, freshness)
 	for err == nil && view.Clock < timestamp {
 		if view, err = r.Partitions.AdvanceClock(ctx, view, view.Keys.Start, timestamp); err == nil && !position.IsIn(view.Keys) {
 			view, err = r.Partitions.LoadHeadAt(ctx, position, r.Partitions.RequireFresh())
@@ -118,7 +117,7 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 		view := r.Partitions.FindCachedHead(ctx, reference.Key)
 		if view == nil || !hasVersion(view, reference) {
 			var err error
-			if view, err = r.Partitions.LoadHead(ctx, reference.Key, freshness); err != nil {
+			if view, err = r.loadExtent(ctx, head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}, freshness); err != nil {
 				return err
 			}
 		}

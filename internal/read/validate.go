@@ -128,7 +128,11 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 	}
 	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		for read, isDone := reads[index], false; !isDone; {
-			view, err := s.reader.Partitions.LoadHead(ctx, read.Keys.Start, freshness)
+			extent := head.Extent{Keys: read.Keys}
+			if read.Keys.IsSingleKey() {
+				extent.Count = 1
+			}
+			view, err := s.reader.Partitions.LoadExcerpt(ctx, extent, freshness)
 			if err != nil {
 				return err
 			}

@@ -22,7 +22,7 @@ func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp
 	for !walk.isDone && err == nil {
 		// A session per head keeps no head after the walk has left it.
 		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
-		err = walk.session.usePinAt(ctx, walk.getPosition, func(p *pin) error { return walk.visitVersions(ctx, p) })
+		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitVersions(ctx, p) })
 	}
 	return walk.floors, values.finishStream(ctx, err)
 }

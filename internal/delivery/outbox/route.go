@@ -62,7 +62,7 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 // shouldPost reports whether requests go to a combiner, and not into a PUT of this
 // instance. A former combiner forwards too, instead of racing with its successor.
 func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bool {
-	if view.Load.Group == 0 || r.Settings.CombineRate == 0 {
+	if view.Load.Group == 0 || r.Settings.CombineRate == 0 || r.host.IsActingOwner(r.start) {
 		return false
 	}
 	if view.Revision != r.revision {

@@ -28,6 +28,8 @@ type Host interface {
 	delivery.Heads
 	// EnqueueRequest adds p to the queue of view's head.
 	EnqueueRequest(view *delivery.View, p *delivery.Pending)
+	// IsActingOwner reports whether peers send this instance their requests to the head that starts at start.
+	IsActingOwner(start string) bool
 	// WakeQueues starts a round in every queue, because a combiner may have changed.
 	WakeQueues()
 }

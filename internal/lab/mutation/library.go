@@ -112,7 +112,7 @@ var libraryMutations = []Mutation{
 		{"internal/read/snapshot.go", `view.Clock >= reference.Timestamp && `, ``},
 	}},
 	{"scan-resumes-at-first-position", scenarios, "TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode", []Edit{
-		{"internal/read/scan.go", `s.usePinAt(ctx, walk.getPosition,`, `s.usePin(ctx, walk.getPosition(),`},
+		{"internal/read/scan.go", `s.usePinAt(ctx, walk.getExtent,`, `s.usePin(ctx, walk.getExtent(),`},
 	}},
 	{"skip-append-push", scenarios, "TestConsumerThatPagesByLastKeyMissesNoAppend", []Edit{
 		{"internal/read/appends.go", `in.Attempt, last.Timestamp)`, `in.Attempt, 0)`},
@@ -166,7 +166,7 @@ var libraryMutations = []Mutation{
 		{"internal/partition/manager.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
-		{"internal/partition/fetch.go", ` && freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, ``},
+		{"internal/partition/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
 	}},
 	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
 		{"internal/format/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},

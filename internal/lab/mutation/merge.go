@@ -12,7 +12,7 @@ var mergeMutations = []Mutation{
 		{"internal/partition/routing.go", "err != nil || lower.Keys.End != view.Keys.Start {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen", "err != nil {\n\t\t\treturn lower, err\n\t\t}\n\t\tfrozen"},
 	}},
 	{"frozen-head-trusts-cached-neighbor", scenarios, "TestMergerDies", []Edit{
-		{"internal/partition/routing.go", `lower, err := m.LoadHeadAt(ctx, position, freshness)`, `lower, err := m.LoadHeadAt(ctx, position, Freshness{})`},
+		{"internal/partition/routing.go", `lower, err := m.loadPosition(ctx, position, needed)`, `lower, err := m.loadPosition(ctx, position, demand{})`},
 	}},
 	{"frozen-head-keeps-own-sequence", scenarios, "TestFrozenHeadDoesNotAnchorReadTransaction", []Edit{
 		{"internal/partition/routing.go", `frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt`, ``},

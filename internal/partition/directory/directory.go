@@ -32,8 +32,9 @@ const (
 
 // Directory is an instance's copy of the pages that it has needed.
 type Directory struct {
-	Names  storeio.Names
-	client *storeio.Client
+	Names      storeio.Names
+	client     *storeio.Client
+	firstLoads background.SharedCalls[*page, listing]
 
 	mutex      sync.RWMutex
 	descriptor listing
@@ -52,9 +53,7 @@ type page struct {
 	// starts has the start keys of heads that are known to exist. It is replaced, never modified.
 	starts []string
 	// loadedAt is zero until the page, or the one that it was split from, has been read.
-	loadedAt time.Time
-	// firstLoad is closed when the outstanding first read ends.
-	firstLoad                            chan struct{}
+	loadedAt                             time.Time
 	isRefreshing, isRepairing, isPruning bool
 }
 
@@ -187,30 +186,16 @@ func (d *Directory) loadPages(ctx context.Context, pages []*page) error {
 
 // loadPageOnce reads p unless it has been read. Concurrent calls share a GET.
 func (d *Directory) loadPageOnce(ctx context.Context, p *page) error {
-	for {
-		d.mutex.Lock()
-		start, isLoaded, outstanding := p.starts[0], !p.loadedAt.IsZero(), p.firstLoad
-		if !isLoaded && outstanding == nil {
-			p.firstLoad = make(chan struct{})
-		}
-		d.mutex.Unlock()
+	_, err := d.firstLoads.ShareCall(ctx, p, func() (listing, error) {
+		d.mutex.RLock()
+		start, isLoaded := p.starts[0], !p.loadedAt.IsZero()
+		d.mutex.RUnlock()
 		if isLoaded {
-			return nil
+			return listing{}, nil
 		}
-		if outstanding == nil {
-			_, err := d.loadPage(ctx, start)
-			d.updateState(func() {
-				close(p.firstLoad)
-				p.firstLoad = nil
-			})
-			return err
-		}
-		select {
-		case <-outstanding:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
+		return d.loadPage(ctx, start)
+	})
+	return err
 }
 
 func (d *Directory) updateState(change func()) {

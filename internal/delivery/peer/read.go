@@ -1,0 +1,64 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// headQuery asks for an excerpt of a head.
+type headQuery struct {
+	start string
+	// A Freshness.Sequence means nothing to another process, so any such requirement becomes isStrong.
+	isStrong bool
+	maxAge   time.Duration
+	extent   head.Extent
+}
+
+func putHeadQuery(e *codec.Encoder, query *headQuery) {
+	e.PutString(query.start)
+	e.PutBool(query.isStrong)
+	e.PutInt(int64(query.maxAge))
+	putExtent(e, &query.extent)
+}
+
+func getHeadQuery(d *codec.Decoder) headQuery {
+	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d)}
+}
+
+// LoadExcerpt returns an excerpt of the head that starts at start, or ErrNoOwner.
+func (s *Service) LoadExcerpt(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	query, e := headQuery{start, freshness.Sequence != 0, freshness.MaxAge, *extent}, codec.Encoder{Bytes: make([]byte, 0, 256)}
+	putHeadQuery(&e, &query)
+	sent, sentAt := s.host.RequireFresh(), time.Now()
+	d, err := s.CallOwner(ctx, HashHead(start), methodReadHead, e.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	view, err := s.decodeView(d, start, sentAt)
+	if err == nil && query.isStrong {
+		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
+	}
+	return view, err
+}
+
+func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query := getHeadQuery(d)
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerRead)
+	freshness := delivery.Freshness{MaxAge: query.maxAge}
+	if query.isStrong {
+		freshness = s.host.RequireFresh()
+	}
+	view, err := s.host.LoadStoredView(ctx, query.start, freshness)
+	if err != nil {
+		return err
+	}
+	return s.encodeView(ctx, e, view, &query.extent)
+}

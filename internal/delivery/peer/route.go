@@ -1,0 +1,88 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// overloadBackoff is the mean pause before a request is offered to an overloaded owner again.
+const overloadBackoff = 80 * time.Millisecond
+
+// route forwards the requests to a head that another member owns.
+type route struct {
+	service *Service
+	start   string
+	wake    chan struct{}
+	calls   map[*delivery.Pending]*call
+}
+
+// call is a forwarded request. result and err are set before done is closed.
+type call struct {
+	cancel context.CancelFunc
+	done   chan struct{}
+	result delivery.Result
+	err    error
+}
+
+// NewRoute returns the route to the head at start, whose queue waits on wake. It needs no view.
+func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
+	return &route{s, start, wake, map[*delivery.Pending]*call{}}
+}
+
+func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
+	s, isWaiting := r.service, false
+	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
+	for _, p := range requests {
+		switch c := r.calls[p]; {
+		case c == nil && (p.IsForwarded || !hasOwner || owner == s.Mesh.GetSelf() && !p.IsDeferrable):
+			declined = append(declined, p)
+		case c == nil:
+			r.calls[p], isWaiting = r.startCall(p), true
+		case !background.IsClosed(c.done):
+			isWaiting = true
+		case c.err != nil || c.result.Code == head.CodeUnsupported:
+			p.WasSent, declined = true, append(declined, p)
+		default:
+			p.WasSent = p.WasSent || c.result.WasNeeded
+			p.SetOutcome(c.result.Outcome, c.result.View)
+		}
+	}
+	if isWaiting && len(declined) == 0 {
+		err = background.SleepUnless(ctx, delivery.RoundTimeout, r.wake)
+	}
+	return declined, err
+}
+
+func (r *route) ReleaseRequest(p *delivery.Pending) {
+	if c := r.calls[p]; c != nil {
+		c.cancel()
+		delete(r.calls, p)
+	}
+}
+
+func (r *route) startCall(p *delivery.Pending) *call {
+	p.MayApply = true
+	s := r.service
+	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
+	ctx, cancel := context.WithCancel(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span))
+	c := &call{cancel: cancel, done: make(chan struct{})}
+	s.Tasks.StartGoroutine(func(context.Context) {
+		defer background.NotifyChannel(r.wake)
+		defer close(c.done)
+		for {
+			c.result, c.err = s.forwardRequest(ctx, forwarded)
+			if !errors.Is(c.err, mesh.ErrOverloaded) || background.SleepFor(ctx, s.Settings.AddJitter(overloadBackoff)) != nil {
+				return
+			}
+		}
+	})
+	return c
+}

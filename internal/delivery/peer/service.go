@@ -1,0 +1,156 @@
+// Package peer sends the requests and reads of a head to its owner: the member that a
+// rendezvous hash selects. The owner shares one PUT or GET among all that are waiting.
+//
+// Ownership is not exclusive and no result depends on it:
+//   - An owner reports only what a stored revision shows.
+//   - It answers a strong read only from a store request that it sent after the read arrived.
+//   - It records every rejection, because other copies of a forwarded request may exist.
+package peer
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+const (
+	methodReadHead mesh.Method = iota + 1
+	methodReadRevision
+	methodReadSubtree
+	methodSubmitRequest
+)
+
+const (
+	// maxOwnerCount is how many members a caller tries before it uses the store.
+	maxOwnerCount = 3
+	// maxStoreSilence is how long a store may leave all requests unanswered before an owner resigns.
+	maxStoreSilence = 300 * time.Millisecond
+)
+
+// ErrNoOwner means that the caller has to use the store itself.
+var ErrNoOwner = errors.New("no owner has answered")
+
+// Host is the instance that a Service reads and writes for.
+type Host interface {
+	// RequireFresh returns the Freshness that accepts only store requests sent from now on.
+	RequireFresh() delivery.Freshness
+	// LoadStoredView returns a complete view of the head that starts at start, without a peer.
+	LoadStoredView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error)
+	// EnqueueRequest adds p to the queue of view's head.
+	EnqueueRequest(view *delivery.View, p *delivery.Pending)
+	// DeferResolve keeps a Resolve for the next PUT of view's head.
+	DeferResolve(view *delivery.View, request *head.Request)
+	// HastenResolves returns the statuses in the deferred Resolves of intents, and queues those.
+	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
+	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
+	NoticeReply(view *delivery.View, statuses []head.Status)
+}
+
+// Service is one instance as a caller and as an owner.
+type Service struct {
+	instance.Services
+	Mesh *mesh.Mesh
+
+	store     *storeio.Client
+	host      Host
+	nodes     tree.Source
+	handlers  map[mesh.Method]mesh.Handler
+	revisions *revisionCache
+	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
+	forwardedAt atomic.Int64
+}
+
+// NewService returns a Service. It takes no part until Start is called.
+func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tree.Source) *Service {
+	s := &Service{
+		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
+		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
+	}
+	s.HandleMethod(methodReadHead, s.serveHead)
+	s.HandleMethod(methodReadRevision, s.serveRevision)
+	s.HandleMethod(methodReadSubtree, s.serveSubtree)
+	s.HandleMethod(methodSubmitRequest, s.serveRequest)
+	return s
+}
+
+// Start joins the other members in the background.
+func (s *Service) Start() {
+	s.Mesh.Start()
+	s.Tasks.StartGoroutine(s.watchStore)
+}
+
+// HandleMethod registers serve, which appends its reply to e. After an error the reply
+// is empty: the caller then uses the store, and so gets the error with all its details.
+func (s *Service) HandleMethod(method mesh.Method, serve func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error) {
+	s.handlers[method] = func(ctx context.Context, payload []byte) ([]byte, error) {
+		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
+		if serve(ctx, codec.TakeBytes(payload), &e) != nil {
+			e.Bytes = nil
+		}
+		return e.Bytes, nil
+	}
+	s.Mesh.HandleMethod(method, s.handlers[method])
+}
+
+// CallMember returns the reply of member, which may be this instance.
+func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method mesh.Method, payload []byte) (_ *codec.Decoder, err error) {
+	var reply []byte
+	if member == s.Mesh.GetSelf() {
+		reply, err = s.handlers[method](ctx, payload)
+	} else {
+		reply, err = s.Mesh.CallMember(ctx, member, method, payload)
+	}
+	switch {
+	case err == nil && len(reply) > 0:
+		return codec.TakeBytes(reply), nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	}
+	return nil, errors.Join(ErrNoOwner, err)
+}
+
+// CallOwner is CallMember for the first available owner of hash.
+func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+	for range maxOwnerCount {
+		owner, found := s.Mesh.FindOwner(hash)
+		if !found {
+			break
+		}
+		if reply, err := s.CallMember(ctx, owner, method, payload); !errors.Is(err, mesh.ErrUnavailable) {
+			return reply, err
+		}
+	}
+	return nil, ErrNoOwner
+}
+
+// HashHead returns the hash that selects the owner of the head that starts at start.
+func HashHead(start string) uint64 { return xxhash.Sum64String(start) }
+
+// IsActingOwner reports whether this instance owns the head at start, and other members reach it.
+func (s *Service) IsActingOwner(start string) bool {
+	const idleTimeout = 2 * time.Second
+	owner, found := s.Mesh.FindOwner(HashHead(start))
+	forwardedAt := time.Duration(s.forwardedAt.Load())
+	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && s.store.GetUptime()-forwardedAt < idleTimeout
+}
+
+// watchStore resigns while the store does not answer. Peers cannot tell that from a slow store.
+func (s *Service) watchStore(ctx context.Context) {
+	for background.SleepFor(ctx, maxStoreSilence/4) == nil {
+		if s.store.GetSilence() > s.store.ScaleDelay(maxStoreSilence) {
+			s.Mesh.Resign()
+		}
+	}
+}

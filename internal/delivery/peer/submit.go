@@ -1,0 +1,124 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// forwardedRequest asks an owner to get a request applied.
+type forwardedRequest struct {
+	start string
+	// minRevision is a revision that the caller has seen. An outcome in an earlier one may be outdated.
+	minRevision  uint64
+	isDeferrable bool
+	// isRelayed means that the sender is not the caller, but a member that does not consider itself the owner.
+	isRelayed bool
+	// extent is that of the view in the reply, or nil for a complete one.
+	extent  *head.Extent
+	request *head.Request
+}
+
+func encodeForwardedRequest(f *forwardedRequest) []byte {
+	e := &codec.Encoder{Bytes: make([]byte, 0, 512)}
+	e.PutString(f.start)
+	e.PutUint(f.minRevision)
+	e.PutBool(f.isDeferrable)
+	e.PutBool(f.isRelayed)
+	if e.PutBool(f.extent != nil); f.extent != nil {
+		putExtent(e, f.extent)
+	}
+	head.PutRequest(e, f.request)
+	return e.Bytes
+}
+
+func getForwardedRequest(d *codec.Decoder) *forwardedRequest {
+	f := &forwardedRequest{start: d.GetString(), minRevision: d.GetUint(), isDeferrable: d.GetBool(), isRelayed: d.GetBool()}
+	if d.GetBool() {
+		f.extent = new(getExtent(d))
+	}
+	if f.request = head.GetRequest(d); f.isDeferrable && f.request.Kind != head.KindResolve {
+		d.RecordError("only a Resolve can be deferred")
+	}
+	return f
+}
+
+func (s *Service) forwardRequest(ctx context.Context, f *forwardedRequest) (result delivery.Result, err error) {
+	sentAt := time.Now()
+	d, err := s.CallOwner(ctx, HashHead(f.start), methodSubmitRequest, encodeForwardedRequest(f))
+	if err != nil {
+		return result, err
+	}
+	result.Outcome, result.WasNeeded = head.GetOutcome(d), d.GetBool()
+	result.View, err = s.decodeView(d, f.start, sentAt)
+	return result, err
+}
+
+func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	f := getForwardedRequest(d)
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	if s.relayRequest(ctx, *f, e) {
+		return nil
+	}
+	view, err := s.host.LoadStoredView(ctx, f.start, delivery.Freshness{})
+	if err == nil && view.Revision < f.minRevision {
+		view, err = s.host.LoadStoredView(ctx, f.start, s.host.RequireFresh())
+	}
+	if err != nil {
+		return err
+	}
+	result, err := s.applyRequest(ctx, view, f)
+	if err != nil {
+		return err
+	}
+	if f.extent != nil && result.Code == head.CodeBlocked {
+		f.extent.Attempt = result.Blocker.Attempt
+	}
+	head.PutOutcome(e, result.Outcome)
+	e.PutBool(result.WasNeeded)
+	return s.encodeView(ctx, e, result.View, f.extent)
+}
+
+// relayRequest passes f on if the caller cannot reach its owner, or does not know it yet. Two writers would race.
+func (s *Service) relayRequest(ctx context.Context, f forwardedRequest, e *codec.Encoder) (isAnswered bool) {
+	owner, found := s.Mesh.FindOwner(HashHead(f.start))
+	if f.isRelayed || !found || owner == s.Mesh.GetSelf() {
+		return false
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerRelayed)
+	f.isRelayed = true
+	reply, err := s.Mesh.CallMember(ctx, owner, methodSubmitRequest, encodeForwardedRequest(&f))
+	if err == nil {
+		e.Bytes = reply
+	}
+	return err == nil
+}
+
+func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {
+	if f.isDeferrable {
+		result := delivery.Result{Outcome: view.FindOutcome(f.request), View: view}
+		if result.Code == head.CodeNotApplied {
+			s.host.DeferResolve(view, f.request)
+			result.Code = head.CodeDone
+		}
+		return result, nil
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerRequest)
+	s.forwardedAt.Store(int64(s.store.GetUptime()))
+	p := delivery.NewPending(f.request)
+	p.IsForwarded, p.MayApply = true, true
+	s.host.EnqueueRequest(view, p)
+	select {
+	case <-p.Done:
+		return p.Result, p.Err
+	case <-ctx.Done():
+		close(p.Cancelled)
+		return delivery.Result{}, ctx.Err()
+	}
+}

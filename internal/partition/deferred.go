@@ -1,0 +1,101 @@
+package partition
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// maxDeferredCount bounds the deferred Resolves of one instance.
+const maxDeferredCount = 4096
+
+// deferredResolves has the Resolves that wait for the next PUT of their head, so that they need none of their own.
+// Losing one costs a status lookup by whoever finds the intent.
+type deferredResolves struct {
+	mutex sync.Mutex
+	// byStart has, for each head, its oldest request first.
+	byStart    map[string][]*delivery.Pending
+	count      int
+	isDraining bool
+}
+
+func (h routeHost) DeferResolve(view *View, request *head.Request) {
+	d, p := &h.deferred, delivery.NewPending(request)
+	p.IsForwarded, p.MinRevision = true, view.Revision
+	h.OnFinalStatus(request.Status)
+	d.mutex.Lock()
+	d.byStart[strings.Clone(view.Keys.Start)] = append(d.byStart[view.Keys.Start], p)
+	d.count++
+	isDue := d.count > maxDeferredCount || d.isDraining
+	d.mutex.Unlock()
+	if isDue {
+		h.enqueueRequests(view.Keys.Start, view)
+	}
+}
+
+// HastenResolves ends the delay once a reader has met the intents, because later ones would need a second pass.
+func (h routeHost) HastenResolves(view *View, intents []head.Intent) (statuses []head.Status) {
+	for index := range intents {
+		if status, found := h.FindDeferredStatus(view, intents[index].Attempt); found {
+			statuses = append(statuses, status)
+		}
+	}
+	if len(statuses) > 0 {
+		h.enqueueRequests(view.Keys.Start, view)
+	}
+	return statuses
+}
+
+// FindDeferredStatus returns the status with which this instance is going to resolve an intent in view's head.
+func (m *Manager) FindDeferredStatus(view *View, attempt head.Attempt) (head.Status, bool) {
+	m.deferred.mutex.Lock()
+	defer m.deferred.mutex.Unlock()
+	for _, p := range m.deferred.byStart[view.Keys.Start] {
+		if p.Request.Status.Attempt == attempt {
+			return p.Request.Status, true
+		}
+	}
+	return head.Status{}, false
+}
+
+func (d *deferredResolves) takeRequests(start string) []*delivery.Pending {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	requests := d.byStart[start]
+	delete(d.byStart, start)
+	d.count -= len(requests)
+	return requests
+}
+
+// startFlushingResolves queues the Resolves that are MaxResolveDelay old, and during Close all.
+func (m *Manager) startFlushingResolves() {
+	d := &m.deferred
+	d.byStart = map[string][]*delivery.Pending{}
+	m.Tasks.BeginTask()
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer m.Tasks.EndTask()
+		for isDraining := false; !isDraining && background.SleepUnless(ctx, m.Settings.MaxResolveDelay/4, m.Tasks.GetDraining()) == nil; {
+			isDraining = m.Tasks.IsDraining()
+			d.mutex.Lock()
+			due := maps.Clone(d.byStart)
+			d.isDraining = isDraining
+			maps.DeleteFunc(due, func(_ string, requests []*delivery.Pending) bool {
+				return !isDraining && time.Since(requests[0].EnqueuedAt) < m.Settings.MaxResolveDelay
+			})
+			d.mutex.Unlock()
+			for _, start := range slices.Sorted(maps.Keys(due)) {
+				m.enqueueRequests(start, nil)
+				m.Tasks.StartTask(delivery.RoundTimeout, func(ctx context.Context) {
+					_ = background.SleepUnless(ctx, delivery.RoundTimeout, due[start][0].Done) // Close waits for the PUT.
+				})
+			}
+		}
+	})
+}

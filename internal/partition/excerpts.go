@@ -1,0 +1,92 @@
+package partition
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+)
+
+// demand is what a caller needs of a view.
+type demand struct {
+	Freshness
+	// extent, if set, accepts an excerpt.
+	extent *head.Extent
+}
+
+func (m *Manager) demandFresh(needed demand) demand { return demand{m.RequireFresh(), needed.extent} }
+
+// GetFirstPosition returns where a scan of extent begins.
+func GetFirstPosition(extent head.Extent) directory.Position {
+	if extent.Reverse {
+		return directory.Position{Key: extent.Keys.End, IsBefore: true}
+	}
+	return directory.Position{Key: extent.Keys.Start}
+}
+
+// LoadExcerpt returns a view of the head that owns the first of extent.Keys in scan
+// order. In peer mode that is usually an excerpt: see head.Excerpt.
+func (m *Manager) LoadExcerpt(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
+	return m.loadPosition(ctx, GetFirstPosition(extent), demand{freshness, &extent})
+}
+
+func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
+	if m.Peers == nil {
+		return m.LoadHead(ctx, key, freshness)
+	}
+	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
+	if err != nil {
+		return nil, err
+	}
+	extent := head.Extent{Keys: keyrange.ForKey(key)}
+	view, err := callOwner(start, &extent)
+	if err == nil && view.IsActive() && view.Keys.ContainsKey(key) {
+		return view, nil
+	}
+	return m.LoadExcerpt(ctx, extent, freshness)
+}
+
+// PreviewKey returns a view with key's intents, for a decision that affects only speed. If the
+// head has an owner, that is an excerpt of the last revision that the owner knows, whatever freshness says.
+func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshness) (*View, error) {
+	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
+		return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent)
+	})
+}
+
+// LocateHead is PreviewKey for the plan of a write. Its keys share a call, so the view may lack key's intents.
+func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
+	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
+		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent) })
+	})
+}
+
+// loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
+func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*View, error) {
+	if m.Peers != nil && needed.extent != nil {
+		if cached := m.getCachedView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
+			return cached, nil
+		}
+		if view, err := m.Peers.LoadExcerpt(ctx, start, needed.Freshness, needed.extent); !errors.Is(err, peer.ErrNoOwner) {
+			return view, err
+		}
+		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
+	}
+	return m.loadStoredView(ctx, start, needed.Freshness)
+}
+
+func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
+	return h.loadStoredView(ctx, start, freshness)
+}
+
+func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
+	h.observeClocks(view.Head)
+	h.learnStarts(view)
+	for _, status := range statuses {
+		h.OnFinalStatus(status)
+	}
+}
