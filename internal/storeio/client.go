@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -82,7 +83,17 @@ func (c *Client) GetSilence() time.Duration {
 	return 0
 }
 
-// ScaleDelay stretches a delay that was chosen for 80 ms requests to a slower store.
+// GetSlowRoundTrip returns the 97th percentile of recent PUTs, or of GETs in an instance that has sent few PUTs.
+func (c *Client) GetSlowRoundTrip() time.Duration {
+	return cmp.Or(time.Duration(c.putLatency.quantile.Load()), c.getLatency.getQuantile())
+}
+
+// GetDelay returns the duration of delay on this store.
+func (c *Client) GetDelay(delay policy.Delay) time.Duration {
+	return delay.GetDuration(c.GetSlowRoundTrip())
+}
+
+// ScaleDelay is GetDelay for a policy.Timeout.
 func (c *Client) ScaleDelay(delay time.Duration) time.Duration {
-	return time.Duration(float64(delay) * max(1, float64(c.putLatency.getQuantile())/float64(initialQuantile)))
+	return c.GetDelay(policy.Timeout(delay))
 }

@@ -6,12 +6,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
 	sampleWindow     = 128
 	estimateInterval = 16
-	initialQuantile  = 80 * time.Millisecond
+	initialQuantile  = policy.ReferenceRoundTrip
 	minHedgeDelay    = 10 * time.Millisecond
 	// The requests in flight while a process is frozen seem to take as long as that
 	// lasted. These bounds keep them from stretching every timer afterwards.
