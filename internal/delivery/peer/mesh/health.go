@@ -105,7 +105,12 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	wasDown, wasStarved := p.isDown(), p.isStarved
-	p.repliedAt, p.unreachableAt, p.lag = time.Now(), time.Time{}, reply.lag
+	p.repliedAt, p.lag = time.Now(), reply.lag
+	if sentAt.Before(p.unreachableAt) {
+		m.requestProbeLocked(p) // The reply may have been sent before the failure.
+	} else {
+		p.unreachableAt = time.Time{}
+	}
 	// Replies arrive in any order. Any of them sets a flag, and only one to a later request clears it.
 	if isResigned, isStarved := reply.flags&flagResigned != 0, reply.flags&flagStarved != 0; isResigned && !p.isResigned || isStarved && !p.isStarved {
 		p.isResigned, p.isStarved, p.flaggedAt = p.isResigned || isResigned, p.isStarved || isStarved, p.repliedAt

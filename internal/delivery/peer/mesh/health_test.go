@@ -157,3 +157,12 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 		}
 	})
 }
+
+func TestReplyFromBeforeFailureDoesNotRestoreMember(t *testing.T) {
+	runFleet(t, 1, func(t *testing.T, f *testFleet) {
+		p := &peer{unreachableAt: time.Now(), probeRequested: make(chan struct{}, 1)}
+		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); !p.isDown() || len(p.probeRequested) != 1 {
+			t.Fatalf("isDown=%v with %d requested probes, expected true and 1", p.isDown(), len(p.probeRequested))
+		}
+	})
+}

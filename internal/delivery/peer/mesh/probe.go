@@ -62,7 +62,7 @@ func (m *Mesh) probePeer(ctx context.Context, p *peer, requested chan struct{}) 
 	}
 }
 
-// pingPeer marks p unreachable after the ping timeout, but keeps waiting, so that a late reply restores it at once.
+// pingPeer marks p unreachable after the ping timeout, but keeps waiting, so that a late reply ends the backoff.
 func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	ctx, cancel := context.WithTimeout(ctx, m.store.ScaleDelay(connectTimeout))
 	defer cancel()
