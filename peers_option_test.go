@@ -32,4 +32,7 @@ func TestWithPeersValidatesItsArguments(t *testing.T) {
 	if err := db.Close(t.Context()); err != nil {
 		t.Fatal(err)
 	}
+	if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("closing the listener after the database: err=%v, expected net.ErrClosed", err)
+	}
 }

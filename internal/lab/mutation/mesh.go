@@ -14,7 +14,7 @@ var meshMutations = []Mutation{
 		{meshPackage + "/view.go", `minRefreshInterval-time.Since(startedAt)`, `0`},
 	}},
 	{"mesh-evicts-without-objection", meshPackage, "TestIsolatedMemberEvictsNoOne", []Edit{
-		{meshPackage + "/evict.go", ` - m.store.ScaleDelay(evictionDelay)`, ``},
+		{meshPackage + "/evict.go", ` - m.store.GetDelay(policy.EvictionDelay)`, ``},
 	}},
 	{"mesh-accepts-any-server", tlsnetPackage, "TestServerWithAnotherKeyReceivesNoRequest", []Edit{
 		{tlsnetPackage + "/client.go", `if key != target.Key {`, `if false && key != target.Key {`},

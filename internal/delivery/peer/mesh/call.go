@@ -11,10 +11,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // getCallTimeout bounds a call to a member that still answers pings.
-func (m *Mesh) getCallTimeout() time.Duration { return m.store.ScaleDelay(5 * time.Second) }
+func (m *Mesh) getCallTimeout() time.Duration { return m.store.GetDelay(policy.PeerCallTimeout) }
 
 // CallMember runs the handler of method in the member id, which may be this instance. It does not
 // retain payload. The error is that of ctx, ErrUnavailable, ErrOverloaded or a RemoteError; or

@@ -5,13 +5,13 @@ import (
 	"context"
 	"math/bits"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
 	// suspicionDelay is how long a member is unreachable before the roster says so.
 	suspicionDelay = time.Second
-	// evictionDelay lets a live suspect poll the roster and clear the suspicion.
-	evictionDelay = pollInterval*3/2 + 3*admissionTimeout
 	// maxSuspicionDelay bounds the backoff for a member that is alive but unreachable.
 	maxSuspicionDelay = 10 * time.Minute
 )
@@ -40,7 +40,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 		case member.SuspectedVersion != 0:
 			key := suspicion{member.ID, member.SuspectedVersion}
 			seen[key] = cmp.Or((*suspicions)[key], now)
-			if overdue = now.Sub(seen[key]) - m.store.ScaleDelay(evictionDelay); overdue > 0 {
+			if overdue = now.Sub(seen[key]) - m.store.GetDelay(policy.EvictionDelay); overdue > 0 {
 				expired = append(expired, member.ID)
 			}
 		case current.isDown[index].Load():
@@ -51,7 +51,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 			healthyCount++
 			continue
 		}
-		isDue = isDue || overdue > time.Duration(bits.Len(healthyCount))*m.store.ScaleDelay(2*maintenanceInterval)
+		isDue = isDue || overdue > time.Duration(bits.Len(healthyCount))*m.store.GetDelay(policy.EvictionStagger)
 	}
 	if *suspicions = seen; !isDue {
 		return nil
@@ -78,7 +78,7 @@ func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
 		return 0
 	}
 	if p.suspectedAt.After(p.unreachableAt) {
-		return time.Since(p.suspectedAt) - min(evictionDelay+p.suspectedAt.Sub(p.unreachableAt), maxSuspicionDelay)
+		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), maxSuspicionDelay)
 	}
 	return time.Since(p.unreachableAt) - suspicionDelay
 }

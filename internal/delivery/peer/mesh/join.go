@@ -10,15 +10,12 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
-	// admissionTimeout is how long a join record waits, while the roster does not change, for another member to admit it.
-	admissionTimeout = time.Second
-	// leaveTimeout bounds what leaving adds to Close.
-	leaveTimeout = 400 * time.Millisecond
 	// maintenanceInterval is the mean time between checks for members to suspect or evict.
 	maintenanceInterval = 500 * time.Millisecond
 	maxFailureDelay     = time.Minute
@@ -69,7 +66,7 @@ func (m *Mesh) joinRoster(ctx context.Context, base *view) error {
 		return m.admitJoiners(ctx)
 	}
 	isPosted := false
-	for version, changedAt := base.version, time.Now(); time.Since(changedAt) < m.store.ScaleDelay(admissionTimeout); {
+	for version, changedAt := base.version, time.Now(); time.Since(changedAt) < m.store.GetDelay(policy.JoinTimeout); {
 		if !isPosted {
 			if isPosted, err = m.postJoinRecord(ctx); err != nil {
 				return err
@@ -113,13 +110,13 @@ func (m *Mesh) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
 // admitJoiners admits join records until none has appeared for the time that posting one takes.
 // It stops when another member has admitted the same records.
 func (m *Mesh) admitJoiners(ctx context.Context) error {
-	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.ScaleDelay(admissionTimeout/2); {
+	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.GetDelay(policy.JoinTimeout/2); {
 		records, err := m.loadJoinRecords(ctx)
 		if err != nil {
 			return err
 		}
 		if len(records) == 0 {
-			if err := background.SleepFor(ctx, m.store.ScaleDelay(minRefreshInterval)); err != nil {
+			if err := background.SleepFor(ctx, m.store.GetDelay(policy.JoinListDelay)); err != nil {
 				return err
 			}
 			continue
@@ -191,7 +188,7 @@ func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
 // leaveRoster tells the peers first, which moves ownership at once. If the instance then loses
 // the races for the roster, its peers evict it.
 func (m *Mesh) leaveRoster(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, m.store.ScaleDelay(leaveTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.LeaveTimeout))
 	defer cancel()
 	m.announceState()
 	for current := m.view.Load(); current.hasJoined; current = m.view.Load() {

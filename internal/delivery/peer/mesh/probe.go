@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -15,8 +16,6 @@ const (
 	maxProbeInterval = 2 * time.Second
 	// recheckInterval is the mean time between pings of a resigned or starved member, in case its announcement is lost.
 	recheckInterval = 8 * time.Second
-	// connectTimeout bounds a ping that may include a handshake.
-	connectTimeout = 2 * time.Second
 	// monitorInterval is the mean time between the pings of an idle instance.
 	monitorInterval = 500 * time.Millisecond
 	// connectInterval spreads the CPU time of the handshakes with new members.
@@ -64,7 +63,7 @@ func (m *Mesh) probePeer(ctx context.Context, p *peer, requested chan struct{}) 
 
 // pingPeer marks p unreachable after the ping timeout, but keeps waiting, so that a late reply ends the backoff.
 func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
-	ctx, cancel := context.WithTimeout(ctx, m.store.ScaleDelay(connectTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.PeerConnectTimeout))
 	defer cancel()
 	m.mutex.Lock()
 	repliedAt, wasReachable := p.repliedAt, p.unreachableAt.IsZero()
@@ -72,7 +71,7 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	sentAt, timeout := time.Now(), m.getPingTimeout()
 	if repliedAt.IsZero() {
 		// The member may have to read the roster before it accepts the connection.
-		timeout += minRefreshInterval + m.store.ScaleDelay(slowRequestTime)
+		timeout += minRefreshInterval + m.store.GetSlowRoundTrip()
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {

@@ -9,8 +9,6 @@ const (
 	// minPingTimeout exceeds two time slices of the Go scheduler.
 	minPingTimeout = 25 * time.Millisecond
 	maxPingTimeout = time.Second
-	// slowRequestTime is the 97th percentile of a store request, before storeio.Client.ScaleDelay.
-	slowRequestTime = 80 * time.Millisecond
 )
 
 // durationEstimator smooths samples as TCP does (RFC 6298). Concurrent samples may overwrite each other.
@@ -32,7 +30,7 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 
 // getPingDelay returns how long calls wait without any reply before a ping. Most calls end sooner.
 func (m *Mesh) getPingDelay() time.Duration {
-	return max(min(m.callTime.getBound(1), m.store.ScaleDelay(slowRequestTime)), minPingTimeout)
+	return max(min(m.callTime.getBound(1), m.store.GetSlowRoundTrip()), minPingTimeout)
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.

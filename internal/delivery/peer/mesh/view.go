@@ -11,13 +11,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
-	// pollInterval is the mean time between GETs of the roster while no peer reports a change.
-	pollInterval = 4 * time.Second
 	// minRefreshInterval bounds the GETs that peers and unauthenticated callers can cause.
 	minRefreshInterval = 100 * time.Millisecond
 )
@@ -149,7 +148,7 @@ func (m *Mesh) observeVersion(version uint64) {
 // followRoster sends every GET of the roster.
 func (m *Mesh) followRoster(ctx context.Context) {
 	r := &m.refresher
-	for pollAt := time.Now().Add(pollInterval); background.SleepUnless(ctx, time.Until(pollAt), r.requested) == nil; {
+	for pollAt := time.Now().Add(policy.RosterPollInterval); background.SleepUnless(ctx, time.Until(pollAt), r.requested) == nil; {
 		r.mutex.Lock()
 		finished, hasWaiter := r.finished, r.hasWaiter
 		r.finished, r.hasWaiter = make(chan struct{}), false
@@ -160,7 +159,7 @@ func (m *Mesh) followRoster(ctx context.Context) {
 		}
 		m.reportFailure(ctx, m.loadRoster(ctx))
 		close(finished)
-		pollAt = startedAt.Add(m.Settings.AddJitter(pollInterval))
+		pollAt = startedAt.Add(m.Settings.AddJitter(policy.RosterPollInterval))
 		_ = background.SleepFor(ctx, minRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
 	}
 }

@@ -1,0 +1,24 @@
+package policy
+
+import "time"
+
+// RosterPollInterval is the mean time between GETs of the roster while no peer reports a change.
+// It sets the cost of membership, so it does not depend on the store.
+const RosterPollInterval = 4 * time.Second
+
+const (
+	// PeerCallTimeout bounds a call to a member that still answers pings.
+	PeerCallTimeout = Timeout(5 * time.Second)
+	// PeerConnectTimeout bounds a ping that may include a handshake.
+	PeerConnectTimeout = Timeout(2 * time.Second)
+	// JoinTimeout is how long a join record waits, while the roster does not change, for another member to admit it.
+	JoinTimeout = Timeout(time.Second)
+	// JoinListDelay is the time between the LISTs of a member that admits others. It scales as JoinTimeout does.
+	JoinListDelay = JoinTimeout / 10
+	// LeaveTimeout bounds what leaving the roster adds to Close.
+	LeaveTimeout = Timeout(400 * time.Millisecond)
+	// EvictionDelay lets a live suspect poll the roster and clear the suspicion.
+	EvictionDelay = Timeout(RosterPollInterval*3/2) + 3*JoinTimeout
+	// EvictionStagger is the time in which a member that is closer to a failed one can change the roster first.
+	EvictionStagger = Timeout(time.Second)
+)
