@@ -33,22 +33,20 @@ const (
 
 // watchLease reads the lease while postings are waiting, and takes over if it is free or stalled.
 func (g *group) watchLease(ctx context.Context) {
-	var seen objectstore.Object
-	var seenAt time.Time
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
 		requestedAt := time.Now()
 		stepContext, cancel := context.WithTimeout(ctx, leaseTimeout)
 		current, err := g.store.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
-			if current.ETag != seen.ETag || seenAt.IsZero() {
-				seen, seenAt = current, time.Now()
+			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
+				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
 			}
-			isStalled := requestedAt.Sub(seenAt) >= g.store.ScaleDelay(takeoverDelay)
+			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.store.ScaleDelay(takeoverDelay)
 			if err = nil; isStalled || decodeContent(codec.KindLease, current.Body).owner == 0 && !g.wasStarved() {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
-		pause = max(g.store.ScaleDelay(takeoverDelay)-time.Since(seenAt), watchInterval)
+		pause = max(g.store.ScaleDelay(takeoverDelay)-time.Since(g.leaseSeenAt), watchInterval)
 		if err != nil {
 			g.reportFailure(ctx, "acquire lease", err)
 			pause = leaseTimeout

@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // Host is the instance whose requests a Service carries, and which applies those of others.
@@ -60,6 +61,10 @@ type group struct {
 	// role is set while this instance is the combiner.
 	role       *role
 	isWatching bool
+	// watchLease owns the last ETag of the lease and the time of its first read. They outlive
+	// the postings, so that calls whose timeout is below takeoverDelay replace a dead combiner too.
+	leaseETag   objectstore.ETag
+	leaseSeenAt time.Time
 	// unservedAt is when an instance that declines the role last found no combiner.
 	unservedAt time.Time
 }
