@@ -90,9 +90,19 @@ var mergeMutations = []Mutation{
 	}},
 	{"join-keeps-underfull-nodes", "internal/format/tree", "TestKeyShapesKeepTreeValidAndShallow", []Edit{
 		{"internal/format/tree/join.go", `root[index].Height == 0 ||`, `root[index].Height >= 0 ||`},
+		{"internal/format/tree/join.go", `in.lowerSeam(`, `in.lowerPointers(`},
+	}},
+	{"join-keeps-deep-underfull-nodes", "internal/format/tree", "TestRepeatedJoinsKeepDepthLogarithmic", []Edit{
+		{"internal/format/tree/join.go", `root[index].Height == 1 && `, ``},
 	}},
 	{"absorb-drops-displaced-entries", scenarios, "TestMergeKeepsVersionsThatJoinDisplaces", []Edit{
 		{"internal/partition/merge.go", `joined.LiveRoot, edit.Displaced, err`, `joined.LiveRoot, _, err`},
+	}},
+	{"takeover-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesFinishAbandonedMerge", []Edit{
+		{"internal/partition/merge.go", `m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {`, `m.Tasks.StartTask(maintenanceTimeout, func(context.Context) {`},
+	}},
+	{"lease-watch-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesReplaceKilledCombiner", []Edit{
+		{"internal/delivery/outbox/lease.go", `for pause := time.Duration(0);`, `g.leaseSeenAt = time.Time{}; for pause := time.Duration(0);`},
 	}},
 	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
 		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},
