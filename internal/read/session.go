@@ -44,7 +44,9 @@ type Session struct {
 	// own is the attempt whose intents the session ignores.
 	own        tree.TransactionID
 	isReadOnly bool
-	snapshot   *Snapshot
+	// isWaiting makes validation ignore idempotency records, so that they end no wait.
+	isWaiting bool
+	snapshot  *Snapshot
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut
 

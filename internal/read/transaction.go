@@ -142,6 +142,7 @@ func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
 // waitForChange polls the session's heads. All waiters wake at multiples of the
 // interval and accept each other's GETs, so a process polls each head once per interval.
 func (s *Session) waitForChange(ctx context.Context) error {
+	s.isWaiting = true
 	interval := s.reader.Settings.PollInterval
 	freshness := s.reader.Partitions.RequireFresh()
 	freshness.MaxAge = interval * 3 / 4

@@ -165,12 +165,16 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 		return failure.ErrFenced
 	}
 	read.Keys = read.Keys.IntersectRange(view.Keys)
-	intents := s.selectUnseenIntents(view, read)
+	intents, hasChanged := s.selectUnseenIntents(view, read), view.HasChanged
+	if s.isWaiting {
+		hasChanged = view.HasVisibleChange
+		intents = slices.DeleteFunc(intents, func(in *head.Intent) bool { return !in.HasVisibleWriteIn(read.Keys) })
+	}
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
 		var changed bool
 		key := read.Keys.Start
 		if index == len(intents) {
-			changed, err = view.HasChanged(ctx, s.reader.Partitions.Objects, read)
+			changed, err = hasChanged(ctx, s.reader.Partitions.Objects, read)
 		} else {
 			var status head.Status
 			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)

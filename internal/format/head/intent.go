@@ -114,6 +114,14 @@ func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
 }
 
+// HasVisibleWriteIn is HasWriteIn without the writes of idempotency records.
+func (in *Intent) HasVisibleWriteIn(keys keyrange.Range) bool {
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
+		_, isRecord := keyrange.FindRecordRange(w.Key)
+		return !isRecord && w.overlapsRange(keys, in.MinTimestamp)
+	})
+}
+
 // HasLockIn reports whether the intent locks any of keys.
 func (in *Intent) HasLockIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })

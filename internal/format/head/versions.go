@@ -63,7 +63,18 @@ func (h *Head) HasChanged(ctx context.Context, source tree.Source, read Read) (b
 		entry, found, err := h.FindVersion(ctx, source, read.Keys.Start)
 		return err == nil && (!found || !slices.Contains(read.Observed, entry.Transaction)), err
 	}
-	isObserved := func(entry *tree.Entry) bool { return slices.Contains(read.Observed, entry.Transaction) }
+	return h.hasNewEntry(ctx, source, read, func(entry *tree.Entry) bool { return slices.Contains(read.Observed, entry.Transaction) })
+}
+
+// HasVisibleChange is HasChanged without the idempotency records in read, which no range read returns.
+func (h *Head) HasVisibleChange(ctx context.Context, source tree.Source, read Read) (bool, error) {
+	return h.hasNewEntry(ctx, source, read, func(entry *tree.Entry) bool {
+		_, isRecord := keyrange.FindRecordRange(entry.Key)
+		return isRecord || slices.Contains(read.Observed, entry.Transaction)
+	})
+}
+
+func (h *Head) hasNewEntry(ctx context.Context, source tree.Source, read Read, isObserved func(*tree.Entry) bool) (bool, error) {
 	isNew := func(entry tree.Entry) bool { return entry.Revision > read.Revision && !isObserved(&entry) }
 	historyKeys := GetHistoryRange(read.Keys)
 	if slices.ContainsFunc(tree.SelectEntries(h.Live, read.Keys), isNew) || slices.ContainsFunc(tree.SelectEntries(h.History, historyKeys), isNew) {

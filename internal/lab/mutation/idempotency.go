@@ -29,6 +29,9 @@ var idempotencyMutations = []Mutation{
 	{"paused-call-ignores-clock", scenarios, "TestFailedRepetitionRejectsCallPausedBeforeFirstRequest", []Edit{
 		{"internal/txn/idempotency.go", `state.startedAt < state.refusedAt`, `false`},
 	}},
+	{"record-ends-wait", scenarios, "TestIdempotencyRecordEndsNoWait", []Edit{
+		{"internal/read/validate.go", `if s.isWaiting {`, `if false {`},
+	}},
 	{"request-digest-is-ignored", scenarios, "TestRequestDigestDetectsReusedKey", []Edit{
 		{"internal/txn/idempotency.go", `stored.requestDigest != state.RequestDigest`, `false`},
 	}},
