@@ -30,6 +30,8 @@ type Resolver struct {
 	Partitions *partition.Manager
 
 	finalStatuses *lru.Cache[head.Attempt, head.Status]
+	// waitStarts has the time of the first wait for each blocker, so that the waits of short calls add up.
+	waitStarts *lru.Cache[tree.TransactionID, time.Time]
 
 	mutex sync.Mutex
 	// suspects has the attempts whose intents are being checked for abandonment.
@@ -40,6 +42,7 @@ type Resolver struct {
 func NewResolver(manager *partition.Manager) *Resolver {
 	r := &Resolver{Services: manager.Services, Store: manager.Store, Partitions: manager, suspects: map[tree.TransactionID]bool{}}
 	r.finalStatuses, _ = lru.New[head.Attempt, head.Status](finalStatusCacheSize) // Fails only for a size below 1.
+	r.waitStarts, _ = lru.New[tree.TransactionID, time.Time](finalStatusCacheSize)
 	manager.OnHeadLoaded = r.noticeExpiredIntents
 	manager.OnFinalStatus = func(status head.Status) { r.RememberStatus(status) }
 	return r

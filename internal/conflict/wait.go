@@ -77,8 +77,11 @@ func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness 
 func (r *Resolver) waitForAttempt(ctx context.Context, blocker *head.Owner, interval time.Duration, shouldWound func(pending head.Status) bool) (head.Status, error) {
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
 	// The blocker's age comes from another clock, so it can only shorten the wait to a quarter.
-	expiry := toDuration(blocker.Expiry)
-	expiresAt := time.Now().Add(min(max(expiry-r.getAge(blocker), expiry/4), expiry))
+	expiry, waited := toDuration(blocker.Expiry), time.Duration(0)
+	if startedAt, found, _ := r.waitStarts.PeekOrAdd(blocker.ID, time.Now()); found {
+		waited = time.Since(startedAt)
+	}
+	expiresAt := time.Now().Add(min(max(expiry-r.getAge(blocker), expiry/4-waited), expiry-waited))
 	isExpired := false
 	status, err := r.pollStatus(ctx, blocker.Attempt, interval, func(pending head.Status) bool {
 		isExpired = !time.Now().Before(expiresAt)

@@ -104,6 +104,9 @@ var mergeMutations = []Mutation{
 	{"lease-watch-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesReplaceKilledCombiner", []Edit{
 		{"internal/delivery/outbox/lease.go", `for pause := time.Duration(0);`, `g.leaseSeenAt = time.Time{}; for pause := time.Duration(0);`},
 	}},
+	{"intent-wait-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesAbortKilledWriter", []Edit{
+		{"internal/conflict/wait.go", `waited = time.Since(startedAt)`, `_ = startedAt`},
+	}},
 	{"absorb-loses-to-flushes", scenarios, "TestAbsorbIsNotStarvedByFlushes", []Edit{
 		{"internal/partition/merge.go", `case hasLost && `, `case hasLost && false && `},
 	}},
