@@ -13,8 +13,10 @@ import (
 const (
 	sampleWindow     = 128
 	estimateInterval = 16
-	initialQuantile  = policy.ReferenceRoundTrip
-	minHedgeDelay    = 10 * time.Millisecond
+	// sampleLifetime lets an instance that sends few requests forget a slow period.
+	sampleLifetime  = 10 * time.Second
+	initialQuantile = policy.ReferenceRoundTrip
+	minHedgeDelay   = 10 * time.Millisecond
 	// The requests in flight while a process is frozen seem to take as long as that
 	// lasted. These bounds keep them from stretching every timer afterwards.
 	maxMedianRatio = 4
@@ -34,6 +36,7 @@ type latencyTracker struct {
 
 	mutex       sync.Mutex
 	samples     [sampleWindow]time.Duration
+	sampledAt   [sampleWindow]time.Time
 	sampleCount int
 	minMedian   time.Duration
 }
@@ -45,10 +48,14 @@ func (t *latencyTracker) getQuantile() time.Duration {
 func (t *latencyTracker) addSample(latency time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.samples[t.sampleCount%sampleWindow] = latency
+	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
 	if t.sampleCount++; t.sampleCount%estimateInterval == 0 {
-		window := t.samples
-		sorted := window[:min(t.sampleCount, sampleWindow)]
+		sorted, expiredAt := make([]time.Duration, 0, sampleWindow), time.Now().Add(-sampleLifetime)
+		for age := range min(t.sampleCount, sampleWindow) {
+			if index := (t.sampleCount - 1 - age) % sampleWindow; age < estimateInterval || t.sampledAt[index].After(expiredAt) {
+				sorted = append(sorted, t.samples[index])
+			}
+		}
 		slices.Sort(sorted)
 		tail, median := sorted[len(sorted)-1-len(sorted)/32], sorted[len(sorted)/2]
 		if t.minMedian == 0 || median < t.minMedian {

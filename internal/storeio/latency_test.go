@@ -2,6 +2,7 @@ package storeio
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -57,4 +58,21 @@ func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
 			t.Errorf("%s: GetStoreLoad()=%v, expected an overload: %v", name, client.GetStoreLoad(), test.isExpected)
 		}
 	}
+}
+
+func TestLatencyEstimateForgetsExpiredSamples(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency = 5 * time.Millisecond
+		var tracker latencyTracker
+		for range sampleWindow {
+			tracker.addSample(time.Second)
+		}
+		for range estimateInterval {
+			time.Sleep(time.Second)
+			tracker.addSample(latency)
+		}
+		if quantile := tracker.getQuantile(); quantile != latency {
+			t.Errorf("quantile=%v, expected %v", quantile, latency)
+		}
+	})
 }
