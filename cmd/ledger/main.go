@@ -59,7 +59,7 @@ func newRootCommand() *cobra.Command {
 
 	addAdminCommands(root)
 	root.AddCommand(newStoreCommand())
-	root.AddCommand(newChaosCommand())
+	root.AddCommand(newChaosCommand(), newAuditCommand())
 	root.AddCommand(newBenchCommand(), newDemoCommand())
 
 	return root

@@ -1,0 +1,287 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
+)
+
+const (
+	processCount     = 9
+	storageNodeCount = 3
+	// workersPerProcess is the count of concurrent requests that start in one process.
+	workersPerProcess = 8
+	// recoveryTimeout outlasts any sequence of faults.
+	recoveryTimeout = 90 * time.Second
+	// lateWriteTimeout outlasts the late requests of the standard store profile.
+	lateWriteTimeout = 6 * time.Second
+	// maxFollowUpCount bounds the attempts to repeat a call, to resolve its token or to read its next page.
+	maxFollowUpCount = 3
+)
+
+// Options configures RunAudit.
+type Options struct {
+	// ClientCommandLine runs ServeClient. Its first element is the ledger executable.
+	ClientCommandLine []string
+	Duration          time.Duration
+	Seed              uint64
+	// UsesPeers gives two thirds of the processes ledger.WithPeers.
+	UsesPeers bool
+}
+
+type run struct {
+	Options
+	cluster    *storecluster.Cluster
+	processes  [processCount]atomic.Pointer[process]
+	generator  generator
+	startTime  time.Time
+	lastCallID atomic.Int64
+
+	mutex  sync.Mutex
+	record Record
+	report Report
+}
+
+// RunAudit runs the load and the faults for options.Duration, and checks the record. An error means that the run is incomplete.
+func RunAudit(ctx context.Context, options Options) (_ *Record, _ Report, err error) {
+	directory, err := os.MkdirTemp("", "ledger-audit-")
+	if err != nil {
+		return nil, Report{}, err
+	}
+	defer os.RemoveAll(directory)
+	r := &run{Options: options, report: Report{Counts: map[string]int{}}}
+	r.generator.random, r.generator.knownValues = r.newRandom(0), map[string]string{}
+	r.record = Record{
+		Histories: map[string][]Version{}, Logs: map[string][]Version{},
+		EqualClocksEndTime: options.Duration / 2, MinCommitCount: processCount + int(options.Duration.Seconds()),
+	}
+	r.cluster, err = storecluster.StartCluster(ctx, storecluster.Options{BinaryPath: options.ClientCommandLine[0], NodeCount: storageNodeCount, Directory: directory, Seed: options.Seed})
+	if err != nil {
+		return nil, Report{}, err
+	}
+	if err := errors.Join(r.recordCalls(ctx), r.cluster.StopCluster()); err != nil {
+		return nil, r.report, err
+	}
+	report := CheckRecord(&r.record)
+	report.Violations = append(r.report.Violations, report.Violations...)
+	maps.Copy(report.Counts, r.report.Counts)
+	return &r.record, report, nil
+}
+
+func (r *run) newRandom(stream int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, uint64(stream))) }
+
+func (r *run) recordCalls(ctx context.Context) error {
+	defer r.killProcesses()
+	for index := range processCount {
+		if err := r.restartProcess(ctx, index, index == 0); err != nil {
+			return err
+		}
+		if index == 0 {
+			if _, err := r.repeatUntilOK(ctx, index, Request{Kind: kindReadTransaction}); err != nil {
+				return fmt.Errorf("create the database: %w", err)
+			}
+		}
+	}
+	r.startTime = time.Now()
+	if err := r.runLoad(ctx); err != nil {
+		return err
+	}
+	var recovery sync.WaitGroup
+	for index := range processCount {
+		recovery.Go(func() { r.checkRecovery(ctx, index) })
+	}
+	recovery.Wait()
+	r.killProcesses()
+	time.Sleep(min(lateWriteTimeout, r.Duration/10))
+	if err := r.restartProcess(ctx, 0, false); err != nil {
+		return err
+	}
+	// Two equal passes show that no late commit has landed between the reads of one.
+	for previousCount := -1; ; {
+		versionCount, err := r.readFinalState(ctx)
+		if err != nil {
+			return fmt.Errorf("read the final state: %w", err)
+		}
+		if versionCount == previousCount {
+			_, err = r.repeatUntilOK(ctx, 0, Request{Kind: kindVerify})
+			return err
+		}
+		previousCount = versionCount
+	}
+}
+
+func (r *run) runLoad(ctx context.Context) error {
+	group, loadContext := errgroup.WithContext(ctx)
+	loadContext, cancel := context.WithTimeout(loadContext, r.Duration)
+	defer cancel()
+	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
+	for index := range processCount {
+		group.Go(func() error { return r.injectProcessFaults(ctx, loadContext, index) })
+		for range workersPerProcess {
+			group.Go(func() error {
+				for loadContext.Err() == nil {
+					r.runRequest(index, r.generator.drawRequest(min(time.Since(r.startTime), r.Duration)))
+				}
+				return nil
+			})
+		}
+	}
+	return errors.Join(group.Wait(), ctx.Err())
+}
+
+func (r *run) isPeer(processIndex int) bool { return r.UsesPeers && processIndex%3 != 0 }
+
+func (r *run) restartProcess(ctx context.Context, index int, createsDatabase bool) error {
+	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
+	if createsDatabase {
+		settings.Boundaries = listBoundaries(countGroups(r.Duration))
+	}
+	started, err := startProcess(ctx, r.ClientCommandLine, r.cluster.GetEnvironment(), settings, func(message string) { r.addViolation(ruleError, message) })
+	if err != nil {
+		return err
+	}
+	if previous := r.processes[index].Swap(started); previous != nil {
+		previous.killProcess()
+	}
+	return nil
+}
+
+func (r *run) killProcesses() {
+	for index := range processCount {
+		if p := r.processes[index].Load(); p != nil {
+			p.killProcess()
+		}
+	}
+}
+
+func (r *run) addViolation(rule Rule, message string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.addViolation(rule, "%s", message)
+}
+
+// sendRequest gives request a new ID, and executes it in one process.
+func (r *run) sendRequest(processIndex int, request Request) *Call {
+	request.ID = int(r.lastCallID.Add(1))
+	p := r.processes[processIndex].Load()
+	call := &Call{Request: request, ProcessID: p.Pid, StartTime: time.Since(r.startTime)}
+	call.Response = p.executeRequest(&request)
+	call.EndTime = time.Since(r.startTime)
+	return call
+}
+
+func (r *run) recordCall(call *Call) *Call {
+	r.generator.observeCall(call)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.record.Calls = append(r.record.Calls, call)
+	return call
+}
+
+// runRequest executes request in one process. Its further pages, repetitions and token go to random ones.
+func (r *run) runRequest(processIndex int, request Request) {
+	var duplicate sync.WaitGroup
+	defer duplicate.Wait()
+	repeatRequest := func() *Call {
+		repetition := request
+		repetition.FailsInClosure = rand.N(3) == 0
+		return r.recordCall(r.sendRequest(rand.N(processCount), repetition))
+	}
+	if request.IdempotencyKey != "" && rand.N(5) == 0 {
+		duplicate.Go(func() { repeatRequest() })
+	}
+	call := r.sendRequest(processIndex, request)
+	for first := &call.Response; first.Status == statusOK && first.Cursor != ""; {
+		next := request
+		next.Cursor = first.Cursor
+		page := r.sendFollowUp(next).Response
+		first.Status, first.Error, first.Cursor, first.Listing = page.Status, page.Error, page.Cursor, append(first.Listing, page.Listing...)
+	}
+	r.recordCall(call)
+	if request.IdempotencyKey != "" && (call.Response.Status != statusOK || rand.N(5) == 0) {
+		repeatRequest()
+	}
+	if call.Response.Token != "" && rand.N(4) > 0 {
+		r.recordCall(r.sendFollowUp(Request{Kind: kindResolveToken, Token: call.Response.Token}))
+	}
+}
+
+func isTransient(status Status) bool { return status == statusRetryable || status == statusUnknown }
+
+func (r *run) sendFollowUp(request Request) *Call {
+	request.Timeout = time.Second
+	for attemptCount := 1; ; attemptCount++ {
+		if call := r.sendRequest(rand.N(processCount), request); !isTransient(call.Response.Status) || attemptCount == maxFollowUpCount {
+			return call
+		}
+	}
+}
+
+// repeatUntilOK repeats request for up to recoveryTimeout. It records only calls with writes.
+func (r *run) repeatUntilOK(ctx context.Context, processIndex int, request Request) (*Response, error) {
+	for deadline := time.Now().Add(recoveryTimeout); ; {
+		request.Timeout = time.Until(deadline)
+		call := r.sendRequest(processIndex, request)
+		if len(request.Writes) > 0 {
+			r.recordCall(call)
+		}
+		switch response := &call.Response; {
+		case response.Status == statusOK:
+			return response, nil
+		case response.Status != statusRetryable || time.Now().After(deadline):
+			return nil, errors.Join(ctx.Err(), fmt.Errorf("%s call %d has status %s: %s", request.Kind, call.Request.ID, response.Status, response.Error))
+		}
+	}
+}
+
+// checkRecovery requires a process to commit to every register of an active group, after the faults have ended.
+func (r *run) checkRecovery(ctx context.Context, processIndex int) {
+	request := Request{Kind: kindTransaction}
+	for _, key := range listKeys(formatGroup(countGroups(r.Duration)-1-processIndex%activeGroupCount) + familyRegister) {
+		request.Writes = append(request.Writes, Write{Operation: operationPut, Key: key})
+	}
+	if _, err := r.repeatUntilOK(ctx, processIndex, request); err != nil {
+		r.addViolation(ruleProgress, "after the faults, "+err.Error())
+	}
+}
+
+// readFinalState sets the record's Histories and Logs, and returns their total length.
+func (r *run) readFinalState(ctx context.Context) (versionCount int, _ error) {
+	var group errgroup.Group
+	group.SetLimit(32)
+	startRead := func(destination map[string][]Version, key string, request Request) {
+		group.Go(func() error {
+			response, err := r.repeatUntilOK(ctx, 0, request)
+			if err != nil {
+				return err
+			}
+			if request.Kind == kindHistory {
+				slices.Reverse(response.Listing)
+			}
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			destination[key], versionCount = response.Listing, versionCount+len(response.Listing)
+			return nil
+		})
+	}
+	for groupIndex := range countGroups(r.Duration) {
+		name := formatGroup(groupIndex)
+		startRead(r.record.Logs, name+familyLog, Request{Kind: kindScan, Prefix: name + familyLog})
+		for _, key := range slices.Concat(listKeys(name+familyRegister), listKeys(name+familyCounter), listKeys(name+familyMember)) {
+			startRead(r.record.Histories, key, Request{Kind: kindHistory, Keys: []string{key}})
+		}
+	}
+	err := group.Wait()
+	return versionCount, err
+}

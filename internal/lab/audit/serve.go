@@ -1,0 +1,175 @@
+package audit
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
+)
+
+// clientSettings is the first message to a client process.
+type clientSettings struct {
+	StoreURL                                       string
+	UsesPeers, UsesDedicatedStatus, HidesStoreTime bool
+	// Boundaries, if set, makes the process create the database with these partitions.
+	Boundaries []string
+}
+
+// clientMessage is every later message. One field is set.
+type clientMessage struct {
+	Request                                        *Request
+	ClockOffset, StoreCutDuration, PeerCutDuration time.Duration
+}
+
+// outage is a period in which a connection transfers nothing.
+type outage struct{ endTime atomic.Int64 }
+
+func (o *outage) setDuration(duration time.Duration) {
+	o.endTime.Store(time.Now().Add(duration).UnixNano())
+}
+
+func (o *outage) getRemainingTime() time.Duration { return time.Until(time.Unix(0, o.endTime.Load())) }
+
+func (o *outage) waitUntilEnded(ctx context.Context) error {
+	if remaining := o.getRemainingTime(); remaining > 0 {
+		return background.SleepFor(ctx, remaining)
+	}
+	return nil
+}
+
+// interruptibleStore withholds replies during an outage. A PUT of that period takes
+// effect at a random time in it, even if its caller has timed out.
+type interruptibleStore struct {
+	store objectstore.Store
+	outage
+	hidesTime bool
+}
+
+func (s *interruptibleStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	object, err := s.store.GetObject(ctx, name, cachedETag)
+	if err := s.waitUntilEnded(ctx); err != nil {
+		return objectstore.Object{}, err
+	}
+	return object, err
+}
+
+func (s *interruptibleStore) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
+	if err := s.waitUntilEnded(ctx); err != nil {
+		return objectstore.ListPage{}, err
+	}
+	return s.store.ListObjects(ctx, prefix, token)
+}
+
+func (s *interruptibleStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	remaining := s.getRemainingTime()
+	if remaining <= 0 {
+		return s.store.PutObject(ctx, name, body, expectedETag)
+	}
+	time.AfterFunc(rand.N(remaining), func() {
+		_, _ = s.store.PutObject(context.WithoutCancel(ctx), name, body, expectedETag) // The reply is lost.
+	})
+	return objectstore.NoETag, errors.Join(io.ErrUnexpectedEOF, s.waitUntilEnded(ctx))
+}
+
+func (s *interruptibleStore) GetTimeBounds() (objectstore.TimeBounds, bool) {
+	bounds, isKnown := objectstore.GetTimeBounds(s.store)
+	return bounds, isKnown && !s.hidesTime
+}
+
+// interruptibleListener delays what its connections receive until the end of an outage.
+type interruptibleListener struct {
+	net.Listener
+	outage
+}
+
+func (l *interruptibleListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return interruptibleConnection{connection, &l.outage}, nil
+}
+
+type interruptibleConnection struct {
+	net.Conn
+	*outage
+}
+
+func (c interruptibleConnection) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	time.Sleep(c.getRemainingTime())
+	return byteCount, err
+}
+
+// ServeClient is the body of a client process. It executes the requests of input concurrently until input ends.
+func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
+	decoder, encoder := gob.NewDecoder(input), gob.NewEncoder(output)
+	var settings clientSettings
+	err := decoder.Decode(&settings)
+	if err != nil {
+		return err
+	}
+	store := &interruptibleStore{hidesTime: settings.HidesStoreTime}
+	if store.store, err = storeurl.OpenStore(ctx, settings.StoreURL); err != nil {
+		return err
+	}
+	var clockOffset atomic.Int64
+	options := []ledger.Option{
+		ledger.WithLogger(slog.New(slog.DiscardHandler)),
+		// The only use of a private API: the operating system has no wall clock per process.
+		func(c *config.Config) {
+			c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+		},
+	}
+	listener := &interruptibleListener{}
+	if settings.UsesPeers {
+		if listener.Listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil {
+			return err
+		}
+		options = append(options, ledger.WithPeers(listener, ""))
+	}
+	if settings.UsesDedicatedStatus {
+		options = append(options, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+	}
+	openContext, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	if settings.Boundaries != nil {
+		if err := createDatabase(openContext, store, settings.Boundaries); err != nil {
+			return err
+		}
+	}
+	db, err := ledger.OpenDatabase(openContext, store, options...)
+	if err != nil {
+		return err
+	}
+	for {
+		var message clientMessage
+		switch err := decoder.Decode(&message); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case message.Request != nil:
+			go func() {
+				_ = encoder.Encode(client{db, store}.executeRequest(ctx, message.Request)) // It fails only if the parent has exited.
+			}()
+		case message.StoreCutDuration != 0:
+			store.setDuration(message.StoreCutDuration)
+		case message.PeerCutDuration != 0:
+			listener.setDuration(message.PeerCutDuration)
+		default:
+			clockOffset.Store(int64(message.ClockOffset))
+		}
+	}
+}
