@@ -46,8 +46,8 @@ func (m *Manager) startLoggedTask(name string, view *View, work func(context.Con
 	})
 }
 
-func (m *Manager) newEditor(view *View) *tree.Editor {
-	return tree.NewEditor(m.Objects, tree.GetLimits(m.Settings), func() tree.ObjectID { return m.Objects.NewID(view, view.Revision) })
+func (m *Manager) newEditor(view *View, shape head.Shape) *tree.Editor {
+	return tree.NewEditor(m.Objects, shape.Limits, func() tree.ObjectID { return m.Objects.NewID(view, view.Revision) })
 }
 
 func newEdit(view *View) *head.Edit {
@@ -56,8 +56,8 @@ func newEdit(view *View) *head.Edit {
 
 // FlushHead moves the entries of plan from view's buffers into its trees.
 func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) error {
-	editor, edit := m.newEditor(view), newEdit(view)
-	if err := m.flushEntries(ctx, editor, edit, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
+	editor, edit := m.newEditor(view, view.GetShape(m.Settings)), newEdit(view)
+	if err := flushEntries(ctx, editor, view.GetShape(m.Settings), edit, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
 		return err
 	}
 	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
@@ -70,7 +70,7 @@ func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 
 // flushEntries inserts the entries of plan into the trees of piece, and records the result in edit.
 // edit.Displaced may already have entries that left the live tree.
-func (m *Manager) flushEntries(ctx context.Context, editor *tree.Editor, edit *head.Edit, piece head.Piece, plan head.FlushPlan) (err error) {
+func flushEntries(ctx context.Context, editor *tree.Editor, shape head.Shape, edit *head.Edit, piece head.Piece, plan head.FlushPlan) (err error) {
 	for _, entry := range plan.Live {
 		edit.Flushed = append(edit.Flushed, head.GetVersionKey(entry.Key, entry.Timestamp))
 	}
@@ -88,7 +88,7 @@ func (m *Manager) flushEntries(ctx context.Context, editor *tree.Editor, edit *h
 		edit.Displaced[index] = head.MakeHistoryEntry(entry)
 	}
 	history := plan.History
-	if head.GetEntriesSize(edit.Displaced) >= m.Settings.FlushSize/2 {
+	if head.GetEntriesSize(edit.Displaced) >= shape.FlushSize/2 {
 		history, edit.Displaced = slices.Concat(history, edit.Displaced), nil
 	}
 	head.SortEntries(history)
@@ -120,7 +120,7 @@ func (m *Manager) SplitHead(ctx context.Context, view *View, separators []string
 	if err != nil || len(separators) == 0 {
 		return err
 	}
-	editor, edit := m.newEditor(view), newEdit(view)
+	editor, edit := m.newEditor(view, view.GetShape(m.Settings)), newEdit(view)
 	historySeparators := make([]string, len(separators))
 	for index, separator := range separators {
 		historySeparators[index] = head.EscapeKey(separator)

@@ -153,7 +153,8 @@ func (m *Manager) absorbFrozenNeighbor(ctx context.Context, view *View) error {
 // absorbHead tries once to extend lower over frozen. It flushes all buffers of both, so
 // that their tombstones leave the live tree together with the values that they delete.
 func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
-	editor, edit, separator := m.newEditor(lower), newEdit(lower), frozen.Keys.Start
+	shape := head.GetShape(m.Settings, lower.Load.IsCoarse || frozen.Load.IsCoarse)
+	editor, edit, separator := m.newEditor(lower, shape), newEdit(lower), frozen.Keys.Start
 	joined := head.Piece{Start: lower.Keys.Start}
 	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
@@ -169,7 +170,7 @@ func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 	absorbed := *frozen.Head
 	edit.Absorbed, absorbed.Live, absorbed.History = &absorbed, nil, nil
 	plan := head.FlushPlan{Live: slices.Concat(lower.Live, frozen.Live), History: slices.Concat(lower.History, frozen.History)}
-	if err := m.flushEntries(ctx, editor, edit, joined, plan); err != nil {
+	if err := flushEntries(ctx, editor, shape, edit, joined, plan); err != nil {
 		return err
 	}
 	installed, err := m.installEdit(ctx, lower, head.KindAbsorb, edit, editor)

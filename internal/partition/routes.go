@@ -68,6 +68,7 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
 	if h.IsActingOwner(next.Keys.Start) {
 		next.Load.Group, next.Load.ConflictScore = 0, 0
+		next.UpdateShape(h.Settings)
 	} else if next.Load.Group != 0 {
 		h.outboxes.AssignGroup(next)
 	}

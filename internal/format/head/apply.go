@@ -212,7 +212,7 @@ const maxLockSize = 4 << 20
 
 // IsOverloaded reports whether h is too large to take the writes and locks of r.
 func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
-	return len(r.Writes) > 0 && h.GetWriteSize() > settings.MaxHeadSize || r.Kind == KindPrewrite && h.getLockSize(r.Owner.ID) > maxLockSize
+	return len(r.Writes) > 0 && h.GetWriteSize() > h.GetShape(settings).MaxHeadSize || r.Kind == KindPrewrite && h.getLockSize(r.Owner.ID) > maxLockSize
 }
 
 func (h *Head) getLockSize(excluded tree.TransactionID) (size int) {

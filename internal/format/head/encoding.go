@@ -36,6 +36,7 @@ func PutHead(e *codec.Encoder, h *Head) {
 		e.PutUint(*number)
 	}
 	e.PutDelta(h.MaxWallTime, h.Clock)
+	e.PutBool(h.Load.IsCoarse)
 	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
 		e.PutString(link.Start)
 		e.PutString(link.InitialState)
@@ -89,7 +90,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 		*number = d.GetUint()
 	}
 	if h.MaxWallTime = h.MaxCommitTimestamp; d.GetVersion() >= 2 {
-		h.MaxWallTime = d.GetDelta(h.Clock)
+		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
 	}
 	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
 	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {

@@ -23,6 +23,9 @@ type Load struct {
 	// LastGroup is the one that it last left.
 	Group, LastGroup uint64
 
+	// IsCoarse selects the Shape. The pieces of a split are fine until an owner writes them.
+	IsCoarse bool
+
 	Sampling
 
 	// ClaimedAt is when an instance took on the next flush or split, which it
@@ -129,6 +132,7 @@ func (l *Load) RecordPut(settings *config.Config, wallTime uint64, conflictCount
 // getShare returns the hints of the piece of a split that owns keys.
 func (l *Load) getShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
 	share := *l
+	share.IsCoarse = false
 	rate := l.getSampledRate(environment.WallTime)
 	if rate == 0 {
 		share.MeanInterval = min(l.MeanInterval*uint64(pieceCount), maxInterval)

@@ -21,12 +21,13 @@ func (p FlushPlan) IsEmpty() bool { return len(p.Live)+len(p.History) == 0 }
 // costs a PUT, so it takes the large runs, and small ones only when the buffers
 // are past twice FlushSize.
 func (h *Head) PlanFlush(settings *config.Config) (plan FlushPlan) {
-	if GetEntriesSize(h.Live)+GetEntriesSize(h.History) < settings.FlushSize {
+	flushSize := h.GetShape(settings).FlushSize
+	if GetEntriesSize(h.Live)+GetEntriesSize(h.History) < flushSize {
 		return plan
 	}
 	live := excludeResidentEntries(h.Live, settings.ResidentSize)
 	remainingSize := GetEntriesSize(live) + GetEntriesSize(h.History)
-	if remainingSize < settings.FlushSize {
+	if remainingSize < flushSize {
 		return plan
 	}
 	type run struct {
@@ -42,9 +43,9 @@ func (h *Head) PlanFlush(settings *config.Config) (plan FlushPlan) {
 		runs = append(runs, run{entries, GetEntriesSize(entries), &plan.History})
 	}
 	slices.SortStableFunc(runs, func(first, second run) int { return cmp.Compare(second.size, first.size) })
-	isOverfull := remainingSize >= 2*settings.FlushSize
+	isOverfull := remainingSize >= 2*flushSize
 	for _, run := range runs {
-		if run.size >= settings.FlushSize/2 || isOverfull && remainingSize > settings.FlushSize*3/2 {
+		if run.size >= flushSize/2 || isOverfull && remainingSize > flushSize*3/2 {
 			*run.destination = append(*run.destination, run.entries...)
 			remainingSize -= run.size
 		}

@@ -73,7 +73,7 @@ func BenchmarkWriteCost(b *testing.B) {
 		for _, bufferSize := range []int{0, 16 << 10, 32 << 10, 64 << 10, 128 << 10} {
 			b.Run(fmt.Sprintf("%s=%d/buffer=%d", workload.name, workload.count, bufferSize), func(b *testing.B) {
 				for b.Loop() {
-					m, random := &flushModel{source: newMemorySource(), limits: Limits{32 << 10, bufferSize, 128, 16}}, rand.New(rand.NewPCG(1, 2))
+					m, random := &flushModel{source: newMemorySource(), limits: Limits{LeafSize: 32 << 10, BufferSize: bufferSize, MaxFanout: 128, MaxRootFanout: 16}}, rand.New(rand.NewPCG(1, 2))
 					for index := range workload.count {
 						if index == workload.count/2 {
 							m.source.putCount, m.source.reclaimCount = 0, 0

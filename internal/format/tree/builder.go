@@ -34,6 +34,9 @@ func NewBuilder(section Section, limits Limits, newID func(*Node) ObjectID, stor
 	return &Builder{section: section, limits: limits.normalizeLimits(), newID: newID, storeNode: storeNode}
 }
 
+// SetLimits changes the limits of the nodes that are not finished yet.
+func (b *Builder) SetLimits(limits Limits) { b.limits = limits.normalizeLimits() }
+
 // AddEntry appends entry, whose key must be above all previous keys.
 func (b *Builder) AddEntry(entry Entry) error {
 	if count := len(b.entries); count > 0 {
@@ -81,7 +84,7 @@ func (b *Builder) finishLeaf(end string) error {
 	b.root = append(b.root, pointer)
 	for err == nil && len(b.root) > maxPendingNodeCount*max(b.limits.MaxFanout, b.limits.MaxRootFanout) {
 		run := b.limits.selectRunToLower(b.section, b.root)
-		run.end = min(run.end, run.start+b.limits.MaxFanout)
+		run.end = min(run.end, run.start+b.limits.getFanout(run.height+1))
 		err = b.lowerRun(run)
 	}
 	return err
@@ -90,8 +93,8 @@ func (b *Builder) finishLeaf(end string) error {
 // lowerRun gives the pointers of run as few parents as possible.
 func (b *Builder) lowerRun(run pointerRun) error {
 	var parents []Pointer
-	for children := range slices.Chunk(b.root[run.start:run.end], b.limits.MaxFanout) {
-		parent, err := b.addNode(&Node{Height: run.height + 1, Children: removeFilters(children)}, keyrange.Range{})
+	for children := range slices.Chunk(b.root[run.start:run.end], b.limits.getFanout(run.height+1)) {
+		parent, err := b.addNode(&Node{Height: run.height + 1, Children: b.limits.copyChildren(children)}, keyrange.Range{})
 		if err != nil {
 			return err
 		}
@@ -104,5 +107,5 @@ func (b *Builder) lowerRun(run pointerRun) error {
 func (b *Builder) addNode(node *Node, span keyrange.Range) (Pointer, error) {
 	node.Section = b.section
 	node.ID = b.newID(node)
-	return newPointer(node, span), b.storeNode(node)
+	return b.limits.newPointer(node, span), b.storeNode(node)
 }

@@ -11,41 +11,18 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 // maxEditFetchCount bounds the concurrent fetches of one Editor.
 const maxEditFetchCount = 64
 
-// Limits shape a tree.
-type Limits struct {
-	// LeafSize is the byte count of a full leaf. A leaf splits at twice that.
-	LeafSize int
-	// BufferSize is the byte count above which an inner node moves entries down.
-	// Zero gives a plain B+tree.
-	BufferSize int
-	// MaxFanout and MaxRootFanout bound the pointers of a node and of a Root.
-	MaxFanout, MaxRootFanout int
-}
-
-// GetLimits returns the Limits in settings.
-func GetLimits(settings *config.Config) Limits {
-	return Limits{settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout}
-}
-
-// normalizeLimits raises the limits to the lowest values that keep the depth
-// logarithmic: both halves of a split node need two children.
-func (l Limits) normalizeLimits() Limits {
-	return Limits{max(l.LeafSize, 1), max(l.BufferSize, 0), max(l.MaxFanout, 3), max(l.MaxRootFanout, 1)}
-}
-
 // Editor accumulates the changes of one flush or split. It writes nothing. Each
 // root that it is given is consumed: the caller installs the result in its
 // place. After an error the caller discards the Editor.
 type Editor struct {
 	source     Source
-	limits     Limits
+	limits     [2]Limits
 	fetchSlots *semaphore.Weighted
 
 	mutex         sync.Mutex
@@ -54,10 +31,10 @@ type Editor struct {
 	replacedNodes []ObjectID
 }
 
-// NewEditor returns an Editor. It calls newID from one goroutine at a time.
-func NewEditor(source Source, limits Limits, newID func() ObjectID) *Editor {
+// NewEditor returns an Editor with the limits of each Section. It calls newID from one goroutine at a time.
+func NewEditor(source Source, limits [2]Limits, newID func() ObjectID) *Editor {
 	return &Editor{
-		source: source, limits: limits.normalizeLimits(), fetchSlots: semaphore.NewWeighted(maxEditFetchCount),
+		source: source, limits: [2]Limits{limits[0].normalizeLimits(), limits[1].normalizeLimits()}, fetchSlots: semaphore.NewWeighted(maxEditFetchCount),
 		newID: newID, newNodes: map[ObjectID]*Node{},
 	}
 }
@@ -125,12 +102,14 @@ func (e *Editor) takeNodes(ctx context.Context, pointers []Pointer) (Node, error
 
 // addNode creates a node with the non-empty content, which lies in span.
 func (e *Editor) addNode(content Node, span keyrange.Range) Pointer {
+	limits := e.limits[content.Section]
+	content.Children = limits.copyChildren(content.Children)
 	node := cloneNode(&content)
 	e.mutex.Lock()
 	node.ID = e.newID()
 	e.newNodes[node.ID] = node
 	e.mutex.Unlock()
-	return newPointer(node, span)
+	return limits.newPointer(node, span)
 }
 
 // addNodes divides content evenly into as many nodes as the limits require, which
@@ -143,7 +122,8 @@ func (e *Editor) addNodes(content Node, span keyrange.Range) []Pointer {
 	if len(children) == 0 && len(content.Entries) == 0 {
 		return nil
 	}
-	pointers := make([]Pointer, max((len(children)+e.limits.MaxFanout-1)/e.limits.MaxFanout, 1))
+	fanout := e.limits[content.Section].getFanout(content.Height)
+	pointers := make([]Pointer, max((len(children)+fanout-1)/fanout, 1))
 	for index := range pointers {
 		start, end := index*len(children)/len(pointers), (index+1)*len(children)/len(pointers)
 		part, partSpan := content, getSpan(children, start, end, span)
@@ -156,15 +136,16 @@ func (e *Editor) addNodes(content Node, span keyrange.Range) []Pointer {
 // addLeaves divides content of two leaves or more at the ends of key families, and each part evenly.
 func (e *Editor) addLeaves(content Node, span keyrange.Range) []Pointer {
 	var pointers []Pointer
+	limits := e.limits[content.Section]
 	entries, remainingSize := content.Entries, getTotalSize(content.Entries)
-	isDivided := remainingSize >= 2*e.limits.LeafSize
+	isDivided := remainingSize >= 2*limits.LeafSize
 	for partSize := 0; len(entries) > 0; {
 		if partSize == 0 {
 			if partSize = remainingSize; isDivided {
-				partSize = getTotalSize(entries[:e.limits.findFamilyEnd(entries)])
+				partSize = getTotalSize(entries[:limits.findFamilyEnd(entries)])
 			}
 		}
-		targetSize, size, count := partSize/max(partSize/e.limits.LeafSize, 1), 0, 0
+		targetSize, size, count := partSize/max(partSize/limits.LeafSize, 1), 0, 0
 		for ; size < targetSize; count++ {
 			size += entries[count].GetSize()
 		}

@@ -34,9 +34,9 @@ func getFilterBits(key string, size int) iter.Seq2[int, byte] {
 	}
 }
 
-// newFilter returns the Filter for a root's pointer to node.
-func newFilter(node *Node) Filter {
-	if node.Section != SectionLive || node.Height > 0 || len(node.Entries) > maxFilterSize ||
+// newFilter returns the Filter for a pointer to node.
+func (l Limits) newFilter(node *Node) Filter {
+	if node.Section != SectionLive || node.Height > 0 || len(node.Entries) > maxFilterSize && !l.HasInnerFilters ||
 		getTotalSize(node.Entries) > maxFilteredEntrySize*len(node.Entries) {
 		return ""
 	}
@@ -62,7 +62,15 @@ func (f Filter) mayContainKey(key string) bool {
 	return true
 }
 
-// removeFilters returns a copy of pointers for an inner node, which filters would make several times larger.
+// copyChildren returns a copy of pointers for an inner node, which filters make several times larger.
+func (l Limits) copyChildren(pointers []Pointer) []Pointer {
+	if l.HasInnerFilters {
+		return slices.Clone(pointers)
+	}
+	return removeFilters(pointers)
+}
+
+// removeFilters returns a copy of pointers without their filters.
 func removeFilters(pointers []Pointer) []Pointer {
 	pointers = slices.Clone(pointers)
 	for index := range pointers {

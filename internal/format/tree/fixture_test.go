@@ -94,7 +94,7 @@ func (s *memorySource) applyEdit(t testing.TB, editor *Editor) {
 
 func (s *memorySource) insertEntries(t testing.TB, limits Limits, section Section, root Root, entries []Entry) (Root, []Entry) {
 	t.Helper()
-	editor := NewEditor(s, limits, s.createID)
+	editor := NewEditor(s, [2]Limits{limits, limits}, s.createID)
 	root, displaced, err := editor.InsertEntries(t.Context(), section, root, entries)
 	mustSucceed(t, err)
 	s.applyEdit(t, editor)

@@ -16,7 +16,12 @@ import (
 type insertion struct {
 	*Editor
 	section   Section
+	limits    Limits
 	displaced []Entry // Guarded by Editor.mutex.
+}
+
+func (e *Editor) newInsertion(section Section) *insertion {
+	return &insertion{Editor: e, section: section, limits: e.limits[section]}
 }
 
 // InsertEntries adds entries, which have strictly ascending keys and are newer
@@ -35,7 +40,7 @@ func (e *Editor) InsertEntries(ctx context.Context, section Section, root Root, 
 	if len(entries) == 0 {
 		return root, nil, nil
 	}
-	in := &insertion{Editor: e, section: section}
+	in := e.newInsertion(section)
 	if root, err = in.insertIntoChildren(ctx, root, 0, entries, keyrange.Range{}, true); err != nil {
 		return nil, nil, err
 	}
@@ -117,7 +122,7 @@ func (in *insertion) buildNodes(ctx context.Context, content Node, span keyrange
 }
 
 // evictRuns removes the heaviest runs from the buffer of an inner node until the
-// rest fits in BufferSize.
+// rest fits in that buffer, and no run has MaxRunSize.
 func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entry) {
 	runs, bound := routeEntries(node.Children, node.Entries), in.findRetentionBound(node, isTop)
 	isRetained := func(entry *Entry) bool { return entry.Timestamp > bound && !entry.IsTombstone() }
@@ -134,12 +139,10 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 			}
 		}
 	}
-	if totalWeight <= in.limits.BufferSize {
-		return node.Entries, nil
-	}
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(weights[b], weights[a]) })
 	isEvicted := make([]bool, len(runs))
-	for ; totalWeight > in.limits.BufferSize; order = order[1:] {
+	bufferSize, maxRunSize := in.limits.getBufferSize(node.Height), cmp.Or(in.limits.MaxRunSize, math.MaxInt)
+	for ; len(order) > 0 && (totalWeight > bufferSize || node.Height == 1 && weights[order[0]] >= maxRunSize); order = order[1:] {
 		isEvicted[order[0]] = true
 		totalWeight -= weights[order[0]]
 	}
@@ -158,12 +161,12 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 // findRetentionBound returns the timestamp above which values stay in node. A top
 // node keeps its newest, so that the latest appends are one GET below the head at most.
 func (in *insertion) findRetentionBound(node *Node, isTop bool) uint64 {
-	if in.section != SectionLive || !isTop {
+	if in.section != SectionLive || !isTop || in.limits.MaxRunSize > 0 {
 		return math.MaxUint64
 	}
 	entries := slices.Clone(node.Entries)
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(b.Timestamp, a.Timestamp) })
-	budget := in.limits.BufferSize / 2
+	budget := in.limits.getBufferSize(node.Height) / 2
 	for index := range entries {
 		if budget -= entries[index].GetSize(); budget < 0 {
 			return entries[index].Timestamp
@@ -238,7 +241,7 @@ func (l Limits) isUnderfull(pointer *Pointer) bool {
 	if pointer.Height == 0 {
 		return getOccupancy(pointer) < l.LeafSize/2
 	}
-	return getOccupancy(pointer) < max(l.MaxFanout/4, 2)
+	return getOccupancy(pointer) < max(l.getFanout(pointer.Height)/4, 2)
 }
 
 // mergeUnderfullNodes merges each underfull member of shrunkNodes with a sibling of its height.

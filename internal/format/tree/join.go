@@ -10,7 +10,7 @@ import (
 // JoinTrees is the inverse of CutTree. All keys of lower are below separator, and
 // none of upper is. displaced is as for InsertEntries, but not sorted.
 func (e *Editor) JoinTrees(ctx context.Context, section Section, lower, upper Root, separator string) (root Root, displaced []Entry, err error) {
-	in := &insertion{Editor: e, section: section}
+	in := e.newInsertion(section)
 	roots := []Root{lower, upper}
 	sides, err := mapInParallel(ctx, []int{0, 1}, func(ctx context.Context, side int) (Root, error) {
 		// A truncated bound can reach across separator.

@@ -16,7 +16,7 @@ func TestJoinedTreesStayValidAndShallow(t *testing.T) {
 	for index := range treeCount {
 		entry := Entry{Key: fmt.Sprintf("%0100d", index), Timestamp: 1}
 		upper, _ := source.insertEntries(t, limits, SectionHistory, nil, []Entry{entry})
-		editor := NewEditor(source, limits, source.createID)
+		editor := NewEditor(source, [2]Limits{limits, limits}, source.createID)
 		var err error
 		root, _, err = editor.JoinTrees(t.Context(), SectionHistory, root, upper, entry.Key)
 		mustSucceed(t, err)

@@ -43,7 +43,7 @@ func TestTreeMatchesModel(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			m := &model{
 				T: t, random: random, source: newMemorySource(), section: Section(seed % 4 / 3),
-				limits:   Limits{64 << random.IntN(4), []int{0, 32, 200, 1000}[random.IntN(4)], 2 + random.IntN(8), 2 + random.IntN(4)},
+				limits:   drawLimits(random),
 				versions: map[versionID]Entry{}, newest: map[string]Entry{},
 			}
 			m.source.isCached = func(id ObjectID) bool { return uint64(id.Nonce[7]%3) < seed%4 }
@@ -100,7 +100,7 @@ func (m *model) insertBatch(mostlyDeletes bool) {
 		m.versions[versionID{entry.Key, entry.Timestamp}], m.newest[entry.Key] = entry, entry
 	}
 	// Two calls on one Editor replace nodes that were never stored.
-	editor, middle := NewEditor(m.source, m.limits, m.source.createID), m.random.IntN(len(entries)+1)
+	editor, middle := NewEditor(m.source, [2]Limits{m.limits, m.limits}, m.source.createID), m.random.IntN(len(entries)+1)
 	for _, part := range [][]Entry{entries[middle:], entries[:middle]} {
 		root, displaced, err := editor.InsertEntries(m.Context(), m.section, m.root, part)
 		mustSucceed(m, err)
@@ -137,7 +137,7 @@ func (m *model) cutTree() {
 	}
 	slices.Sort(separators)
 	separators = slices.Compact(separators)
-	editor := NewEditor(m.source, m.limits, m.source.createID)
+	editor := NewEditor(m.source, [2]Limits{m.limits, m.limits}, m.source.createID)
 	roots, err := editor.CutTree(m.Context(), m.section, m.root, separators)
 	mustSucceed(m, err)
 	m.source.applyEdit(m, editor)
@@ -176,7 +176,7 @@ func (m *model) checkNodes(root Root, keys keyrange.Range) []*Node {
 		if found, _ := ContainsNode(m.Context(), m.source, root, &other, probeKey); found {
 			m.Fatal("ContainsNode found a node that was never installed")
 		}
-		if len(node.Children) > max(m.limits.MaxFanout, 3) || node.Height > 0 && getTotalSize(node.Entries) > m.limits.BufferSize {
+		if limits := m.limits.normalizeLimits(); len(node.Children) > limits.getFanout(node.Height) || node.Height > 0 && getTotalSize(node.Entries) > limits.getBufferSize(node.Height) {
 			m.Fatalf("node with %d children and %d buffered bytes exceeds %+v", len(node.Children), getTotalSize(node.Entries), m.limits)
 		}
 	}
@@ -247,4 +247,12 @@ func (m *model) checkReads() {
 			m.Fatalf("FindEntry(%q) = %+v, %t, %v; expected %+v", key, entry, found, err, expected)
 		}
 	}
+}
+
+func drawLimits(random *rand.Rand) Limits {
+	limits := Limits{LeafSize: 64 << random.IntN(4), BufferSize: []int{0, 32, 200, 1000}[random.IntN(4)], MaxFanout: 2 + random.IntN(8), MaxRootFanout: 2 + random.IntN(4)}
+	if random.IntN(2) == 0 {
+		limits.UpperBufferSize, limits.UpperFanout, limits.MaxRunSize, limits.HasInnerFilters = 4*limits.BufferSize, 3+random.IntN(3), limits.LeafSize, true
+	}
+	return limits
 }

@@ -87,12 +87,12 @@ func (n *Node) getStringSize() int {
 		size += len(n.Entries[index].Key) + len(n.Entries[index].Value)
 	}
 	for index := range n.Children {
-		size += len(n.Children[index].Keys.Start) + len(n.Children[index].Keys.End)
+		size += len(n.Children[index].Keys.Start) + len(n.Children[index].Keys.End) + len(n.Children[index].Filter)
 	}
 	return size
 }
 
-// cloneNode returns a deep copy of n, without filters. A cached copy does not retain
+// cloneNode returns a deep copy of n. A cached copy does not retain
 // the payloads of the heads and nodes that its entries came from.
 func cloneNode(n *Node) *Node {
 	var arena strings.Builder
@@ -105,12 +105,13 @@ func cloneNode(n *Node) *Node {
 		*first, *second = both[:len(*first)], both[len(*first):]
 	}
 	clone := *n
-	clone.Entries, clone.Children = slices.Clone(n.Entries), removeFilters(n.Children)
+	clone.Entries, clone.Children = slices.Clone(n.Entries), slices.Clone(n.Children)
 	for index := range clone.Entries {
 		cloneStrings(&clone.Entries[index].Key, &clone.Entries[index].Value)
 	}
 	for index := range clone.Children {
 		cloneStrings(&clone.Children[index].Keys.Start, &clone.Children[index].Keys.End)
+		cloneStrings((*string)(&clone.Children[index].Filter), new(string))
 	}
 	return &clone
 }

@@ -30,7 +30,7 @@ func TestBuilderProducesValidTrees(t *testing.T) {
 
 func TestUnsortedInputIsRejected(t *testing.T) {
 	source := newMemorySource()
-	editor, builder := NewEditor(source, tinyLimits, source.createID), source.createBuilder(tinyLimits)
+	editor, builder := NewEditor(source, [2]Limits{tinyLimits, tinyLimits}, source.createID), source.createBuilder(tinyLimits)
 	mustSucceed(t, builder.AddEntry(newEvent(1)))
 	_, _, insertErr := editor.InsertEntries(t.Context(), SectionLive, nil, []Entry{newEvent(1), newEvent(1)})
 	_, cutErr := editor.CutTree(t.Context(), SectionLive, nil, []string{"b", "a"})

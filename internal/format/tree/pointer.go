@@ -63,7 +63,7 @@ type Pointer struct {
 	Keys keyrange.Range
 	// Height and ChildCount are those of the node.
 	Height, ChildCount int
-	// Filter is empty unless the pointer is in a Root.
+	// Filter may be empty. It always is if the node is not a leaf.
 	Filter Filter
 	// Remote, if set, provides the subtree. It is never stored.
 	Remote RemoteSubtree
@@ -138,8 +138,8 @@ func GetRoot(d *codec.Decoder) Root {
 
 // newPointer returns the pointer to a non-empty node. span contains the node's
 // keys and the bounds of its children, and overlaps no sibling.
-func newPointer(node *Node, span keyrange.Range) Pointer {
-	pointer := Pointer{ID: node.ID, Summary: summarizeNode(node), Height: node.Height, ChildCount: len(node.Children), Filter: newFilter(node)}
+func (l Limits) newPointer(node *Node, span keyrange.Range) Pointer {
+	pointer := Pointer{ID: node.ID, Summary: summarizeNode(node), Height: node.Height, ChildCount: len(node.Children), Filter: l.newFilter(node)}
 	if len(node.Entries) > 0 {
 		pointer.Keys = computeBounds(node.Entries).IntersectRange(span)
 	}

@@ -128,7 +128,7 @@ func (in *insertion) lowerPointers(ctx context.Context, root Root) (_ Root, err 
 	for len(root) > in.limits.MaxRootFanout {
 		run := in.limits.selectRunToLower(in.section, root)
 		start, parent := run.start, Node{Section: in.section, Height: run.height + 1}
-		if start > 0 && root[start-1].Height == parent.Height && root[start-1].ChildCount+run.getLength() <= in.limits.MaxFanout {
+		if start > 0 && root[start-1].Height == parent.Height && root[start-1].ChildCount+run.getLength() <= in.limits.getFanout(parent.Height) {
 			if parent, err = in.takeNodes(ctx, root[start-1:start]); err != nil {
 				return nil, err
 			}

@@ -76,7 +76,7 @@ func TestKeyShapesKeepTreeValidAndShallow(t *testing.T) {
 
 func cutAndJoinTree(t *testing.T, source *memorySource, limits Limits, root Root, separator string) Root {
 	t.Helper()
-	editor := NewEditor(source, limits, source.createID)
+	editor := NewEditor(source, [2]Limits{limits, limits}, source.createID)
 	pieces, err := editor.CutTree(t.Context(), SectionLive, root, []string{separator})
 	mustSucceed(t, err)
 	root, _, err = editor.JoinTrees(t.Context(), SectionLive, pieces[0], pieces[1], separator)

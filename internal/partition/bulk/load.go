@@ -37,6 +37,7 @@ type Writer struct {
 	head           *head.Head
 	live, history  *tree.Builder
 	residentBudget int
+	treeSize       uint64
 	// previous is the last version added. Its successor decides which tree it goes to.
 	previous    tree.Entry
 	hasPrevious bool
@@ -148,6 +149,7 @@ func (w *Writer) placePrevious() error {
 	if entry.IsTombstone() && entry.EndTimestamp == 0 {
 		entry.EndTimestamp = entry.Timestamp
 	}
+	w.updateShape(entry.GetSize())
 	switch {
 	case !w.hasPrevious:
 		return nil
@@ -158,6 +160,18 @@ func (w *Writer) placePrevious() error {
 		return nil
 	default:
 		return w.live.AddEntry(entry)
+	}
+}
+
+// updateShape gives a database that is loaded for peer mode the shape that its owners would choose.
+// A Builder has stored only leaves when a partition reaches the size for that.
+func (w *Writer) updateShape(addedSize int) {
+	settings := w.client.Settings
+	if w.treeSize += uint64(addedSize); settings.Peers != nil && !w.head.Load.IsCoarse && head.NeedsCoarseShape(settings, w.treeSize, 0, false) {
+		w.head.Load.IsCoarse = true
+		limits := w.head.GetShape(settings).Limits
+		w.live.SetLimits(limits[tree.SectionLive])
+		w.history.SetLimits(limits[tree.SectionHistory])
 	}
 }
 
