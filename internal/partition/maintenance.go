@@ -57,7 +57,7 @@ func newEdit(view *View) *head.Edit {
 // FlushHead moves the entries of plan from view's buffers into its trees.
 func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) error {
 	editor, edit := m.newEditor(view, view.GetShape(m.Settings)), newEdit(view)
-	if err := flushEntries(ctx, editor, view.GetShape(m.Settings), edit, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
+	if err := edit.FlushEntries(ctx, editor, view.GetShape(m.Settings), head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
 		return err
 	}
 	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
@@ -66,40 +66,6 @@ func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan
 	}
 	m.Telemetry.CountEvent(telemetry.MaintenanceFlush)
 	return m.sweepHead(ctx, installed)
-}
-
-// flushEntries inserts the entries of plan into the trees of piece, and records the result in edit.
-// edit.Displaced may already have entries that left the live tree.
-func flushEntries(ctx context.Context, editor *tree.Editor, shape head.Shape, edit *head.Edit, piece head.Piece, plan head.FlushPlan) (err error) {
-	for _, entry := range plan.Live {
-		edit.Flushed = append(edit.Flushed, head.GetVersionKey(entry.Key, entry.Timestamp))
-	}
-	for _, entry := range plan.History {
-		edit.Flushed = append(edit.Flushed, entry.Key)
-	}
-	if len(plan.Live) > 0 {
-		var displaced []tree.Entry
-		if piece.LiveRoot, displaced, err = editor.InsertEntries(ctx, tree.SectionLive, piece.LiveRoot, plan.Live); err != nil {
-			return err
-		}
-		edit.Displaced = append(edit.Displaced, displaced...)
-	}
-	for index, entry := range edit.Displaced {
-		edit.Displaced[index] = head.MakeHistoryEntry(entry)
-	}
-	history := plan.History
-	if head.GetEntriesSize(edit.Displaced) >= shape.FlushSize/2 {
-		history, edit.Displaced = slices.Concat(history, edit.Displaced), nil
-	}
-	head.SortEntries(history)
-	head.SortEntries(edit.Displaced)
-	if len(history) > 0 {
-		if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, piece.HistoryRoot, history); err != nil {
-			return err
-		}
-	}
-	edit.Pieces = []head.Piece{piece}
-	return nil
 }
 
 // sweepHead reclaims the objects of view's head that were never installed, and records how far it came.

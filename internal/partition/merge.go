@@ -170,7 +170,7 @@ func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 	absorbed := *frozen.Head
 	edit.Absorbed, absorbed.Live, absorbed.History = &absorbed, nil, nil
 	plan := head.FlushPlan{Live: slices.Concat(lower.Live, frozen.Live), History: slices.Concat(lower.History, frozen.History)}
-	if err := flushEntries(ctx, editor, shape, edit, joined, plan); err != nil {
+	if err := edit.FlushEntries(ctx, editor, shape, joined, plan); err != nil {
 		return err
 	}
 	installed, err := m.installEdit(ctx, lower, head.KindAbsorb, edit, editor)

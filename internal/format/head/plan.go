@@ -2,6 +2,7 @@ package head
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
@@ -81,4 +82,38 @@ func excludeResidentEntries(entries []tree.Entry, budget int) []tree.Entry {
 	}
 	SortEntries(others)
 	return others
+}
+
+// FlushEntries inserts the entries of plan into the trees of piece, and records the result in e.
+// e.Displaced may already have entries that left the live tree.
+func (e *Edit) FlushEntries(ctx context.Context, editor *tree.Editor, shape Shape, piece Piece, plan FlushPlan) (err error) {
+	for _, entry := range plan.Live {
+		e.Flushed = append(e.Flushed, GetVersionKey(entry.Key, entry.Timestamp))
+	}
+	for _, entry := range plan.History {
+		e.Flushed = append(e.Flushed, entry.Key)
+	}
+	if len(plan.Live) > 0 {
+		var displaced []tree.Entry
+		if piece.LiveRoot, displaced, err = editor.InsertEntries(ctx, tree.SectionLive, piece.LiveRoot, plan.Live); err != nil {
+			return err
+		}
+		e.Displaced = append(e.Displaced, displaced...)
+	}
+	for index, entry := range e.Displaced {
+		e.Displaced[index] = MakeHistoryEntry(entry)
+	}
+	history := plan.History
+	if GetEntriesSize(e.Displaced) >= shape.FlushSize/2 {
+		history, e.Displaced = slices.Concat(history, e.Displaced), nil
+	}
+	SortEntries(history)
+	SortEntries(e.Displaced)
+	if len(history) > 0 {
+		if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, piece.HistoryRoot, history); err != nil {
+			return err
+		}
+	}
+	e.Pieces = []Piece{piece}
+	return nil
 }
