@@ -5,6 +5,7 @@ import (
 	"encoding/gob"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"sync"
@@ -28,6 +29,7 @@ type instanceProcess struct {
 	encoder  *gob.Encoder
 	exited   chan struct{}
 	isKilled atomic.Bool
+	clockID  int
 	// responses maps the ID of a running request to its chan checker.Response.
 	responses sync.Map
 }
@@ -48,7 +50,7 @@ func startInstanceProcess(
 	if err := errors.Join(stdinErr, stdoutErr, command.Start()); err != nil {
 		return nil, err
 	}
-	p := &instanceProcess{command: command, encoder: gob.NewEncoder(stdin), exited: make(chan struct{})}
+	p := &instanceProcess{command: command, encoder: gob.NewEncoder(stdin), exited: make(chan struct{}), clockID: rand.Int()}
 	go func() {
 		defer close(p.exited)
 		decoder := gob.NewDecoder(stdout)
@@ -79,6 +81,7 @@ func (p *instanceProcess) executeRequest(request *checker.Request, clockOffset t
 	_ = p.encoder.Encode(requestMessage{request, clockOffset}) // It fails only if the process has exited.
 	select {
 	case response := <-responses:
+		response.ClockID = p.clockID
 		return response
 	case <-p.exited:
 		return checker.Response{Status: checker.StatusLost}

@@ -8,7 +8,8 @@
 //     that run on the versions below its commit timestamp (commits.go);
 //  2. turns every read into observations: for each key, the versions that are
 //     consistent with the response (observations.go);
-//  3. checks timestamp snapshots for one common timestamp (snapshots.go);
+//  3. checks AsOf reads and wide listings against timestamp order (snapshots.go),
+//     and that order against real time (timestamps.go);
 //  4. checks all other calls for strict serializability, by a search for
 //     dependency cycles (graph.go) and, if they are few, with Porcupine.
 package checker
@@ -32,6 +33,7 @@ const (
 	RuleExactlyOnce     Rule = "exactly-once"
 	RuleSerializability Rule = "strict-serializability"
 	RuleAppendOrder     Rule = "append-order"
+	RuleTimestampOrder  Rule = "timestamp-order"
 	RuleProgress        Rule = "progress"
 	RuleError           Rule = "unexpected-error"
 )
@@ -59,7 +61,8 @@ const (
 	CounterCommitted            = "committed"
 	CounterUnacknowledgedCommit = "committed_without_acknowledgement"
 	CounterReplay               = "idempotent_replay"
-	CounterTimestampFallback    = "timestamp_snapshot_fallback"
+	CounterWideListing          = "wide_listing"
+	CounterFinalFailure         = "final_failure_of_repetition"
 	CounterContinuedPage        = "continued_page"
 	CounterPorcupineVerified    = "porcupine_verified"
 	CounterPorcupineUndecided   = "porcupine_undecided"
@@ -85,7 +88,7 @@ type checker struct {
 	commits           []*commitRecord // In timestamp order.
 	commitsByID       map[string]*commitRecord
 	commitsByRequest  map[int]*commitRecord
-	idempotentCommits map[string]*commitRecord
+	idempotentCommits map[idempotencyID]*commitRecord
 
 	report Report
 }
@@ -98,7 +101,7 @@ func CheckHistory(operations []*Operation, minCommitCount int) Report {
 		versions:          map[string][]version{},
 		commitsByID:       map[string]*commitRecord{},
 		commitsByRequest:  map[int]*commitRecord{},
-		idempotentCommits: map[string]*commitRecord{},
+		idempotentCommits: map[idempotencyID]*commitRecord{},
 		report:            Report{Counters: map[string]uint64{}},
 	}
 	c.checkStatuses()
@@ -113,6 +116,8 @@ func CheckHistory(operations []*Operation, minCommitCount int) Report {
 	if c.checkDependencyCycles(transactions) {
 		c.checkWithPorcupine(transactions)
 	}
+	c.checkTimestampOrder()
+	c.checkRepetitions()
 	c.checkAppendTimestamps()
 	c.checkChangeNotifications()
 	c.checkUniqueIndexes()
@@ -144,7 +149,7 @@ func (c *checker) checkStatuses() {
 		case request.IsRequired && !response.Status.IsAnswer():
 			c.addViolation(RuleProgress, listOperations(operation), "%s has status %s after %v without faults: %s",
 				request.Kind, response.Status, (operation.End - operation.Start).Round(time.Millisecond), response.Error)
-		case response.Status == StatusOK && request.ClosureExit != ExitNil:
+		case response.Status == StatusOK && request.ClosureExit != ExitNil && !response.Commit.IsReplay:
 			c.addViolation(RuleAtomicity, listOperations(operation), "the closure failed, but the call succeeded")
 		}
 	}
@@ -152,7 +157,7 @@ func (c *checker) checkStatuses() {
 
 // IsAnswer reports whether the call ran to its end, so that a retry is pointless.
 func (s Status) IsAnswer() bool {
-	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError}, s)
+	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError, StatusKeyReused}, s)
 }
 
 // loadFinalHistories reports whether every written key has a well-formed final history.

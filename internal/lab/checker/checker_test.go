@@ -45,6 +45,14 @@ func (b *historyBuilder) addCommit(start, end time.Duration, timestamp uint64, s
 	return operation
 }
 
+// addRepeatedCommit adds a commit with the digest "digest", and a later call with its idempotency key.
+func (b *historyBuilder) addRepeatedCommit(retryDigest string) (first, retry *Operation) {
+	first, retry = b.addCommit(2, 3, 20, putKey("x")), b.addOperation(KindTransaction, 4, 5, putKey("x"))
+	first.Request.IdempotencyKey, first.Request.Digest = "key", "digest"
+	retry.Request.IdempotencyKey, retry.Request.Digest = "key", retryDigest
+	return first, retry
+}
+
 // applyRequest adds the versions of request without evaluating its conditions.
 func (b *historyBuilder) applyRequest(request *Request, timestamp uint64) Commit {
 	commit := Commit{Timestamp: timestamp, TransactionID: fmt.Sprintf("%d-%d", request.ID, timestamp), Result: FormatResult(request.ID)}
@@ -137,7 +145,7 @@ var historyCases = []struct {
 	}},
 	{"snapshot lacks an acknowledged commit", RuleAtomicity, "stale read", func(b *historyBuilder, isFaulty bool) {
 		b.addCommit(2, chooseValue[time.Duration](isFaulty, 3, 6), 20, putKey("x"))
-		b.addRead(4, 5, map[string]int{"x": 1}).Response.IsTimestampSnapshot = true
+		b.addRead(4, 5, map[string]int{"x": 1}).Response.IsWideListing = true
 	}},
 	{"two owners", RuleUniqueness, "an insert replaced", func(b *historyBuilder, isFaulty bool) {
 		b.addCommit(2, 3, 20, Step{Action: ActionInsert, Key: chooseValue(isFaulty, "x", "z")})
@@ -227,10 +235,37 @@ var historyCases = []struct {
 		b.addCommit(2, 9, 40, deleteKey("x"), chooseValue(isFaulty, putKey("y"), deleteKey("y")))
 		b.addRangeRead(KindReadTransaction, 2, 9, Query{})
 	}},
-	{"fractured timestamp snapshot", RuleSnapshot, "no timestamp", func(b *historyBuilder, isFaulty bool) {
-		b.addCommit(2, 9, 20, putKey("x"))
-		b.addCommit(2, 9, 30, putKey("y"))
-		b.addRead(4, 5, map[string]int{"x": chooseValue(isFaulty, 1, 2), "y": 2}).Response.IsTimestampSnapshot = true
+	{"listing follows timestamp order against real time", RuleSerializability, "real-time", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(3, 4, 30, putKey("x"))
+		b.addCommit(5, 6, 20, putKey("y"))
+		b.addRangeRead(KindListPage, 2, 7, Query{}, b.getVersion("x", 1), b.getVersion("y", 2)).Response.IsWideListing = !isFaulty
+	}},
+	{"timestamps of one clock decrease", RuleTimestampOrder, "began after", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(2, 3, 30, putKey("x")).Response.ClockID = 1
+		b.addCommit(4, 5, 20, putKey("y")).Response.ClockID = chooseValue(isFaulty, 1, 2)
+	}},
+	{"timestamp is ahead of its acknowledgement", RuleTimestampOrder, "earlier wall time", func(b *historyBuilder, isFaulty bool) {
+		response := &b.addCommit(2, 3, 30, putKey("x")).Response
+		response.ClockID, response.WallTime = 1, chooseValue[uint64](isFaulty, 29, 30)
+	}},
+	{"call commits after its repetition failed", RuleExactlyOnce, "its repetition has status", func(b *historyBuilder, isFaulty bool) {
+		first, retry := b.addCommit(2, chooseValue[time.Duration](isFaulty, 3, 6), 20, putKey("x")), b.addOperation(KindTransaction, 4, 5)
+		first.Request.IdempotencyKey, retry.Request.IdempotencyKey = "key", "key"
+		first.Response, retry.Response = Response{Status: StatusUnknown}, Response{Status: StatusClosureError}
+	}},
+	{"another request is replayed", RuleExactlyOnce, "replayed a commit with digest", func(b *historyBuilder, isFaulty bool) {
+		first, retry := b.addRepeatedCommit(chooseValue(isFaulty, "other", "digest"))
+		retry.Response.Commit = first.Response.Commit
+		retry.Response.Commit.IsReplay = true
+	}},
+	{"same request is refused as a reuse", RuleExactlyOnce, "another digest", func(b *historyBuilder, isFaulty bool) {
+		_, retry := b.addRepeatedCommit(chooseValue(isFaulty, "digest", "other"))
+		retry.Response.Status = StatusKeyReused
+	}},
+	{"wide listing follows no order", RuleSerializability, "dependency cycle", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(3, 4, 20, putKey("x"))
+		b.addCommit(5, 6, 30, putKey("y"))
+		b.addRead(2, 7, map[string]int{"x": chooseValue(isFaulty, 1, 2), "y": 2}).Response.IsWideListing = true
 	}},
 	{"pages of different snapshots", RuleSerializability, "dependency cycle", func(b *historyBuilder, isFaulty bool) {
 		first := b.addRangeRead(KindListPage, 2, 3, Query{Limit: 1}, b.getVersion("x", 1))
@@ -257,7 +292,7 @@ var historyCases = []struct {
 	{"consumer misses an append", RuleAppendOrder, "lacks the append", func(b *historyBuilder, isFaulty bool) {
 		appendStep := Step{Action: ActionAppend, Key: "log/"}
 		key := FormatAppendKey("log/", b.addCommit(2, 3, 30, appendStep).Response.Commit, 0)
-		b.addRangeRead(KindGetRange, 4, 5, Query{Prefix: "log/"}, b.getVersion(key, 1))
+		b.addRangeRead(KindListPage, 4, 5, Query{Prefix: "log/"}, b.getVersion(key, 1))
 		b.addCommit(2, 7, chooseValue[uint64](isFaulty, 20, 40), appendStep)
 	}},
 	{"notification without a change", RuleSnapshot, "WaitForChange", func(b *historyBuilder, isFaulty bool) {

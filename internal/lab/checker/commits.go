@@ -99,7 +99,7 @@ func (c *checker) assignWriter(commit *commitRecord, operation *Operation, runIn
 		return
 	}
 	c.commitsByRequest[operation.Request.ID] = commit
-	if key := operation.Request.IdempotencyKey; key != "" {
+	if key := operation.Request.getIdempotencyID(); key.key != "" {
 		if other := c.idempotentCommits[key]; other != nil {
 			c.addViolation(RuleExactlyOnce, listOperations(other.operation, operation), "idempotency key %q committed twice", key)
 		}
@@ -128,7 +128,7 @@ func (c *checker) checkAcknowledgement(reporter, writer *Operation) {
 	switch {
 	case !received.IsReplay && commit.operation != writer:
 		c.addViolation(RuleExactlyOnce, listOperations(reporter, commit.operation), "the response names the commit of another request")
-	case received.IsReplay && (commit != c.idempotentCommits[request.IdempotencyKey] || commit.operation == writer):
+	case received.IsReplay && (commit != c.idempotentCommits[request.getIdempotencyID()] || commit.operation == writer):
 		c.addViolation(RuleExactlyOnce, listOperations(reporter), "replayed commit %+v is not from another request with idempotency key %q",
 			received, request.IdempotencyKey)
 	case request.IdempotencyKey != "" && reporter == writer && received.Result != FormatResult(commit.operation.Request.ID):

@@ -82,9 +82,12 @@ type Request struct {
 
 	IdempotencyKey    string `json:",omitzero"`
 	IdempotencyPrefix string `json:",omitzero"`
+	Digest            string `json:",omitzero"`
 
 	AsOf         uint64        `json:",omitzero"`
 	MaxStaleness time.Duration `json:",omitzero"`
+	// IsFutureRead means that AsOf may be ahead of every clock, so that the read may be refused.
+	IsFutureRead bool `json:",omitzero"`
 	// AfterTimestamp is the exclusive start of KindScanHistory. KindWaitUntil
 	// waits until it reads a version above it.
 	AfterTimestamp uint64 `json:",omitzero"`
@@ -97,6 +100,8 @@ type Request struct {
 	IsFullSweep bool `json:",omitzero"`
 	// SplitKey is the internal key of KindSplit and KindMerge.
 	SplitKey string `json:",omitzero"`
+	// IsExactSplit keeps KindSplit from choosing another key of the partition.
+	IsExactSplit bool `json:",omitzero"`
 	// HasOldSchema means that the caller does not declare the online indexes.
 	HasOldSchema bool `json:",omitzero"`
 
@@ -209,6 +214,8 @@ const (
 	StatusDuplicate Status = "duplicate"
 	// StatusSchemaError is an online index that is not ready, or that the caller does not declare.
 	StatusSchemaError Status = "schema_error"
+	// StatusKeyReused means that the idempotency key has committed with another digest.
+	StatusKeyReused Status = "key_reused"
 	// StatusRefused is a retryable error, a timeout or the panic of ExitPanic.
 	// A refused transaction is never applied.
 	StatusRefused Status = "refused"
@@ -234,8 +241,15 @@ type Response struct {
 	// RunIndex counts the runs of the closure before its last one.
 	RunIndex int `json:",omitzero"`
 	// Reads holds the entries that each step returned in the last run.
-	Reads               [][]Entry `json:",omitzero"`
-	IsTimestampSnapshot bool      `json:",omitzero"`
+	Reads [][]Entry `json:",omitzero"`
+	// IsWideListing marks a listing of so many partitions that it may follow timestamp order.
+	IsWideListing bool `json:",omitzero"`
+	// ClockID, if set, is equal for the calls of one process, and for those of processes whose clocks agree.
+	ClockID int `json:",omitzero"`
+	// StartDelay is the time from Operation.Start until the instance made the call, if that is known.
+	StartDelay time.Duration `json:",omitzero"`
+	// WallTime, in microseconds, is when the call returned. It is set only if all clocks agree.
+	WallTime uint64 `json:",omitzero"`
 }
 
 // Commit identifies a committed transaction. TransactionID is hexadecimal.

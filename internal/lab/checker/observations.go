@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -55,7 +56,7 @@ func (c *checker) buildTransactions() []*transaction {
 		if !hasReads || !request.Kind.returnsData() || response.Commit.Timestamp != 0 || request.IsFinal {
 			continue
 		}
-		t := &transaction{operation: operation, start: operation.Start - request.MaxStaleness}
+		t := &transaction{operation: operation, start: operation.Start - request.MaxStaleness, successor: c.idempotentCommits[request.getIdempotencyID()]}
 		switch {
 		case response.Status == StatusConditionFailed:
 			c.observeFailedCondition(t)
@@ -102,9 +103,6 @@ func (c *checker) observeSteps(t *transaction) {
 		case ActionGetRange:
 			entries := response.Reads[stepIndex]
 			c.observeRange(t, t.operation, stepIndex, step.Query, step.Query.Limit == 0 || len(entries) < step.Query.Limit)
-			if request.Kind == KindGetRange && step.Query.Table == "" && request.MaxStaleness == 0 {
-				c.checkAppendOrder(t.operation, step.Query, entries)
-			}
 		default:
 		}
 	}
@@ -131,6 +129,7 @@ func (c *checker) observeRange(t *transaction, operation *Operation, stepIndex i
 		c.observeEntry(t, operation, stepIndex, entry)
 		lastSortKey, isReturned[entry.Key] = sortKey, true
 	}
+	c.checkAppendOrder(operation, query, entries)
 	isUnlisted := func(key string, state content) bool {
 		sortKey := query.getSortKey(key, state)
 		return sortKey == "" || !isComplete && (lastSortKey == "" || !query.isBefore(sortKey, lastSortKey))
@@ -185,7 +184,6 @@ func (c *checker) observeKey(t *transaction, operation *Operation, key string, i
 // observeFailedCondition adds the versions for which the reported condition is false.
 func (c *checker) observeFailedCondition(t *transaction) {
 	request, response := &t.operation.Request, &t.operation.Response
-	t.successor = c.idempotentCommits[request.IdempotencyKey]
 	isObserved := c.observeKey(t, t.operation, response.ConditionKey, func(v *version) bool {
 		_, failedStep := applyWrites(request, response.RunIndex, len(request.Steps), response.ConditionKey, v.getContent())
 		return failedStep != nil
@@ -262,7 +260,7 @@ func findVersion(versions []version, timestamp uint64) int {
 // checkAppendOrder checks that a consumer that continues after the last entry of
 // this page of a log misses no append, not even one that commits later.
 func (c *checker) checkAppendOrder(operation *Operation, query Query, entries []Entry) {
-	if query.Reverse || len(entries) == 0 {
+	if query.Reverse || query.Table != "" || len(entries) == 0 {
 		return
 	}
 	query.End = entries[len(entries)-1].Key
@@ -272,7 +270,9 @@ func (c *checker) checkAppendOrder(operation *Operation, query Query, entries []
 			continue
 		}
 		writer := versions[1].writer.operation
-		if slices.ContainsFunc(writer.Request.Steps, func(step Step) bool { return step.Action == ActionAppend && step.Key == query.Prefix }) {
+		if slices.ContainsFunc(writer.Request.Steps, func(step Step) bool {
+			return step.Action == ActionAppend && strings.HasPrefix(key, step.Key) && strings.HasPrefix(query.End, step.Key)
+		}) {
 			c.addViolation(RuleAppendOrder, listOperations(operation, writer), "the page ends at %q and lacks the append %q", query.End, key)
 		}
 	}

@@ -22,6 +22,7 @@ func TestCheckHistoryAcceptsLaterEquivalentVersionBelowSnapshot(t *testing.T) {
 		if err := json.Unmarshal(line, operation); err != nil {
 			t.Fatal(err)
 		}
+		operation.Response.IsWideListing = operation.Request.ID == 60
 		operations = append(operations, operation)
 	}
 	if report := checker.CheckHistory(operations, 1); len(report.Violations) > 0 {

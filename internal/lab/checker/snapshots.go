@@ -23,18 +23,10 @@ func (c *checker) checkSnapshots(transactions []*transaction) []*transaction {
 		if !c.applyRealTimeBounds(t) {
 			continue
 		}
-		if response.IsTimestampSnapshot {
-			c.report.Counters[CounterTimestampFallback]++
-		}
-		// These calls do not say whether they used a timestamp, so either guarantee is
-		// valid. Without one, all pages of a cursor are one read during the first call.
-		mayHaveTimestamp := request.Kind == KindGetRange || request.Kind == KindListPage || request.Kind == KindScanEntries
-		switch {
-		case response.IsTimestampSnapshot:
-			if !c.hasCommonTimestamp(t) {
-				c.addViolation(RuleSnapshot, listOperations(t.operation), "no timestamp has the versions %s", c.formatObservations(t))
-			}
-		case !mayHaveTimestamp || !c.hasCommonTimestamp(t):
+		// A wide listing does not say whether it used a timestamp, so either guarantee is valid.
+		if response.IsWideListing && c.hasCommonTimestamp(t) {
+			c.report.Counters[CounterWideListing]++
+		} else {
 			strict = append(strict, t)
 		}
 	}

@@ -11,12 +11,17 @@ type faultProfile struct {
 	// Faults of the call itself.
 	lostRequestRate, lostReplyRate, lateRequestRate, slowReplyRate float64
 	conflictRate, throttleRate, serverErrorRate                    float64
+	// reorderRate is per GET. Its reply is overtaken by later ones, too often for a hedge to hide that.
+	reorderRate float64
 	// Faults that the call starts. A slow object delays one instance's calls for it.
 	pauseRate, disconnectRate, killRate, clockJumpRate, slowObjectRate float64
 	// flipDelayRate is per attempt. Its intents stay pending while its process runs on.
 	flipDelayRate float64
+	maxFlipDelay  time.Duration
 	// mergerKillRate is per PUT that freezes or absorbs a head. Its sender dies once it has landed.
 	mergerKillRate float64
+	// remergeRate is per PUT of a head. It waits while its partition is merged and split again.
+	remergeRate float64
 
 	// maxDelay bounds pauses, disconnections and the delay of late requests.
 	maxDelay time.Duration
@@ -27,6 +32,8 @@ type faultProfile struct {
 	minLatency time.Duration
 	// ignoresCachedETag makes the store answer a conditional GET with the body.
 	ignoresCachedETag bool
+	// reportsTime gives each reply the store's time, as in an HTTP Date header.
+	reportsTime bool
 }
 
 const maxLatency = 80 * time.Millisecond
@@ -38,6 +45,7 @@ func drawFaultProfile(r workload.Random) faultProfile {
 		lostReplyRate:   r.DrawRate(0.08 * scale),
 		lateRequestRate: r.DrawRate(0.08 * scale),
 		slowReplyRate:   r.DrawRate(0.1 * scale),
+		reorderRate:     workload.DrawElement(r, 0, 0, 0, 0.4),
 		conflictRate:    r.DrawRate(0.05 * scale),
 		throttleRate:    r.DrawRate(0.03 * scale),
 		serverErrorRate: r.DrawRate(0.08 * scale),
@@ -48,12 +56,27 @@ func drawFaultProfile(r workload.Random) faultProfile {
 		clockJumpRate:  r.DrawRate(0.02 * scale),
 		slowObjectRate: r.DrawRate(0.2 * scale),
 		flipDelayRate:  workload.DrawElement(r, 0, 0.1, 0.3, 0.7),
+		maxFlipDelay:   1500 * time.Millisecond,
 		mergerKillRate: workload.DrawElement(r, 0, 0.1, 0.4),
+		remergeRate:    workload.DrawElement(r, 0, 0, 0.02, 0.2),
 
 		maxDelay:          workload.DrawElement(r, 300*time.Millisecond, time.Second, 3*time.Second, 10*time.Second, 3*time.Minute),
-		maxClockOffset:    workload.DrawElement(r, 0, 100*time.Millisecond, 5*time.Second, time.Hour, time.Hour),
+		maxClockOffset:    workload.DrawElement(r, 0, 0, 100*time.Millisecond, 5*time.Second, time.Hour, time.Hour),
 		minLatency:        workload.DrawElement(r, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 		ignoresCachedETag: r.DrawBool(0.2),
+		reportsTime:       r.DrawBool(0.3),
+	}
+}
+
+// adjustToProfile adds the faults that the race of profile needs.
+func (f *faultProfile) adjustToProfile(profile *workload.Profile) {
+	switch {
+	case profile.NeedsRemerges:
+		f.remergeRate = 0.7
+	case profile.NeedsReordering:
+		f.reorderRate = 0.4
+	case profile.NeedsSlowFlips:
+		f.flipDelayRate, f.maxFlipDelay = 0.3, 10*time.Second
 	}
 }
 

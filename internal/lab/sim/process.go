@@ -14,12 +14,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
 	openTimeout  = 10 * time.Minute
 	closeTimeout = 10 * time.Second
-	maxFlipDelay = 1500 * time.Millisecond
+	// maxClockReadCount bounds the reads of one process's wall clock at one virtual time.
+	maxClockReadCount = 100_000
 )
 
 // process is one life of an instance, and its connection to the store.
@@ -31,6 +33,7 @@ type process struct {
 	seed        uint64
 	meanLatency time.Duration
 	clockOffset atomic.Int64
+	objectstore.ClockEstimator
 
 	// lifetime ends when the process is killed.
 	lifetime context.Context
@@ -42,6 +45,9 @@ type process struct {
 
 	randomMutex sync.Mutex
 	random      workload.Random
+
+	// clockReadCount counts the reads of the wall clock at the virtual time clockReadTime.
+	clockReadTime, clockReadCount atomic.Int64
 
 	// simulation.mutex guards the following fields.
 	callCounts              map[uint32]uint64
@@ -70,7 +76,7 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 	s.processes[instanceIndex] = p
 
 	options = append(s.getInstanceOptions(instanceIndex), append(options, func(c *config.Config) {
-		c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(p.clockOffset.Load())) }
+		c.GetWallTime = p.getWallTime
 		c.GetRandom = p.getRandom
 		c.BeforeFlip = p.delayFlip
 		c.Logger = s.logger.With(slog.Int("process", p.number))
@@ -90,6 +96,17 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 	return p
 }
 
+// getWallTime panics in a loop without I/O or sleep, which would stop virtual time.
+func (p *process) getWallTime() time.Time {
+	now := time.Now()
+	if p.clockReadTime.Swap(now.UnixNano()) != now.UnixNano() {
+		p.clockReadCount.Store(0)
+	} else if p.clockReadCount.Add(1) > maxClockReadCount {
+		panic(fmt.Sprintf("%v loops without I/O: it read the wall clock %d times at one virtual time", p, maxClockReadCount))
+	}
+	return now.Add(time.Duration(p.clockOffset.Load()))
+}
+
 func (p *process) getRandom() uint64 {
 	p.randomMutex.Lock()
 	defer p.randomMutex.Unlock()
@@ -103,7 +120,7 @@ func (p *process) delayFlip(ctx context.Context) error {
 	isDelayed := s.isInjectingFaults && s.drawFaultLocked(r, s.faults.flipDelayRate, "flip_delay")
 	s.mutex.Unlock()
 	if isDelayed {
-		_ = background.SleepFor(ctx, r.DrawDuration(p.meanLatency, maxFlipDelay)) // The flip reports the end of ctx.
+		_ = background.SleepFor(ctx, r.DrawDuration(p.meanLatency, s.faults.maxFlipDelay)) // The flip reports the end of ctx.
 	}
 	return nil
 }
@@ -142,9 +159,10 @@ func (p *process) closeDatabase(ctx context.Context) {
 
 // ExecuteRequest implements workload.Cluster.
 func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request) checker.Response {
-	p := s.getProcess(instanceIndex)
+	p, startTime := s.getProcess(instanceIndex), time.Now()
 	<-p.opened
 	p.waitWhilePaused()
+	startDelay := time.Since(startTime)
 	var response checker.Response
 	if p.openErr != nil {
 		response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + p.openErr.Error()}
@@ -155,6 +173,10 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 	}
 	if p.lifetime.Err() != nil {
 		response = checker.Response{Status: checker.StatusLost}
+	}
+	response.ClockID, response.StartDelay = 1+p.number, startDelay
+	if s.faults.maxClockOffset == 0 {
+		response.ClockID, response.WallTime = 1, uint64(time.Now().UnixMicro())
 	}
 	s.traceEvent("%v ends request %d: %s %s", p, request.ID, response.Status, response.Error)
 	return response

@@ -39,6 +39,15 @@ const (
 	counterStorePrefix   = "store/"
 )
 
+// Counters of merges whose partitions were in use.
+const (
+	counterFrozenWithValues    = "merge/frozen_with_values"
+	counterAbsorberWithIntents = "merge/absorber_with_intents"
+)
+
+// ruleTreeDepth is broken by a tree whose depth is not logarithmic in its size.
+const ruleTreeDepth checker.Rule = "tree-depth"
+
 // Streams of workload.NewRandom.
 const (
 	streamSetup = iota
@@ -60,6 +69,10 @@ type simulation struct {
 	logger     *slog.Logger
 	startTime  time.Time
 	goroutines sync.WaitGroup
+	remerges   sync.WaitGroup
+	driver     *workload.Driver
+	// instanceCount excludes the instance that reads the final state.
+	instanceCount int
 
 	traceMutex sync.Mutex
 	trace      io.Writer
@@ -69,6 +82,9 @@ type simulation struct {
 	processes         []*process // By instance index.
 	processCount      int
 	lastCallTime      time.Time
+	latencyLimit      time.Duration // Bounds the mean latency of every process.
+	maxEntryCount     uint64        // Of any tree so far.
+	heldObject        *heldObject
 	counters          map[string]uint64
 	violations        []checker.Violation
 }
@@ -95,6 +111,8 @@ func (s *simulation) runPhases() []*checker.Operation {
 	instanceCount := r.DrawInt(2, 6)
 	s.profile = workload.DrawProfile(r, "", meanRequestCount)
 	driver := workload.NewDriver(s, instanceCount, s.seed)
+	s.driver, s.instanceCount, s.latencyLimit = driver, instanceCount, maxLatency
+	s.faults.adjustToProfile(s.profile)
 	settings := config.NewConfig()
 	for _, option := range s.getInstanceOptions(0) {
 		option(settings)
@@ -118,6 +136,9 @@ func (s *simulation) runPhases() []*checker.Operation {
 	driver.RunProfile(context.Background(), s.profile)
 
 	s.stopFaults()
+	if r.DrawBool(0.3) {
+		s.checkAbandonedMerge(r)
+	}
 	driver.RunRecovery()
 	s.checkIdleInstances()
 	for instanceIndex := range instanceCount {
@@ -144,9 +165,10 @@ func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
 func (s *simulation) stopFaults() {
 	s.traceEvent("faults stop")
 	s.mutex.Lock()
-	s.isInjectingFaults = false
+	s.isInjectingFaults, s.faults.mergerKillRate = false, 0
 	s.mutex.Unlock()
-	for instanceIndex := range len(s.processes) - 1 {
+	s.remerges.Wait()
+	for instanceIndex := range s.instanceCount {
 		s.getProcess(instanceIndex).waitWhilePaused()
 	}
 }

@@ -1,15 +1,14 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -43,11 +42,16 @@ func (p *process) GetObject(ctx context.Context, name string, cachedETag objects
 
 // PutObject implements objectstore.Store.
 func (p *process) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	h := decodeHead(name, body)
+	if h != nil {
+		p.injectRemerge(name, h)
+	}
 	return callStore(ctx, p, "PUT", name, func() (objectstore.ETag, error) {
 		eTag, err := p.simulation.store.PutObject(context.Background(), name, body, expectedETag)
-		if err == nil {
-			p.simulation.traceHead(body)
-			p.injectMergerKill(name, body)
+		if err == nil && h != nil {
+			p.simulation.traceHead(h)
+			p.simulation.inspectStoredHead(h)
+			p.injectMergerKill(h)
 		}
 		return eTag, err
 	})
@@ -64,7 +68,7 @@ func (p *process) ListObjects(ctx context.Context, prefix, token string) (object
 // takes effect even if its caller has timed out or was killed.
 func callStore[T any](ctx context.Context, p *process, method, name string, apply func() (T, error)) (T, error) {
 	var noResult T
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), p.waitWhileHeld(ctx, name)); err != nil {
 		return noResult, err
 	}
 	r := p.beginCall(method, name)
@@ -73,7 +77,7 @@ func callStore[T any](ctx context.Context, p *process, method, name string, appl
 		<-ctx.Done() // A killed process sends nothing.
 		return noResult, ctx.Err()
 	}
-	plan := p.planCall(r, method, name)
+	plan, sentAt := p.planCall(r, method, name), time.Now()
 
 	type reply struct {
 		result T
@@ -110,6 +114,9 @@ func callStore[T any](ctx context.Context, p *process, method, name string, appl
 		return noResult, err
 	}
 	received := <-replies
+	if p.simulation.faults.reportsTime {
+		p.RecordReply(sentAt, sentAt.Add(plan.effectDelay).Truncate(time.Second), time.Second)
+	}
 	return received.result, received.err
 }
 
@@ -130,7 +137,7 @@ func (p *process) planCall(r workload.Random, method, name string) callPlan {
 	s := p.simulation
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	latency := time.Duration((0.4 + 1.2*r.Float64()) * float64(p.meanLatency))
+	latency := time.Duration((0.4 + 1.2*r.Float64()) * float64(min(p.meanLatency, s.latencyLimit)))
 	plan := callPlan{effectDelay: time.Duration(r.Int64N(int64(latency))), replyDelay: latency}
 	if !s.isInjectingFaults {
 		return plan
@@ -156,6 +163,8 @@ func (p *process) planCall(r workload.Random, method, name string) callPlan {
 		plan.replyDelay += faults.drawDelay(r)
 	case slowTime > 0:
 		plan.effectDelay, plan.replyDelay = plan.effectDelay+slowTime, plan.replyDelay+slowTime
+	case method == "GET" && s.drawFaultLocked(r, faults.reorderRate, "reordered_reply"):
+		plan.replyDelay += r.DrawDuration(latency, 8*latency)
 	}
 	return plan
 }
@@ -178,30 +187,6 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 	case s.drawFaultLocked(r, faults.clockJumpRate/2, "clock_jump"):
 		p.clockOffset.Store(int64(faults.drawClockOffset(r)))
 	case s.drawFaultLocked(r, faults.killRate/2, "kill"):
-		s.replaceProcessLocked(p)
-	}
-}
-
-// injectMergerKill may kill the process whose PUT of body has taken a step of a merge.
-func (p *process) injectMergerKill(name string, body []byte) {
-	s := p.simulation
-	if s.faults.mergerKillRate == 0 || !strings.Contains(name, "/heads/") {
-		return
-	}
-	h, err := head.DecodeAnyHead(body)
-	if err != nil {
-		return
-	}
-	fault := "kill_after_absorb"
-	if h.Phase == head.PhaseFrozen {
-		fault = "kill_after_freeze"
-	} else if h.LowWatermark != h.Revision {
-		return
-	}
-	r := workload.NewRandom(p.seed, p.getRandom())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isInjectingFaults && p.lifetime.Err() == nil && s.drawFaultLocked(r, s.faults.mergerKillRate, fault) {
 		s.replaceProcessLocked(p)
 	}
 }

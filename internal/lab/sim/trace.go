@@ -17,13 +17,9 @@ func (s *simulation) traceEvent(format string, arguments ...any) {
 	fmt.Fprintf(s.trace, "%14.9f %s\n", time.Since(s.startTime).Seconds(), fmt.Sprintf(format, arguments...))
 }
 
-// traceHead describes a stored body if it is a head. Timestamps count from the start of the run.
-func (s *simulation) traceHead(body []byte) {
+// traceHead describes a stored head. Timestamps count from the start of the run.
+func (s *simulation) traceHead(h *head.Head) {
 	if s.trace == nil {
-		return
-	}
-	h, err := head.DecodeAnyHead(body)
-	if err != nil {
 		return
 	}
 	getOffset := func(timestamp uint64) int64 { return int64(timestamp) - s.startTime.UnixMicro() }

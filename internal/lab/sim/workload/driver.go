@@ -3,6 +3,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -114,17 +115,22 @@ func (d *Driver) completeOperation(g *generator, operation *checker.Operation) {
 	}
 }
 
-// runRequiredRequest runs a request that must be answered.
-func (d *Driver) runRequiredRequest(instanceIndex int, request checker.Request) {
-	request.Timeout = max(request.Timeout, requiredTimeout)
+// RunRequest runs and records a request that belongs to no profile.
+func (d *Driver) RunRequest(instanceIndex int, request checker.Request) checker.Status {
+	d.mutex.Lock()
+	operation := d.beginOperationLocked(instanceIndex, request)
+	d.mutex.Unlock()
+	d.completeOperation(nil, operation)
+	return operation.Response.Status
+}
+
+// RunRequiredRequest runs a request that must be answered.
+func (d *Driver) RunRequiredRequest(instanceIndex int, request checker.Request) {
+	request.Timeout = cmp.Or(request.Timeout, requiredTimeout)
 	for startTime := time.Now(); ; time.Sleep(retryInterval) {
 		request.IsRequired = time.Since(startTime) >= recoveryTime
-		d.mutex.Lock()
-		operation := d.beginOperationLocked(instanceIndex, request)
-		d.mutex.Unlock()
-		d.completeOperation(nil, operation)
 		// A lost response or an unexpected error is a violation already, unless the run was interrupted.
-		if status := operation.Response.Status; request.IsRequired || status != checker.StatusRefused && status != checker.StatusUnknown {
+		if status := d.RunRequest(instanceIndex, request); request.IsRequired || status != checker.StatusRefused && status != checker.StatusUnknown {
 			return
 		}
 	}
@@ -142,7 +148,7 @@ func (d *Driver) RunRecovery() {
 		d.mutex.Unlock()
 		for index, request := range requests {
 			group.Go(func() error {
-				d.runRequiredRequest(index%d.instanceCount, request)
+				d.RunRequiredRequest(index%d.instanceCount, request)
 				return nil
 			})
 		}
@@ -190,7 +196,7 @@ func (d *Driver) ReadFinalState(instanceIndex int) {
 		group.SetLimit(finalReadConcurrency)
 		for _, request := range requests {
 			group.Go(func() error {
-				d.runRequiredRequest(instanceIndex, request)
+				d.RunRequiredRequest(instanceIndex, request)
 				return nil
 			})
 		}

@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -58,6 +57,10 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 		describeUniquenessError(&response, uniqueness)
 	case e.isExpectedSchemaError(err):
 		response.Status = checker.StatusSchemaError
+	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
+		response.Status = checker.StatusKeyReused
+	case request.IsFutureRead && errors.Is(err, ledger.ErrInvalidArgument):
+		response.Status = checker.StatusRefused
 	case errors.Is(err, errClosure):
 		response.Status = checker.StatusClosureError
 	case errors.Is(err, ledger.ErrRetryable), errors.Is(err, errClosurePanic), ctx.Err() != nil && errors.Is(err, ctx.Err()):
@@ -81,16 +84,16 @@ func (e *execution) callAPI(ctx context.Context) error {
 	case checker.KindTransaction:
 		return e.runTransaction(ctx)
 	case checker.KindReadTransaction:
-		return e.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error { return e.runReadSteps(ctx, tx) }, options...)
+		return e.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error { return e.runSteps(ctx, tx, nil) }, options...)
 	case checker.KindWaitUntil:
 		return e.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
-			err := e.runReadSteps(ctx, tx)
+			err := e.runSteps(ctx, tx, nil)
 			return slices.ContainsFunc(slices.Concat(e.response.Reads...), func(entry checker.Entry) bool {
 				return entry.Timestamp > request.AfterTimestamp
 			}), err
 		})
 	case checker.KindWaitForChange:
-		return e.db.WaitForChange(ctx, convertQuery(request.Steps[0].Query, 0))
+		return e.db.WaitForChange(ctx, convertQuery(request.Steps[0].Query))
 	case checker.KindCollectGarbage:
 		_, err := admin.CollectGarbage(ctx, e.db, admin.GCOptions{Full: request.IsFullSweep})
 		return err
@@ -122,6 +125,7 @@ func (e *execution) runSingleStep(ctx context.Context, step *checker.Step, optio
 		return err
 	}
 	entries, err := e.readEntries(ctx, step, options)
+	e.response.IsWideListing = (e.request.Kind == checker.KindListPage || e.request.Kind == checker.KindScanEntries) && e.isWideQuery(step.Query)
 	e.response.Reads = [][]checker.Entry{convertEntries(entries)}
 	return err
 }
@@ -137,13 +141,13 @@ func (e *execution) readEntries(ctx context.Context, step *checker.Step, options
 	case checker.KindGetEntry:
 		return getSingleEntry(step.Keys[0], func(key string) (ledger.Entry, error) { return e.db.GetEntry(ctx, key, options...) })
 	case checker.KindGetRange:
-		return e.db.GetRange(ctx, convertQuery(step.Query, ledger.MaxPageSize), options...)
+		return e.db.GetRange(ctx, convertQuery(step.Query), options...)
 	case checker.KindListPage:
-		page, err := e.db.ListPage(ctx, convertQuery(step.Query, ledger.MaxPageSize), e.request.Continuation, options...)
+		page, err := e.db.ListPage(ctx, convertQuery(step.Query), e.request.Continuation, options...)
 		e.response.Continuation = page.Cursor
 		return page.Entries, err
 	case checker.KindScanEntries:
-		return collectElements(e.db.ScanEntries(ctx, convertQuery(step.Query, 0), options...))
+		return collectElements(e.db.ScanEntries(ctx, convertQuery(step.Query), options...))
 	case checker.KindScanHistory:
 		return collectElements(e.db.ScanHistory(ctx, step.Key, e.getHistoryQuery()))
 	default:
@@ -158,6 +162,9 @@ func (e *execution) runTransaction(ctx context.Context) (err error) {
 	}
 	if e.request.IdempotencyPrefix != "" {
 		options = append(options, ledger.WithIdempotencyPrefix(e.request.IdempotencyPrefix))
+	}
+	if e.request.Digest != "" {
+		options = append(options, ledger.WithRequestDigest([]byte(e.request.Digest)))
 	}
 	if e.request.ClosureExit == checker.ExitPanic {
 		defer func() {
@@ -190,12 +197,6 @@ func (e *execution) runTransaction(ctx context.Context) (err error) {
 	return err
 }
 
-func (e *execution) runReadSteps(ctx context.Context, tx *ledger.ReadTx) error {
-	err := e.runSteps(ctx, tx, nil)
-	e.response.IsTimestampSnapshot = tx.IsTimestampSnapshot() && e.request.AsOf == 0
-	return err
-}
-
 // runSteps is one run of a closure. writer is nil in a read transaction.
 func (e *execution) runSteps(ctx context.Context, reader ledger.Reader, writer *ledger.Tx) error {
 	runIndex := e.runCount
@@ -221,7 +222,7 @@ func (e *execution) runSteps(ctx context.Context, reader ledger.Reader, writer *
 		case step.Action == checker.ActionGet:
 			entries, err = reader.GetEntries(step.Keys...)
 		case step.Action == checker.ActionGetRange:
-			entries, err = reader.GetRange(convertQuery(step.Query, ledger.MaxPageSize))
+			entries, err = reader.GetRange(convertQuery(step.Query))
 		case step.Action == checker.ActionSleep:
 			err = background.SleepFor(ctx, step.Duration)
 		default:
@@ -280,11 +281,10 @@ func collectElements[T any](sequence iter.Seq2[T, error]) ([]T, error) {
 	return elements, nil
 }
 
-// convertQuery replaces Limit 0 by the limit that selects all entries in the call at hand.
-func convertQuery(query checker.Query, unboundedLimit int) ledger.Query {
+func convertQuery(query checker.Query) ledger.Query {
 	return ledger.Query{
 		Prefix: query.Prefix, Start: query.Start, End: query.End, After: query.After,
-		Reverse: query.Reverse, Limit: cmp.Or(query.Limit, unboundedLimit),
+		Reverse: query.Reverse, Limit: query.Limit,
 	}
 }
 

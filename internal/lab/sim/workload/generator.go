@@ -20,6 +20,8 @@ const (
 	sharedWarmUpCount = 30
 	// oldSchemaRequestCount is the number of requests that precede the first use of an online index.
 	oldSchemaRequestCount = 12
+	// bulkWriteNumber is the number of the request that writes Profile.bulkKeyCount keys.
+	bulkWriteNumber = 20
 )
 
 // generator makes the requests of one Profile from the responses so far. The
@@ -32,6 +34,9 @@ type generator struct {
 	// requestID and instance belong to the request that is being generated.
 	// Generating may move it to another instance.
 	requestID, instance int
+
+	// hasRunningFullWrite keeps a second full write from aborting the first.
+	hasRunningFullWrite bool
 
 	lastEntries        map[string]checker.Entry
 	logPositions       map[string]string
@@ -66,6 +71,9 @@ var readGenerators = []weighted[generateFunction]{
 }
 
 func (g *generator) generateRequest() checker.Request {
+	if g.random.DrawBool(g.firstInstanceRate) {
+		g.instance = 0
+	}
 	var request checker.Request
 	switch r := g.random; {
 	case len(g.tokens) > 0 && r.DrawBool(0.1):
@@ -77,8 +85,9 @@ func (g *generator) generateRequest() checker.Request {
 			g.cursors = slices.Delete(g.cursors, index, index+1)
 		}
 	case len(g.idempotentRequests) > 0 && r.DrawBool(g.idempotencyRate/2):
-		// Recent requests may still be running.
-		request = DrawElement(r, g.idempotentRequests[max(0, len(g.idempotentRequests)-DrawElement(r, 1, 3, 100)):]...)
+		request = g.generateRepetition()
+	case g.bulkKeyCount > 0 && g.requestCount-g.remainingCount == bulkWriteNumber:
+		request = g.generateBulkWrite()
 	case g.sharedReadRate > 0 && g.requestCount-g.remainingCount > sharedWarmUpCount && r.DrawBool(0.1):
 		request = checker.Request{Kind: checker.KindTransaction, Steps: []checker.Step{{Action: checker.ActionPut, Key: g.sharedKey}}}
 		request.Steps = g.appendWriteSteps(request.Steps, DrawElement(r, 0, 0, 1))
@@ -113,6 +122,9 @@ func (g *generator) generateRequest() checker.Request {
 }
 
 func (g *generator) recordResponse(request *checker.Request, response *checker.Response) {
+	if request.Kind == checker.KindTransaction {
+		g.hasRunningFullWrite = false
+	}
 	if response.Commit.Timestamp != 0 {
 		g.timestamps = append(g.timestamps, response.Commit.Timestamp)
 	}
@@ -137,7 +149,7 @@ func (g *generator) recordResponse(request *checker.Request, response *checker.R
 			if entry.Timestamp >= g.lastEntries[entry.Key].Timestamp {
 				g.lastEntries[entry.Key] = entry
 			}
-			if request.Kind == checker.KindGetRange && !step.Query.Reverse {
+			if step.Action == checker.ActionGetRange && !step.Query.Reverse {
 				g.logPositions[step.Query.Prefix] = entry.Key
 			}
 		}
@@ -283,12 +295,7 @@ func (g *generator) buildTransaction(steps []checker.Step) checker.Request {
 	if r.DrawBool(g.closureFailureRate) {
 		request.ClosureExit = DrawElement(r, checker.ExitError, checker.ExitError, checker.ExitError, checker.ExitPanic)
 	} else if r.DrawBool(g.idempotencyRate) {
-		// The value of this write identifies the request that committed.
-		action := DrawElement(r, checker.ActionPut, checker.ActionInsert)
-		request.Steps = append(request.Steps, checker.Step{Action: action, Key: g.drawKey(g.registers)})
-		request.IdempotencyKey = "request-" + strconv.Itoa(g.requestID)
-		request.IdempotencyPrefix = DrawElement(r, "", g.name+"a/", g.name+"z/")
-		g.idempotentRequests = append(g.idempotentRequests, request)
+		g.addIdempotencyKey(&request)
 	}
 	return request
 }
@@ -299,6 +306,39 @@ func (g *generator) generateBlindTransaction() checker.Request {
 
 func (g *generator) generateSingleWrite() checker.Request {
 	return g.buildTransaction(g.appendWriteSteps(nil, 1))
+}
+
+// generateFullWrite writes every register, so that any two keys reveal a partial commit.
+func (g *generator) generateFullWrite() checker.Request {
+	if g.hasRunningFullWrite {
+		return g.generateSlowRead()
+	}
+	g.hasRunningFullWrite = true
+	var steps []checker.Step
+	for _, key := range g.registers {
+		steps = append(steps, checker.Step{Action: checker.ActionPut, Key: key})
+	}
+	return g.buildTransaction(steps)
+}
+
+// generateBulkWrite writes more keys than a default page holds, so that a range read without a limit can be incomplete.
+func (g *generator) generateBulkWrite() checker.Request {
+	request := checker.Request{Kind: checker.KindTransaction}
+	for index := range g.bulkKeyCount {
+		step := checker.Step{Action: checker.ActionPut, Key: g.prefix + "bulk/" + strconv.Itoa(index)}
+		if g.tableRate > 0 {
+			step.Key, step.Suffix = g.table+"bulk"+strconv.Itoa(index), checker.NoAttribute+"x"
+		}
+		request.Steps = append(request.Steps, step)
+	}
+	return request
+}
+
+// generateFullListing reads every partition of the profile, in one page or two.
+func (g *generator) generateFullListing() checker.Request {
+	query := checker.Query{Prefix: g.prefix, Reverse: g.random.DrawBool(0.3), Limit: DrawElement(g.random, 0, len(g.registers)/2)}
+	kind := DrawElement(g.random, checker.KindListPage, checker.KindListPage, checker.KindScanEntries, checker.KindGetRange)
+	return checker.Request{Kind: kind, Steps: []checker.Step{{Action: checker.ActionGetRange, Query: query}}}
 }
 
 func (g *generator) generateReadWriteTransaction() checker.Request {
@@ -338,7 +378,10 @@ func (g *generator) generateHotClosure() checker.Request {
 func (g *generator) buildRead(kind checker.Kind, steps ...checker.Step) checker.Request {
 	request := checker.Request{Kind: kind, Steps: steps}
 	if r := g.random; len(g.timestamps) > 0 && r.DrawBool(g.asOfRate) {
-		request.AsOf = g.drawTimestamp()
+		request.AsOf, request.IsFutureRead = g.drawTimestamp(), r.DrawBool(0.3)
+		if request.IsFutureRead {
+			request.AsOf += uint64(r.DrawDuration(100*time.Millisecond, DrawElement(r, 5*time.Second, 9*time.Hour)).Microseconds())
+		}
 	} else if r.DrawBool(g.stalenessRate) {
 		request.MaxStaleness = r.DrawDuration(10*time.Millisecond, 3*time.Second)
 	}
@@ -353,6 +396,15 @@ func (g *generator) drawTimestamp() uint64 {
 
 func (g *generator) generateReadTransaction() checker.Request {
 	return g.buildRead(checker.KindReadTransaction, g.appendReadSteps(nil, 1+g.drawStepCount())...)
+}
+
+// generateSlowRead pins one head, and reads its other keys after a sleep.
+func (g *generator) generateSlowRead() checker.Request {
+	return checker.Request{Kind: checker.KindReadTransaction, Steps: []checker.Step{
+		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(g.random)}},
+		{Action: checker.ActionSleep, Duration: g.random.DrawDuration(200*time.Millisecond, 2*time.Second)},
+		{Action: checker.ActionGetRange, Query: checker.Query{Prefix: g.prefix}},
+	}}
 }
 
 func (g *generator) generateGetEntry() checker.Request {
@@ -382,7 +434,8 @@ func (g *generator) generateGroupListing() checker.Request {
 func (g *generator) generateLogPage() checker.Request {
 	log := g.drawKey(g.logs)
 	query := checker.Query{Prefix: log, After: g.logPositions[log], Limit: DrawElement(g.random, 0, 2)}
-	return checker.Request{Kind: checker.KindGetRange, Steps: []checker.Step{{Action: checker.ActionGetRange, Query: query}}}
+	kind := DrawElement(g.random, checker.KindGetRange, checker.KindListPage, checker.KindScanEntries, checker.KindTransaction)
+	return checker.Request{Kind: kind, Steps: []checker.Step{{Action: checker.ActionGetRange, Query: query}}}
 }
 
 func (g *generator) generateListPage() checker.Request {

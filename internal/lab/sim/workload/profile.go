@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"time"
@@ -29,20 +30,31 @@ type Profile struct {
 	readGenerators   []weighted[generateFunction]
 	writeActions     []weighted[checker.Action]
 	maxStepCount     int
+	bulkKeyCount     int
 
 	hotKeyRate, sharedReadRate, rangeReadRate, sleepRate, firstRunOnlyRate float64
 	largeValueRate, idempotencyRate, closureFailureRate, shortTimeoutRate  float64
 	asOfRate, stalenessRate, adminRate                                     float64
 	splitRate, mergeRate, tableRate, schemaChangeRate                      float64
 
-	needsEarlyCommit bool
+	// firstInstanceRate is the share of the requests that move to instance 0.
+	firstInstanceRate float64
+
+	// AdjustSettings enables the path that the profile focuses on. It is a ledger.Option.
+	AdjustSettings func(*config.Config)
+	// NeedsRemerges asks for frequent merges and splits under requests in flight.
+	NeedsRemerges bool
+	// NeedsReordering asks for replies that arrive after those of later requests.
+	NeedsReordering bool
+	// NeedsSlowFlips asks for attempts that stay pending while an index is dropped.
+	NeedsSlowFlips bool
 }
 
 // DrawProfile returns a profile of about requestCount requests on keys that start
 // with name. A name has no slash, and is no prefix of another.
 func DrawProfile(r Random, name string, requestCount int) *Profile {
 	p := &Profile{
-		name: name, prefix: name + "k/", sharedKey: name + "k/shared",
+		name: name, prefix: name + "k/", sharedKey: name + "k/shared", AdjustSettings: func(*config.Config) {},
 		clientCount:  DrawElement(r, 2, 3, 4, 6, 8, 12, 16),
 		requestCount: r.DrawInt(requestCount/2, requestCount*3/2),
 		maxThinkTime: DrawElement(r, time.Millisecond, 30*time.Millisecond, 300*time.Millisecond, 2*time.Second),
@@ -63,10 +75,12 @@ func DrawProfile(r Random, name string, requestCount int) *Profile {
 		splitRate: r.DrawRate(16 / float64(requestCount)), tableRate: DrawElement(r, 0, 0, 0, 0, 0.4, 0.9), schemaChangeRate: r.DrawRate(0.2),
 	}
 	suffixCount := DrawElement(r, 1, 2, 2, 3, 4, 10)
-	if r.DrawBool(0.5) {
+	if r.DrawBool(0.6) {
 		suffixCount = p.focusOnRace(r)
+	} else if r.DrawBool(0.1) {
+		p.bulkKeyCount = 110
 	}
-	if r.DrawBool(0.5) {
+	if p.mergeRate == 0 && !p.NeedsRemerges && r.DrawBool(0.5) {
 		// Splits keep supplying partitions to merge, often at a former start key.
 		p.mergeRate = DrawElement(r, 0.05, 0.1, 0.2)
 		p.splitRate = max(p.splitRate, p.mergeRate)
@@ -103,7 +117,7 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	p.writeGenerators = generators{{(*generator).generateBlindTransaction, 1}, {(*generator).generateSingleWrite, 1}}
 	p.hotKeyRate, p.sharedReadRate, p.tableRate, p.idempotencyRate, p.closureFailureRate, p.adminRate = 0, 0, 0, 0, 0, 0
 	p.splitRate, suffixCount = p.splitRate/4, r.DrawInt(2, 3)
-	switch r.IntN(6) {
+	switch r.IntN(11) {
 	case 0: // Read transactions that meet intents.
 		p.writeGenerators = append(p.writeGenerators, weighted[generateFunction]{(*generator).generateReadWriteTransaction, 1})
 		p.readGenerators = generators{{(*generator).generateGroupRead, 2}, {(*generator).generateReadTransaction, 1}}
@@ -117,23 +131,40 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 		p.requestCount, p.writeRequestRate, p.rangeReadRate, p.splitRate = p.requestCount/2, 0.8, 0.8, 0.25
 		suffixCount = 10
 	case 4: // Commits to a combined head that are posted before their prewrite.
-		p.needsEarlyCommit, p.largeValueRate = true, 0
+		p.largeValueRate, p.AdjustSettings = 0, func(c *config.Config) {
+			c.EarlyCommit, c.DedicatedStatus, c.CombineRate = true, false, max(c.CombineRate, 3)
+			c.CacheSize = config.NewConfig().CacheSize
+		}
 		p.writeGenerators = generators{{(*generator).generateHotAndColdWrite, 1}}
 		p.writeActions = append(p.writeActions, weighted[checker.Action]{checker.ActionInsert, 4})
 		p.writeRequestRate, p.shortTimeoutRate, p.maxThinkTime, suffixCount = 0.75, r.DrawRate(0.3), 100*time.Millisecond, 10
-	default: // Reads of the shared key without a lock.
+	case 5: // Slow readers of commits whose partitions merge and split between two prewrites.
+		p.NeedsRemerges, p.writeRequestRate, p.requestCount, suffixCount = true, 0.25, p.requestCount*2/3, 1
+		p.writeGenerators, p.readGenerators = generators{{(*generator).generateFullWrite, 1}}, generators{{(*generator).generateSlowRead, 1}}
+	case 6: // Many cuts and joins of the same trees.
+		p.clientCount, p.requestCount, p.writeRequestRate, suffixCount = r.DrawInt(1, 2), p.requestCount*2/3, 0.7, 10
+		p.splitRate, p.mergeRate, p.writeGenerators = 0.35, 0.85, generators{{(*generator).generateFullWrite, 1}}
+		p.AdjustSettings = func(c *config.Config) { c.LeafSize, c.MaxRootFanout, c.SplitRate = 64, 2, math.Inf(1) }
+	case 7: // Listings of several partitions beside unrelated commits.
+		p.writeGenerators, p.readGenerators = generators{{(*generator).generateSingleWrite, 1}}, generators{{(*generator).generateFullListing, 1}}
+		p.writeRequestRate, p.requestCount = 0.6, p.requestCount*2/3
+	case 8: // Repetitions of calls that are still running, or whose outcome is unknown.
+		p.idempotencyRate, p.writeRequestRate, p.shortTimeoutRate, p.requestCount = 0.9, 0.9, 0.4, p.requestCount*2/3
+	case 9: // Readers of an index that is dropped before they commit.
+		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.15, 1, p.requestCount/2
+		p.writeGenerators, suffixCount = generators{{(*generator).generateIndexSkewTransaction, 1}}, 10
+	default: // Reads of the shared key without a lock, while its head is evicted from the cache.
+		if cacheSize := r.DrawInt(12<<10, 48<<10); r.DrawBool(0.6) {
+			p.NeedsReordering, p.clientCount, p.firstInstanceRate = true, 16, 0.8
+			p.AdjustSettings = func(c *config.Config) { c.CacheSize, c.CombineRate, c.DuplicateDelay = cacheSize, 0.1, 0 }
+		}
 		p.sharedReadRate, p.readGenerators = 1, generators{{(*generator).generateGetEntry, 1}, {(*generator).generateGroupRead, 1}}
 	}
 	return suffixCount
 }
 
-// AdjustSettings enables the path that the profile focuses on. It is a ledger.Option.
-func (p *Profile) AdjustSettings(c *config.Config) {
-	if p.needsEarlyCommit {
-		c.EarlyCommit, c.DedicatedStatus, c.CombineRate = true, false, max(c.CombineRate, 3)
-		c.CacheSize = config.NewConfig().CacheSize
-	}
-}
+// DrawRegister returns a key that any put may write.
+func (p *Profile) DrawRegister(r Random) string { return DrawElement(r, p.registers...) }
 
 // getPointKeys returns every key that a request can name, sorted.
 func (p *Profile) getPointKeys() []string {
@@ -144,7 +175,9 @@ func (p *Profile) getPointKeys() []string {
 func (p *Profile) DrawBoundaries(r Random) []string {
 	keys := p.getPointKeys()[1:]
 	r.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
-	keys = keys[:r.DrawInt(1, min(len(keys), 5))]
+	if keys = keys[:r.DrawInt(1, min(len(keys), 5))]; p.NeedsRemerges {
+		keys = slices.Clone(p.registers[1:])
+	}
 	if p.sharedReadRate > 0 {
 		keys = append(keys, p.sharedKey, p.sharedKey+"0")
 	}

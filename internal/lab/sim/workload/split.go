@@ -7,6 +7,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 )
 
 // splitPartition splits the partition of an internal key, whatever its load: at
@@ -29,7 +31,7 @@ func (e *execution) splitPartition(ctx context.Context) error {
 				candidates = append(candidates, write.Key)
 			}
 		}
-		if separator == view.Keys.Start || e.request.ID%2 == 0 {
+		if !e.request.IsExactSplit && (separator == view.Keys.Start || e.request.ID%2 == 0) {
 			separator = candidates[e.request.ID/2%len(candidates)]
 		}
 		if separator <= view.Keys.Start || !head.IsValidSeparator(separator) {
@@ -45,7 +47,7 @@ func (e *execution) splitPartition(ctx context.Context) error {
 // mergePartition merges the partition of an internal key into its lower neighbor,
 // whatever the two hold. The library's own policy merges only idle, empty ones.
 func (e *execution) mergePartition(ctx context.Context) error {
-	const maxTryCount = 4 // An intent or a commit makes the head refuse.
+	const maxTryCount = 8 // An intent or a commit makes the head refuse.
 	instance := engine.UnwrapHandle(e.db)
 	return instance.RunOperation(ctx, "merge", func(ctx context.Context) error {
 		manager := instance.GetResolver().Partitions
@@ -54,10 +56,26 @@ func (e *execution) mergePartition(ctx context.Context) error {
 			if err != nil {
 				return err
 			}
-			if view.CanFreeze() {
-				return manager.MergeHead(ctx, view)
+			if !view.CanFreeze() {
+				continue
+			}
+			if err := manager.MergeHead(ctx, view); err != nil {
+				return err
+			}
+			if owner := manager.FindCachedHead(ctx, e.request.SplitKey); owner == nil || owner.Keys.Start != view.Keys.Start {
+				return nil
 			}
 		}
 		return nil
 	})
+}
+
+// maxStrictPartitionCount is the promised width up to which a listing is strictly serializable.
+const maxStrictPartitionCount = 64
+
+// isWideQuery reports whether the instance knows of more than maxStrictPartitionCount partitions under the prefix of query.
+func (e *execution) isWideQuery(query checker.Query) bool {
+	keys := keyrange.ForPrefix(keyrange.UserNamespace + query.Prefix)
+	starts := engine.UnwrapHandle(e.db).GetResolver().Partitions.Directory.ListNextStarts(keys, false, maxStrictPartitionCount)
+	return len(starts) == maxStrictPartitionCount
 }

@@ -57,14 +57,28 @@ func (g *generator) newTableRequest(kind checker.Kind, index checker.Index) chec
 
 func (g *generator) generateSchemaChange() checker.Request {
 	kind := DrawElement(g.random, checker.KindBuildIndex, checker.KindBuildIndex, checker.KindBuildIndex, checker.KindDropIndex, checker.KindVerifyIndexes)
+	if g.NeedsSlowFlips {
+		return g.newTableRequest(DrawElement(g.random, checker.KindBuildIndex, checker.KindDropIndex), checker.IndexOnlineGroup)
+	}
 	return g.newTableRequest(kind, DrawElement(g.random, checker.IndexOnlineUnique, checker.IndexOnlineGroup))
 }
 
 // drawOldSchema reports whether request comes from a program that does not declare
 // the online indexes. The early requests do, so that the table starts without them.
 func (g *generator) drawOldSchema(request *checker.Request) bool {
-	if g.tableRate == 0 || slices.ContainsFunc(request.Steps, func(step checker.Step) bool { return step.Query.Index.IsOnline() }) {
+	if g.tableRate == 0 || g.NeedsSlowFlips || slices.ContainsFunc(request.Steps, func(step checker.Step) bool { return step.Query.Index.IsOnline() }) {
 		return false
 	}
 	return g.schemaChangeRate == 0 || g.requestCount-g.remainingCount < oldSchemaRequestCount || g.random.DrawBool(0.2)
+}
+
+// generateIndexSkewTransaction is either half of a write skew. One reads an online index and
+// writes a register, and the other reads that register and writes a record.
+func (g *generator) generateIndexSkewTransaction() checker.Request {
+	key := g.DrawRegister(g.random)
+	if g.random.DrawBool(0.4) {
+		return g.buildTransaction([]checker.Step{{Action: checker.ActionGet, Keys: []string{key}}, g.drawRecordWrite()})
+	}
+	query := checker.Query{Table: g.table, Index: checker.IndexOnlineGroup, Prefix: DrawElement(g.random, groupAttributes[1:]...)}
+	return g.buildTransaction([]checker.Step{{Action: checker.ActionGetRange, Query: query}, {Action: checker.ActionPut, Key: key}})
 }
