@@ -434,8 +434,7 @@ func (g *generator) generateGroupListing() checker.Request {
 func (g *generator) generateLogPage() checker.Request {
 	log := g.drawKey(g.logs)
 	query := checker.Query{Prefix: log, After: g.logPositions[log], Limit: DrawElement(g.random, 0, 2)}
-	kind := DrawElement(g.random, checker.KindGetRange, checker.KindListPage, checker.KindScanEntries, checker.KindTransaction)
-	return checker.Request{Kind: kind, Steps: []checker.Step{{Action: checker.ActionGetRange, Query: query}}}
+	return checker.Request{Kind: g.logPageKind, Steps: []checker.Step{{Action: checker.ActionGetRange, Query: query}}}
 }
 
 func (g *generator) generateListPage() checker.Request {

@@ -32,6 +32,9 @@ type Profile struct {
 	maxStepCount     int
 	bulkKeyCount     int
 
+	// logPageKind is the call of every consumer, because a correct one would push the pending appends for the others.
+	logPageKind checker.Kind
+
 	hotKeyRate, sharedReadRate, rangeReadRate, sleepRate, firstRunOnlyRate float64
 	largeValueRate, idempotencyRate, closureFailureRate, shortTimeoutRate  float64
 	asOfRate, stalenessRate, adminRate                                     float64
@@ -67,6 +70,7 @@ func DrawProfile(r Random, name string, requestCount int) *Profile {
 			{checker.ActionCompareAndSet, 1}, {checker.ActionAdd, 2}, {checker.ActionMerge, 1}, {checker.ActionAppend, 2},
 		}),
 		maxStepCount: DrawElement(r, 2, 2, 3, 5),
+		logPageKind:  DrawElement(r, checker.KindGetRange, checker.KindListPage, checker.KindScanEntries, checker.KindTransaction),
 
 		hotKeyRate: r.DrawRate(0.6), sharedReadRate: DrawElement(r, 0, 0, 0, 0.9), rangeReadRate: r.DrawRate(0.8),
 		sleepRate: r.DrawRate(0.4), firstRunOnlyRate: r.DrawRate(0.2), largeValueRate: r.DrawRate(0.6),
@@ -151,8 +155,9 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	case 8: // Repetitions of calls that are still running, or whose outcome is unknown.
 		p.idempotencyRate, p.writeRequestRate, p.shortTimeoutRate, p.requestCount = 0.9, 0.9, 0.4, p.requestCount*2/3
 	case 9: // Readers of an index that is dropped before they commit.
-		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.15, 1, p.requestCount/2
-		p.writeGenerators, suffixCount = generators{{(*generator).generateIndexSkewTransaction, 1}}, 10
+		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.01, 1, p.requestCount/2
+		p.writeGenerators, suffixCount = generators{{(*generator).generateIndexSkewRequest, 1}}, 10
+		p.AdjustSettings = func(c *config.Config) { c.IntentExpiry = 5 * time.Second }
 	default: // Reads of the shared key without a lock, while its head is evicted from the cache.
 		if cacheSize := r.DrawInt(12<<10, 48<<10); r.DrawBool(0.6) {
 			p.NeedsReordering, p.clientCount, p.firstInstanceRate = true, 16, 0.8

@@ -3,6 +3,7 @@ package workload
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 )
@@ -57,9 +58,6 @@ func (g *generator) newTableRequest(kind checker.Kind, index checker.Index) chec
 
 func (g *generator) generateSchemaChange() checker.Request {
 	kind := DrawElement(g.random, checker.KindBuildIndex, checker.KindBuildIndex, checker.KindBuildIndex, checker.KindDropIndex, checker.KindVerifyIndexes)
-	if g.NeedsSlowFlips {
-		return g.newTableRequest(DrawElement(g.random, checker.KindBuildIndex, checker.KindDropIndex), checker.IndexOnlineGroup)
-	}
 	return g.newTableRequest(kind, DrawElement(g.random, checker.IndexOnlineUnique, checker.IndexOnlineGroup))
 }
 
@@ -72,13 +70,22 @@ func (g *generator) drawOldSchema(request *checker.Request) bool {
 	return g.schemaChangeRate == 0 || g.requestCount-g.remainingCount < oldSchemaRequestCount || g.random.DrawBool(0.2)
 }
 
-// generateIndexSkewTransaction is either half of a write skew. One reads an online index and
-// writes a register, and the other reads that register and writes a record.
-func (g *generator) generateIndexSkewTransaction() checker.Request {
-	key := g.DrawRegister(g.random)
-	if g.random.DrawBool(0.4) {
+// generateIndexSkewRequest is a drop or build of an online index, or either half of a write skew.
+// One half reads the index and writes a register, and the other reads a register and writes
+// a record. The first requests only read the index, so that it comes to be read without locks.
+func (g *generator) generateIndexSkewRequest() checker.Request {
+	r, key := g.random, g.DrawRegister(g.random)
+	switch number := g.requestCount - g.remainingCount - sharedWarmUpCount; {
+	case number == 0 || number > 0 && r.DrawBool(0.04):
+		return g.newTableRequest(checker.KindDropIndex, checker.IndexOnlineGroup)
+	case number > 0 && r.DrawBool(0.04):
+		return g.newTableRequest(checker.KindBuildIndex, checker.IndexOnlineGroup)
+	case number > 0 && r.DrawBool(0.5):
 		return g.buildTransaction([]checker.Step{{Action: checker.ActionGet, Keys: []string{key}}, g.drawRecordWrite()})
 	}
-	query := checker.Query{Table: g.table, Index: checker.IndexOnlineGroup, Prefix: DrawElement(g.random, groupAttributes[1:]...)}
-	return g.buildTransaction([]checker.Step{{Action: checker.ActionGetRange, Query: query}, {Action: checker.ActionPut, Key: key}})
+	return g.buildTransaction([]checker.Step{
+		{Action: checker.ActionGetRange, Query: checker.Query{Table: g.table, Index: checker.IndexOnlineGroup, Prefix: DrawElement(r, groupAttributes[1:]...)}},
+		{Action: checker.ActionSleep, Duration: r.DrawDuration(10*time.Millisecond, 2*time.Second)},
+		{Action: checker.ActionPut, Key: key},
+	})
 }
