@@ -122,11 +122,3 @@ func (c *checker) formatObservation(o observation) string {
 	}
 	return fmt.Sprintf("%q@%s", o.key, strings.Join(intervals, ""))
 }
-
-func (c *checker) formatObservations(t *transaction) string {
-	var texts []string
-	for _, o := range t.observations {
-		texts = append(texts, c.formatObservation(o))
-	}
-	return strings.Join(texts, " ")
-}
