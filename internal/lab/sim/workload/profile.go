@@ -121,13 +121,13 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	p.writeGenerators = generators{{(*generator).generateBlindTransaction, 1}, {(*generator).generateSingleWrite, 1}}
 	p.hotKeyRate, p.sharedReadRate, p.tableRate, p.idempotencyRate, p.closureFailureRate, p.adminRate = 0, 0, 0, 0, 0, 0
 	p.splitRate, suffixCount = p.splitRate/4, r.DrawInt(2, 3)
-	switch r.IntN(11) {
+	switch r.IntN(14) {
 	case 0: // Read transactions that meet intents.
 		p.writeGenerators = append(p.writeGenerators, weighted[generateFunction]{(*generator).generateReadWriteTransaction, 1})
 		p.readGenerators = generators{{(*generator).generateGroupRead, 2}, {(*generator).generateReadTransaction, 1}}
 	case 1: // Snapshots that have to push or exclude pending attempts.
 		p.readGenerators = generators{{(*generator).generateGroupListing, 2}, {(*generator).generateListPage, 1}}
-	case 2: // Appends that resolve out of timestamp order.
+	case 2, 10, 11: // Appends that resolve out of timestamp order.
 		p.writeActions = append(p.writeActions, weighted[checker.Action]{checker.ActionAppend, 5})
 		p.readGenerators, p.writeRequestRate = generators{{(*generator).generateLogPage, 1}}, 0.5
 	case 3: // Splits through range locks, intents and requests in flight.
@@ -149,7 +149,7 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 		p.clientCount, p.requestCount, p.writeRequestRate, suffixCount = r.DrawInt(1, 2), p.requestCount*2/3, 0.7, 10
 		p.splitRate, p.mergeRate, p.writeGenerators = 0.35, 0.85, generators{{(*generator).generateFullWrite, 1}}
 		p.AdjustSettings = func(c *config.Config) { c.LeafSize, c.MaxRootFanout, c.SplitRate = 64, 2, math.Inf(1) }
-	case 7: // Listings of several partitions beside unrelated commits.
+	case 7, 12: // Listings of several partitions beside unrelated commits.
 		p.writeGenerators, p.readGenerators = generators{{(*generator).generateSingleWrite, 1}}, generators{{(*generator).generateFullListing, 1}}
 		p.writeRequestRate, p.requestCount = 0.6, p.requestCount*2/3
 	case 8: // Repetitions of calls that are still running, or whose outcome is unknown.
