@@ -122,5 +122,5 @@ seeds suggested a p50 that was 11 ms higher, with a standard error of 7. Another
 - A page is flat but not fast: its two failed passes and the timestamp take about 9 round trips.
 - Partitions that keep a few values do not merge, and nothing merges without a scan.
 - A merged head stays as a small object, so the count of objects follows the versions written and not the live set.
-- The simulation did not find the merge followed by a split between two participants. Only a scripted test covers it.
+- The simulation did not find the merge followed by a split between two participants. [It does now](sharper-simulation.md), and that work found the join still incomplete.
 - One 120 s run at `705cd75` had an update with an unknown outcome during the warm-up. Eight short runs with merges and eight without did not repeat it, and its cause is not known.
