@@ -48,17 +48,18 @@ func (m *Manager) AnnounceCommit(status *View) {
 	m.PrepareWrite(status, status.Load.GetRate() >= reloadRate)
 }
 
-// LoadHeadForWrite is LoadHead that skips the GET of an indirect head: a request needs only a recent base revision from it.
+// LoadHeadForWrite is LocateHead that skips the GET of an indirect head: a request needs only a recent base revision from it.
 func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) && freshness.MaxAge != 0 {
 		freshness.Sequence = 0
 	}
-	return m.LoadHead(ctx, key, freshness)
+	return m.LocateHead(ctx, key, freshness)
 }
 
 // NewAttemptSubmission is NewSubmission for a request of an attempt whose status object is status.
 func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshness, status *View) *Submission {
 	submission := m.NewSubmission(request, freshness)
+	submission.AcceptExcerpt(m.Tasks.GetContext())
 	// Commits to an indirect head are the slowest, and other transactions wait for a Hold or an Abort.
 	if request.Owner.IsWide() || request.Kind != head.KindCommit && (request.Kind != head.KindPrewrite || m.IsIndirect(status)) {
 		submission.MarkLatencyCritical()

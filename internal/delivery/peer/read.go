@@ -10,6 +10,13 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
+type readKey struct{}
+
+func markRead(ctx context.Context) context.Context { return context.WithValue(ctx, readKey{}, true) }
+
+// IsServingRead reports whether a store request with ctx reads data for a peer, so that its cost can be attributed.
+func IsServingRead(ctx context.Context) bool { return ctx.Value(readKey{}) != nil }
+
 // headQuery asks for an excerpt of a head.
 type headQuery struct {
 	start string
@@ -55,6 +62,9 @@ func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	freshness := delivery.Freshness{MaxAge: query.maxAge}
 	if query.isStrong {
 		freshness = s.host.RequireFresh()
+	}
+	if query.isStrong || query.extent.Count > 0 {
+		ctx = markRead(ctx)
 	}
 	view, err := s.host.LoadStoredView(ctx, query.start, freshness)
 	if err != nil {

@@ -89,7 +89,7 @@ func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.
 	if err := d.FinishDecoding(); err != nil || served == nil {
 		return cmp.Or(err, failure.ErrNotInExcerpt)
 	}
-	f, err := s.readUpperLevels(ctx, served.view, section, options)
+	f, err := s.readUpperLevels(markRead(ctx), served.view, section, options)
 	tree.PutFragment(e, f)
 	return err
 }
@@ -124,7 +124,7 @@ func (s *Service) serveSubtree(ctx context.Context, d *codec.Decoder, e *codec.E
 		return err
 	}
 	s.Telemetry.CountEvent(telemetry.OwnerSubtreeRead)
-	f, err := s.readSubtree(ctx, root, options)
+	f, err := s.readSubtree(markRead(ctx), root, options)
 	tree.PutFragment(e, f)
 	return err
 }

@@ -142,10 +142,11 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 }
 
 func (d *driver) startInstance(ctx context.Context, clockOffset time.Duration) (instance, error) {
-	return d.platform.startInstance(ctx, InstanceSettings{
-		Prefix: d.store.prefix, Dataset: d.data.Parameters, Overrides: d.options.getOverrides(),
-		ClockOffset: clockOffset,
-	})
+	settings := InstanceSettings{Prefix: d.store.prefix, Dataset: d.data.Parameters, Overrides: d.options.getOverrides(), ClockOffset: clockOffset}
+	if d.options.UsesPeers {
+		settings.PeerHost = d.options.PeerHost
+	}
+	return d.platform.startInstance(ctx, settings)
 }
 
 // setProfile does nothing except on machine 0, with the store stand-in.

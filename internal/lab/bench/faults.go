@@ -28,6 +28,18 @@ func (d *driver) startFaults(ctx context.Context) {
 				}
 			})
 		}
+		for slotIndex := range d.pool.slots {
+			if phase.HasPeerCut {
+				for _, offset := range []time.Duration{start, end} {
+					d.startTicker(ctx, offset, 0, func(ctx context.Context, _ arrival) {
+						d.pool.sendOperation(ctx, slotIndex, peerCutOperation{offset == start}, time.Now().Add(defaultTimeout))
+					})
+				}
+			}
+			if float64(slotIndex*d.options.MachineCount+d.options.MachineIndex) < phase.ThrottlePercent*float64(d.instanceCount)/100 {
+				d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) { d.throttleSlot(ctx, slotIndex, d.startTime.Add(end)) })
+			}
+		}
 		if phase.KillPercentPerMinute == 0 {
 			continue
 		}

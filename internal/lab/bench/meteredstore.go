@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -17,6 +18,7 @@ type meteredStore struct {
 	prefix string
 
 	getCount, putCount, listCount, bytesIn, bytesOut atomic.Int64
+	peerReadGetCount                                 atomic.Int64
 }
 
 // getMeter counts the GETs of one operation.
@@ -52,6 +54,8 @@ func (m *getMeter) getCounts() (getCount, roundTripCount int64) {
 func (s *meteredStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	if meter, exists := ctx.Value(getMeterKey{}).(*getMeter); exists {
 		defer meter.endGet(meter.startGet())
+	} else if peer.IsServingRead(ctx) {
+		s.peerReadGetCount.Add(1)
 	}
 	s.getCount.Add(1)
 	object, err := s.inner.GetObject(ctx, s.prefix+name, cachedETag)

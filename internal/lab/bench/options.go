@@ -46,10 +46,12 @@ type Options struct {
 	Duration, WarmUp                               time.Duration
 	Seed                                           uint64
 	RecordCount, SlugPartitionCount, InstanceCount int
-	TopOrgCount                                    int
+	TopOrgCount, OrgPartitionCount                 int
 	IsEmpty                                        bool
 	DatasetName                                    string
 
+	UsesPeers                   bool
+	PeerHost                    string
 	StatusPlacement, Profile    string
 	Overrides                   []string
 	NodeCount, InstanceCPUCount int
@@ -76,7 +78,7 @@ type Options struct {
 func NewOptions() *Options {
 	return &Options{
 		Scale: 0.1, LoadFactor: 1, ReadFactor: 1, Zipf: 0.8, Duration: time.Minute, WarmUp: 10 * time.Second, Seed: 1,
-		Profile: string(storecluster.ProfileStandard), NodeCount: 3, MachineCount: 1,
+		Profile: string(storecluster.ProfileStandard), NodeCount: 3, PeerHost: "127.0.0.1", MachineCount: 1,
 		InstanceCPUCount: 2, CombinerCPUCount: 2, InstanceMemoryMiB: 200,
 		MachineTimeout: 10 * time.Minute, CheckTimeout: time.Hour,
 	}
@@ -93,11 +95,14 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.Uint64Var(&o.Seed, "seed", o.Seed, "seed of the data, the arrivals and the store's faults")
 	flags.IntVar(&o.RecordCount, "records", o.RecordCount, "number of loaded records (default: depends on the workload)")
 	flags.IntVar(&o.SlugPartitionCount, "slug-partitions", o.SlugPartitionCount, "number of loaded slug partitions (default: 60,000 times the scale)")
+	flags.IntVar(&o.OrgPartitionCount, "org-partitions", o.OrgPartitionCount, "number of loaded org partitions, of similar load (default: one per org)")
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
 	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
+	flags.BoolVar(&o.UsesPeers, "peers", o.UsesPeers, "run the instances in peer mode")
+	flags.StringVar(&o.PeerHost, "peer-host", o.PeerHost, "`ADDRESS` of this machine on which its instances listen for peers")
 	flags.StringVar(&o.StatusPlacement, "status", o.StatusPlacement, "status placement: colocated or dedicated (default: the library's)")
 	flags.StringVar(&o.Profile, "profile", o.Profile, "store profile: "+control.ProfileSyntax)
 	flags.StringArrayVar(&o.Overrides, "set", o.Overrides, "set a numeric, boolean or duration `Field=value` of the library's configuration")
@@ -108,7 +113,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU profile into `DIRECTORY`")
 
-	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss]`")
+	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss][,peer-cut][,throttle=PERCENT]`")
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
 	flags.IntVar(&o.MachineIndex, "machine-index", o.MachineIndex, "index of this machine, from 0")

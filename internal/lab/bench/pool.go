@@ -242,7 +242,7 @@ type poolTotals struct {
 	requests   storecluster.RequestCounts
 	cpuSeconds float64
 
-	peerBytes, peerReadBytes int64
+	peerReadGetCount int64
 	// peakRSSBytes is a maximum.
 	peakRSSBytes int64
 }
@@ -264,8 +264,7 @@ func (p *pool) collectTotals(ctx context.Context) poolTotals {
 			totals.counters[name] += float64(count)
 		}
 		totals.requests = totals.requests.AddCounts(status.Requests)
-		totals.peerBytes += status.PeerBytes
-		totals.peerReadBytes += status.PeerReadBytes
+		totals.peerReadGetCount += status.PeerReadGetCount
 		totals.cpuSeconds += status.CPUSeconds
 		totals.peakRSSBytes = max(totals.peakRSSBytes, status.PeakRSSBytes)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +16,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/rawio"
 	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
@@ -170,6 +173,14 @@ func startCPUProfile(directory string) error {
 
 // processHost is the current process.
 type processHost struct{}
+
+func (processHost) listenForPeers(host string) (transport.Transport, error) {
+	listener, err := net.Listen("tcp", net.JoinHostPort(host, "0"))
+	if err != nil {
+		return nil, err
+	}
+	return tlsnet.NewTransport(listener, "")
+}
 
 func (processHost) crashInstance() {
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
@@ -51,7 +52,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, peerCutOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -64,6 +65,8 @@ type InstanceSettings struct {
 	Dataset     dataset.Parameters
 	Overrides   []string
 	ClockOffset time.Duration
+	// PeerHost is the address to listen on for peers, or "" in store-only mode.
+	PeerHost string
 }
 
 // Request is one operation with its timeout.
@@ -104,14 +107,15 @@ type instanceStatus struct {
 	Requests     storecluster.RequestCounts
 	CPUSeconds   float64
 	PeakRSSBytes int64
-	// PeerBytes counts the bytes sent to other instances, and PeerReadBytes those of them that served reads.
-	PeerBytes, PeerReadBytes int64
+	// PeerReadGetCount counts the GETs for the reads of other instances.
+	PeerReadGetCount int64
 }
 
 // host is the process or simulation that contains a server.
 type host interface {
 	// crashInstance stops the instance as SIGKILL does.
 	crashInstance()
+	listenForPeers(host string) (transport.Transport, error)
 	getResourceUsage() (cpuSeconds float64, peakRSSBytes int64)
 }
 
@@ -124,6 +128,7 @@ type server struct {
 	host     host
 	// clockOffset is the time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
+	arePeersCut atomic.Bool
 
 	getGeneratedSchema func() *generatedSchema
 	shortLived         shortLivedHandles
@@ -143,7 +148,7 @@ func (s *server) connectServer(ctx context.Context, store objectstore.Store, dat
 	s.store, s.data, s.settings = &meteredStore{inner: store, prefix: settings.Prefix}, data, settings
 	s.clockOffset.Store(int64(settings.ClockOffset))
 	s.getGeneratedSchema = sync.OnceValue(func() *generatedSchema { return declareSchema(data) })
-	s.db, err = s.openDatabase(ctx)
+	s.db, err = s.openDatabase(ctx, s.configurePeers)
 	return err
 }
 
@@ -223,7 +228,7 @@ type statusOperation struct{}
 
 func (statusOperation) executeOperation(_ context.Context, s *server, response *Response) error {
 	stats := s.db.GetStats()
-	response.Status = &instanceStatus{IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts()}
+	response.Status = &instanceStatus{IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
 	response.Status.CPUSeconds, response.Status.PeakRSSBytes = s.host.getResourceUsage()
 	return nil
 }

@@ -13,6 +13,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
@@ -27,6 +29,7 @@ var errInstanceKilled = fmt.Errorf("%w: the instance was killed", objectstore.Er
 
 var (
 	virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
+	virtualPeerDelay    = flag.Duration("peer-delay", time.Millisecond, "delay of each message between peers in virtual time")
 	virtualCapacity     = flag.Float64("capacity", 0, "limit each prefix to this multiple of 5,500 requests/s and 225 MB/s, times -scale; 0 means no limit")
 	virtualExemptsPuts  = flag.Bool("exempt-puts", false, "with -capacity, delay and refuse only GETs and LISTs")
 	virtualServerCount  = flag.Int("servers", 0, "divide the prefixes among this many servers, which share -request-rate; 0 means no limit")
@@ -70,6 +73,7 @@ func newServerModel(serverCount int, requestRate float64, maxQueueDelay time.Dur
 type virtualCluster struct {
 	*faultstore.Store
 	objects *memstore.Store
+	peers   *memnet.Network
 	// profiled is below the faultstore.Store, which only counts requests and applies getCapacity.
 	profiled *profileStore
 	// getCapacity, if set, limits the store unless the profile is none.
@@ -139,6 +143,7 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 
 func newVirtualCluster(t *testing.T, seed uint64) *virtualCluster {
 	cluster := &virtualCluster{objects: memstore.NewStore(), objectSizes: map[string]int64{}}
+	cluster.peers = memnet.NewNetwork(seed, memnet.Conditions{Delay: *virtualPeerDelay})
 	cluster.profiled = newProfileStore(usageStore{cluster.objects, cluster}, seed)
 	cluster.Store = faultstore.NewStore(cluster.profiled, faultstore.Profile{}, seed)
 	t.Cleanup(func() {
@@ -203,6 +208,7 @@ func (c *virtualCluster) newConnection(ctx context.Context, machineIndex int) *v
 type virtualInstance struct {
 	*virtualConnection
 	server *server
+	node   *memnet.Node
 }
 
 func (c *virtualCluster) startInstance(ctx context.Context, machineIndex int, settings InstanceSettings) (instance, error) {
@@ -261,12 +267,22 @@ func (v *virtualInstance) sendRequest(_ context.Context, request Request) (Respo
 }
 
 func (v *virtualInstance) getExitChannel() <-chan struct{} { return v.lifetime.Done() }
-func (v *virtualInstance) crashInstance()                  { v.cancel() }
+
+func (v *virtualInstance) listenForPeers(string) (transport.Transport, error) {
+	v.node = v.cluster.peers.AddNode()
+	return v.node, nil
+}
+
+func (v *virtualInstance) crashInstance() {
+	if v.cancel(); v.node != nil {
+		v.node.KillNode()
+	}
+}
 
 func (v *virtualInstance) getResourceUsage() (cpuSeconds float64, peakRSSBytes int64) { return 0, 0 }
 
 func (v *virtualInstance) killInstance() {
-	v.cancel()
+	v.crashInstance()
 	_ = v.server.db.Close(v.lifetime)
 }
 

@@ -67,6 +67,8 @@ type Parameters struct {
 	EventCount           int
 	SlugPartitionCount   int
 	StatusPartitionCount int
+	// OrgPartitionCount, if set, groups neighboring orgs into about this many partitions of similar load.
+	OrgPartitionCount int
 	// IsEmpty means that nothing is loaded.
 	IsEmpty bool
 	// EndTime is above every loaded timestamp, in microseconds since the Unix epoch.

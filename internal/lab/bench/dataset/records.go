@@ -26,13 +26,37 @@ func (d *Dataset) GetPartitions() []Partition {
 		{Start: GlobalKey, Records: noRecords},
 		{Start: StateIndexPrefix, Records: noRecords},
 	}
-	for org := range d.OrgCount {
-		partitions = append(partitions, Partition{Start: GetOrgPrefix(org), Records: d.generateOrgRecords(org)})
-	}
+	partitions = append(partitions, d.getOrgPartitions()...)
 	indexPartitionCount := (d.getIndexSize() + maxIndexPartitionSize - 1) / maxIndexPartitionSize
 	partitions = append(partitions, divideRecords(indexPrefix, d.getIndexSize(), indexPartitionCount, d.getIndexRecord)...)
 	partitions = append(partitions, divideRecords(slugPrefix, d.GetSlugCount(), d.SlugPartitionCount, d.getSlugRecord)...)
 	slices.SortFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Start, b.Start) })
+	return partitions
+}
+
+func (d *Dataset) getOrgPartitions() (partitions []Partition) {
+	const totalWeight = 1 << 30
+	orgs := make([]int, d.OrgCount)
+	for org := range orgs {
+		orgs[org] = org
+	}
+	slices.SortFunc(orgs, func(a, b int) int { return cmp.Compare(GetOrgPrefix(a), GetOrgPrefix(b)) })
+	for weight := 0; len(orgs) > 0; {
+		count := 1
+		for weight += d.popularity.getPortion(orgs[0], totalWeight); d.OrgPartitionCount > 0 && count < len(orgs) && weight*d.OrgPartitionCount < totalWeight*(len(partitions)+1); count++ {
+			weight += d.popularity.getPortion(orgs[count], totalWeight)
+		}
+		group := orgs[:count]
+		orgs, partitions = orgs[count:], append(partitions, Partition{Start: GetOrgPrefix(group[0]), Records: func(yield func(admin.Record) bool) {
+			for _, org := range group {
+				for record := range d.generateOrgRecords(org) {
+					if !yield(record) {
+						return
+					}
+				}
+			}
+		}})
+	}
 	return partitions
 }
 

@@ -15,8 +15,8 @@ const (
 	SumStoreBytesIn, SumStoreBytesOut         = "store_bytes_in", "store_bytes_out"
 	// SumInstancePuts, SumInstanceLists and SumInstanceGets count the requests that the instances sent.
 	SumInstancePuts, SumInstanceLists, SumInstanceGets = "instance_puts", "instance_lists", "instance_gets"
-	// SumPeerBytes counts the bytes between instances, and SumPeerReadBytes those of them that served reads.
-	SumPeerBytes, SumPeerReadBytes = "peer_bytes", "peer_read_bytes"
+	// SumPeerBytes counts the bytes between instances, and SumPeerReadGets the GETs for the reads of other instances.
+	SumPeerBytes, SumPeerReadGets = "peer_bytes", "peer_read_gets"
 	// SumMonitorGets counts the GETs with which the benchmark observes the database.
 	SumMonitorGets        = "monitor_gets"
 	SumInstanceCPUSeconds = "instance_cpu_seconds"

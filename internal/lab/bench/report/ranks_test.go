@@ -17,10 +17,10 @@ func TestFindRecoveryRequiresEveryLaterIntervalToBeAnswered(t *testing.T) {
 func TestMonthlyBillIncludesReadsAndPeerBytes(t *testing.T) {
 	var r Report
 	r.summarizePeriod(&Period{Sums: map[string]float64{
-		sumCommits: 100, sumReads: 1000, SumStorePuts: 200, SumStoreGets: 1000, sumReadGets: 500, SumPeerBytes: 3e6, SumPeerReadBytes: 2e6,
+		sumCommits: 100, sumReads: 1000, SumStorePuts: 200, SumStoreGets: 1000, sumReadGets: 500, SumPeerBytes: 3.3e6,
 	}}, nil)
-	// A commit has 2 PUTs, 5 GETs and 10 kB, and a read 0.5 GETs and 2 kB.
-	if r.USDPerMillionCommits != 12.13 || r.USDPerMillionReads != 0.226 || r.USDPerMonth != 235509 {
-		t.Errorf("commits=$%g reads=$%g month=$%g, expected 12.13, 0.226 and 235509", r.USDPerMillionCommits, r.USDPerMillionReads, r.USDPerMonth)
+	// A commit has 2 PUTs, 5 GETs and 3 kB, and a read 0.5 GETs and 3 kB.
+	if r.USDPerMillionCommits != 12.039 || r.USDPerMillionReads != 0.239 || r.USDPerMonth != 236790 {
+		t.Errorf("commits=$%g reads=$%g month=$%g, expected 12.039, 0.239 and 236790", r.USDPerMillionCommits, r.USDPerMillionReads, r.USDPerMonth)
 	}
 }

@@ -154,12 +154,13 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 	requests := Requests{
 		Put:  computeRatio(putCount, commitCount),
 		List: computeRatio(listCount, commitCount),
-		Get:  computeRatio(max(0, getCount-p.Sums[sumReadGets]), commitCount),
+		Get:  computeRatio(max(0, getCount-p.Sums[sumReadGets]-p.Sums[SumPeerReadGets]), commitCount),
 	}
-	commitPeerBytes := computeRatio(p.Sums[SumPeerBytes]-p.Sums[SumPeerReadBytes], commitCount)
+	// Commits and reads share the bytes between peers equally.
+	peerBytes := computeRatio(p.Sums[SumPeerBytes], commitCount+p.Sums[sumReads])
 	r.Figures = Figures{
-		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice + commitPeerBytes*peerBytePrice),
-		USDPerMillionReads:   computeRatio(p.Sums[sumReadGets]*getPrice+p.Sums[SumPeerReadBytes]*peerBytePrice, p.Sums[sumReads]),
+		USDPerMillionCommits: roundValue((requests.Put+requests.List)*writePrice + requests.Get*getPrice + peerBytes*peerBytePrice),
+		USDPerMillionReads:   computeRatio((p.Sums[sumReadGets]+p.Sums[SumPeerReadGets])*getPrice+p.Sums[sumReads]*peerBytes*peerBytePrice, p.Sums[sumReads]),
 		RequestsPerCommit:    requests, BillSource: source, MeasuredMachineCount: p.MachineCount,
 		Operations:   map[string]Operation{},
 		GeneratorLag: p.Lag.getQuantiles(), FirstRead: p.FirstRead.getQuantiles(),

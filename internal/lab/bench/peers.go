@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"context"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+)
+
+// cuttableTransport loses all outgoing messages while isCut is set.
+type cuttableTransport struct {
+	transport.Transport
+	isCut *atomic.Bool
+}
+
+func (t cuttableTransport) SendRequest(ctx context.Context, endpoint transport.Endpoint, request []byte) ([]byte, error) {
+	if t.isCut.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return t.Transport.SendRequest(ctx, endpoint, request)
+}
+
+// configurePeers gives the instance's main handle a transport, in peer mode.
+func (s *server) configurePeers(settings *config.Config) {
+	if s.settings.PeerHost != "" {
+		peers, err := s.host.listenForPeers(s.settings.PeerHost)
+		settings.Peers, settings.OptionError = cuttableTransport{peers, &s.arePeersCut}, err
+	}
+}
+
+// peerCutOperation starts or ends the loss of the instance's peer traffic.
+type peerCutOperation struct{ IsCut bool }
+
+func (o peerCutOperation) executeOperation(_ context.Context, s *server, _ *Response) error {
+	s.arePeersCut.Store(o.IsCut)
+	return nil
+}
+
+// throttlePeriod is the default period of a Linux CPU quota.
+const throttlePeriod = 100 * time.Millisecond
+
+// throttleSlot limits a slot's process to a quarter of the CPU that it uses in the next second, until end.
+// As under a CPU quota, all its threads stop for the rest of each period.
+func (d *driver) throttleSlot(ctx context.Context, slotIndex int, end time.Time) {
+	target, _ := d.pool.slots[slotIndex].getMember()
+	if target == nil {
+		return
+	}
+	process, isProcess := target.instance.(*processInstance)
+	if !isProcess {
+		d.recorder.RecordViolation("a phase with throttle needs instance processes")
+		return
+	}
+	cpuSeconds := target.refreshStatus(ctx).CPUSeconds
+	sleepFor(ctx, time.Second)
+	share := (target.refreshStatus(ctx).CPUSeconds - cpuSeconds) / 4
+	runTime := time.Duration(share * float64(throttlePeriod) / float64(d.options.InstanceCPUCount))
+	for time.Now().Before(end) && ctx.Err() == nil && process.command.Process.Signal(syscall.SIGSTOP) == nil {
+		sleepFor(ctx, throttlePeriod-runTime)
+		_ = process.command.Process.Signal(syscall.SIGCONT) // It fails only if the process has exited.
+		sleepFor(ctx, runTime)
+	}
+}
