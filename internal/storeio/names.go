@@ -44,7 +44,8 @@ func (n Names) GetObjectPrefix(id tree.HeadID) string {
 
 // GetObjectName returns the name of a node or value. Names sort by base revision.
 func (n Names) GetObjectName(id tree.ObjectID) string {
-	return fmt.Sprintf("%s%012x-%x", n.GetObjectPrefix(id.Head), id.BaseRevision, id.Nonce[:])
+	slot := id.GetSlot()
+	return fmt.Sprintf("%s%012x-%x", n.GetObjectPrefix(id.Head), slot.BaseRevision, slot.Nonce[:])
 }
 
 // EpochSize is the count of base revisions whose object names share a prefix.

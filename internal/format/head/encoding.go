@@ -55,7 +55,7 @@ func PutHead(e *codec.Encoder, h *Head) {
 	codec.PutList(e, h.Statuses, func(e *codec.Encoder, status Status) { putStatus(e, status, h.Clock) })
 	codec.PutList(e, h.Fences, putFence)
 	codec.PutList(e, h.Garbage, func(e *codec.Encoder, garbage Garbage) {
-		tree.PutObjectID(e, garbage.ID)
+		tree.PutNodeID(e, garbage.ID)
 		e.PutDelta(garbage.WallTime, h.Load.UpdatedAt)
 	})
 	codec.PutList(e, h.Load.Samples, (*codec.Encoder).PutRange)
@@ -103,7 +103,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Statuses = codec.GetList(d, func(d *codec.Decoder) Status { return getStatus(d, h.Clock) })
 	h.Fences = codec.GetList(d, getFence)
 	h.Garbage = codec.GetList(d, func(d *codec.Decoder) Garbage {
-		return Garbage{tree.GetObjectID(d), d.GetDelta(h.Load.UpdatedAt)}
+		return Garbage{tree.GetNodeID(d), d.GetDelta(h.Load.UpdatedAt)}
 	})
 	h.Load.Samples = codec.GetList(d, (*codec.Decoder).GetRange)
 	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)

@@ -105,32 +105,6 @@ func GetEntries(d *codec.Decoder) []Entry {
 	return entries
 }
 
-// HeadID identifies a head. It is a hash of the head's start key.
-type HeadID [8]byte
-
-// ObjectID identifies a write-once object: a node or an external value.
-type ObjectID struct {
-	// Head and BaseRevision are those of the request that installs the object.
-	Head         HeadID
-	BaseRevision uint64
-	Nonce        [8]byte
-}
-
-// PutObjectID appends id.
-func PutObjectID(e *codec.Encoder, id ObjectID) {
-	e.PutFixed(id.Head[:])
-	e.PutUint(id.BaseRevision)
-	e.PutFixed(id.Nonce[:])
-}
-
-// GetObjectID reads what PutObjectID wrote.
-func GetObjectID(d *codec.Decoder) (id ObjectID) {
-	d.GetFixed(id.Head[:])
-	id.BaseRevision = d.GetUint()
-	d.GetFixed(id.Nonce[:])
-	return id
-}
-
 // Source provides nodes. It is safe for concurrent use.
 type Source interface {
 	// GetCachedNode returns the node without I/O, or nil.

@@ -22,7 +22,7 @@ const (
 	SectionHistory
 )
 
-// Node is one write-once object of a tree. It is immutable once built.
+// Node is one object of a tree. It is immutable once built.
 type Node struct {
 	ID      ObjectID
 	Section Section
@@ -39,7 +39,7 @@ type Node struct {
 func EncodeNode(n *Node) []byte {
 	const encodedPointerSize = 64
 	e := codec.Encoder{Bytes: make([]byte, 0, n.getStringSize()+32*len(n.Entries)+encodedPointerSize*(len(n.Children)+1))}
-	PutObjectID(&e, n.ID)
+	PutNodeID(&e, n.ID)
 	e.PutByte(byte(n.Section))
 	e.PutByte(byte(n.Height))
 	PutRoot(&e, n.Children)
@@ -50,14 +50,23 @@ func EncodeNode(n *Node) []byte {
 // DecodeNode reads what EncodeNode wrote for the node id. The error is
 // ErrCorrupt, ErrNewerFormat or ErrReclaimed.
 func DecodeNode(id ObjectID, body []byte) (*Node, error) {
+	n, err := DecodeSlot(id, body)
+	if err == nil && n.ID != id {
+		return nil, failure.ErrReclaimed
+	}
+	return n, err
+}
+
+// DecodeSlot is DecodeNode for whichever node is stored in the slot of id.
+func DecodeSlot(id ObjectID, body []byte) (*Node, error) {
 	d, err := codec.OpenEnvelope(codec.KindNode, body)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{ID: GetObjectID(d), Section: Section(d.GetByte()), Height: int(d.GetByte())}
+	n := &Node{ID: GetNodeID(d), Section: Section(d.GetByte()), Height: int(d.GetByte())}
 	n.Children, n.Entries = GetRoot(d), GetEntries(d)
 	switch {
-	case n.ID != id:
+	case n.ID.Head != id.Head || n.ID.GetSlot() != id.GetSlot():
 		d.RecordError("the node has the ID of another object")
 	case n.Section > SectionHistory:
 		d.RecordError("unknown tree section")

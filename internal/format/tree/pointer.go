@@ -93,7 +93,7 @@ func PutRoot(e *codec.Encoder, root Root) {
 	var previous Summary
 	for index := range root {
 		pointer := &root[index]
-		PutObjectID(e, pointer.ID)
+		PutNodeID(e, pointer.ID)
 		e.PutRange(pointer.Keys)
 		e.PutByte(byte(pointer.Height))
 		e.PutUint(uint64(pointer.ChildCount))
@@ -118,7 +118,7 @@ func GetRoot(d *codec.Decoder) Root {
 	var previous Summary
 	for index := range root {
 		pointer := &root[index]
-		pointer.ID, pointer.Keys, pointer.Height = GetObjectID(d), d.GetRange(), int(d.GetByte())
+		pointer.ID, pointer.Keys, pointer.Height = GetNodeID(d), d.GetRange(), int(d.GetByte())
 		pointer.ChildCount = int(min(d.GetUint(), math.MaxInt32))
 		pointer.EntryCount, pointer.ByteCount, pointer.MaxRevision = d.GetUint(), d.GetUint(), d.GetUint()
 		pointer.MinTimestamp = d.GetDelta(previous.MinTimestamp)
