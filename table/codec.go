@@ -22,11 +22,16 @@ type JSONCodec[V any] struct{}
 // EncodeValue returns the JSON of value. It decodes that again, and refuses value
 // if the result differs, except in fields with the tag `json:"-"`. An empty slice or map
 // equals nil. A type that decodes itself may define equality with a method Equal or Cmp.
-func (c JSONCodec[V]) EncodeValue(value V) ([]byte, error) {
-	data, err := json.Marshal(&value)
-	if err != nil {
+func (c JSONCodec[V]) EncodeValue(value V) (data []byte, err error) {
+	if data, err = json.Marshal(&value); err != nil {
 		return nil, err
 	}
+	// Package json calls the UnmarshalJSON of an embedded pointer without allocating it.
+	defer func() {
+		if cause := recover(); cause != nil {
+			data, err = nil, fmt.Errorf("decoding its JSON panics: %v", cause)
+		}
+	}()
 	decoded, err := c.DecodeValue(data)
 	if err != nil {
 		return nil, fmt.Errorf("its JSON cannot be decoded: %w", err)

@@ -5,20 +5,22 @@ import (
 	"encoding/json"
 	"errors"
 	"maps"
+	"math/big"
 	"reflect"
 	"slices"
 	"strings"
 	"time"
 )
 
-// mayHaveUnknownFields reports whether valueType contains a struct, to which another release can add a field.
+// mayHaveUnknownFields reports whether valueType contains a struct, to which another release can
+// add a field, or an interface, in which a number loses digits.
 func mayHaveUnknownFields(valueType reflect.Type) bool {
 	for visited := map[reflect.Type]bool{}; !visited[valueType]; valueType = valueType.Elem() {
 		switch valueType.Kind() {
 		case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
 			visited[valueType] = true
 		default:
-			return valueType.Kind() == reflect.Struct && valueType != reflect.TypeFor[time.Time]()
+			return valueType.Kind() == reflect.Interface || valueType.Kind() == reflect.Struct && valueType != reflect.TypeFor[time.Time]()
 		}
 	}
 	return false
@@ -32,7 +34,7 @@ var errAmbiguousElement = errors.New("an array element has fields that this prog
 // values drops in decoding. It returns next itself if stored cannot be decoded.
 func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, error) {
 	known := getKnownPart(values, stored)
-	if known == nil || bytes.Equal(known, stored) || !json.Valid(stored) {
+	if known == nil || bytes.Equal(known, stored) || !json.Valid(stored) || string(stored) == "null" {
 		return next, nil
 	}
 	expected := getKnownPart(values, next)
@@ -93,12 +95,26 @@ func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMe
 		return json.Marshal(objects[2])
 	}
 	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, known, next); areArrays {
-		if isChanged, err := m.mergeArrays(arrays[0], arrays[1], arrays[2]); err != nil || !isChanged {
+		var tail []json.RawMessage
+		if knownCount := len(arrays[1]); len(arrays[0]) > knownCount && len(arrays[2]) == knownCount {
+			tail = arrays[0][knownCount:] // The program's array type is shorter.
+		}
+		if isChanged, err := m.mergeArrays(arrays[0], arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
 			return next, err
 		}
-		return json.Marshal(arrays[2])
+		return json.Marshal(append(arrays[2], tail...))
+	}
+	if bytes.Equal(known, next) && isDecodedInexactly(stored, known) {
+		return stored, nil
 	}
 	return next, nil
+}
+
+// isDecodedInexactly reports whether known, which differs from stored, is a rounded number or the zero value for a null.
+func isDecodedInexactly(stored, known json.RawMessage) bool {
+	storedNumber, isStoredNumber := new(big.Rat).SetString(string(stored))
+	knownNumber, isKnownNumber := new(big.Rat).SetString(string(known))
+	return string(stored) == "null" || isStoredNumber && isKnownNumber && storedNumber.Cmp(knownNumber) != 0
 }
 
 // parseContainers parses values if each starts with delimiter. A nil value, which is an omitted member, is an empty container.
@@ -155,7 +171,7 @@ func (m fieldMerge) mergeArrays(stored, known, next []json.RawMessage) (isChange
 		case len(after) >= len(before):
 			rank, _ := slices.BinarySearch(before, index)
 			next[after[rank]], isChanged = merged, true
-		case len(after) > 0 || hasNewElement:
+		case len(after) > 0 || hasNewElement && isJSONContainer(string(stored[index])):
 			return false, errAmbiguousElement
 		}
 	}

@@ -41,4 +41,13 @@ var tableMutations = []Mutation{
 	{"drop-orphans-manifests", "table", "TestDeletionAfterDropRemovesManifest", []Edit{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
 	}},
+	{"put-rounds-unchanged-number", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
+		{"table/unknown_fields.go", `&& isDecodedInexactly(stored, known)`, `&& false`},
+	}},
+	{"put-truncates-longer-array", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
+		{"table/unknown_fields.go", `tail = arrays[0][knownCount:]`, ``},
+	}},
+	{"put-of-interface-reads-no-record", "table", "TestPutOfUntypedMapKeepsLargeInteger", []Edit{
+		{"table/unknown_fields.go", `valueType.Kind() == reflect.Interface || `, ``},
+	}},
 }
