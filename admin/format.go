@@ -81,6 +81,9 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 	}
 	entry = tree.Entry{Key: namespacePrefixes[namespace] + key, Timestamp: line.Timestamp}
 	if _, isRecord := keyrange.FindRecordRange(entry.Key); isRecord {
+		if line.TransactionID == "" {
+			return entry, fmt.Errorf("%w: the key contains %q, which is reserved for the idempotency records of an export", ledger.ErrInvalidArgument, keyrange.RecordMarker)
+		}
 		maxKeySize += len(keyrange.RecordMarker)
 	} else if line.Legacy && namespace == NamespaceUser {
 		entry.Flags = tree.FlagLegacyInsert

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // conflictChecker keeps an import from changing a value that it has not written itself.
@@ -51,7 +52,7 @@ func (c *conflictChecker) selectWrites(ctx context.Context, source engine.Source
 }
 
 func (c *conflictChecker) canReplace(current *tree.Entry) bool {
-	return current.IsTombstone() || c.ownTransactions[current.Transaction]
+	return current.IsTombstone() || txn.IsRefusal(*current) || c.ownTransactions[current.Transaction]
 }
 
 func (c *conflictChecker) loadOwnTransactions(ctx context.Context) error {

@@ -29,4 +29,10 @@ var backupMutations = []Mutation{
 	{"import-writes-before-conflict-check", "admin", "TestLiveImportChangesValuesOnlyWithOverwrite", []Edit{
 		{"admin/import_commit.go", `"records compared", c.checkBatch`, `"records compared", c.commitBatch`},
 	}},
+	{"import-conflicts-with-refusal", "admin", "TestImportedIdempotencyRecordReplacesRefusal", []Edit{
+		{"admin/import_conflict.go", `txn.IsRefusal(*current)`, `txn.IsRefusal(*current) && false`},
+	}},
+	{"import-writes-record-from-plain-line", "admin", "TestImportRefusesPlainLineWithReservedKey", []Edit{
+		{"admin/format.go", `if line.TransactionID == "" {`, `if false {`},
+	}},
 }
