@@ -223,6 +223,8 @@ var errorClasses = []struct {
 	{failure.ErrNotFound, "not_found"},
 	{failure.ErrKeyExists, "key_exists"},
 	{failure.ErrConditionFailed, "condition_failed"},
+	{failure.ErrIdempotencyKeyReused, "idempotency_key_reused"},
+	{failure.ErrHistoryUnavailable, "history_unavailable"},
 	{failure.ErrRetryable, "retryable"},
 	{failure.ErrCorrupt, "corrupt"},
 }
