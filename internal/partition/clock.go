@@ -3,6 +3,7 @@ package partition
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 	// MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
 	// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
 	MaxClockLead = uint64(2 * time.Second / time.Microsecond)
-	// maxClockSampleCount is the count of heads per namespace that sampleClocks reads.
+	// maxClockSampleCount is the count of heads per namespace that sampleClocks reads at once.
 	maxClockSampleCount = 64
 )
 
@@ -92,11 +93,16 @@ func (m *Manager) waitUntilReached(ctx context.Context, timestamp uint64) error 
 	return fmt.Errorf("%w: timestamp %d is in the future: the current time is %d", failure.ErrInvalidArgument, timestamp, wallTime)
 }
 
-// sampleClocks reads the first maxClockSampleCount heads of keys, or stops when one has reached timestamp.
+// sampleClocks reads the heads of keys until one has reached timestamp. If the store reports its time, a wrong
+// wall clock puts no head ahead, so it reads only the first maxClockSampleCount.
 func (m *Manager) sampleClocks(ctx context.Context, keys keyrange.Range, timestamp uint64) error {
 	freshness := m.RequireFresh()
-	for remainingCount := maxClockSampleCount; remainingCount > 0 && !m.isTimestampReached(timestamp); {
-		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, remainingCount-1))
+	remainingCount := maxClockSampleCount
+	if _, hasStoreTime := m.Store.GetConfirmedTime(); !hasStoreTime {
+		remainingCount = math.MaxInt
+	}
+	for remainingCount > 0 && !m.isTimestampReached(timestamp) {
+		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, min(remainingCount, maxClockSampleCount)-1))
 		views := make([]*View, len(starts))
 		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
 			views[index], err = m.LoadHead(ctx, starts[index], freshness)
