@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -34,6 +35,8 @@ type process struct {
 	meanLatency time.Duration
 	clockOffset atomic.Int64
 	objectstore.ClockEstimator
+	// node is nil in store-only mode.
+	node *memnet.Node
 
 	// lifetime ends when the process is killed.
 	lifetime context.Context
@@ -72,6 +75,10 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 	}
 	p.clockOffset.Store(int64(s.faults.drawClockOffset(r)))
 	p.lifetime, p.kill = context.WithCancel(context.Background())
+	if instanceIndex < len(s.processes)-1 && s.fleet.IsPeer(instanceIndex) {
+		p.node = s.network.AddNode()
+		options = append(options, func(c *config.Config) { c.Peers = p.node })
+	}
 	s.processCount++
 	s.processes[instanceIndex] = p
 
@@ -133,7 +140,9 @@ func (p *process) drawTimerOffset() time.Duration {
 // replaceProcessLocked kills p and starts its instance again.
 func (s *simulation) replaceProcessLocked(p *process) {
 	s.traceEvent("%v is killed", p)
-	p.kill()
+	if p.kill(); p.node != nil {
+		p.node.KillNode()
+	}
 	s.goroutines.Go(func() { p.closeDatabase(p.lifetime) })
 	s.startProcessLocked(p.instanceIndex)
 }

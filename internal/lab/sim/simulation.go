@@ -7,6 +7,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -52,6 +54,7 @@ const ruleTreeDepth checker.Rule = "tree-depth"
 const (
 	streamSetup = iota
 	streamProcess
+	streamPeers = 1 << 31
 )
 
 // Result is the outcome of one seed.
@@ -65,6 +68,9 @@ type simulation struct {
 	seed       uint64
 	store      *memstore.Store
 	faults     faultProfile
+	fleet      workload.Fleet
+	network    *memnet.Network
+	peerFaults peerFaults
 	profile    *workload.Profile
 	logger     *slog.Logger
 	startTime  time.Time
@@ -89,11 +95,11 @@ type simulation struct {
 	violations        []checker.Violation
 }
 
-// RunSeed runs one simulation. If trace is not nil, it receives every store call
+// RunSeed runs one simulation. If fleet is empty, the seed selects it. If trace is not nil, it receives every store call
 // and the library's log. A panic or a leaked goroutine in the library ends the process.
-func RunSeed(t *testing.T, seed uint64, trace io.Writer) Result {
+func RunSeed(t *testing.T, seed uint64, fleet workload.Fleet, trace io.Writer) Result {
 	t.Helper()
-	s := &simulation{seed: seed, trace: trace, logger: slog.New(slog.DiscardHandler), counters: map[string]uint64{}}
+	s := &simulation{seed: seed, fleet: fleet, trace: trace, logger: slog.New(slog.DiscardHandler), counters: map[string]uint64{}}
 	if trace != nil {
 		s.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
@@ -109,6 +115,10 @@ func (s *simulation) runPhases() []*checker.Operation {
 	r := workload.NewRandom(s.seed, streamSetup)
 	s.startTime, s.store, s.faults = time.Now(), memstore.NewStore(), drawFaultProfile(r)
 	instanceCount := r.DrawInt(2, 6)
+	peerRandom := workload.NewRandom(s.seed, streamPeers)
+	s.fleet = cmp.Or(s.fleet, workload.DrawElement(peerRandom, workload.FleetStoreOnly, workload.FleetMixed, workload.FleetPeers))
+	s.peerFaults = drawPeerFaults(peerRandom)
+	s.network = memnet.NewNetwork(s.seed, s.getHealthyConditions())
 	s.profile = workload.DrawProfile(r, "", meanRequestCount)
 	driver := workload.NewDriver(s, instanceCount, s.seed)
 	s.driver, s.instanceCount, s.latencyLimit = driver, instanceCount, maxLatency
@@ -117,7 +127,7 @@ func (s *simulation) runPhases() []*checker.Operation {
 	for _, option := range s.getInstanceOptions(0) {
 		option(settings)
 	}
-	s.traceEvent("%d instances, faults %+v, settings of instance 0 %+v", instanceCount, s.faults, settings)
+	s.traceEvent("%d instances, fleet %s, faults %+v %+v, settings of instance 0 %+v", instanceCount, s.fleet, s.faults, s.peerFaults, settings)
 
 	// Otherwise the instances race to create a database of one partition.
 	if r.DrawBool(0.8) {
@@ -126,13 +136,18 @@ func (s *simulation) runPhases() []*checker.Operation {
 		}
 	}
 
+	// Otherwise the instances open and join during the faults and the load.
+	isJoinedFirst := s.fleet != workload.FleetStoreOnly && peerRandom.DrawBool(0.8)
 	s.mutex.Lock()
-	s.isInjectingFaults = true
 	s.processes = make([]*process, instanceCount+1)
 	for instanceIndex := range instanceCount {
 		s.startProcessLocked(instanceIndex)
 	}
 	s.mutex.Unlock()
+	if isJoinedFirst {
+		s.waitUntilJoined()
+	}
+	s.startFaults()
 	driver.RunProfile(context.Background(), s.profile)
 
 	s.stopFaults()
@@ -161,6 +176,17 @@ func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
 	return append(workload.GetInstanceOptions(s.seed, instanceIndex), s.profile.AdjustSettings)
 }
 
+func (s *simulation) getHealthyConditions() memnet.Conditions {
+	return memnet.Conditions{Delay: s.peerFaults.conditions.Delay, Jitter: s.peerFaults.conditions.Delay}
+}
+
+func (s *simulation) startFaults() {
+	s.network.SetConditions(s.peerFaults.conditions)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isInjectingFaults = true
+}
+
 // stopFaults returns when no process is paused. Clock offsets and late requests remain.
 func (s *simulation) stopFaults() {
 	s.traceEvent("faults stop")
@@ -171,6 +197,8 @@ func (s *simulation) stopFaults() {
 	for instanceIndex := range s.instanceCount {
 		s.getProcess(instanceIndex).waitWhilePaused()
 	}
+	s.network.SetConditions(s.getHealthyConditions())
+	s.network.HealFaults()
 }
 
 // checkIdleInstances checks that background work ends.

@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 )
 
 var (
@@ -34,6 +35,7 @@ var (
 	repeatCount     = flag.Int("repeat", 1, "run each seed this many times, and report how many replay exactly")
 	isTracing       = flag.Bool("trace-store", false, "write every store call of a failed seed next to its history")
 	outputDirectory = flag.String("output-directory", filepath.Join(os.TempDir(), "ledger-sim"), "directory for the histories of failed seeds")
+	fleetName       = flag.String("fleet", "", "store-only, mixed or peers; by default each seed selects one")
 	isWorker        = flag.Bool("worker", false, "internal: run the seeds that standard input lists")
 )
 
@@ -96,6 +98,9 @@ func TestSimulation(t *testing.T) {
 		serveSeeds(t)
 		return
 	}
+	if _, err := workload.ParseFleet(*fleetName); err != nil && *fleetName != "" {
+		t.Fatal(err)
+	}
 	startTime := time.Now()
 	b := &batch{counters: map[string]uint64{}}
 	var workers sync.WaitGroup
@@ -123,6 +128,9 @@ func TestSimulation(t *testing.T) {
 	}
 	if commitCount := b.counters[checker.CounterCommitted]; float64(commitCount) < minCommitRatio*float64(transactionCount) {
 		t.Errorf("%d of %d transactions committed, expected a ratio of at least %v", commitCount, transactionCount, minCommitRatio)
+	}
+	if *fleetName != "" {
+		return // One kind of fleet does not reach every path.
 	}
 	for minSeedCount, names := range requiredCounters {
 		for _, name := range names {
@@ -178,7 +186,7 @@ func (w *worker) startProcess(ctx context.Context) error {
 		return err
 	}
 	command := exec.CommandContext(ctx, binaryPath, "-test.run=^TestSimulation$", "-test.timeout=0", "-worker",
-		"-output-directory="+*outputDirectory, fmt.Sprintf("-trace-store=%t", *isTracing))
+		"-output-directory="+*outputDirectory, "-fleet="+*fleetName, fmt.Sprintf("-trace-store=%t", *isTracing))
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GODEBUG=asyncpreemptoff=1", "GORACE=halt_on_error=1")
 	stdin, stdinErr := command.StdinPipe()
 	stdout, stdoutErr := command.StdoutPipe()
@@ -250,7 +258,7 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 	if *isTracing {
 		traceWriter = &trace
 	}
-	result := RunSeed(t, seed, traceWriter)
+	result := RunSeed(t, seed, workload.Fleet(*fleetName), traceWriter)
 	if err := checker.WriteHistory(&history, result.History); err != nil {
 		t.Fatal(err)
 	}

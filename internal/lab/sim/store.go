@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -51,6 +52,7 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 		if err == nil && h != nil {
 			p.simulation.traceHead(h)
 			p.simulation.inspectStoredHead(h)
+			p.simulation.countOwners(h)
 			p.injectMergerKill(h)
 		}
 		return eTag, err
@@ -127,7 +129,9 @@ func (p *process) beginCall(method, name string) workload.Random {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters[counterStorePrefix+method]++
-	s.lastCallTime = time.Now()
+	if !strings.Contains(name, "/members/") || method != "GET" { // An idle peer polls the roster.
+		s.lastCallTime = time.Now()
+	}
 	nameChecksum := crc32.ChecksumIEEE([]byte(name))
 	p.callCounts[nameChecksum]++
 	return workload.NewRandom(p.seed, uint64(nameChecksum)<<32|p.callCounts[nameChecksum])
@@ -179,7 +183,7 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 	switch {
 	case !s.isInjectingFaults || p.lifetime.Err() != nil || now.Before(p.pauseEnd):
 	case s.drawFaultLocked(r, faults.pauseRate/2, "pause"):
-		p.pauseEnd = now.Add(faults.drawDelay(r))
+		p.pauseProcessLocked(faults.drawDelay(r))
 	case s.drawFaultLocked(r, faults.disconnectRate/2, "disconnect"):
 		p.disconnectEnd = now.Add(faults.drawDelay(r))
 	case s.drawFaultLocked(r, faults.slowObjectRate/2, "slow_object"):
@@ -188,6 +192,8 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 		p.clockOffset.Store(int64(faults.drawClockOffset(r)))
 	case s.drawFaultLocked(r, faults.killRate/2, "kill"):
 		s.replaceProcessLocked(p)
+	case p.node != nil:
+		p.injectNetworkFaultLocked(r)
 	}
 }
 

@@ -93,4 +93,6 @@ func drawThresholds(r Random, c *config.Config) {
 	c.ProbeDelay = DrawElement(r, 0, 20*millisecond, c.ProbeDelay)
 	c.MergeDelay = DrawElement(r, millisecond, 100*millisecond, c.MergeDelay)
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
+	c.MinPooledTreeSize = DrawElement(r, 1, 1, 512, c.MinPooledTreeSize)
+	c.MaxResolveDelay = DrawElement(r, 100*millisecond, 2*time.Second, c.MaxResolveDelay)
 }
