@@ -125,6 +125,10 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 			return err
 		case !isOwn && time.Now().Before(takeoverAt):
 			err = background.SleepFor(ctx, takeoverPollInterval)
+		case frozen.Excerpt != nil:
+			if frozen, err = m.LoadHeadByStart(ctx, start); err == nil && frozen.Phase != head.PhaseFrozen {
+				return nil
+			}
 		case !lower.IsActive():
 			err = m.finishMerge(ctx, lower, false)
 		case hasLost && !lower.HasFrozenNeighbor:

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -40,9 +41,11 @@ func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
 func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
 	s, isWaiting := r.service, false
 	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
+	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
+	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable })
 	for _, p := range requests {
 		switch c := r.calls[p]; {
-		case c == nil && (p.IsForwarded || !hasOwner || owner == s.Mesh.GetSelf() && !p.IsDeferrable):
+		case c == nil && (p.IsForwarded || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true
