@@ -155,11 +155,15 @@ func (s *simulation) runPhases() []*checker.Operation {
 		s.checkAbandonedMerge(r)
 	}
 	driver.RunRecovery()
-	s.checkIdleInstances()
+	idleEnd, quietTime := time.Now().Add(idleTime), idleTime
+	if s.fleet != workload.FleetStoreOnly && peerRandom.DrawBool(0.9) {
+		quietTime = 2*settings.MaxResolveDelay + replyTimeout // Idle peers exchange pings, which would take most of the CPU time.
+	}
+	s.checkIdleInstances(quietTime)
 	for instanceIndex := range instanceCount {
 		s.getProcess(instanceIndex).closeDatabase(context.Background())
 	}
-	time.Sleep(replyTimeout)
+	time.Sleep(max(time.Until(idleEnd), 0) + replyTimeout)
 
 	// A cold instance that applies no other's requests reads the final state.
 	s.mutex.Lock()
@@ -201,12 +205,16 @@ func (s *simulation) stopFaults() {
 	s.network.HealFaults()
 }
 
-// checkIdleInstances checks that background work ends.
-func (s *simulation) checkIdleInstances() {
+// checkIdleInstances checks that background work ends. It returns after quietTime without a store call.
+func (s *simulation) checkIdleInstances(quietTime time.Duration) {
 	idleStart := time.Now()
-	time.Sleep(idleTime)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for time.Since(idleStart) < idleTime && min(time.Since(idleStart), time.Since(s.lastCallTime)) < quietTime {
+		s.mutex.Unlock()
+		time.Sleep(time.Second)
+		s.mutex.Lock()
+	}
 	if backgroundTime := s.lastCallTime.Sub(idleStart); backgroundTime > maxBackgroundTime {
 		s.violations = append(s.violations, checker.Violation{
 			Rule: checker.RuleProgress, Message: fmt.Sprintf("an instance called the store %v after the last client call", backgroundTime),

@@ -65,6 +65,9 @@ var requiredCounters = map[uint64][]string{
 		"library/retries:second_pass", "library/retries:snapshot", "library/retries:stale_read",
 		"library/maintenance:merge", "library/maintenance:renamed", "fault/kill_after_freeze", "fault/remerge", "fault/reordered_reply",
 		counterFrozenWithValues, counterAbsorberWithIntents,
+		"fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, "library/peer.health:unreachable", "library/peer.health:resigned",
+		"library/owner:read", "library/owner:request", "library/owner:relayed", "library/owner:bypassed",
+		"library/owner:subtree_read", "library/owner:excerpt_expired",
 	},
 	1000: {
 		"transaction/closure_error", "transaction/duplicate", "transaction/schema_error", "wait_for_change/ok",
