@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -30,19 +31,19 @@ type Resolver struct {
 	Partitions *partition.Manager
 
 	finalStatuses *lru.Cache[head.Attempt, head.Status]
-	// waitStarts has the time of the first wait for each blocker, so that the waits of short calls add up.
-	waitStarts *lru.Cache[tree.TransactionID, time.Time]
+	// waitStarts has the time of the first wait for each lease, so that the waits of short calls add up.
+	waitStarts *lru.Cache[leaseID, time.Time]
 
 	mutex sync.Mutex
-	// suspects has the attempts whose intents are being checked for abandonment.
-	suspects map[tree.TransactionID]bool
+	// expiryChecks has the attempts whose intents are being checked for abandonment.
+	expiryChecks map[tree.TransactionID]bool
 }
 
 // NewResolver returns a Resolver that cleans up the abandoned intents that manager loads.
 func NewResolver(manager *partition.Manager) *Resolver {
-	r := &Resolver{Services: manager.Services, Store: manager.Store, Partitions: manager, suspects: map[tree.TransactionID]bool{}}
+	r := &Resolver{Services: manager.Services, Store: manager.Store, Partitions: manager, expiryChecks: map[tree.TransactionID]bool{}}
 	r.finalStatuses, _ = lru.New[head.Attempt, head.Status](finalStatusCacheSize) // Fails only for a size below 1.
-	r.waitStarts, _ = lru.New[tree.TransactionID, time.Time](finalStatusCacheSize)
+	r.waitStarts, _ = lru.New[leaseID, time.Time](finalStatusCacheSize)
 	manager.OnHeadLoaded = r.noticeExpiredIntents
 	manager.OnFinalStatus = func(status head.Status) { r.RememberStatus(status) }
 	return r
@@ -57,9 +58,6 @@ func (r *Resolver) RememberStatus(status head.Status) head.Status {
 	}
 	return status
 }
-
-// IsKnownFinal reports whether the final status of attempt is cached.
-func (r *Resolver) IsKnownFinal(attempt head.Attempt) bool { return r.finalStatuses.Contains(attempt) }
 
 // readStatus returns the status of attempt in view, which owns its primary key, or in a later view.
 func (r *Resolver) readStatus(ctx context.Context, view *partition.View, attempt head.Attempt) (status head.Status, source *partition.View, err error) {
@@ -202,14 +200,11 @@ func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, st
 	r.StartResolving(view, keys, status)
 }
 
-// resolveDelay is the time in which the waiters of an attempt notice its commit and commit too.
-const resolveDelay = 400 * time.Millisecond
-
 // StartResolvingLater is StartResolving for an attempt with many heads, whose waiters
 // would lose races against all those PUTs. It reloads the head, which they may have resolved.
 func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
 	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-		if background.SleepUnless(ctx, r.Store.ScaleDelay(resolveDelay), r.Tasks.GetDraining()) != nil {
+		if background.SleepUnless(ctx, r.Store.GetDelay(policy.WideResolveDelay), r.Tasks.GetDraining()) != nil {
 			return
 		}
 		r.reloadAndResolve(ctx, keys, status)

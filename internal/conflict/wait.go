@@ -2,185 +2,148 @@ package conflict
 
 import (
 	"context"
-	"log/slog"
-	"sync"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// woundDelay lets a younger blocker finish, which is cheaper than its retry.
-	woundDelay         = 120 * time.Millisecond
-	cleanupTimeout     = 30 * time.Second
-	maxSuspectCount    = 64
-	suspicionRampRatio = 4
-)
-
-// WaitForBlocker returns the final status of blocker, whose intent conflicts with
-// waiter. It aborts blocker if that has expired or is younger (wound-wait).
-//
-// Most wide blockers are about to commit and are costly to repeat, so one is wounded
-// only once it has a hold. It records that when it waits for an older attempt, as
-// the youngest member of every deadlock does.
-func (r *Resolver) WaitForBlocker(ctx context.Context, waiter, blocker *head.Owner) (head.Status, error) {
-	woundAt := time.Now().Add(r.Store.ScaleDelay(woundDelay))
-	return r.waitForAttempt(ctx, blocker, getPollInterval(waiter.IsWide()), func(pending head.Status) bool {
-		if blocker.IsWide() {
-			return waiter.HasPriorityOver(blocker) && pending.IsHold()
-		}
-		return waiter.HasPriorityOver(blocker) && !time.Now().Before(woundAt)
-	})
+// Blocker is an attempt whose intent conflicts with a transaction.
+type Blocker struct {
+	head.Owner
+	// Holder is a head that has the intent.
+	Holder *partition.View
+	// Status is the latest one that is known.
+	Status head.Status
 }
 
-// WaitForWriters waits until the attempts that are about to write keys are final. It
-// reports whether one was pending. The caller must hold no intent: it then blocks
-// nobody while it waits, and does not read values that are about to change.
-func (r *Resolver) WaitForWriters(ctx context.Context, keys []string, freshness partition.Freshness) (hasWaited bool, err error) {
-	var mutex sync.Mutex
-	seen := map[tree.TransactionID]bool{}
-	err = background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-		view, err := r.Partitions.PreviewKey(ctx, keys[index], freshness)
-		if err != nil {
-			return err
+// blockerWait is the state of one wait for a blocker.
+type blockerWait struct {
+	*Blocker
+	pollCount  int
+	needsAbort bool
+	woundAt    time.Time
+}
+
+// IsPending reports whether the attempt may still commit.
+func (b Blocker) IsPending() bool { return b.Status.State == head.StatePending }
+
+// AddBlockers appends the owners of intents in holder to blockers, unless that has them.
+func AddBlockers(blockers []Blocker, holder *partition.View, owners ...head.Owner) []Blocker {
+	for _, owner := range owners {
+		if !slices.ContainsFunc(blockers, func(b Blocker) bool { return b.ID == owner.ID }) {
+			blockers = append(blockers, Blocker{Owner: owner, Holder: holder})
 		}
-		writer := view.FindWriter(keys[index])
-		if writer == nil {
-			return nil
-		}
-		mutex.Lock()
-		isSeen := seen[writer.ID]
-		seen[writer.ID] = true
-		mutex.Unlock()
-		if isSeen {
-			return nil
-		}
-		status, err := r.GetStatus(ctx, view, &writer.Owner)
-		if err != nil || status.State != head.StatePending {
-			return err
-		}
-		_, err = r.waitForAttempt(ctx, &writer.Owner, getPollInterval(len(keys) >= head.WideParticipantCount), func(head.Status) bool { return false })
-		mutex.Lock()
-		defer mutex.Unlock()
-		hasWaited = true
+	}
+	return blockers
+}
+
+// LoadStatuses sets the status of each of blockers.
+func (r *Resolver) LoadStatuses(ctx context.Context, blockers []Blocker) error {
+	return background.RunParallel(ctx, len(blockers), func(ctx context.Context, index int) (err error) {
+		b := &blockers[index]
+		b.Status, err = r.GetStatus(ctx, b.Holder, &b.Owner)
 		return err
 	})
-	return hasWaited, err
 }
 
-// waitForAttempt returns the final status of blocker, which it aborts once that has expired or shouldWound is true.
-func (r *Resolver) waitForAttempt(ctx context.Context, blocker *head.Owner, interval time.Duration, shouldWound func(pending head.Status) bool) (head.Status, error) {
+// WaitForBlockers returns once the status of each of blockers is final. It aborts one whose lease expires. It
+// also aborts one that is younger than waiter after policy.WoundDelay, which bounds the wait of the oldest transaction.
+func (r *Resolver) WaitForBlockers(ctx context.Context, waiter *head.Owner, blockers []Blocker) error {
+	return r.WaitForBlockersUnless(ctx, waiter, blockers, func(Blocker) bool { return false })
+}
+
+// maxPollCount bounds the outstanding polls of one blocker.
+const maxPollCount = 4
+
+// WaitForBlockersUnless is WaitForBlockers that also returns as soon as shouldStop is true for one of blockers.
+func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner, blockers []Blocker, shouldStop func(Blocker) bool) error {
+	isOver := func() bool {
+		return !slices.ContainsFunc(blockers, Blocker.IsPending) || slices.ContainsFunc(blockers, shouldStop)
+	}
+	if isOver() {
+		return nil
+	}
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
-	// The blocker's age comes from another clock, so it can only shorten the wait to a quarter.
-	expiry, waited := toDuration(blocker.Expiry), time.Duration(0)
-	if startedAt, found, _ := r.waitStarts.PeekOrAdd(blocker.ID, time.Now()); found {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	waits := make([]blockerWait, len(blockers))
+	for index := range waits {
+		waits[index] = blockerWait{Blocker: &blockers[index], woundAt: time.Now().Add(r.Store.GetDelay(policy.WoundDelay))}
+		waits[index].needsAbort = r.isOverdue(waiter, &waits[index])
+	}
+	replies, progressAt, timer := make(chan pollReply, maxPollCount*len(blockers)), time.Now(), time.NewTimer(0)
+	defer timer.Stop()
+	for freshness := r.Partitions.RequireFresh(); !isOver(); {
+		select {
+		case <-timer.C:
+			pause := time.Duration(math.MaxInt64)
+			for index := range blockers {
+				if b := &waits[index]; b.IsPending() {
+					r.startPoll(ctx, b, freshness, replies)
+					pause = min(pause, policy.GetStatusPollInterval(time.Since(progressAt), r.Store.GetSlowRoundTrip(), b.IsWide()))
+				}
+			}
+			freshness = r.Partitions.RequireFresh() // The waiters of one process share the GETs that are sent during the pause.
+			timer.Reset(pause)
+		case reply := <-replies:
+			if reply.err != nil {
+				return reply.err
+			}
+			if b := reply.blocker; b.IsPending() {
+				b.Status, b.pollCount = reply.status, b.pollCount-1
+				if b.needsAbort = r.isOverdue(waiter, b); !b.IsPending() {
+					progressAt = time.Now()
+				}
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+type pollReply struct {
+	blocker *blockerWait
+	status  head.Status
+	err     error
+}
+
+// startPoll looks up b, or aborts it, without waiting for the replies to earlier polls.
+func (r *Resolver) startPoll(ctx context.Context, b *blockerWait, freshness partition.Freshness, replies chan<- pollReply) {
+	if b.pollCount >= maxPollCount {
+		return
+	}
+	owner, needsAbort := b.Owner, b.needsAbort
+	if b.pollCount++; needsAbort {
+		b.pollCount += 2 * maxPollCount // The reply is final.
+	}
+	r.Tasks.StartGoroutine(func(context.Context) {
+		reply := pollReply{blocker: b}
+		var wasPending bool
+		if !needsAbort {
+			reply.status, _, reply.err = r.loadStatus(ctx, owner.Attempt, freshness)
+		} else if reply.status, wasPending, reply.err = r.AbortAttempt(ctx, owner.Attempt); wasPending && reply.err == nil {
+			r.startResolvingParticipants(&owner, reply.status)
+		}
+		replies <- reply
+	})
+}
+
+// isOverdue notes a renewal in the status of b, and reports whether waiter should abort it.
+func (r *Resolver) isOverdue(waiter *head.Owner, b *blockerWait) bool {
+	now := time.Now()
+	renewedAt, duration := getLease(&b.Owner, b.Status)
+	var waited time.Duration
+	if startedAt, found, _ := r.waitStarts.PeekOrAdd(leaseID{b.ID, renewedAt}, now); found {
 		waited = time.Since(startedAt)
 	}
-	expiresAt := time.Now().Add(min(max(expiry-r.getAge(blocker), expiry/4-waited), expiry-waited))
-	isExpired := false
-	status, err := r.pollStatus(ctx, blocker.Attempt, interval, func(pending head.Status) bool {
-		isExpired = !time.Now().Before(expiresAt)
-		return isExpired || shouldWound(pending)
-	})
-	if err != nil || status.State != head.StatePending {
-		return status, err
-	}
-	status, wasPending, err := r.AbortAttempt(ctx, blocker.Attempt)
-	if wasPending && isExpired {
-		r.startResolvingParticipants(blocker, status)
-	}
-	return status, err
-}
-
-func toDuration(micros uint64) time.Duration { return time.Duration(micros) * time.Microsecond }
-
-// getAge returns the age of owner's intents by this instance's hint clock. It may be negative.
-func (r *Resolver) getAge(owner *head.Owner) time.Duration {
-	return toDuration(r.Store.GetHintMicros() - owner.CreatedAt)
-}
-
-// noticeExpiredIntents starts the cleanup of intents that look abandoned. Many
-// instances read a busy head at once, so each does so with a probability that
-// grows with the intent's age and falls with the head's traffic. A head has one
-// combiner, which therefore starts early and always.
-func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
-	for index := range view.Intents {
-		owner := view.Intents[index].Owner
-		if _, isDeferred := r.Partitions.FindDeferredStatus(view, owner.Attempt); isDeferred {
-			continue
-		}
-		expiry := toDuration(owner.Expiry)
-		overdue := float64(r.getAge(&owner).Abs()-expiry) / float64(suspicionRampRatio*expiry)
-		isSuspect := isCombiner && r.getAge(&owner).Abs() > expiry/2 ||
-			overdue > 0 && r.Settings.GetRandomFraction() <= overdue*overdue/max(1, view.Load.GetRate())
-		if !isSuspect || !r.addSuspect(&owner) {
-			continue
-		}
-		r.Tasks.StartGoroutine(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-			defer cancel()
-			err := r.cleanUpIntent(ctx, view.Keys.Start, &owner)
-			r.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err, slog.String("head", r.Partitions.GetHeadName(view.Keys.Start)))
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			delete(r.suspects, owner.ID)
-		})
-	}
-}
-
-func (r *Resolver) addSuspect(owner *head.Owner) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.suspects) >= maxSuspectCount || r.suspects[owner.ID] {
-		return false
-	}
-	r.suspects[owner.ID] = true
-	return true
-}
-
-// cleanUpIntent clears all intents of owner, if the one in the head at start
-// outlasts another expiry on the local clock. A wrong wall clock therefore
-// never makes a reader abort a running transaction.
-func (r *Resolver) cleanUpIntent(ctx context.Context, start string, owner *head.Owner) error {
-	if err := background.SleepFor(ctx, toDuration(owner.Expiry)); err != nil {
-		return err
-	}
-	view, err := r.Partitions.LoadHead(ctx, start, r.Partitions.RequireFresh())
-	if err != nil || view.FindIntent(owner.ID) == nil {
-		return err
-	}
-	return r.ClearIntent(ctx, view, owner)
-}
-
-// ClearIntent aborts owner if it is pending, and resolves its intent in view's
-// head. If that was still necessary, it resolves the other participants in the background.
-func (r *Resolver) ClearIntent(ctx context.Context, view *partition.View, owner *head.Owner) error {
-	status, wasPending, err := r.AbortAttempt(ctx, owner.Attempt)
-	if err != nil {
-		return err
-	}
-	resolution := r.NewResolution(view.Keys.Start, status)
-	resolution.SendRequest(view)
-	result, err := resolution.WaitForOutcome(ctx)
-	if err == nil && (wasPending || result.WasNeeded) {
-		r.startResolvingParticipants(owner, status)
-	}
-	return err
-}
-
-func (r *Resolver) startResolvingParticipants(owner *head.Owner, status head.Status) {
-	r.Telemetry.CountEvent(telemetry.IntentAbandoned)
-	freshness := r.Partitions.RequireFresh()
-	for _, key := range owner.Participants {
-		r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			if view, err := r.Partitions.LoadHead(ctx, key, freshness); err == nil {
-				r.StartResolving(view, keyrange.ForKey(key), status)
-			}
-		})
-	}
+	// The age of the lease comes from another clock, so it cannot shorten the wait below a quarter of the expiry.
+	return waited >= duration || waited >= toDuration(b.Expiry)/4 && r.getAge(renewedAt) >= duration ||
+		waiter.HasPriorityOver(&b.Owner) && !now.Before(b.woundAt)
 }

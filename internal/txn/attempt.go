@@ -5,15 +5,15 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -26,8 +26,10 @@ type retryError struct {
 	cause telemetry.Counter
 	// staleKey is the start of the read that failed validation, if known.
 	staleKey string
-	// isAppendOrder means that the Commit was rejected with head.ReasonAppendOrder.
-	isAppendOrder bool
+	// reason is set if the rejection of a request changes how the next attempt runs.
+	reason head.Reason
+	// blockers has the attempts that this one has aborted itself for.
+	blockers []conflict.Blocker
 }
 
 func (e *retryError) Error() string { return "the attempt conflicted with another transaction" }
@@ -39,9 +41,8 @@ type attempt struct {
 	owner head.Owner
 	// statusView owns the primary key. It is nil until that is chosen.
 	statusView *partition.View
-	hasHold    bool
-	// hasWaitHold means that waitForBlocker has sent a Hold.
-	hasWaitHold atomic.Bool
+	plan       plan
+	lease      lease
 	// conditional is nil unless a Commit was sent ahead of the Prewrite.
 	conditional *conditionalCommit
 	// repair is nil if a stale read ends the attempt.
@@ -65,7 +66,7 @@ type attempt struct {
 
 func (c *call) newAttempt() *attempt {
 	// The limit bounds how long the intents block others if this instance dies.
-	expiry := min(c.store.ScaleDelay(c.expiry), max(maxExpiry, c.Settings.IntentExpiry))
+	expiry := min(c.store.GetDelay(policy.Timeout(c.expiry)), max(maxExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
 	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
@@ -77,55 +78,17 @@ func (a *attempt) setPrimary(key string, view *partition.View) {
 	a.owner.PrimaryKey, a.owner.BaseRevision, a.statusView = key, view.Revision, view
 }
 
-func (a *attempt) setParticipants(parts []*part) {
-	a.owner.CreatedAt, a.owner.Participants = a.store.GetHintMicros(), nil
-	if len(parts) > maxListedParticipants/2 || a.repair != nil {
-		// The slowest of many prewrites takes several round trips.
-		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))
-	}
-	if len(parts) > 1 {
-		for _, p := range parts[:min(len(parts), maxListedParticipants)] {
-			a.owner.Participants = append(a.owner.Participants, p.span.Start)
-		}
-	}
-}
-
 // newRequest returns the request for p, after storing its large values.
 func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part, baseRevision uint64) (*head.Request, error) {
 	request := &head.Request{
 		Kind: kind, BaseRevision: baseRevision, RoutingKey: p.span.Start, Span: p.span,
 		Owner: a.owner, Reads: p.reads, Writes: slices.Clone(p.writes), Locks: p.locks, Fences: a.call.fences, IsStackable: p.isStackable,
 	}
-	var large []*head.Write
-	for index := range request.Writes {
-		if write := &request.Writes[index]; len(write.Value) > a.getInlineLimit(p.writes, write) {
-			large = append(large, write)
-		}
-	}
-	return request, background.RunParallel(ctx, len(large), func(ctx context.Context, index int) (err error) {
-		write, id := large[index], a.partitions.Objects.NewID(p.view, baseRevision)
-		a.mutex.Lock()
-		a.uploads = append(a.uploads, id)
-		a.mutex.Unlock()
-		write.Value, err = a.partitions.Objects.PutValue(ctx, id, p.view, write)
-		write.IsExternal = true
-		return err
-	})
+	return request, a.uploadValues(ctx, p.view, request)
 }
 
 func (a *attempt) newSubmission(request *head.Request) *partition.Submission {
 	return a.partitions.NewAttemptSubmission(request, a.conditionFreshness, a.statusView)
-}
-
-// getInlineLimit keeps what a merge function or an add reads in the head.
-func (a *attempt) getInlineLimit(writes []head.Write, write *head.Write) int {
-	limit := a.Settings.MaxInlineValueSize
-	if limit < head.MaxMergeSize && len(write.Value) > limit && slices.ContainsFunc(writes, func(other head.Write) bool {
-		return other.Key == write.Key && (other.Operation == head.OperationMerge || other.Operation == head.OperationAdd)
-	}) {
-		return head.MaxMergeSize
-	}
-	return limit
 }
 
 // explainOutcome returns nil if a request took effect, and otherwise the reason.
@@ -143,8 +106,8 @@ func (a *attempt) explainOutcome(outcome head.Outcome) error {
 		return &ConditionError{Key: rejection.Key, Err: failure.ErrKeyExists}
 	case rejection.Reason == head.ReasonConditionFailed:
 		return &ConditionError{Key: rejection.Key, Err: fmt.Errorf("%w: %s", failure.ErrConditionFailed, rejection.Message)}
-	case rejection.Reason == head.ReasonAppendOrder:
-		return &retryError{cause: telemetry.RetryAborted, isAppendOrder: true}
+	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired:
+		return &retryError{cause: telemetry.RetryAborted, reason: rejection.Reason}
 	case rejection.Reason == head.ReasonFenced:
 		return failure.ErrFenced
 	case outcome.Code != head.CodeDone || rejection.Reason != head.ReasonNone || outcome.Status.State == head.StateAborted:

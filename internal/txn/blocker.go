@@ -2,43 +2,105 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// waitForOutcome returns the outcome of submission, which has been sent with the items of p. It clears each intent that blocks it.
+// Three rules let the oldest transaction commit in a bounded count of round trips:
+//
+//   - An attempt that has intents records a hold when it waits for a younger one, and aborts itself when an
+//     older blocker has a hold. That breaks every cycle at its oldest member, and keeps chains of waits short.
+//   - An attempt waits for all blockers of a request at once, and aborts the younger ones after policy.WoundDelay.
+//   - A request that a younger one has overtaken places advisory locks, so that no other does.
+
+// waitForOutcome returns the outcome of submission, which has been sent with the items of p. It clears the intents that block it.
 func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Submission, p *part) (partition.Result, error) {
-	for {
+	for wasBlocked := false; ; wasBlocked = true {
 		result, err := submission.WaitForOutcome(ctx)
-		if err != nil || result.Code != head.CodeBlocked {
+		if a.lease.hasProgress.Store(true); err != nil || result.Code != head.CodeBlocked {
 			return result, err
 		}
-		status, err := a.waitForBlocker(ctx, &result.Blocker)
-		if err != nil {
+		blocked := *p
+		blocked.view = result.View
+		blockers := conflict.AddBlockers(findBlockers(a.owner, &blocked), result.View, result.Blocker)
+		if err := a.waitOrAbort(ctx, &blocked, blockers, wasBlocked); err != nil {
 			return result, err
 		}
-		view := result.View
-		for _, read := range p.reads {
-			if a.repair != nil && status.State == head.StateCommitted && view.FindIntent(status.ID).InvalidatesRead(read, view.Revision, status.Timestamp) {
-				// No copy of the request can succeed. The repair's PUT resolves the blocker's intent.
-				result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead, Key: read.Keys.Start}}
-				return result, nil
-			}
+		if a.repair != nil && slices.ContainsFunc(blockers, blocked.hasReadInvalidatedBy) {
+			// No copy of the request can succeed. The repair's PUT resolves the blockers' intents.
+			result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead}}
+			return result, nil
 		}
-		a.resolver.StartResolving(view, keyrange.ForKey(view.Keys.Start), status)
-		submission.SendRequest(view)
+		for _, b := range blockers {
+			a.resolver.StartResolving(result.View, keyrange.ForKey(result.View.Keys.Start), b.Status)
+		}
+		submission.SendRequest(result.View)
 	}
 }
 
-// waitForBlocker returns the final status of blocker. A wide or repairable attempt
-// that waits for an older one records a hold, which tells its own older waiters to wound it.
-func (a *attempt) waitForBlocker(ctx context.Context, blocker *head.Owner) (head.Status, error) {
-	if (a.owner.IsWide() || a.repair != nil) && blocker.HasPriorityOver(&a.owner) && !a.resolver.IsKnownFinal(blocker.Attempt) && !a.hasWaitHold.Swap(true) {
-		a.Telemetry.CountEvent(telemetry.CommitWaiting)
-		a.startStatusRequest(head.KindHold)
+// waitOrAbort returns nil once blockers, which block p, are final.
+func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.Blocker, wasBlocked bool) error {
+	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
+		return err
 	}
-	return a.resolver.WaitForBlocker(ctx, &a.owner, blocker)
+	isOlder := func(b conflict.Blocker) bool { return b.IsPending() && b.HasPriorityOver(&a.owner) }
+	hasIntents := a.repair != nil || slices.ContainsFunc(a.plan.prewrites, func(other *part) bool { return other.span != p.span })
+	if hasIntents && slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.IsPending() && !isOlder(b) }) {
+		a.requireHold()
+	}
+	if wasBlocked && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
+		if err := a.lockPart(ctx, p); err != nil {
+			return err
+		}
+	}
+	a.lease.waitCount.Add(1)
+	defer a.lease.waitCount.Add(-1)
+	err := a.resolver.WaitForBlockersUnless(ctx, &a.owner, blockers, func(b conflict.Blocker) bool { return hasIntents && isOlder(b) && b.Status.IsHold() })
+	if err == nil && slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
+		return &retryError{cause: telemetry.CommitWaiting, blockers: blockers}
+	}
+	return err
+}
+
+// checkForBlockers ends an attempt before its first prewrite if the heads of its plan show that it would have to wait.
+// A repairable attempt has so many keys that it would seldom start, and keeps its intents meanwhile.
+func (a *attempt) checkForBlockers(ctx context.Context) error {
+	if len(a.plan.prewrites) == 0 || a.call.isLocking || a.repair != nil {
+		return nil
+	}
+	// A Commit can wait for its turn to write, but a writer would invalidate its reads.
+	commit := &part{view: a.statusView, items: items{reads: a.plan.commit.reads}}
+	blockers := findBlockers(a.owner, append(slices.Clip(a.plan.prewrites), commit)...)
+	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
+		return err
+	}
+	return &retryError{cause: telemetry.CommitWaiting, blockers: blockers}
+}
+
+// findBlockers returns the attempts in the views of parts that block the items of waiter.
+// An advisory lock counts as the read or the write that it announces.
+func findBlockers(waiter head.Owner, parts ...*part) (blockers []conflict.Blocker) {
+	for _, p := range parts {
+		request := head.Request{Owner: waiter, Reads: slices.Clip(p.reads), Writes: slices.Clip(p.writes), IsStackable: p.isStackable}
+		for _, lock := range p.locks {
+			if lock.IsExclusive {
+				request.Writes = append(request.Writes, head.Write{Key: lock.Keys.Start})
+			} else {
+				request.Reads = append(request.Reads, head.Read{Keys: lock.Keys})
+			}
+		}
+		blockers = conflict.AddBlockers(blockers, p.view, p.view.FindBlockers(&request)...)
+	}
+	return blockers
+}
+
+func (p *part) hasReadInvalidatedBy(b conflict.Blocker) bool {
+	in := p.view.FindIntent(b.ID)
+	return in != nil && b.Status.State == head.StateCommitted &&
+		slices.ContainsFunc(p.reads, func(read head.Read) bool { return in.InvalidatesRead(read, p.view.Revision, b.Status.Timestamp) })
 }

@@ -2,12 +2,14 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // commitTransaction commits one run of a closure. It returns nil if the attempt has committed.
@@ -33,18 +35,17 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	ctx = a.partitions.AnnounceWrites(ctx, all.writes)
 	defer a.withdrawConditionalCommit()
 
-	chosen, err := a.choosePlan(ctx, t, all)
-	if err != nil {
+	if err := a.choosePlan(ctx, t, all); err != nil {
 		return err
 	}
-	commit, err := a.prewritePlan(ctx, chosen)
+	commit, err := a.prewritePlan(ctx)
 	if err != nil {
 		return a.settleOutcome(ctx, err)
 	}
 	if err := a.validateAttempt(ctx, commit); err != nil {
 		return err
 	}
-	return a.call.runWithHooks(ctx, func() error { return a.sendCommit(ctx, t, chosen.commit, commit) })
+	return a.call.runWithHooks(ctx, func() error { return a.sendCommit(ctx, t, commit) })
 }
 
 // validateAttempt returns nil if commit may be sent, after setting the bounds of its timestamp.
@@ -61,8 +62,8 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 	return a.checkTimeToCommit(ctx)
 }
 
-// sendCommit sends commit, which has the items of p. It returns nil if the attempt has committed.
-func (a *attempt) sendCommit(ctx context.Context, t *Transaction, p *part, commit *head.Request) error {
+// sendCommit returns nil if the attempt has committed.
+func (a *attempt) sendCommit(ctx context.Context, t *Transaction, commit *head.Request) error {
 	if err := ctx.Err(); err != nil {
 		return a.settleOutcome(ctx, err)
 	}
@@ -75,9 +76,11 @@ func (a *attempt) sendCommit(ctx context.Context, t *Transaction, p *part, commi
 	}
 	submission.SendRequest(a.statusView)
 	defer a.call.passTurn(t, a.owner.ID)()
-	result, err := a.waitForOutcome(ctx, submission, p)
+	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
-		a.isInDoubt = submission.MayApply()
+		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) {
+			return a.settleOutcome(ctx, err)
+		}
 		return err
 	}
 	// The Commit may have applied before its record was pruned, or may still apply. Even
@@ -106,10 +109,14 @@ func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
 // by the deadline of ctx, and none is on its way.
 func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	deadline, hasDeadline := ctx.Deadline()
-	required := a.store.EstimateWriteTime(a.partitions.GetHeadName(a.statusView.Keys.Start))
+	required := a.estimateWriteTime(a.statusView)
 	if a.isInDoubt || !hasDeadline || time.Until(deadline) >= required {
 		return nil
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), time.Until(deadline).Round(time.Millisecond))
+}
+
+func (d *dependencies) estimateWriteTime(view *partition.View) time.Duration {
+	return d.store.EstimateWriteTime(d.partitions.GetHeadName(view.Keys.Start))
 }

@@ -46,6 +46,8 @@ func TestPlanAssignsEachWriteToOneRequest(t *testing.T) {
 	}{
 		"one partition":    {expectedCommitted: []string{"a1", "a2"}},
 		"most writes":      {expectedCommitted: []string{"b1", "b2"}, expectedPrewritten: []string{"a", "c"}},
+		"add":              {expectedCommitted: []string{"a+"}, expectedPrewritten: []string{"b1", "b2"}},
+		"contended add":    {earlierKeys: []string{"a+"}, expectedCommitted: []string{"a+"}, expectedPrewritten: []string{"b+", "b1"}},
 		"dedicated status": {isDedicated: true, expectedPrewritten: []string{"a", "b1", "b2"}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -58,11 +60,11 @@ func TestPlanAssignsEachWriteToOneRequest(t *testing.T) {
 				c := runner.newCall(nil)
 				transaction := &Transaction{call: c, writes: map[string][]head.Write{}}
 				_ = writeKeys(slices.Concat(test.expectedCommitted, test.expectedPrewritten)...)(transaction)
-				chosen, err := c.newAttempt().choosePlan(t.Context(), transaction, items{writes: transaction.getWrites()})
-				if err != nil {
+				a := c.newAttempt()
+				if err := a.choosePlan(t.Context(), transaction, items{writes: transaction.getWrites()}); err != nil {
 					t.Fatal(err)
 				}
-				committed, prewritten := getWrittenKeys(chosen.commit), getWrittenKeys(chosen.prewrites...)
+				committed, prewritten := getWrittenKeys(a.plan.commit), getWrittenKeys(a.plan.prewrites...)
 				if !slices.Equal(committed, test.expectedCommitted) || !slices.Equal(prewritten, test.expectedPrewritten) {
 					t.Errorf("committed=%q prewritten=%q, expected %q and %q", committed, prewritten, test.expectedCommitted, test.expectedPrewritten)
 				}

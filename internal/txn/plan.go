@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // plan says which request carries each item of a run. It is chosen once, before any intent of that run is placed.
@@ -21,12 +22,15 @@ type plan struct {
 }
 
 // choosePlan loads the heads of the items of t, and chooses the status object unless the attempt has one.
-func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) (plan, error) {
+func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) error {
 	if err := checkReadLimits(all.reads); err != nil {
-		return plan{}, err
+		return err
 	}
 	if a.minTimestamp = max(a.minTimestamp, t.minTimestamp); len(all.reads) > 0 {
 		a.conditionFreshness = a.partitions.RequireFresh()
+	}
+	if err := a.call.uploadAhead(ctx, all.writes); err != nil {
+		return err
 	}
 	if a.repair != nil {
 		return a.planRepair(ctx, all)
@@ -36,13 +40,13 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) (pl
 		parts, err = a.planWithStatus(ctx, all)
 	}
 	if err != nil {
-		return plan{}, err
+		return err
 	}
 	if a.statusView == nil {
 		primary := a.selectPrimary(parts)
 		key := primary.writes[0].GetRoutingKey()
 		if !primary.view.Keys.ContainsKey(key) {
-			return plan{}, &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
+			return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
 		}
 		a.setPrimary(key, primary.view)
 	}
@@ -54,9 +58,13 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) (pl
 	if a.canRepair(t, all, parts) {
 		a.repair = &repair{fences: a.call.fences}
 	}
-	chosen := a.assignParts(parts)
-	a.setParticipants(chosen.prewrites)
-	return chosen, a.checkTimeToCommit(ctx)
+	a.plan = a.assignParts(parts)
+	a.call.previous.prewrites = a.plan.prewrites
+	a.startLease(a.plan.prewrites)
+	if err := a.checkForBlockers(ctx); err != nil {
+		return err
+	}
+	return a.checkTimeToCommit(ctx)
 }
 
 // assignParts puts the status object's items in the Commit, unless unlocked reads must be
@@ -78,7 +86,7 @@ func (a *attempt) assignParts(parts []*part) plan {
 
 // getPlanFreshness accepts the heads of this call whose revisions are still well above the watermark.
 func (c *call) getPlanFreshness() partition.Freshness {
-	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.store.ScaleDelay(c.Settings.ResultRetention / 4)}
+	return partition.Freshness{Sequence: c.freshness.Sequence, MaxAge: c.store.GetDelay(policy.Timeout(c.Settings.ResultRetention / 4))}
 }
 
 // planWithStatus is planParts that in parallel chooses a dedicated status object if the attempt needs one.
@@ -92,25 +100,54 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 			parts, err = a.call.planParts(ctx, all, a.call.getPlanFreshness())
 			return err
 		}
-		key := a.call.newStatusKey()
-		view, err := a.partitions.LoadHeadForWrite(ctx, key, a.call.getPlanFreshness())
-		if err == nil {
-			a.setPrimary(key, view)
-		}
-		return err
+		return a.loadPrimary(ctx, a.call.newStatusKey())
 	})
 	return parts, err
 }
 
-// selectPrimary returns the part whose writes gain most from being in the Commit:
-// one that is slow to reach, else the one with most writes, else the busiest.
-func (a *attempt) selectPrimary(parts []*part) *part {
-	written := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return len(p.writes) == 0 })
-	if indirect := slices.DeleteFunc(slices.Clone(written), func(p *part) bool { return !a.partitions.IsIndirect(p.view) }); len(indirect) > 0 {
-		written = indirect
+func (a *attempt) loadPrimary(ctx context.Context, key string) error {
+	view, err := a.partitions.LoadHeadForWrite(ctx, key, a.call.getPlanFreshness())
+	if err == nil {
+		a.setPrimary(key, view)
 	}
-	return slices.MaxFunc(written, func(first, second *part) int {
+	return err
+}
+
+// selectPrimary returns the part whose writes gain most from being in the Commit: one with a contended add,
+// then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
+func (a *attempt) selectPrimary(parts []*part) *part {
+	for _, isPreferred := range []func(*part) bool{
+		func(p *part) bool { return len(p.writes) > 0 },
+		a.hasContendedAdd,
+		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
+		func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) },
+	} {
+		if slices.ContainsFunc(parts, isPreferred) {
+			parts = slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return !isPreferred(p) })
+		}
+	}
+	return slices.MaxFunc(parts, func(first, second *part) int {
 		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)), partition.CompareRates(first.view, second.view))
+	})
+}
+
+func isAddOrMerge(write head.Write) bool {
+	return write.Operation == head.OperationAdd || write.Operation == head.OperationMerge
+}
+
+// contentionMemory, in microseconds, outlasts a stall of the adds to a key, after which they must not all become intents.
+const contentionMemory = 10_000_000
+
+// hasContendedAdd reports whether p adds to a key that others have recently written. Any
+// count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips.
+func (a *attempt) hasContendedAdd(p *part) bool {
+	return slices.ContainsFunc(p.writes, func(write head.Write) bool {
+		if !isAddOrMerge(write) {
+			return false
+		}
+		entry, found := p.view.FindBufferedVersion(write.Key)
+		return found && entry.Timestamp+contentionMemory > a.maxWallTime ||
+			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
 	})
 }
 

@@ -5,40 +5,37 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// prewritePlan places the intents of chosen, and returns its Commit. It stores the large
+// prewritePlan places the intents of the plan, and returns its Commit. It stores the large
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
-func (a *attempt) prewritePlan(ctx context.Context, chosen plan) (commit *head.Request, err error) {
-	if len(chosen.prewrites) == 0 {
-		return a.prepareCommit(ctx, chosen.commit)
+func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
+	if len(a.plan.prewrites) == 0 {
+		return a.prepareCommit(ctx, a.plan.commit)
 	}
-	if !slices.ContainsFunc(chosen.prewrites, func(p *part) bool { return p.isStackable }) {
+	if !slices.ContainsFunc(a.plan.prewrites, func(p *part) bool { return p.isStackable }) {
 		a.partitions.AnnounceCommit(a.statusView)
 	}
-	for _, write := range chosen.commit.writes {
+	for _, write := range a.plan.commit.writes {
 		if !write.IsUnconditional() && !a.partitions.IsIndirect(a.statusView) {
 			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}
-	ctx, stopWatching := a.watchStatus(ctx)
+	defer a.startRenewing(a.store.GetDelay(policy.Timeout(min(a.Settings.IntentExpiry, a.Settings.ResultRetention) / 2)))()
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
-			commit, err = a.prepareCommit(ctx, chosen.commit)
-		case a.conditional != nil && len(chosen.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
-			err = a.prewritePrerequisite(ctx, chosen.prewrites[0])
+			commit, err = a.prepareCommit(ctx, a.plan.commit)
+		case a.conditional != nil && len(a.plan.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
+			err = a.prewritePrerequisite(ctx, a.plan.prewrites[0])
 		default:
-			err = a.prewriteAndOrderAppends(ctx, chosen.prewrites)
+			err = a.prewriteAndOrderAppends(ctx, a.plan.prewrites)
 		}
 		return err
 	})
-	if isAborted := stopWatching(); isAborted {
-		err = &retryError{cause: telemetry.RetryAborted}
-	}
 	return commit, err
 }
 
@@ -81,23 +78,24 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if err := a.explainOutcome(result.Outcome); err != nil {
 		return err
 	}
-	if err := a.waitForWritersAhead(ctx, result.View, p); err != nil {
-		return err
-	}
 	return a.checkAbsence(ctx, result.View, inserted)
 }
 
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
-	a.mutex.Lock()
-	a.prewritten = append(a.prewritten, p)
-	a.mutex.Unlock()
+	a.addPrewritten(p)
 	submission.SendRequest(p.view)
 	result, err := a.waitForOutcome(ctx, submission, p)
 	if err == nil {
-		p.view = result.View
+		p.view, p.isRejected = result.View, result.Rejection.Reason != head.ReasonNone
 		a.raiseMinTimestamp(result.MinTimestamp)
 	}
 	return result, err
+}
+
+func (a *attempt) addPrewritten(p *part) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.prewritten = append(a.prewritten, p)
 }
 
 // selectAbsenceChecks returns the writes whose condition a Prewrite leaves to its sender.

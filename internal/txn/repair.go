@@ -21,7 +21,6 @@ const (
 var (
 	// errNeedsRepair asks for another run of the closure in the same attempt.
 	errNeedsRepair = errors.New("a prewrite found a stale read")
-	errAborted     = errors.New("another transaction aborted the attempt")
 )
 
 // repair lets an attempt run its closure again and prewrite only the parts whose
@@ -94,33 +93,15 @@ func (r *repair) selectRemainingItems(all items) (rest items, isRepairable bool)
 }
 
 // planRepair plans the prewrites that the previous runs of the attempt could not place.
-func (a *attempt) planRepair(ctx context.Context, all items) (plan, error) {
+func (a *attempt) planRepair(ctx context.Context, all items) error {
 	rest, isRepairable := a.repair.selectRemainingItems(all)
 	if !isRepairable || !slices.Equal(a.call.fences, a.repair.fences) {
 		a.repair = nil
-		return plan{}, &retryError{cause: telemetry.RetryStaleRead}
+		return &retryError{cause: telemetry.RetryStaleRead}
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
 	a.repair.count, a.repair.rejected = a.repair.count+1, nil
 	parts, err := a.call.planParts(ctx, rest, a.call.freshness)
-	return a.assignParts(parts), err
-}
-
-// watchStatus polls the status object while a repairable attempt prewrites. That
-// cancels the returned context if the attempt is aborted, and gives the flip a recent revision.
-func (a *attempt) watchStatus(ctx context.Context) (watched context.Context, stop func() (isAborted bool)) {
-	if a.repair == nil {
-		return ctx, func() bool { return false }
-	}
-	watched, cancel := context.WithCancelCause(ctx)
-	attempt := a.owner.Attempt
-	a.Tasks.StartGoroutine(func(context.Context) {
-		if status, err := a.resolver.WaitForFinalStatus(watched, attempt); err == nil && status.State == head.StateAborted {
-			cancel(errAborted)
-		}
-	})
-	return watched, func() bool {
-		cancel(nil)
-		return errors.Is(context.Cause(watched), errAborted)
-	}
+	a.plan = a.assignParts(parts)
+	return err
 }

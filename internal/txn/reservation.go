@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // A timestamp reservation keeps the clock of a head that is read without locks ahead of the
@@ -27,7 +28,7 @@ const (
 
 // getReservationLead returns how far a reservation is ahead of the wall clock, in microseconds.
 func (d *dependencies) getReservationLead() uint64 {
-	return min(uint64(d.store.ScaleDelay(reservationLead).Microseconds()), maxReservationLead)
+	return min(uint64(d.store.GetDelay(policy.Timeout(reservationLead)).Microseconds()), maxReservationLead)
 }
 
 func (d *dependencies) recordSharedReads(views []*partition.View) {

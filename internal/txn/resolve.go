@@ -2,8 +2,10 @@ package txn
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // resolveAttempt resolves the attempt's intents in the background. After an abort,
@@ -24,21 +26,27 @@ func (a *attempt) resolveAttempt() {
 	status := a.status
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
-		if a.hasHold || a.hasWaitHold.Load() || a.owner.IsWide() { // Others may be polling the status.
-			a.startStatusRequest(head.KindAbort)
+		if a.lease.hasHold || slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
+			a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
 		}
 	}
 	a.resolveParts(status)
 }
 
-// startStatusRequest queues the attempt's Hold or Abort. If that fails, the attempt's intents and hold still expire.
-func (a *attempt) startStatusRequest(kind head.RequestKind) {
-	request := &head.Request{Kind: kind, RoutingKey: a.owner.PrimaryKey, BaseRevision: a.owner.BaseRevision, Owner: a.owner}
-	submission := a.newSubmission(request)
-	submission.SendRequest(a.statusView)
-	a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+// newStatusRequest returns a Hold or an Abort.
+func (d *dependencies) newStatusRequest(kind head.RequestKind, attempt head.Attempt) *head.Request {
+	return &head.Request{
+		Kind: kind, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}, MinTimestamp: d.store.GetHintMicros(),
+	}
+}
+
+// startStatusRequest queues a Hold or an Abort. If that fails, the attempt's intents and hold still expire.
+func (d *dependencies) startStatusRequest(kind head.RequestKind, attempt head.Attempt, view *partition.View) {
+	submission := d.partitions.NewAttemptSubmission(d.newStatusRequest(kind, attempt), partition.Freshness{}, view)
+	submission.SendRequest(view)
+	d.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
 		_, err := submission.WaitForOutcome(ctx)
-		a.Telemetry.ReportFailure(ctx, "update status", err)
+		d.Telemetry.ReportFailure(ctx, "update status", err)
 	})
 }
 
@@ -55,10 +63,7 @@ func (a *attempt) resolveParts(status head.Status) {
 			a.resolver.StartResolving(p.view, keys, status)
 		}
 	}
-	if status.State == head.StateAborted && len(a.uploads) > 0 {
-		// Nobody reads the values of an aborted attempt. A sweep finds those that are missed here.
-		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			a.Telemetry.ReportFailure(ctx, "reclaim values", a.partitions.Objects.ReclaimObjects(ctx, a.uploads))
-		})
+	if status.State == head.StateAborted {
+		a.startReclaiming(a.uploads)
 	}
 }

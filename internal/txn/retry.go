@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	// A transaction with lockingReadCount reads takes locks after one failure, others after two.
 	lockingReadCount    = 64
 	rewriteFailureCount = 6
-	// A repairable attempt fails only if it is aborted, which locks would not prevent.
+	// A repairable attempt survives stale reads, and so gains less from locks.
 	repairableFailureCount = 3
 
 	// Closures that rewrite one key commit fastest if about ten race for it. The
@@ -32,69 +33,54 @@ const (
 	maxRaceDuration = 20 * time.Millisecond
 )
 
-// footprint is what the previous attempt touched.
-type footprint struct {
-	locks      []head.Lock
-	primaryKey string
-	readCount  int
-	// rewrittenKeys has the keys that it read and then wrote.
-	rewrittenKeys []string
-	isOnePart     bool
-}
-
-func newFootprint(all items, primaryKey string, parts []*part) footprint {
-	f := footprint{primaryKey: primaryKey, readCount: len(all.reads), isOnePart: len(parts) == 1}
-	isWritten := make(map[string]bool, len(all.writes))
-	for _, write := range all.writes {
-		isWritten[write.Key] = true
-	}
-	for _, read := range all.reads {
-		isRewritten := read.Keys.IsSingleKey() && isWritten[read.Keys.Start]
-		if f.locks = append(f.locks, head.Lock{Keys: read.Keys, IsExclusive: isRewritten}); isRewritten {
-			f.rewrittenKeys = append(f.rewrittenKeys, read.Keys.Start)
-		}
-	}
-	// A lock on a record that every transaction reads would block its rare writer, and load its head.
-	f.locks = slices.DeleteFunc(f.locks, func(lock head.Lock) bool {
-		return slices.ContainsFunc(parts, func(p *part) bool {
-			return len(p.writes) == 0 && p.view.Load.IsShared() && p.span.OverlapsRange(lock.Keys)
-		})
-	})
-	return f
-}
-
 // prepareRetry decides how the next attempt runs, and waits until it may start.
-func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration time.Duration) error {
+func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration time.Duration, wasRepairable bool) error {
 	c.Telemetry.CountEvent(retry.cause)
-	c.ordersAppends = c.ordersAppends || retry.isAppendOrder
-	if retry.cause == telemetry.RetrySplit || retry.isAppendOrder {
+	switch {
+	case retry.cause == telemetry.RetrySplit:
 		return ctx.Err()
-	}
-	if retry.cause == telemetry.RetryAborted {
+	case retry.reason == head.ReasonAppendOrder:
+		c.ordersAppends = true
+		return ctx.Err()
+	case retry.reason == head.ReasonValueExpired:
+		c.releaseUploads()
+		return ctx.Err()
+	case retry.cause == telemetry.RetryAborted:
 		c.expiry = min(2*c.expiry, max(maxExpiry, c.Settings.IntentExpiry))
 	}
-	isRewrite := slices.Contains(c.previous.rewrittenKeys, retry.staleKey)
+	isRewrite := c.previous.isRewritten[retry.staleKey]
 	if isRewrite {
 		c.joinChain(retry.staleKey, true)
 	}
 	if isRewrite && runDuration < maxRaceDuration && c.raceCount < maxRaceCount && c.isRacing(ctx, retry.staleKey) {
 		return c.backOffFromRace(ctx)
 	}
-	c.failureCount++
-	lockingFailureCount := 2
-	if c.wasRepairable {
-		// Some of the many heads that the attempt read have changed since.
-		lockingFailureCount, c.freshness = repairableFailureCount, c.partitions.RequireFresh()
-	}
-	if isRewrite && runDuration < maxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey) {
+	maxFailureCount := 2
+	switch {
+	case isRewrite && runDuration < maxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey):
 		// Each retry has the same chance as the winner had, and a lock would delay all of them.
-		lockingFailureCount = rewriteFailureCount
+		maxFailureCount = rewriteFailureCount
+	case wasRepairable:
+		maxFailureCount = repairableFailureCount
+	case c.previous.readCount >= lockingReadCount:
+		maxFailureCount = 1
 	}
-	c.isLocking = c.previous.primaryKey != "" && (c.failureCount >= lockingFailureCount || c.previous.readCount >= lockingReadCount && !c.wasRepairable)
-	if c.failureCount > lockingFailureCount+1 {
-		return background.SleepFor(ctx, c.Settings.AddJitter(minRaceBackoff<<min(c.failureCount-lockingFailureCount-1, 5)))
+	c.failureCount++
+	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)
+	canLock := len(c.previous.getLocks(c.locksBlindWrites)) > 0
+	// One that has already waited for the writers of its keys, and is blocked again, will not find them free.
+	isExhausted := c.failureCount >= maxFailureCount || len(retry.blockers) > 0 && c.yieldCount >= policy.MaxYieldCount && !wasRepairable
+	if c.isLocking = canLock && (c.isLocking || isExhausted); c.isLocking && !c.isAdmitted {
+		return ctx.Err()
 	}
-	return ctx.Err()
+	err := c.resolver.WaitForBlockers(ctx, &head.Owner{Priority: c.priority}, retry.blockers)
+	if wasRepairable || len(retry.blockers) > 0 {
+		c.freshness = c.partitions.RequireFresh()
+	}
+	if canLock && !c.isLocking {
+		c.priority = c.store.GetHintMicros() // Its turn comes through the queue, whose members it must not overtake.
+	}
+	return cmp.Or(err, ctx.Err())
 }
 
 // isRacing reports whether the transaction has lost key to another closure like
@@ -128,10 +114,10 @@ func (c *call) backOffFromRace(ctx context.Context) error {
 	if aging := float64(raceAgingStart) / float64(time.Since(c.startedAt)); aging < 1 {
 		limit *= aging * aging * aging
 	}
-	backoff := c.Settings.AddJitter(min(minRaceBackoff<<min(2*(c.raceCount-2), 16), time.Duration(limit)))
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && time.Until(deadline) < backoff {
-		return fmt.Errorf("%w: a key is too contended to commit before the deadline", failure.ErrRetryable)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		limit = min(limit, float64(max(time.Until(deadline)/3, minRaceBackoff)))
 	}
+	backoff := c.Settings.AddJitter(min(minRaceBackoff<<min(2*(c.raceCount-2), 16), time.Duration(limit)))
 	err := background.SleepFor(ctx, backoff)
 	c.freshness = c.partitions.RequireFresh()
 	return err
@@ -143,26 +129,4 @@ func classifyError(err error) error {
 		return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 	}
 	return err
-}
-
-// newReadFootprint returns the footprint of a run that wrote nothing.
-func newReadFootprint(reads []head.Read) footprint {
-	if len(reads) == 0 || checkReadLimits(reads) != nil {
-		return footprint{}
-	}
-	return newFootprint(items{reads: reads}, reads[0].Keys.Start, nil)
-}
-
-// maxWaitRounds bounds how often a transaction yields to writers that started while it waited.
-const maxWaitRounds = 2
-
-// waitForWriters returns the freshness of the heads that follow the writers of keys.
-func (c *call) waitForWriters(ctx context.Context, keys []string) (partition.Freshness, error) {
-	for range maxWaitRounds {
-		if hasWaited, err := c.resolver.WaitForWriters(ctx, keys, c.freshness); err != nil || !hasWaited {
-			return c.freshness, err
-		}
-		c.freshness = c.partitions.RequireFresh()
-	}
-	return c.freshness, nil
 }

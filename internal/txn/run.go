@@ -75,9 +75,14 @@ type call struct {
 	fences     []head.Fence
 	membership membership
 
-	previous                 footprint
-	failureCount, raceCount  int
-	isLocking, wasRepairable bool
+	uploads heldUploads
+
+	previous                            footprint
+	failureCount, raceCount, yieldCount int
+	// isLocking makes each attempt queue for its keys first. isAdmitted means that one has.
+	isLocking, isAdmitted bool
+	// locksBlindWrites is set once a write without a read has been blocked.
+	locksBlindWrites bool
 	// ordersAppends is set after head.ReasonAppendOrder. The flip's appends are then always ordered first.
 	ordersAppends bool
 }
@@ -98,6 +103,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		defer func() { idempotency.freshness = r.partitions.RequireFresh() }()
 	}
 	defer c.leaveChain()
+	defer c.releaseUploads()
 	for {
 		a := c.newAttempt()
 		commit, runDuration, err := c.runAttempt(ctx, a, run)
@@ -108,7 +114,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		if !errors.As(err, &retry) {
 			return commit, err
 		}
-		if err := c.prepareRetry(ctx, retry, runDuration); err != nil {
+		if err := c.prepareRetry(ctx, retry, runDuration, a.repair != nil); err != nil {
 			return Commit{}, classifyError(err)
 		}
 	}
@@ -128,7 +134,6 @@ func (r *Runner) newCall(idempotency *Idempotency) *call {
 // runAttempt also returns the time that run spent outside reads.
 func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
 	defer func() { // Also after a panic in run.
-		c.wasRepairable = a.repair != nil
 		c.releaseTurn()
 		if _, isCrash := errors.AsType[crashError](err); !isCrash {
 			a.resolveAttempt()

@@ -211,8 +211,8 @@ func (t *Transaction) readKeys(ctx context.Context, keys []string) ([]tree.Entry
 	ctx = t.call.partitions.AnnounceReads(ctx, len(keys))
 	if c := t.call; !t.holdsIntents {
 		// The read meets the same error.
-		if freshness, err := c.waitForWriters(ctx, keys); err == nil {
-			t.session.RaiseFreshness(freshness)
+		if c.waitForWriters(ctx, keys) == nil {
+			t.session.RaiseFreshness(c.freshness)
 		}
 	}
 	return t.session.GetEntries(ctx, keys...)

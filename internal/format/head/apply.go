@@ -26,7 +26,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 	switch r.Kind {
 	case KindCommit, KindAbort, KindHold:
 		status := h.findStatus(r.Owner.Attempt)
-		if status != nil && (status.State != StatePending || r.Kind == KindHold) {
+		if status != nil && (status.State != StatePending || r.Kind == KindHold && status.Timestamp >= r.MinTimestamp) {
 			return Outcome{Code: CodeDone, Status: *status, Rejection: status.Rejection}
 		}
 		if status == nil && r.Owner.BaseRevision < h.LowWatermark {
@@ -48,8 +48,8 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		if !h.Keys.ContainsRange(r.Span) {
 			return Outcome{Code: CodeWrongRange}
 		}
-		if blocker := h.findBlocker(r); blocker != nil {
-			return Outcome{Code: CodeBlocked, Blocker: blocker.Owner}
+		if blockers := h.FindBlockers(r); len(blockers) > 0 {
+			return Outcome{Code: CodeBlocked, Blocker: blockers[0]}
 		}
 	}
 	return Outcome{}
@@ -89,7 +89,7 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		outcome.Status = Status{Attempt: r.Owner.Attempt, State: StateAborted}
 		h.finishAttempt(outcome.Status)
 	case KindHold:
-		outcome.Status = Status{Attempt: r.Owner.Attempt, Timestamp: environment.WallTime}
+		outcome.Status = Status{Attempt: r.Owner.Attempt, Timestamp: max(environment.WallTime, r.MinTimestamp)}
 		h.setStatus(outcome.Status)
 	case KindResolve:
 		h.resolveIntent(r.Status)
@@ -181,6 +181,9 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	if fence, violated := h.FindViolatedFence(r.Fences); violated {
 		return nil, Outcome{Code: CodeDone, Rejection: Rejection{Reason: ReasonFenced, Key: fence.Prefix}}
 	}
+	if h.hasExpiredValue(r) {
+		return nil, Outcome{Code: CodeDone, Rejection: Rejection{Reason: ReasonValueExpired}}
+	}
 	needsNodes := false
 	for _, read := range r.Reads {
 		changed, err := h.HasChanged(ctx, environment.Nodes, read)
@@ -207,23 +210,16 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	return writes, Outcome{Code: CodeDone, Rejection: firstRejection}
 }
 
-// maxLockSize is the size of other attempts' locks at which a head refuses prewrites.
-const maxLockSize = 4 << 20
-
-// IsOverloaded reports whether h is too large to take the writes and locks of r.
-func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
-	return len(r.Writes) > 0 && h.GetWriteSize() > h.GetShape(settings).MaxHeadSize || r.Kind == KindPrewrite && h.getLockSize(r.Owner.ID) > maxLockSize
-}
-
-func (h *Head) getLockSize(excluded tree.TransactionID) (size int) {
-	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID != excluded {
-			for _, lock := range in.Locks {
-				size += len(lock.Keys.Start) + len(lock.Keys.End)
-			}
+// hasExpiredValue reports whether r refers to an external value from below the reclaim horizon.
+func (h *Head) hasExpiredValue(r *Request) bool {
+	lowest := h.LowWatermark
+	for index := range r.Writes {
+		if write := &r.Writes[index]; write.IsExternal {
+			reference, _ := DecodeReference(write.Value) // A malformed one counts as expired.
+			lowest = min(lowest, reference.ID.BaseRevision)
 		}
 	}
-	return size
+	return lowest < h.LowWatermark && lowest < h.GetReclaimHorizon()
 }
 
 // CountWritesToKey returns the count of leading writes that make one version.

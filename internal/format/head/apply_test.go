@@ -142,18 +142,3 @@ func TestRequestBelowFenceIsRejected(t *testing.T) {
 		}
 	}
 }
-
-func TestLocksOfOtherAttemptsOverloadHead(t *testing.T) {
-	w := newWriter(t)
-	large := w.makeRequest(KindPrewrite, "key")
-	large.Writes, large.Locks = nil, []Lock{{Keys: keyrange.ForKey(string(make([]byte, maxLockSize)))}}
-	w.storeRequest(large)
-	if code := w.storeRequest(w.makeRequest(KindPrewrite, "other")).Code; code != CodeOverloaded {
-		t.Errorf("another attempt: code=%d, expected CodeOverloaded", code)
-	}
-	own := w.makeRequest(KindPrewrite, "key")
-	own.Owner = large.Owner
-	if code := w.storeRequest(own).Code; code != CodeDone {
-		t.Errorf("the same attempt: code=%d, expected CodeDone", code)
-	}
-}

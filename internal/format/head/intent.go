@@ -82,8 +82,8 @@ type TentativeWrite struct {
 type Lock struct {
 	Keys        keyrange.Range
 	IsExclusive bool
-	// IsAdvisory marks a lock that a retry takes before it reads. No result depends
-	// on it, so it is placed behind existing intents and keeps only later ones out.
+	// IsAdvisory marks a position in the queue for Keys, which is ordered by priority. No result depends
+	// on it. It is placed beside any other intent, and blocks only the requests of younger transactions.
 	IsAdvisory bool
 }
 
@@ -125,6 +125,11 @@ func (in *Intent) HasVisibleWriteIn(keys keyrange.Range) bool {
 // HasLockIn reports whether the intent locks any of keys.
 func (in *Intent) HasLockIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
+}
+
+// IsQueued reports whether the intent has advisory locks.
+func (in *Intent) IsQueued() bool {
+	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.IsAdvisory })
 }
 
 // IsStackable reports whether other attempts may write the intent's keys before it commits.
@@ -197,41 +202,35 @@ func (h *Head) HasWideLocks() bool {
 	return slices.ContainsFunc(h.Intents, func(in Intent) bool { return in.IsWide() && len(in.Locks) > 0 })
 }
 
-// FindWriter returns an intent that writes key or locks it exclusively, or nil.
-func (h *Head) FindWriter(key string) *Intent {
-	for index := range h.Intents {
-		if in := &h.Intents[index]; in.conflictsWithLock(Lock{Keys: keyrange.ForKey(key)}) {
-			return in
-		}
-	}
-	return nil
-}
-
-// findBlocker returns another attempt's intent that conflicts with r, or nil.
-func (h *Head) findBlocker(r *Request) *Intent {
+// FindBlockers returns the other attempts whose intents must be resolved before r can apply.
+func (h *Head) FindBlockers(r *Request) (blockers []Owner) {
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID != r.Owner.ID && in.conflictsWith(r, h.Clock+1) {
-			return in
+			blockers = append(blockers, in.Owner)
 		}
 	}
-	return nil
+	if len(blockers) == 0 {
+		return h.findSpaceBlockers(r)
+	}
+	return blockers
 }
 
 func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
+	hasPriority := in.HasPriorityOver(&r.Owner)
+	hasLock := func(overlaps func(Lock) bool) bool {
+		return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return (!lock.IsAdvisory || hasPriority) && overlaps(lock) })
+	}
 	for _, read := range r.Reads {
-		if in.conflictsWithLock(Lock{Keys: read.Keys}) {
+		if in.HasWriteIn(read.Keys) || hasLock(func(lock Lock) bool { return lock.IsExclusive && lock.Keys.OverlapsRange(read.Keys) }) {
 			return true
 		}
-	}
-	if slices.ContainsFunc(r.Locks, in.conflictsWithLock) {
-		return true
 	}
 	canStack := r.IsStackable && slices.EqualFunc(in.UnlockedReads, r.Owner.UnlockedReads,
 		func(first, second Read) bool { return first.Keys == second.Keys })
 	for index := range r.Writes {
 		write := &r.Writes[index]
 		target := TentativeWrite{Key: write.Key, IsAppend: write.Operation == OperationAppend}
-		if slices.ContainsFunc(in.Locks, func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
+		if hasLock(func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
 			return true
 		}
 		if !target.IsAppend && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
@@ -244,30 +243,17 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	return false
 }
 
-func (in *Intent) conflictsWithLock(lock Lock) bool {
-	return !lock.IsAdvisory && in.HasWriteIn(lock.Keys) || slices.ContainsFunc(in.Locks, func(other Lock) bool {
-		return (lock.IsExclusive || other.IsExclusive) && (!lock.IsAdvisory || other.IsAdvisory) && other.Keys.OverlapsRange(lock.Keys)
-	})
-}
-
-// GetWritersAhead returns the other attempts whose intents precede the advisory locks of id.
-func (h *Head) GetWritersAhead(id tree.TransactionID, locks []Lock) (owners []Owner) {
-	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID != id && slices.ContainsFunc(locks, func(lock Lock) bool { return in.HasWriteIn(lock.Keys) }) {
-			owners = append(owners, in.Owner)
-		}
-	}
-	return owners
-}
-
-// placeIntent adds writes and locks to the attempt's intent.
+// placeIntent adds writes and locks to the attempt's intent. Once that has writes, only its locks change.
 func (h *Head) placeIntent(owner Owner, writes []TentativeWrite, locks []Lock) {
 	in := h.FindIntent(owner.ID)
 	if in == nil {
 		h.Intents = append(h.Intents, Intent{})
 		in = &h.Intents[len(h.Intents)-1]
 	}
-	*in = Intent{owner, h.Clock + 1, slices.Concat(in.Writes, writes), slices.Concat(in.Locks, locks)}
+	if in.Locks = slices.Concat(in.Locks, locks); len(in.Writes) == 0 {
+		in.Owner, in.MinTimestamp = owner, h.Clock+1
+	}
+	in.Writes = slices.Concat(in.Writes, writes)
 }
 
 // resolveIntent turns an attempt's intent into versions, or drops it.

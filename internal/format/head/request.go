@@ -18,7 +18,7 @@ const (
 	KindCommit
 	// KindAbort records that a pending attempt is aborted.
 	KindAbort
-	// KindHold exempts a pending attempt from the watermark.
+	// KindHold exempts a pending attempt from the watermark, and renews its lease unless that is from MinTimestamp or later.
 	KindHold
 	// KindResolve applies the final Status to its attempt's intent.
 	KindResolve

@@ -25,7 +25,7 @@ const (
 type Status struct {
 	Attempt
 	State State
-	// Timestamp is the commit timestamp, or the wall time of a hold.
+	// Timestamp is the commit timestamp, or the hint time at which a hold was last renewed.
 	Timestamp uint64
 	// Rejection is set if the attempt's own Commit aborted it.
 	Rejection Rejection
@@ -52,6 +52,8 @@ const (
 	// ReasonSecondPrewrite rejects a Prewrite that would add to the writes of an intent, as after a
 	// merge of two participants. Readers rely on an intent having every write within its span.
 	ReasonSecondPrewrite
+	// ReasonValueExpired rejects a reference to an external value that a sweep may have reclaimed.
+	ReasonValueExpired
 )
 
 // Rejection explains a rejected request. The zero value means none.

@@ -30,7 +30,7 @@ var modelMutations = []Mutation{
 		{"internal/format/head/apply.go", `locks = append(locks, Lock{Keys: read.Keys})`, `_ = read`},
 	}},
 	{"skip-deduplication-of-commit", heads, "TestReplayedCommitAppliesOnce", []Edit{
-		{"internal/format/head/apply.go", `(status.State != StatePending || r.Kind == KindHold)`, `(status.State == StateAborted || r.Kind != KindCommit)`},
+		{"internal/format/head/apply.go", `(status.State != StatePending || r.Kind == KindHold && status.Timestamp >= r.MinTimestamp)`, `(status.State == StateAborted || r.Kind != KindCommit)`},
 	}},
 	{"skip-deduplication-of-prewrite", heads, "TestReplayedPrewritePlacesNoSecondIntent", []Edit{
 		{"internal/format/head/apply.go", `h.FindResult(r.ID); result != nil {`, `h.FindResult(r.ID); result != nil && (r.Kind != KindPrewrite || h.FindIntent(r.Owner.ID) != nil) {`},

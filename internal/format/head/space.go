@@ -1,0 +1,57 @@
+package head
+
+import "github.com/nuvola-fleet/ledger/internal/base/config"
+
+// maxIntentSize bounds the bytes of the intents in a head, apart from the largest one.
+const maxIntentSize = 1 << 20
+
+// IsOverloaded reports whether h must be flushed before it takes the writes of r.
+func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
+	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > h.GetShape(settings).MaxHeadSize
+}
+
+// findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
+// so take turns by the rules for any other conflict, and one of them delays no small transaction.
+func (h *Head) findSpaceBlockers(r *Request) []Owner {
+	var largest *Intent
+	totalSize, largestSize := 0, 0
+	for index := range h.Intents {
+		if in := &h.Intents[index]; in.ID != r.Owner.ID {
+			size := in.getSize()
+			if totalSize += size; size > largestSize {
+				largest, largestSize = in, size
+			}
+		}
+	}
+	if largest == nil || totalSize-largestSize+min(largestSize, r.GetSize()) <= maxIntentSize {
+		return nil
+	}
+	return []Owner{largest.Owner}
+}
+
+func (in *Intent) getSize() int {
+	size := getLocksSize(in.Locks)
+	for index := range in.Writes {
+		size += len(in.Writes[index].Key) + len(in.Writes[index].Value)
+	}
+	return size
+}
+
+// GetSize returns the bytes of the keys and values in r.
+func (r *Request) GetSize() int {
+	size := getLocksSize(r.Locks)
+	for index := range r.Writes {
+		size += len(r.Writes[index].Key) + len(r.Writes[index].Value)
+	}
+	for index := range r.Reads {
+		size += len(r.Reads[index].Keys.Start) + len(r.Reads[index].Keys.End)
+	}
+	return size
+}
+
+func getLocksSize(locks []Lock) (size int) {
+	for _, lock := range locks {
+		size += len(lock.Keys.Start) + len(lock.Keys.End)
+	}
+	return size
+}

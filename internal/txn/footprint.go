@@ -1,0 +1,78 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/conflict"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// footprint is what the previous attempt touched.
+type footprint struct {
+	// locks covers its reads.
+	locks      []head.Lock
+	prewrites  []*part
+	primaryKey string
+	readCount  int
+	// isRewritten has the keys that it read and then wrote.
+	isRewritten map[string]bool
+	isOnePart   bool
+}
+
+func newFootprint(all items, primaryKey string, parts []*part) footprint {
+	f := footprint{isRewritten: map[string]bool{}, primaryKey: primaryKey, readCount: len(all.reads), isOnePart: len(parts) == 1}
+	isWritten := make(map[string]bool, len(all.writes))
+	for _, write := range all.writes {
+		isWritten[write.Key] = true
+	}
+	for _, read := range all.reads {
+		isRewritten := read.Keys.IsSingleKey() && isWritten[read.Keys.Start]
+		if f.locks = append(f.locks, head.Lock{Keys: read.Keys, IsExclusive: isRewritten}); isRewritten {
+			f.isRewritten[read.Keys.Start] = true
+		}
+	}
+	// A lock on a record that every transaction reads would block its rare writer, and load its head.
+	f.locks = slices.DeleteFunc(f.locks, func(lock head.Lock) bool {
+		return slices.ContainsFunc(parts, func(p *part) bool {
+			return len(p.writes) == 0 && p.view.Load.IsShared() && p.span.OverlapsRange(lock.Keys)
+		})
+	})
+	return f
+}
+
+// newReadFootprint returns the footprint of a run that wrote nothing.
+func newReadFootprint(reads []head.Read) footprint {
+	if len(reads) == 0 || checkReadLimits(reads) != nil {
+		return footprint{}
+	}
+	return newFootprint(items{reads: reads}, reads[0].Keys.Start, nil)
+}
+
+// getLocks returns the advisory locks of the next attempt.
+func (f *footprint) getLocks(hasBlindWrites bool) []head.Lock {
+	locks := slices.Clip(f.locks)
+	if hasBlindWrites {
+		for _, write := range f.getBlindWrites() {
+			locks = append(locks, head.Lock{Keys: keyrange.ForKey(write.GetRoutingKey()), IsExclusive: true})
+		}
+	}
+	return locks
+}
+
+// getBlindWrites returns the prewritten writes to keys that were not read. Those in a Commit need no queue: any count of them can share a PUT.
+func (f *footprint) getBlindWrites() (writes []head.Write) {
+	for _, p := range f.prewrites {
+		for _, write := range p.writes {
+			if !f.isRewritten[write.Key] {
+				writes = append(writes, write)
+			}
+		}
+	}
+	return writes
+}
+
+// hasBlindWriteBlockedBy reports whether the head in which b was found blocks a write of getBlindWrites.
+func (f *footprint) hasBlindWriteBlockedBy(b conflict.Blocker) bool {
+	return b.IsPending() && len(findBlockers(youngest, &part{view: b.Holder, items: items{writes: f.getBlindWrites()}})) > 0
+}

@@ -1,0 +1,80 @@
+package txn
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// lease is what an attempt needs to show that it is alive. See package conflict.
+type lease struct {
+	// waitCount counts its waits for blockers. hasProgress means that a request has had an outcome since renewedAt.
+	waitCount   atomic.Int32
+	hasProgress atomic.Bool
+
+	mutex     sync.Mutex
+	renewedAt time.Time
+	// hasHold means that a Hold has been sent.
+	hasHold bool
+}
+
+// startLease completes the attempt's Owner before it places intents in parts.
+func (a *attempt) startLease(parts []*part) {
+	if a.lease.renewedAt.IsZero() {
+		a.lease.renewedAt = time.Now()
+	}
+	a.owner.Priority, a.owner.CreatedAt, a.owner.Participants = a.call.priority, a.store.GetHintMicros(), nil
+	if a.repair != nil {
+		// Its closure may run again, which no renewal covers.
+		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))
+	}
+	if len(parts) > 1 {
+		for _, p := range parts[:min(len(parts), maxListedParticipants)] {
+			a.owner.Participants = append(a.owner.Participants, p.span.Start)
+		}
+	}
+}
+
+// requireHold records a hold, unless the attempt has one.
+func (a *attempt) requireHold() {
+	a.lease.mutex.Lock()
+	defer a.lease.mutex.Unlock()
+	if !a.lease.hasHold {
+		a.renewLeaseLocked()
+	}
+}
+
+func (a *attempt) renewLeaseLocked() {
+	a.lease.hasHold, a.lease.renewedAt = true, time.Now()
+	a.lease.hasProgress.Store(false)
+	a.startStatusRequest(head.KindHold, a.owner.Attempt, a.statusView)
+}
+
+// startRenewing renews the lease, first when that is maxAge old, until stop is called. The hold also exempts the attempt from the
+// watermark. An attempt that is stuck, on an unreachable head or in application code, does not renew, and so frees its other keys.
+func (a *attempt) startRenewing(maxAge time.Duration) (stop func()) {
+	a.lease.mutex.Lock()
+	defer a.lease.mutex.Unlock()
+	var timer *time.Timer
+	timer = time.AfterFunc(maxAge-time.Since(a.lease.renewedAt), func() {
+		a.lease.mutex.Lock()
+		defer a.lease.mutex.Unlock()
+		if timer == nil {
+			return
+		}
+		if !a.lease.hasHold || a.lease.hasProgress.Load() || a.lease.waitCount.Load() > 0 {
+			a.renewLeaseLocked()
+		}
+		age := time.Duration(a.store.GetHintMicros()-a.owner.CreatedAt) * time.Microsecond
+		timer.Reset(policy.GetLeaseDuration(time.Duration(a.owner.Expiry)*time.Microsecond, age) / 2)
+	})
+	return func() {
+		a.lease.mutex.Lock()
+		defer a.lease.mutex.Unlock()
+		timer.Stop()
+		timer = nil
+	}
+}
