@@ -6,7 +6,6 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // Result is the outcome of a request, and a stored revision that shows it.
@@ -65,18 +64,4 @@ func (p *Pending) SetOutcome(outcome head.Outcome, view *View) {
 func (p *Pending) SetError(err error) {
 	p.IsFinished, p.Err = true, err
 	close(p.Done)
-}
-
-// A combined Commit is late between these ages. An older transaction waits for something else.
-const minLateAge, maxLateAge = 215 * time.Millisecond, 450 * time.Millisecond
-
-// HasAgeFrom reports whether the age of the request's transaction is between minAge and maxLateAge.
-func (p *Pending) HasAgeFrom(store *storeio.Client, minAge time.Duration) bool {
-	age := time.Duration(store.GetHintMicros()-p.Request.Owner.Priority) * time.Microsecond
-	return age >= store.ScaleDelay(minAge) && age < store.ScaleDelay(maxLateAge)
-}
-
-// IsLateCommit reports whether the request is a Commit that is about to be among the slowest percent.
-func (p *Pending) IsLateCommit(store *storeio.Client) bool {
-	return p.Request.Kind == head.KindCommit && p.HasAgeFrom(store, minLateAge)
 }

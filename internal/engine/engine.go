@@ -55,7 +55,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	resolver.Partitions.SweepObjects = sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount).SweepEpochs
 	resolver.Partitions.JoinPeers()
-	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetStoreLoad)
+	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetSaturation)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
 

@@ -64,6 +64,8 @@ func (h routeHost) WakeQueues() {
 	}
 }
 
+func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.GetCombineRate(next) }
+
 func (h routeHost) PrepareRevision(next *head.Head) {
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
 	if h.IsActingOwner(next.Keys.Start) {

@@ -68,9 +68,9 @@ func TestFailedSubsetOfObjectsGetsFewRepeatsAndDelaysNoOthers(t *testing.T) {
 				}
 				reads.Wait()
 				amplification := float64(store.failedCount.Load()) * failedInterval / readCount
-				if amplification > maxAmplification || delayedCount.Load() > 0 || client.GetStoreLoad() >= 1 {
-					t.Errorf("amplification=%g delayedCount=%d storeLoad=%g, expected at most %g, 0 and below 1",
-						amplification, delayedCount.Load(), client.GetStoreLoad(), maxAmplification)
+				if amplification > maxAmplification || delayedCount.Load() > 0 || client.GetSaturation() >= 1 {
+					t.Errorf("amplification=%g delayedCount=%d saturation=%g, expected at most %g, 0 and below 1",
+						amplification, delayedCount.Load(), client.GetSaturation(), maxAmplification)
 				}
 				if err := client.Close(t.Context()); err != nil {
 					t.Error(err)

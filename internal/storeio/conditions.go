@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -33,7 +34,7 @@ func (c *Client) RequireVerifiedStore(ctx context.Context) error {
 	}
 	select {
 	case result := <-c.probes.DoChan("", func() (any, error) {
-		ctx, cancel := context.WithTimeout(c.Tasks.GetContext(), requestTimeout)
+		ctx, cancel := context.WithTimeout(c.Tasks.GetContext(), policy.StoreRequestTimeout)
 		defer cancel()
 		return nil, c.ProbeFalseConditions(ctx)
 	}):

@@ -7,21 +7,11 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// The GETs per second of a congested object halve with each overload signal and
-	// rise by getRateIncrement with each reply. An additive increase makes the rates of
-	// all instances converge; with a multiplicative one, some stay at minGetRate.
-	minGetRate, initialGetRate, getRateIncrement = 1, 16, 2
-	// An object is no longer congested at maxGetRate, or congestionExpiry after its last GET was due.
-	maxGetRate       = 24
-	congestionExpiry = 2 * time.Second
-	// A write to a congested object takes as long as up to congestedWriteGetCount of its paced GETs.
-	congestedWriteGetCount = 8
-	// maxCongestedCount bounds the memory of congestionTable.
-	maxCongestedCount = 4096
-)
+// maxCongestedCount bounds the memory of congestionTable.
+const maxCongestedCount = 4096
 
 // congestionTable paces the GETs of the objects for which the store has answered
 // with HTTP 503, or not at all. All operations of an instance share it.
@@ -33,11 +23,13 @@ type congestionTable struct {
 }
 
 type congestion struct {
-	getRate             float64
+	interval            time.Duration
 	slowedAt, nextGetAt time.Time
+	// replyCount counts the replies since slowedAt.
+	replyCount int
 }
 
-func (c *congestion) isExpired() bool { return time.Since(c.nextGetAt) > congestionExpiry }
+func (c *congestion) isExpired() bool { return time.Since(c.nextGetAt) > policy.CongestionExpiry }
 
 // updateObject calls change if name is congested, and reports whether it was.
 func (t *congestionTable) updateObject(name string, change func(*congestion)) (isCongested bool) {
@@ -50,7 +42,7 @@ func (t *congestionTable) updateObject(name string, change func(*congestion)) (i
 	if isCongested = !state.isExpired(); isCongested {
 		change(state)
 	}
-	if !isCongested || state.getRate >= maxGetRate {
+	if !isCongested || state.interval < policy.MinPacingInterval {
 		delete(t.objects, name)
 	}
 	return isCongested
@@ -68,28 +60,27 @@ func (t *congestionTable) recordOverload(name string, sentAt time.Time) {
 		if len(t.objects) >= maxCongestedCount {
 			return // Each operation still backs off by itself.
 		}
-		state = &congestion{getRate: 2 * initialGetRate}
+		state = &congestion{}
 		t.objects[name] = state
 	}
 	if !sentAt.Before(state.slowedAt) {
-		state.getRate, state.slowedAt = max(state.getRate/2, minGetRate), time.Now()
+		state.interval, state.slowedAt, state.replyCount = policy.IncreasePacingInterval(state.interval), time.Now(), 0
 		t.scheduleGet(state)
 	}
 }
 
 func (t *congestionTable) scheduleGet(state *congestion) {
-	state.nextGetAt = time.Now().Add(t.addJitter(time.Duration(float64(time.Second) / state.getRate)))
+	state.nextGetAt = time.Now().Add(t.addJitter(state.interval))
 }
 
 func (t *congestionTable) recordGet(name string) { t.updateObject(name, t.scheduleGet) }
 
 func (t *congestionTable) recordReply(name string) {
 	t.updateObject(name, func(state *congestion) {
-		previousRate := state.getRate
-		state.getRate += getRateIncrement
-		if delay := time.Until(state.nextGetAt); delay > 0 { // It was chosen for the previous rate.
-			state.nextGetAt = time.Now().Add(time.Duration(float64(delay) * previousRate / state.getRate))
-		}
+		previous := state.interval
+		state.replyCount++
+		state.interval = policy.DecreasePacingInterval(previous, state.replyCount)
+		state.nextGetAt = state.nextGetAt.Add(state.interval - previous)
 	})
 }
 
@@ -109,7 +100,7 @@ func (c *Client) EstimateWriteTime(name string) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
 	estimate := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), maxQuantile)
 	c.congestion.updateObject(name, func(state *congestion) {
-		estimate += time.Duration(congestedWriteGetCount / state.getRate * float64(time.Second))
+		estimate += policy.CongestedWriteGetCount * state.interval
 	})
 	return estimate
 }

@@ -3,6 +3,8 @@ package storeio
 import (
 	"context"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // The first of two GETs takes a fifth less time than one, and is almost never
@@ -28,6 +30,6 @@ func (c *Client) shouldDuplicate(ctx context.Context) bool {
 	if !isMarked || c.Settings.DuplicateDelay == 0 || c.hedges.isExhausted() {
 		return false
 	}
-	lateness := float64(time.Since(startedAt)) / float64(c.ScaleDelay(c.Settings.DuplicateDelay))
+	lateness := float64(time.Since(startedAt)) / float64(c.GetDelay(policy.Timeout(c.Settings.DuplicateDelay)))
 	return startedAt.IsZero() || lateness >= 1 && lateness < maxLateness
 }

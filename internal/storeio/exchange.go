@@ -7,21 +7,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
-)
-
-const (
-	initialBackoff = 10 * time.Millisecond
-	maxBackoff     = time.Second
-	maxHedgeDelay  = 2 * time.Second
-	// overloadDelayCount is the count of hedge delays without a reply that counts as
-	// an overload signal. A congested object gets no hedge sooner.
-	overloadDelayCount = 4
-	// requestTimeout bounds one request, and so the hedges outstanding at once.
-	requestTimeout = 20 * time.Second
-	// drainTimeout delays the cancellation of a request that is no longer needed. That
-	// would replace each slow request with a dial, while the server still works on it.
-	drainTimeout = time.Second
 )
 
 type reply struct {
@@ -44,7 +31,7 @@ type exchange struct {
 	outstandingCount int
 	timer            *time.Timer
 	hedgeDelay       time.Duration
-	backoff          time.Duration
+	failureCount     int
 	lastError        error
 	sentAt           time.Time
 	// overloadAt is when the lack of any reply becomes an overload signal.
@@ -53,6 +40,8 @@ type exchange struct {
 	// resendCount counts the hedges and retries.
 	resendCount int
 	repeats     *repeatBudget
+	// isShared is Swap.IsShared.
+	isShared bool
 	// isSampled means that the first answer is yet to be added to Client.refusals.
 	isSampled, wasRefused bool
 	// unrejectedPutCount counts the PUTs that have no reply yet, or another one than objectstore.ErrRejected.
@@ -66,12 +55,12 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	c.exchangeCount.Add(1)
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
-		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, backoff: initialBackoff, overloadDelay: overloadDelayCount * hedgeDelay,
+		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * hedgeDelay,
 		repeats: repeats, isSampled: !c.IsCongested(name),
 	}
 }
 
-// finishExchange gives outstanding requests one more hedge delay, and drainTimeout, to complete.
+// finishExchange gives outstanding requests one more hedge delay, and policy.RequestDrainTimeout, to complete.
 func (x *exchange) finishExchange() {
 	x.client.exchangeCount.Add(-1)
 	x.timer.Stop()
@@ -81,7 +70,7 @@ func (x *exchange) finishExchange() {
 	}
 	x.client.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer x.cancel()
-		x.timer.Reset(x.hedgeDelay + drainTimeout)
+		x.timer.Reset(x.hedgeDelay + policy.RequestDrainTimeout)
 		defer x.timer.Stop()
 		for ; x.outstandingCount > 0; x.outstandingCount-- {
 			select {
@@ -103,7 +92,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 	x.client.Telemetry.CountEvent(counter)
 	x.client.unansweredSince.CompareAndSwap(0, int64(x.client.GetUptime()))
 	x.client.Tasks.StartGoroutine(func(context.Context) {
-		ctx, cancel := context.WithTimeout(x.requestContext, requestTimeout)
+		ctx, cancel := context.WithTimeout(x.requestContext, policy.StoreRequestTimeout)
 		defer cancel()
 		sentAt := time.Now()
 		result := call(ctx)
@@ -148,7 +137,7 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 				return result, false, x.rejection
 			}
 			x.timer.Reset(x.hedgeDelay)
-			x.hedgeDelay = min(2*x.hedgeDelay, max(maxHedgeDelay, x.hedgeDelay))
+			x.hedgeDelay = min(2*x.hedgeDelay, max(policy.MaxHedgeDelay, x.hedgeDelay))
 			if x.shouldResend() {
 				x.resendCount++
 				x.client.Telemetry.CountEvent(telemetry.StoreHedge)
@@ -204,7 +193,7 @@ func (x *exchange) shouldResend() bool {
 		x.client.congestion.recordOverload(x.name, x.sentAt)
 	}
 	switch {
-	case time.Since(x.sentAt) >= maxHedgeDelay:
+	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || x.isShared && !isHedge:
 		return true
 	case isHedge && !isOverdue && x.client.IsCongested(x.name):
 		return false
@@ -217,12 +206,12 @@ func (x *exchange) shouldResend() bool {
 
 // scheduleRetry paces only GETs by the object's congestion: a PUT may be the flush or split that ends it.
 func (x *exchange) scheduleRetry(isPut bool) {
-	delay := x.client.Settings.AddJitter(x.backoff)
-	if !isPut {
+	delay := x.client.Settings.AddJitter(policy.GetStoreBackoff(x.failureCount, x.isShared))
+	if !isPut && !x.isShared {
 		delay = max(delay, x.client.congestion.getDelay(x.name))
 	}
 	x.timer.Reset(delay)
-	x.backoff = min(2*x.backoff, maxBackoff)
+	x.failureCount++
 }
 
 func (x *exchange) explainTimeout(cause error) error {

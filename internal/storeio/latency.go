@@ -16,29 +16,23 @@ const (
 	// sampleLifetime lets an instance that sends few requests forget a slow period.
 	sampleLifetime  = 10 * time.Second
 	initialQuantile = policy.ReferenceRoundTrip
-	minHedgeDelay   = 10 * time.Millisecond
 	// The requests in flight while a process is frozen seem to take as long as that
 	// lasted. These bounds keep them from stretching every timer afterwards.
 	maxMedianRatio = 4
 	maxQuantile    = 2 * time.Second
-	// minInflatedMedian keeps the variation of a fast store from counting as an overload.
-	minInflatedMedian = 250 * time.Millisecond
-	// transferRate, in bytes per second, extends the hedge delay of a large PUT.
-	transferRate = 20 << 20
 )
 
 // latencyTracker estimates the 97th percentile of a request type's latency, from its latest samples.
 type latencyTracker struct {
 	// quantile is 0 until the first estimate.
 	quantile atomic.Int64
-	// median is the latest one, and inflatedMedian the one that would be far above the lowest so far.
-	median, inflatedMedian atomic.Int64
+	// median is the latest one, and minMedian the lowest so far.
+	median, minMedian atomic.Int64
 
 	mutex       sync.Mutex
 	samples     [sampleWindow]time.Duration
 	sampledAt   [sampleWindow]time.Time
 	sampleCount int
-	minMedian   time.Duration
 }
 
 func (t *latencyTracker) getQuantile() time.Duration {
@@ -58,21 +52,15 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 		}
 		slices.Sort(sorted)
 		tail, median := sorted[len(sorted)-1-len(sorted)/32], sorted[len(sorted)/2]
-		if t.minMedian == 0 || median < t.minMedian {
-			t.minMedian = max(median, 1)
+		if lowest := t.minMedian.Load(); lowest == 0 || int64(median) < lowest {
+			t.minMedian.Store(int64(max(median, 1)))
 		}
 		t.median.Store(int64(median))
-		t.inflatedMedian.Store(int64(max(minInflatedMedian, maxMedianRatio*t.minMedian)))
 		t.quantile.Store(int64(max(min(tail, maxMedianRatio*median, maxQuantile), 1)))
 	}
 }
 
-// getInflation is 1 or more if most requests take so much longer than they used to that they probably wait in a queue.
-func (t *latencyTracker) getInflation() float64 {
-	return float64(t.median.Load()) / float64(max(t.inflatedMedian.Load(), int64(minInflatedMedian)))
-}
-
 // getHedgeDelay returns how long to wait for a reply before sending another request.
 func (t *latencyTracker) getHedgeDelay(bodySize int) time.Duration {
-	return max(t.getQuantile()*9/8, minHedgeDelay) + time.Duration(bodySize)*time.Second/transferRate
+	return policy.GetHedgeDelay(t.getQuantile(), bodySize)
 }

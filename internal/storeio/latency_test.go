@@ -54,8 +54,8 @@ func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
 				client.getLatency.addSample(latency)
 			}
 		}
-		if (client.GetStoreLoad() >= 1) != test.isExpected {
-			t.Errorf("%s: GetStoreLoad()=%v, expected an overload: %v", name, client.GetStoreLoad(), test.isExpected)
+		if (client.GetSaturation() >= 1) != test.isExpected {
+			t.Errorf("%s: GetSaturation()=%v, expected an overload: %v", name, client.GetSaturation(), test.isExpected)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -16,18 +17,16 @@ type Swap struct {
 	Name         string
 	Body         []byte
 	ExpectedETag objectstore.ETag
-	// ProbeDelay, if set, is when to GET the object without waiting for the
-	// PUT's reply. It shortens a lost race by up to one round trip.
-	ProbeDelay time.Duration
-	// ProbeInterval, if set, repeats that GET up to maxProbeCount times in all.
-	ProbeInterval time.Duration
+	// PollsObject sends up to maxPollCount GETs without waiting for the PUT's reply.
+	// That shortens a lost race, or a lost reply, by up to one round trip.
+	PollsObject bool
 	// DuplicatesPut sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
 	DuplicatesPut bool
-	// DuplicatesGet sends the GET after a refused PUT twice.
-	DuplicatesGet bool
+	// IsShared means that other instances wait for the PUT. Its retries need no token, and back off little.
+	IsShared bool
 }
 
-const maxProbeCount = 3
+const maxPollCount = 3
 
 // SwapObject returns a state of the object that follows swap.ExpectedETag, so no
 // copy of the PUT can apply afterwards. isOwn reports whether that state is
@@ -39,18 +38,20 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	}
 	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)), &c.writeRepeats)
 	defer x.finishExchange()
-	var probe <-chan time.Time
-	if swap.ProbeDelay > 0 && c.maySpeculate(swap.Name) {
-		probe = time.After(swap.ProbeDelay)
+	x.isShared = swap.IsShared
+	var poll <-chan time.Time
+	pollInterval := c.GetDelay(policy.Interval(c.Settings.SwapPollInterval))
+	if swap.PollsObject && pollInterval > 0 && c.maySpeculate(swap.Name) {
+		poll = time.After(pollInterval / 5) // Another writer's PUT has often been applied already.
 	}
-	probeCount, refusedCount := 0, 0
+	pollCount, refusedCount := 0, 0
 	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
 	var refusedAt time.Time
 	for isRefused := false; ; {
-		result, isDue, err := x.receiveReply(ctx, probe)
+		result, isDue, err := x.receiveReply(ctx, poll)
 		switch {
 		case err != nil && x.unrejectedPutCount == 0:
 			return current, false, unappliedError{err}
@@ -65,15 +66,12 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			}
 		case errors.Is(result.err, errInterrupted):
 			x.sendGet(swap.ExpectedETag)
-			if probeCount++; probeCount < maxProbeCount && swap.ProbeInterval > 0 {
-				probe = time.After(swap.ProbeInterval)
+			if pollCount++; pollCount < maxPollCount {
+				poll = time.After(pollInterval)
 			}
 		case result.isPut && result.err == nil:
 			return result.object, true, nil
 		case result.isPut:
-			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {
-				x.sendGet(swap.ExpectedETag)
-			}
 			isRefused, refusedAt = true, time.Now()
 			refusedCount++
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))

@@ -108,24 +108,17 @@ type Config struct {
 	CombineRate float64
 	// GroupRate is the requests per second past which a combiner passes heads to others.
 	GroupRate float64
-	// MinListInterval and ResultPollInterval pace a busy combiner's LISTs and a waiting writer's GETs.
-	MinListInterval, ResultPollInterval time.Duration
 	// DuplicateDelay is the age of an operation from which it sends each GET twice
-	// and uses the first reply. Combined commits always do. Zero disables both.
+	// and uses the first reply. Zero disables all duplicates.
 	DuplicateDelay time.Duration
 	// UrgentRate is the request rate of a head from which a commit to it duplicates its GETs from the start.
 	UrgentRate float64
-	// OutboxGetInterval, if set, makes a combiner poll every known outbox by GET
-	// instead of waiting for a LIST. That saves a round trip, and is off because the
-	// GETs grow with the instances. It suits a store whose LIST is slow or
-	// unordered, with few instances. See journal/outbox-variants.md.
-	OutboxGetInterval time.Duration
 	// MaxOutboxAge is the age past which a new combiner ignores an outbox until it changes.
 	MaxOutboxAge time.Duration
 	// EarlyCommit posts a Commit to a combiner while its Prewrite is in flight.
 	EarlyCommit bool
-	// ProbeDelay, if set, is when to GET a contended head during a PUT, in case the PUT loses.
-	ProbeDelay time.Duration
+	// SwapPollInterval is between the GETs of a head during a PUT that may lose a race. Zero disables them.
+	SwapPollInterval time.Duration
 }
 
 // NewConfig returns the defaults.
@@ -168,15 +161,13 @@ func NewConfig() *Config {
 		SplitWindow:       400 * time.Millisecond,
 		MergeDelay:        time.Second,
 
-		CombineRate:        4,
-		DuplicateDelay:     140 * time.Millisecond,
-		UrgentRate:         2,
-		ProbeDelay:         25 * time.Millisecond,
-		EarlyCommit:        true,
-		MaxOutboxAge:       5 * time.Second,
-		GroupRate:          300,
-		MinListInterval:    12 * time.Millisecond,
-		ResultPollInterval: 35 * time.Millisecond,
+		CombineRate:      4,
+		DuplicateDelay:   140 * time.Millisecond,
+		UrgentRate:       2,
+		SwapPollInterval: 25 * time.Millisecond,
+		EarlyCommit:      true,
+		MaxOutboxAge:     5 * time.Second,
+		GroupRate:        300,
 	}
 }
 

@@ -12,19 +12,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
-)
-
-const (
-	// recheckInterval is how often a queue reloads a head on which its requests wait.
-	recheckInterval = 100 * time.Millisecond
-	// After backoffConflictCount lost races, a writer backs off from conflictBackoff.
-	backoffConflictCount = 4
-	conflictBackoff      = 25 * time.Millisecond
-	// wideConflictCount lost races start neither backoff nor combining on a head of a wide
-	// attempt. One of its many heads loses that many by chance, and the slowest sets its latency.
-	wideConflictCount = 5
 )
 
 // Host is the instance that a route writes for.
@@ -32,6 +22,8 @@ type Host interface {
 	delivery.Heads
 	// GetHeadName returns the object name of the head that starts at start.
 	GetHeadName(start string) string
+	// GetCombineRate returns the requests per second from which h is combined, or 0 if it never is.
+	GetCombineRate(h *head.Head) float64
 	// PrepareRevision completes next before it is stored.
 	PrepareRevision(next *head.Head)
 	// RecordRevision decodes and caches a revision after earlier that was current after sent.
@@ -92,7 +84,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	conflictCount, ignoredCount := 0, 0
 	isWide := view.Load.Group == 0 && (view.HasWideLocks() || next.HasWideLocks())
 	if isWide {
-		ignoredCount = wideConflictCount
+		ignoredCount = policy.IgnoredWideConflictCount
 	}
 	for _, p := range applied {
 		// A flush or a rejection that loses races says nothing about what combining would gain.
@@ -109,7 +101,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	if r.store.IsCongested(r.host.GetHeadName(r.start)) {
 		next.Load.RecordCongestion()
 	}
-	next.Load.RecordPut(r.Settings, wallTime, conflictCount)
+	next.Load.RecordPut(r.Settings, r.host.GetCombineRate(next), wallTime, conflictCount)
 	r.host.PrepareRevision(next)
 	next.AdvanceWatermark(r.Settings, wallTime)
 	isClaimed := next.ClaimMaintenance(r.Settings, wallTime)
@@ -188,10 +180,11 @@ func (r *route) handleConflict(ctx context.Context, current *delivery.View, appl
 	if conflictCount > 0 {
 		r.Telemetry.CountEvent(telemetry.StoreConflict)
 	}
-	if conflictCount -= ignoredCount; conflictCount < backoffConflictCount || current.Load.Group != 0 {
+	backoff := r.store.GetDelay(policy.GetPutBackoff(conflictCount - ignoredCount))
+	if backoff == 0 || current.Load.Group != 0 {
 		return nil
 	}
-	if err := background.SleepFor(ctx, r.Settings.AddJitter(conflictBackoff<<min(conflictCount-backoffConflictCount, 3))); err != nil {
+	if err := background.SleepFor(ctx, r.Settings.AddJitter(backoff)); err != nil {
 		return err
 	}
 	_, err := r.host.LoadHeadByStart(ctx, r.start)
@@ -203,7 +196,7 @@ func (r *route) waitForProgress(ctx context.Context, requests []*delivery.Pendin
 	if !slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsFinished }) {
 		return nil
 	}
-	timer := time.NewTimer(recheckInterval)
+	timer := time.NewTimer(r.store.GetDelay(policy.HeadRecheckInterval))
 	defer timer.Stop()
 	select {
 	case <-r.wake:

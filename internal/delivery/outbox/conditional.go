@@ -2,29 +2,23 @@ package outbox
 
 import (
 	"context"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // A conditional Commit travels to the combiner while its Prewrite is in flight. The
 // combiner polls the Prewrite's head, and applies the Commit once it finds the result.
 
-const (
-	// conditionalLead is how much sooner the result of a conditional Commit can appear.
-	conditionalLead      = 25 * time.Millisecond
-	prerequisiteInterval = 22 * time.Millisecond
-	prerequisiteTimeout  = 500 * time.Millisecond
-)
-
 // SendConditionalCommit posts a Commit that has a Prerequisite. Until it is withdrawn, the attempt's ordinary Commit is not posted.
 func (h CombinedHead) SendConditionalCommit(request *head.Request) delivery.ConditionalCommit {
 	h.service.Telemetry.CountEvent(telemetry.CombineEarly)
-	return h.service.postToGroup(h.group, []*head.Request{request})[0]
+	posting := &Posting{entry: entry{request: request}}
+	h.service.postToGroup(h.group, posting)
+	return posting
 }
 
 // adoptConditionalCommit makes an ordinary Commit wait for the conditional one of its attempt, if that is posted.
@@ -37,17 +31,17 @@ func (r *route) adoptConditionalCommit(view *delivery.View, p *delivery.Pending)
 	for _, posting := range r.getGroupLocked(view.Load.Group).outbox.postings {
 		if posting.request.Prerequisite.RequestID != 0 && posting.request.Owner.Attempt == p.Request.Owner.Attempt {
 			posting.hasOtherCopy = true
-			r.postings[p], p.WasSent, p.EnqueuedAt = posting, true, p.EnqueuedAt.Add(-conditionalLead)
+			r.postings[p], p.WasSent, p.EnqueuedAt = posting, true, p.EnqueuedAt.Add(-r.store.GetDelay(policy.ConditionalCommitLead))
 		}
 	}
 }
 
 // completeConditionalCommit queues commit if its Prewrite succeeds in time. Otherwise its sender posts an ordinary Commit.
 func (s *Service) completeConditionalCommit(ctx context.Context, view *delivery.View, commit head.Request) {
-	ctx, cancel := context.WithTimeout(ctx, s.store.ScaleDelay(prerequisiteTimeout))
+	ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PrerequisiteTimeout))
 	defer cancel()
 	prerequisite, results := commit.Prerequisite, make(chan head.Result, 1)
-	poll := func(ctx context.Context) {
+	poll := func(context.Context) {
 		if participant, err := s.host.LoadHead(ctx, prerequisite.RoutingKey, s.host.RequireFresh()); err == nil {
 			if result := participant.FindResult(prerequisite.RequestID); result != nil {
 				select {
@@ -58,10 +52,9 @@ func (s *Service) completeConditionalCommit(ctx context.Context, view *delivery.
 			}
 		}
 	}
-	// The Prewrite has usually been applied by now, so the first poll is worth a duplicate.
-	s.Tasks.StartGoroutine(func(context.Context) { poll(storeio.MarkUrgent(ctx)) })
-	for interval := s.store.ScaleDelay(prerequisiteInterval); background.SleepFor(ctx, interval) == nil; interval += interval / 4 {
-		s.Tasks.StartGoroutine(func(context.Context) { poll(ctx) })
+	for interval := s.store.GetDelay(policy.PrerequisitePollInterval); ctx.Err() == nil; interval += interval / 4 {
+		s.Tasks.StartGoroutine(poll)
+		_ = background.SleepFor(ctx, interval) // The loop's condition checks ctx.
 	}
 	select {
 	case result := <-results:

@@ -1,11 +1,14 @@
 package outbox
 
 import (
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -50,5 +53,13 @@ func (s *Service) NoticeHead(view *delivery.View) {
 // FindCombinedHead reports whether another instance probably combines the head at start.
 func (s *Service) FindCombinedHead(start string) (CombinedHead, bool) {
 	combined, found := s.combinedHeads.Get(start)
-	return combined, found && time.Since(combined.requestedAt) < maxExtrapolationAge && s.getCombinerState(combined.group) == combinerIsRemote
+	return combined, found && combined.isRecent() && s.getCombinerState(combined.group) == combinerIsRemote
 }
+
+// GetCombineRate returns the requests per second from which h is combined, or 0 if it never is.
+func (s *Service) GetCombineRate(h *head.Head) float64 {
+	hasActiveGroup := h.Load.Group != 0 || h.Load.ConflictScore > 0 && slices.ContainsFunc(s.combinedHeads.Values(), CombinedHead.isRecent)
+	return policy.GetCombineRate(s.Settings, s.store.GetSlowRoundTrip(), hasActiveGroup)
+}
+
+func (h CombinedHead) isRecent() bool { return time.Since(h.requestedAt) < maxExtrapolationAge }

@@ -13,25 +13,20 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// slotExpiry is the age of its last PUT at which a slot counts as free.
-	slotExpiry    = 5 * time.Minute
-	outboxTimeout = 5 * time.Second
-	// maxProbeRounds is the count of rounds after which an instance takes the least recently used slot that it saw.
-	maxProbeRounds = 4
-)
+// maxSearchRounds is the count of rounds after which an instance takes the least recently used slot that it saw.
+const maxSearchRounds = 4
 
-// probeBounds lists, per probe, the bound of a random slot. Low slots are
+// slotBounds lists, per candidate, the bound of a random slot. Low slots are
 // preferred, which keeps a LIST short, and all slots fit in one LIST page.
-var probeBounds = [...]uint64{8, 32, 128, 512, 1000, 1000, 1000}
+var slotBounds = [...]uint64{8, 32, 128, 512, 1000, 1000, 1000}
 
-// wideProbeCount is the count of probeBounds that cover all slots.
-const wideProbeCount = 3
+// fullBoundCount is the count of slotBounds that cover all slots.
+const fullBoundCount = 3
 
 // outbox is the instance's outbox in one group.
 type outbox struct {
@@ -56,6 +51,8 @@ type Posting struct {
 	PostedAt time.Time
 	// hasOtherCopy means that the request could apply before it was posted. It belongs to the route.
 	hasOtherCopy bool
+	// repostCount counts the earlier postings of the request that were lost. It belongs to the route.
+	repostCount int
 	// storedCount counts the PUTs with the request that have been applied, or may be. Service.mutex guards it and err.
 	storedCount int
 	err         error
@@ -78,16 +75,16 @@ func (p *Posting) WithdrawRequest() {
 	})
 }
 
-// postToGroup adds requests to the outbox of a group, and makes sure that the group has a combiner.
-func (s *Service) postToGroup(number uint64, requests []*head.Request) []*Posting {
+// postToGroup adds postings to the outbox of a group, and makes sure that the group has a combiner.
+func (s *Service) postToGroup(number uint64, postings ...*Posting) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.hasPosted.Store(true)
-	g, postings := s.getGroupLocked(number), make([]*Posting, len(requests))
-	for index, request := range requests {
+	g := s.getGroupLocked(number)
+	for _, posting := range postings {
 		s.Telemetry.CountEvent(telemetry.CombinePosted)
 		g.outbox.lastSerial++
-		postings[index] = &Posting{entry: entry{g.outbox.lastSerial, request}, group: g, PostedAt: time.Now()}
+		posting.serial, posting.group, posting.PostedAt = g.outbox.lastSerial, g, time.Now()
 	}
 	g.outbox.postings, g.outbox.isDirty = append(g.outbox.postings, postings...), true
 	g.startWritingLocked()
@@ -95,7 +92,6 @@ func (s *Service) postToGroup(number uint64, requests []*head.Request) []*Postin
 		g.isWatching = true
 		s.Tasks.StartGoroutine(g.watchLease)
 	}
-	return postings
 }
 
 // PrepareOutbox finds a slot ahead of the first posting.
@@ -117,7 +113,7 @@ func (g *group) startWritingLocked() {
 // writeOutbox keeps one PUT in flight until the stored outbox has every posting.
 func (g *group) writeOutbox(ctx context.Context) {
 	for isDone := false; !isDone; {
-		stepContext, cancel := context.WithTimeout(ctx, outboxTimeout)
+		stepContext, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.OutboxWriteTimeout))
 		err := g.writeOutboxOnce(stepContext)
 		if errors.Is(err, objectstore.ErrRejected) || errors.Is(err, failure.ErrUnsafeStore) {
 			g.failPostings(err)
@@ -196,16 +192,16 @@ type slot struct {
 	wallTime uint64
 }
 
-// selectProbes returns the slots to probe. Hundreds of instances enter a new group at
+// selectCandidates returns the slots to read. Hundreds of instances enter a new group at
 // once, and would all race for the low slots. So an instance first tries the slot that
 // it has in another group, and after a lost race only draws from all slots.
-func (g *group) selectProbes(round int) (slots []slot) {
-	bounds, owned := probeBounds[:], g.ownedSlot.Load()
+func (g *group) selectCandidates(round int) (slots []slot) {
+	bounds, owned := slotBounds[:], g.ownedSlot.Load()
 	if owned != nil && round == 0 && !g.outbox.hasLostSlot {
 		return []slot{{number: *owned}}
 	}
 	if owned != nil || g.outbox.hasLostSlot {
-		bounds = bounds[len(bounds)-wideProbeCount:]
+		bounds = bounds[len(bounds)-fullBoundCount:]
 	}
 	for _, bound := range bounds {
 		slots = append(slots, slot{number: g.Settings.GetRandom() % bound})
@@ -213,12 +209,12 @@ func (g *group) selectProbes(round int) (slots []slot) {
 	return slots
 }
 
-// findSlot probes random slots in parallel and takes the first free one. If two
+// findSlot reads random slots in parallel and takes the first free one. If two
 // instances take the same slot, the one whose PUT fails looks again.
 func (g *group) findSlot(ctx context.Context) error {
 	var seen []slot
-	for round := range maxProbeRounds {
-		slots := g.selectProbes(round)
+	for round := range maxSearchRounds {
+		slots := g.selectCandidates(round)
 		for index := range slots {
 			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), slots[index].number)
 		}
@@ -233,7 +229,7 @@ func (g *group) findSlot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		expiredAt := g.store.GetHintMicros() - min(g.store.GetHintMicros(), uint64(slotExpiry.Microseconds()))
+		expiredAt := g.store.GetHintMicros() - min(g.store.GetHintMicros(), uint64(policy.OutboxSlotExpiry.Microseconds()))
 		if index := slices.IndexFunc(slots, func(s slot) bool { return s.wallTime <= expiredAt }); index >= 0 {
 			seen = slots[index : index+1]
 			break

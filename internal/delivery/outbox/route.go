@@ -9,24 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-)
-
-const (
-	// A posted request is rarely applied before resultDelay. From then on its
-	// sender polls the head, at a lower rate after slowPollDelay.
-	resultDelay      = 90 * time.Millisecond
-	slowPollDelay    = 350 * time.Millisecond
-	slowPollInterval = 60 * time.Millisecond
-	repostDelay      = 700 * time.Millisecond
-	// A late Commit polls latePollDivisor times as often.
-	latePollDivisor = 4
-	// Each poll of a large head costs more CPU than the milliseconds that it saves.
-	largeHeadSize   = 128 << 10
-	maxPollSlowdown = 2
-	// A sender writes the head itself if that has not changed for stallDelay, or if a
-	// merge has waited for mergeFunctionTimeout, because the combiner may lack the function.
-	stallDelay           = 1200 * time.Millisecond
-	mergeFunctionTimeout = 500 * time.Millisecond
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // route posts the requests to a head that another instance writes, and polls the head for their results.
@@ -73,9 +56,10 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 		return false
 	}
 	isWaitingMerge := func(p *delivery.Pending) bool {
-		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.ScaleDelay(mergeFunctionTimeout)
+		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.MergeFunctionTimeout)
 	}
-	if state == combinerIsAbsent || view.RequestedAt.Sub(r.progressAt) > r.store.ScaleDelay(stallDelay) || slices.ContainsFunc(requests, isWaitingMerge) {
+	bypassTimeout := r.store.GetDelay(policy.GetBypassTimeout(view.IsCongested))
+	if state == combinerIsAbsent || view.RequestedAt.Sub(r.progressAt) > bypassTimeout || slices.ContainsFunc(requests, isWaitingMerge) {
 		r.Telemetry.CountEvent(telemetry.CombineBypassed)
 		return false
 	}
@@ -92,31 +76,32 @@ func (r *route) postRequests(ctx context.Context, view *delivery.View, requests 
 	if r.finishFailedPostings(requests) {
 		return nil
 	}
-	var unposted []*delivery.Pending
-	var contents []*head.Request
+	var unposted []*Posting
 	for _, p := range requests {
 		r.adoptConditionalCommit(view, p)
-		if posting := r.postings[p]; posting == nil || !posting.ReachesHead(view) || time.Since(posting.PostedAt) > r.store.ScaleDelay(repostDelay) {
-			r.ReleaseRequest(p)
-			unposted, contents = append(unposted, p), append(contents, p.Request)
+		posting, repostCount := r.postings[p], 0
+		if posting != nil && posting.ReachesHead(view) {
+			// Only a head that was read after the timeout shows a loss. A slow poll does not.
+			if view.RequestedAt.Sub(posting.PostedAt) < r.store.GetDelay(policy.GetRepostTimeout(posting.repostCount)) {
+				continue
+			}
+			repostCount = posting.repostCount + 1
 		}
+		r.ReleaseRequest(p)
+		r.postings[p] = &Posting{entry: entry{request: p.Request}, hasOtherCopy: p.MayApply, repostCount: repostCount}
+		unposted, p.MayApply, p.WasSent = append(unposted, r.postings[p]), true, true
 	}
-	if len(contents) > 0 {
-		for index, posting := range r.postToGroup(view.Load.Group, contents) {
-			p := unposted[index]
-			r.postings[p], posting.hasOtherCopy, p.MayApply, p.WasSent = posting, p.MayApply, true, true
-		}
+	if len(unposted) > 0 {
+		r.postToGroup(view.Load.Group, unposted...)
 	}
-	slowdown := min(max(float64(view.MemorySize)/largeHeadSize, 1), maxPollSlowdown)
 	delay := delivery.RoundTimeout / 2
 	for _, p := range requests {
-		interval := r.Settings.ResultPollInterval
-		if time.Since(p.EnqueuedAt) > slowPollDelay || p.Request.Kind == head.KindResolve {
-			interval = slowPollInterval
-		} else if p.IsLateCommit(r.store) {
-			interval = time.Duration(float64(interval) * slowdown / latePollDivisor)
+		elapsed := time.Since(p.EnqueuedAt)
+		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
+		if p.Request.Kind == head.KindResolve { // No caller waits for it.
+			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
 		}
-		delay = min(delay, max(resultDelay-time.Since(p.EnqueuedAt), r.store.ScaleDelay(interval)-time.Since(r.polledAt)))
+		delay = min(delay, max(r.store.GetDelay(policy.FirstPollDelay)-elapsed, interval-time.Since(r.polledAt)))
 	}
 	if delay > 0 {
 		return background.SleepUnless(ctx, delay, r.wake)

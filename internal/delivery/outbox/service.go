@@ -20,6 +20,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -49,8 +50,8 @@ type Service struct {
 
 	mutex  sync.Mutex
 	groups map[uint64]*group
-	// starvedAt is when the instance last resigned for lack of CPU.
-	starvedAt time.Time
+	// resignedAt is when the instance last resigned for lack of CPU.
+	resignedAt time.Time
 }
 
 // group is the instance's state for one combiner group. Service.mutex guards it.
@@ -62,7 +63,7 @@ type group struct {
 	role       *role
 	isWatching bool
 	// watchLease owns the last ETag of the lease and the time of its first read. They outlive
-	// the postings, so that calls whose timeout is below takeoverDelay replace a dead combiner too.
+	// the postings, so that calls whose timeout is below policy.LeaseTimeout replace a dead combiner too.
 	leaseETag   objectstore.ETag
 	leaseSeenAt time.Time
 	// unservedAt is when an instance that declines the role last found no combiner.
@@ -97,15 +98,13 @@ const (
 	combinerIsAbsent
 )
 
-const unservedMemory = 500 * time.Millisecond
-
 func (s *Service) getCombinerState(number uint64) combinerState {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	switch g := s.getGroupLocked(number); {
 	case g.role != nil:
 		return combinerIsSelf
-	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < unservedMemory:
+	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < s.store.GetDelay(policy.NoCombinerMemory):
 		return combinerIsAbsent
 	}
 	return combinerIsRemote

@@ -108,18 +108,18 @@ func (h *Head) isSerialUpdate(r *Request) bool {
 func (l *Load) RecordLostRace() { l.ConflictScore = conflictMemory }
 
 // RecordPut updates the hints for a PUT whose requests lost conflictCount races.
-// It moves the head into or out of a combiner group.
-func (l *Load) RecordPut(settings *config.Config, wallTime uint64, conflictCount int) {
+// It moves the head into a combiner group from combineRate requests per second, and out of it below half of that.
+func (l *Load) RecordPut(settings *config.Config, combineRate float64, wallTime uint64, conflictCount int) {
 	if conflictCount > 0 || l.Group != 0 {
 		l.RecordLostRace()
 	} else if l.ConflictScore > 0 {
 		l.ConflictScore--
 	}
-	if settings.CombineRate == 0 {
+	if combineRate == 0 {
 		l.Group = 0
 		return
 	}
-	entryInterval := uint64(microsPerSecond / settings.CombineRate)
+	entryInterval := uint64(microsPerSecond / combineRate)
 	isIdle := GetDistance(wallTime, l.UpdatedAt) > 8*entryInterval
 	switch {
 	case l.Group != 0 && (l.MeanInterval > 2*entryInterval || isIdle):

@@ -90,7 +90,7 @@ func drawThresholds(r Random, c *config.Config) {
 	c.UrgentRate = DrawElement(r, 0.1, c.UrgentRate)
 	c.MaxOutboxAge = DrawElement(r, 100*millisecond, time.Hour, c.MaxOutboxAge)
 	c.DuplicateDelay = DrawElement(r, 0, 20*millisecond, c.DuplicateDelay)
-	c.ProbeDelay = DrawElement(r, 0, 20*millisecond, c.ProbeDelay)
+	c.SwapPollInterval = DrawElement(r, 0, 20*millisecond, c.SwapPollInterval)
 	c.MergeDelay = DrawElement(r, millisecond, 100*millisecond, c.MergeDelay)
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
 	c.MinPooledTreeSize = DrawElement(r, 1, 1, 512, c.MinPooledTreeSize)

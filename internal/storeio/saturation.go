@@ -3,16 +3,13 @@ package storeio
 import (
 	"math"
 	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// overloadedShare of refused operations is a store load of 1.
-	overloadedShare = 0.25
-	// refusalSampleCount is about how many operations the share weights.
-	refusalSampleCount = 64
-	// From a store load of maxSpeculativeLoad, no duplicate or probe is sent.
-	maxSpeculativeLoad = 0.5
-)
+// refusalSampleCount is about how many operations a refusalShare weights.
+const refusalSampleCount = 64
 
 // refusalShare is the share of the answered operations that got HTTP 503 before their answer.
 // It leaves out an object that is congested or never answers: fewer calls would not help
@@ -30,12 +27,12 @@ func (s *refusalShare) addSample(wasRefused bool) {
 	s.bits.Store(math.Float64bits(share))
 }
 
-// GetStoreLoad is 1 or more if the store as a whole seems overloaded, because it queues or refuses requests.
-func (c *Client) GetStoreLoad() float64 {
-	return max(c.getLatency.getInflation(), c.refusals.getShare()/overloadedShare)
+// GetSaturation is 1 or more if the store as a whole seems overloaded, because it queues or refuses requests.
+func (c *Client) GetSaturation() float64 {
+	return policy.GetSaturation(c.refusals.getShare(), time.Duration(c.getLatency.median.Load()), time.Duration(c.getLatency.minMedian.Load()))
 }
 
 // maySpeculate reports whether a request for name that only saves time is worth its load on the store.
 func (c *Client) maySpeculate(name string) bool {
-	return c.GetStoreLoad() < maxSpeculativeLoad && !c.IsCongested(name)
+	return c.GetSaturation() < policy.MaxSpeculativeSaturation && !c.IsCongested(name)
 }

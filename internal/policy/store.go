@@ -1,0 +1,65 @@
+package policy
+
+import "time"
+
+// Retries and hedges of store requests.
+const (
+	// StoreRequestTimeout bounds one request, and so the hedges that are outstanding at once.
+	StoreRequestTimeout = 20 * time.Second
+	// RequestDrainTimeout delays the cancellation of a request that is no longer needed. That
+	// would replace each slow request with a dial, while the server still works on it.
+	RequestDrainTimeout = time.Second
+	// MaxHedgeDelay is the age of an operation's last request from which the next needs no token.
+	MaxHedgeDelay = 2 * time.Second
+	// OverdueHedgeDelayCount hedge delays without a reply count as a refusal. A congested object gets no hedge sooner.
+	OverdueHedgeDelayCount = 4
+)
+
+// GetHedgeDelay returns how long to wait for the reply to a request of bodySize bytes before sending another.
+func GetHedgeDelay(roundTrip time.Duration, bodySize int) time.Duration {
+	const minDelay, bytesPerSecond = 10 * time.Millisecond, 20 << 20
+	return max(roundTrip*9/8, minDelay) + time.Duration(bodySize)*time.Second/bytesPerSecond
+}
+
+// GetStoreBackoff returns the mean wait after a store error that follows retryCount others. A request
+// that isShared by many instances backs off little: it is one among thousands, and their polls last until it succeeds.
+func GetStoreBackoff(retryCount int, isShared bool) time.Duration {
+	limit := time.Second
+	if isShared {
+		limit = 40 * time.Millisecond
+	}
+	return min(10*time.Millisecond<<min(retryCount, 7), limit)
+}
+
+// The interval between an instance's GETs of a congested object is a moving average of its refusals. That
+// converges to the same value in every instance. A rate that halves with each refusal leaves some at the minimum.
+const (
+	// An object is no longer congested below MinPacingInterval, or CongestionExpiry after its last GET was due.
+	MinPacingInterval = 60 * time.Millisecond
+	CongestionExpiry  = 2 * time.Second
+	// CongestedWriteGetCount is the count of paced GETs within which a write's outcome is almost always known.
+	CongestedWriteGetCount = 6
+)
+
+// IncreasePacingInterval returns the interval after a refusal.
+func IncreasePacingInterval(interval time.Duration) time.Duration {
+	return min(interval+100*time.Millisecond, time.Second)
+}
+
+// DecreasePacingInterval returns the interval after replyCount consecutive replies. It falls
+// faster with each, so that the congestion ends about 2 s after the overload.
+func DecreasePacingInterval(interval time.Duration, replyCount int) time.Duration {
+	const maxReplyCount = 12
+	return min(interval, 500*time.Millisecond) * time.Duration(max(maxReplyCount-replyCount, 0)) / maxReplyCount
+}
+
+// MaxSpeculativeSaturation is the saturation from which no request is sent only to save time.
+const MaxSpeculativeSaturation = 0.5
+
+// GetSaturation is 1 or more if the store as a whole seems overloaded: if refusedShare of the operations had
+// HTTP 503, or if the median GET takes so much longer than minMedian that it probably waits in a queue.
+func GetSaturation(refusedShare float64, median, minMedian time.Duration) float64 {
+	// minQueuedMedian keeps the variation of a fast store from counting.
+	const saturatedShare, minQueuedMedian = 0.25, 250 * time.Millisecond
+	return max(refusedShare/saturatedShare, float64(median)/float64(max(4*minMedian, minQueuedMedian)))
+}
