@@ -83,9 +83,12 @@ func (c *Client) GetSilence() time.Duration {
 	return 0
 }
 
-// GetSlowRoundTrip returns the 97th percentile of recent PUTs, or of GETs in an instance that has sent few PUTs.
+// GetSlowRoundTrip returns the 97th percentile of recent PUTs, or of GETs in an instance that has lately sent no PUT.
 func (c *Client) GetSlowRoundTrip() time.Duration {
-	return cmp.Or(time.Duration(c.putLatency.quantile.Load()), c.getLatency.getQuantile())
+	if age := c.putLatency.getEstimateAge(); age > sampleLifetime && age > c.getLatency.getEstimateAge() {
+		return c.getLatency.getQuantile()
+	}
+	return c.putLatency.getQuantile()
 }
 
 // GetDelay returns the duration of delay on this store.

@@ -2,6 +2,7 @@ package storeio
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -11,8 +12,10 @@ import (
 )
 
 const (
-	sampleWindow     = 128
+	sampleWindow = 128
+	// A sample renews the estimate after estimateInterval samples or maxEstimateAge.
 	estimateInterval = 16
+	maxEstimateAge   = time.Second
 	// sampleLifetime lets an instance that sends few requests forget a slow period.
 	sampleLifetime  = 10 * time.Second
 	initialQuantile = policy.ReferenceRoundTrip
@@ -28,6 +31,8 @@ type latencyTracker struct {
 	quantile atomic.Int64
 	// median is the latest one, and minMedian the lowest so far.
 	median, minMedian atomic.Int64
+	// estimatedAt is nil until the first estimate.
+	estimatedAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	samples     [sampleWindow]time.Duration
@@ -39,17 +44,28 @@ func (t *latencyTracker) getQuantile() time.Duration {
 	return cmp.Or(time.Duration(t.quantile.Load()), initialQuantile)
 }
 
+func (t *latencyTracker) getEstimateAge() time.Duration {
+	if estimatedAt := t.estimatedAt.Load(); estimatedAt != nil {
+		return time.Since(*estimatedAt)
+	}
+	return math.MaxInt64
+}
+
 func (t *latencyTracker) addSample(latency time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
-	if t.sampleCount++; t.sampleCount%estimateInterval == 0 {
+	t.sampleCount++
+	if t.sampleCount%estimateInterval == 0 || t.sampleCount > estimateInterval && t.getEstimateAge() > maxEstimateAge {
 		sorted, expiredAt := make([]time.Duration, 0, sampleWindow), time.Now().Add(-sampleLifetime)
 		for age := range min(t.sampleCount, sampleWindow) {
-			if index := (t.sampleCount - 1 - age) % sampleWindow; age < estimateInterval || t.sampledAt[index].After(expiredAt) {
+			if index := (t.sampleCount - 1 - age) % sampleWindow; t.sampledAt[index].After(expiredAt) {
 				sorted = append(sorted, t.samples[index])
+			} else if age < estimateInterval { // Too few samples would underestimate the quantile.
+				sorted = append(sorted, min(t.samples[index], maxMedianRatio*latency))
 			}
 		}
+		t.estimatedAt.Store(new(time.Now()))
 		slices.Sort(sorted)
 		tail, median := sorted[len(sorted)-1-len(sorted)/32], sorted[len(sorted)/2]
 		if lowest := t.minMedian.Load(); lowest == 0 || int64(median) < lowest {

@@ -76,3 +76,20 @@ func TestLatencyEstimateForgetsExpiredSamples(t *testing.T) {
 		}
 	})
 }
+
+// An instance in peer mode sends few store requests, and may send no PUT at all.
+func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const latency, expectedLimit = 5 * time.Millisecond, 20 * time.Millisecond
+		var client Client
+		for range sampleWindow {
+			client.putLatency.addSample(time.Second)
+			client.getLatency.addSample(time.Second)
+		}
+		time.Sleep(sampleLifetime + time.Second)
+		client.getLatency.addSample(latency)
+		if roundTrip, writeTime := client.GetSlowRoundTrip(), client.EstimateWriteTime("object"); max(roundTrip, writeTime) > expectedLimit {
+			t.Errorf("roundTrip=%v writeTime=%v, expected at most %v", roundTrip, writeTime, expectedLimit)
+		}
+	})
+}
