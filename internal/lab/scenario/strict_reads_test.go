@@ -358,6 +358,8 @@ func TestPausedReaderDelaysWritersBrieflyAndReadsOneState(t *testing.T) {
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("c", "d")
 		matchA := c.matchHead(scenario.MethodGet, "a")
 		pause := reader.HoldRequests(scenario.MatchAfter(matchPut, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
+		// Each cut outlasts the interval between the combiner's PUTs, so that none succeeds without locks.
+		reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 3*scenario.RoundTrip)
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
 		c.waitForMatch(pause)
 		requireEqual(c.t, "lockCount", len(c.loadHead("a").Intents), 1)
