@@ -14,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 )
 
@@ -21,7 +22,7 @@ const (
 	processCount     = 9
 	storageNodeCount = 3
 	// workersPerProcess is the count of concurrent requests that start in one process.
-	workersPerProcess = 8
+	workersPerProcess = 6
 	// recoveryTimeout outlasts any sequence of faults.
 	recoveryTimeout = 90 * time.Second
 	// lateWriteTimeout outlasts the late requests of the standard store profile.
@@ -126,12 +127,24 @@ func (r *run) runLoad(ctx context.Context) error {
 	loadContext, cancel := context.WithTimeout(loadContext, r.Duration)
 	defer cancel()
 	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
+	group.Go(func() error {
+		for background.SleepFor(loadContext, burstInterval) == nil {
+			for _, request := range r.generator.drawBurst(r.getLoadTime()) {
+				group.Go(func() error {
+					time.Sleep(getBurstDelay(request))
+					r.runRequest(rand.N(processCount), request)
+					return nil
+				})
+			}
+		}
+		return nil
+	})
 	for index := range processCount {
 		group.Go(func() error { return r.injectProcessFaults(ctx, loadContext, index) })
 		for range workersPerProcess {
 			group.Go(func() error {
 				for loadContext.Err() == nil {
-					r.runRequest(index, r.generator.drawRequest(min(time.Since(r.startTime), r.Duration)))
+					r.runRequest(index, r.generator.drawRequest(r.getLoadTime()))
 				}
 				return nil
 			})
@@ -139,6 +152,8 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	return errors.Join(group.Wait(), ctx.Err())
 }
+
+func (r *run) getLoadTime() time.Duration { return min(time.Since(r.startTime), r.Duration) }
 
 func (r *run) isPeer(processIndex int) bool { return r.UsesPeers && processIndex%3 != 0 }
 

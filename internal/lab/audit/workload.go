@@ -16,9 +16,13 @@ const (
 	groupInterval    = 6 * time.Second
 	// emptiedGroupRank selects, from the oldest, the group whose registers are only deleted, so that their partitions merge.
 	emptiedGroupRank = 1
+	requestTimeout   = 3 * time.Second
+	burstInterval    = 400 * time.Millisecond
 )
 
-func countGroups(duration time.Duration) int { return int(duration/groupInterval) + activeGroupCount }
+func countGroups(duration time.Duration) int {
+	return int(duration/groupInterval) + activeGroupCount + 1
+}
 
 // listBoundaries gives each group four partitions of registers, and one for its log and counter.
 func listBoundaries(groupCount int) (boundaries []string) {
@@ -56,7 +60,7 @@ func (g *generator) drawRequest(elapsed time.Duration) Request {
 	defer g.mutex.Unlock()
 	oldestIndex, rank := int(elapsed/groupInterval), g.random.IntN(activeGroupCount)
 	group := formatGroup(oldestIndex + rank)
-	request := Request{Kind: kindTransaction, Timeout: 3 * time.Second}
+	request := Request{Kind: kindTransaction, Timeout: requestTimeout}
 	if g.drawChance(15) {
 		request.Timeout = time.Duration(100+g.random.IntN(400)) * time.Millisecond
 	}
@@ -87,6 +91,34 @@ func (g *generator) drawRequest(elapsed time.Duration) Request {
 		request.MaxStaleness, request.After = 500*time.Millisecond, ""
 	}
 	return request
+}
+
+// drawBurst returns three independent puts, and reads that overlap the instants at which those become visible.
+// Reads can contradict each other only there. The group is the next to become active, so nothing else delays them.
+func (g *generator) drawBurst(elapsed time.Duration) (requests []Request) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	prefix := formatGroup(countGroups(elapsed)-1) + familyRegister
+	keys := g.drawKeys(prefix, 3)
+	for index, key := range keys {
+		requests = append(requests,
+			Request{Kind: kindTransaction, Writes: []Write{{Operation: operationPut, Key: key}}},
+			Request{Kind: kindReadTransaction, Keys: []string{key, keys[(index+1)%len(keys)]}},
+			Request{Kind: kindGet, Keys: []string{key}}, Request{Kind: kindGetRange, Prefix: prefix},
+			Request{Kind: kindListPage, Prefix: prefix}, Request{Kind: kindScan, Prefix: prefix})
+	}
+	for index := range requests {
+		requests[index].Timeout = requestTimeout
+	}
+	return requests
+}
+
+// getBurstDelay starts the reads of a burst about one round trip after its puts.
+func getBurstDelay(request Request) time.Duration {
+	if request.Kind == kindTransaction {
+		return 0
+	}
+	return 30*time.Millisecond + rand.N(60*time.Millisecond)
 }
 
 func (g *generator) drawRange(request *Request, prefix string) {
