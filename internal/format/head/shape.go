@@ -37,11 +37,13 @@ func GetShape(settings *config.Config, isCoarse bool) Shape {
 		return Shape{settings.FlushSize, settings.MaxHeadSize, [2]tree.Limits{fine, fine}}
 	}
 	live := tree.Limits{
-		LeafSize: 2 * fine.LeafSize, BufferSize: 2 * fine.BufferSize, MaxFanout: fine.MaxFanout / 4, MaxRootFanout: 2,
-		UpperBufferSize: 8 * fine.BufferSize, UpperFanout: fine.MaxFanout / 16, MaxRunSize: 2 * fine.LeafSize, HasInnerFilters: true,
+		LeafSize: 2 * fine.LeafSize, BufferSize: 3 * fine.BufferSize, MaxFanout: fine.MaxFanout / 2, MaxRootFanout: 2,
+		UpperBufferSize: 8 * fine.BufferSize, UpperFanout: fine.MaxFanout / 16, MaxRunSize: fine.LeafSize, HasInnerFilters: true,
 	}
+	// Each key is its own log in the history tree, and few reads need its nodes.
 	history := live
-	return Shape{5 * settings.FlushSize, 4 * settings.MaxHeadSize, [2]tree.Limits{live, history}}
+	history.BufferSize = 4 * fine.BufferSize
+	return Shape{4 * settings.FlushSize, 4 * settings.MaxHeadSize, [2]tree.Limits{live, history}}
 }
 
 // NeedsCoarseShape reports whether an owned partition with trees of treeSize bytes

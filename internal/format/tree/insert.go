@@ -161,7 +161,7 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 // findRetentionBound returns the timestamp above which values stay in node. A top
 // node keeps its newest, so that the latest appends are one GET below the head at most.
 func (in *insertion) findRetentionBound(node *Node, isTop bool) uint64 {
-	if in.section != SectionLive || !isTop || in.limits.MaxRunSize > 0 {
+	if in.section != SectionLive || !isTop || !in.limits.retainsTails() {
 		return math.MaxUint64
 	}
 	entries := slices.Clone(node.Entries)

@@ -14,7 +14,7 @@ type Limits struct {
 	// UpperBufferSize and UpperFanout, if set, replace BufferSize and MaxFanout above the parents of the leaves.
 	UpperBufferSize, UpperFanout int
 	// MaxRunSize, if set, is the byte count from which the entries for one child leave a buffer that has room.
-	// Otherwise buffers stay full, and a top node retains its newest entries.
+	// Otherwise buffers stay full, and the newest entries and leaves stay next to the root.
 	MaxRunSize int
 	// HasInnerFilters keeps the filter of a leaf when its pointer is in an inner node.
 	HasInnerFilters bool
@@ -35,6 +35,8 @@ func (l Limits) normalizeLimits() Limits {
 	l.MaxFanout, l.UpperFanout, l.MaxRootFanout = max(l.MaxFanout, 3), max(l.UpperFanout, 3), max(l.MaxRootFanout, 1)
 	return l
 }
+
+func (l Limits) retainsTails() bool { return l.MaxRunSize == 0 }
 
 func (l Limits) getFanout(height int) int {
 	if height > 1 {

@@ -19,7 +19,7 @@ func followsInTime(previous, next *Pointer) bool {
 // findRetainedLeaves marks the leaves that should stay in the root, up to half of a full one:
 // the tails of the first logs, and the leaf on either side of each, which holds other keys.
 func (l Limits) findRetainedLeaves(section Section, root Root) []bool {
-	if section != SectionLive {
+	if section != SectionLive || !l.retainsTails() {
 		return nil
 	}
 	isRetained, budget := make([]bool, len(root)), l.MaxRootFanout/2
