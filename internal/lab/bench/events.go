@@ -105,7 +105,7 @@ func (o eventPageOperation) executeOperation(ctx context.Context, s *server, res
 	if o.Cursor == "" {
 		query.After = o.After
 	}
-	page, err := db.ListPage(ctx, query, o.Cursor)
+	page, err := s.data.SelectReads(db, query.Prefix).ListPage(ctx, query, o.Cursor)
 	if err != nil {
 		return err
 	}
@@ -155,7 +155,7 @@ func (d *driver) listNewestEvents(ctx context.Context, a arrival, name, nextPage
 // findEvents adds the events of org that this run appended, at most limit.
 func (d *driver) findEvents(ctx context.Context, org, limit int, found *findings) error {
 	checker := newEventChecker(d.data, org, true, "")
-	for entry, err := range d.db.ScanEntries(ctx, ledger.Query{Prefix: checker.prefix, Reverse: true, Limit: limit}) {
+	for entry, err := range d.data.SelectReads(d.db, checker.prefix).ScanEntries(ctx, ledger.Query{Prefix: checker.prefix, Reverse: true, Limit: limit}) {
 		if err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func (w *fleetWorkload) findPointerVersions(ctx context.Context, d *driver, org,
 	key := dataset.GetPointerKey(org, channel)
 	predecessors := map[dataset.ID]uint64{}
 	var newer dataset.ID
-	for entry, err := range d.db.ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: d.getScanLimit(attempts)}) {
+	for entry, err := range d.data.SelectReads(d.db, key).ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: d.getScanLimit(attempts)}) {
 		if err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (w *fleetWorkload) findPointerVersions(ctx context.Context, d *driver, org,
 // and an ID of this run. It returns those IDs by the transaction that wrote them.
 func (d *driver) findDocuments(ctx context.Context, prefix string, size int, found *findings) (map[ledger.TransactionID]dataset.ID, error) {
 	idByTransaction := map[ledger.TransactionID]dataset.ID{}
-	for entry, err := range d.db.ScanEntries(ctx, ledger.Query{Prefix: prefix, Start: prefix + dataset.ID{Time: d.epoch}.String()}) {
+	for entry, err := range d.data.SelectReads(d.db, prefix).ScanEntries(ctx, ledger.Query{Prefix: prefix, Start: prefix + dataset.ID{Time: d.epoch}.String()}) {
 		if err != nil {
 			return nil, err
 		}

@@ -23,6 +23,15 @@ type publishOperation struct {
 	ShouldCrash bool
 }
 
+func (o publishOperation) getWrites(data *dataset.Dataset) dataset.Publish {
+	version := o.ID.String()
+	configKey := dataset.GetConfigPrefix(o.Org) + version
+	return dataset.Publish{
+		SlugKey: dataset.GetSlugKey(o.Slug), ConfigKey: configKey, PointerKey: dataset.GetPointerKey(o.Org, o.Channel), EventPrefix: dataset.GetEventPrefix(o.Org),
+		Version: version, Config: data.GenerateValue(configKey, dataset.ConfigSize), Event: data.GenerateEvent(o.ID, o.Channel),
+	}
+}
+
 func (o publishOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
 	if o.ShouldCrash {
 		ctx = context.WithValue(ctx, beforeFlipKey{}, func() error {
@@ -30,23 +39,18 @@ func (o publishOperation) executeOperation(ctx context.Context, s *server, respo
 			return errAbandoned
 		})
 	}
-	version := o.ID.String()
-	configKey := dataset.GetConfigPrefix(o.Org) + version
-	config, event := s.data.GenerateValue(configKey, dataset.ConfigSize), s.data.GenerateEvent(o.ID, o.Channel)
+	publish := o.getWrites(s.data)
 	return s.commitTransaction(ctx, response, func(tx *ledger.Tx) error {
 		if o.ReadKey != "" {
-			entry, err := tx.GetEntry(o.ReadKey)
-			if ignoreNotFound(err) != nil {
+			entry, err := s.data.GetEntry(tx, o.ReadKey)
+			if err != nil {
 				return err
 			}
 			response.ReadTimestamp = uint64(entry.Timestamp)
 		}
-		tx.InsertValue(dataset.GetSlugKey(o.Slug), []byte(version))
-		tx.PutValue(configKey, config)
-		tx.PutValue(dataset.GetPointerKey(o.Org, o.Channel), []byte(version))
-		tx.AppendValue(dataset.GetEventPrefix(o.Org), event)
+		s.data.WritePublish(tx, publish)
 		return nil
-	})
+	}, s.data.GetPublishOptions(o.Org, o.ID)...)
 }
 
 // checkPointer checks a pointer that was read and describes it in response.
@@ -70,21 +74,21 @@ type pollOperation struct {
 func (o pollOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
 	pointerKey := dataset.GetPointerKey(o.Org, o.Channel)
 	if !o.NeedsConfig {
-		pointer, err := s.db.GetEntry(ctx, pointerKey)
+		pointer, err := s.data.SelectReads(s.db, pointerKey).GetEntry(ctx, pointerKey)
 		if ignoreNotFound(err) != nil {
 			return err
 		}
 		return s.checkPointer(pointer, o.Org, o.Channel, response)
 	}
 	return s.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error {
-		pointer, err := tx.GetEntry(pointerKey)
-		if ignoreNotFound(err) != nil {
+		pointer, err := s.data.GetEntry(tx, pointerKey)
+		if err != nil {
 			return err
 		}
 		if err := s.checkPointer(pointer, o.Org, o.Channel, response); err != nil || !pointer.Exists {
 			return err
 		}
-		config, err := tx.GetEntry(dataset.GetConfigPrefix(o.Org) + string(pointer.Value))
+		config, err := s.data.GetEntry(tx, dataset.GetConfigPrefix(o.Org)+string(pointer.Value))
 		if err != nil {
 			return err
 		}
@@ -101,22 +105,17 @@ type lookupOperation struct{ Org, Identity, Channel int }
 func (o lookupOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
 	indexKey, recordKey := s.data.GetIndexKey(o.Org, o.Identity), s.data.GetIdentityKey(o.Org, o.Identity)
 	return s.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error {
-		value, err := tx.GetValue(indexKey)
+		record, pointer, err := s.data.LookUpIdentity(tx, indexKey, o.Identity < dataset.MemberCount, dataset.GetPointerKey(o.Org, o.Channel))
 		switch {
-		case s.data.IsEmpty && errors.Is(err, ledger.ErrNotFound):
 		case err != nil:
 			return err
-		case string(value) != recordKey:
-			return newWrongAnswerError("index entry %q names %q, expected %q", indexKey, value, recordKey)
+		case s.data.IsEmpty && !record.Exists:
+		case !record.Exists || record.Key != recordKey:
+			return newWrongAnswerError("index entry %q leads to %q with Exists=%t, expected %q", indexKey, record.Key, record.Exists, recordKey)
+		default:
+			err = markWrongAnswer(s.data.CheckValue(recordKey, record.Value, dataset.RecordSize))
 		}
-		entries, err := tx.GetEntries(recordKey, dataset.GetPointerKey(o.Org, o.Channel))
-		if err != nil {
-			return err
-		}
-		if err := s.data.CheckValue(recordKey, entries[0].Value, dataset.RecordSize); err != nil && !s.data.IsEmpty {
-			return markWrongAnswer(err)
-		}
-		return s.checkPointer(entries[1], o.Org, o.Channel, response)
+		return errors.Join(err, s.checkPointer(pointer, o.Org, o.Channel, response))
 	})
 }
 
@@ -127,7 +126,8 @@ type memberPageOperation struct {
 }
 
 func (o memberPageOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
-	page, err := s.db.ListPage(ctx, ledger.Query{Prefix: dataset.GetMemberPrefix(o.Org), Limit: fleetPageSize}, o.Cursor)
+	prefix := dataset.GetMemberPrefix(o.Org)
+	page, err := s.data.SelectReads(s.db, prefix).ListPage(ctx, ledger.Query{Prefix: prefix, Limit: fleetPageSize}, o.Cursor)
 	if err != nil {
 		return err
 	}
@@ -156,7 +156,7 @@ type historyOperation struct{ Org, Channel int }
 func (o historyOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
 	series, newer := s.data.GetPointerSeries(o.Org, o.Channel), uint64(math.MaxUint64)
 	key := dataset.GetPointerKey(o.Org, o.Channel)
-	for entry, err := range s.db.ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: historyPageSize}) {
+	for entry, err := range s.data.SelectReads(s.db, key).ScanHistory(ctx, key, ledger.HistoryQuery{Reverse: true, Limit: historyPageSize}) {
 		if err != nil {
 			return err
 		}

@@ -99,7 +99,7 @@ func (d *driver) decideSetup(ctx context.Context, parameters dataset.Parameters)
 
 // checkDatasetReuse returns an error unless loaded can stand in for requested.
 func (d *driver) checkDatasetReuse(loaded, requested dataset.Parameters) error {
-	if loaded.OrgCount != requested.OrgCount || loaded.IsEmpty != requested.IsEmpty ||
+	if loaded.OrgCount != requested.OrgCount || loaded.IsEmpty != requested.IsEmpty || loaded.UsesTables != requested.UsesTables ||
 		(loaded.EventCount == 0) != (requested.EventCount == 0) || loaded.StatusPartitionCount < requested.StatusPartitionCount ||
 		d.options.RecordCount > 0 && loaded.RecordCount+loaded.EventCount != requested.RecordCount+requested.EventCount {
 		return newOptionsError("dataset %q was loaded with %+v, but this run needs %+v", d.getDatasetName(), loaded, requested)
@@ -122,11 +122,20 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 	if err := json.Unmarshal(encodedPlan, plan); err != nil {
 		return err
 	}
+	if d.data.UsesTables {
+		return d.loadTables(ctx, plan.DatabaseID)
+	}
 	partitions := d.data.GetPartitions()
-	d.reportStep("Loading %d records into %d partitions", d.data.GetRecordCount(), len(partitions))
-	err := runInParallel(ctx, d.getMachineShare(len(partitions)), loadConcurrency, func(ctx context.Context, position int) error {
-		index := position*d.options.MachineCount + d.options.MachineIndex
+	return d.loadPartitions(ctx, len(partitions), func(ctx context.Context, index int) error {
 		return plan.LoadPartition(ctx, d.store, index, partitions[index].Records)
+	}, func() error { return plan.CreateDatabase(ctx, d.store) })
+}
+
+// loadPartitions calls loadPartition for this machine's share of the indexes. Machine 0 then calls createDatabase.
+func (d *driver) loadPartitions(ctx context.Context, count int, loadPartition func(ctx context.Context, index int) error, createDatabase func() error) error {
+	d.reportStep("Loading %d records into %d partitions", d.data.GetRecordCount(), count)
+	err := runInParallel(ctx, d.getMachineShare(count), loadConcurrency, func(ctx context.Context, position int) error {
+		return loadPartition(ctx, position*d.options.MachineCount+d.options.MachineIndex)
 	})
 	if err == nil {
 		err = d.waitForMachines(ctx, "loaded")
@@ -135,7 +144,7 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 		return err
 	}
 	d.reportStep("Creating the database")
-	return plan.CreateDatabase(ctx, d.store)
+	return createDatabase()
 }
 
 // getMachineShare returns how many of the indexes 0..count-1 equal this

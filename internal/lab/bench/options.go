@@ -33,6 +33,8 @@ const minLoadFactor, maxLoadFactor = 0.001, 100
 
 const statusColocated, statusDedicated = "colocated", "dedicated"
 
+const apiRaw, apiTable = "raw", "table"
+
 // ErrInvalidOptions means that Options are malformed or contradict each other.
 var ErrInvalidOptions = errors.New("invalid options")
 
@@ -40,7 +42,7 @@ var namePattern = regexp.MustCompile(`^([A-Za-z0-9][A-Za-z0-9._-]{0,63})?$`)
 
 // Options configures a run. RegisterFlags describes the fields.
 type Options struct {
-	Workload, StoreURL string
+	Workload, StoreURL, API string
 
 	Scale, LoadFactor, ReadFactor, Zipf            float64
 	Duration, WarmUp                               time.Duration
@@ -77,7 +79,7 @@ type Options struct {
 // NewOptions returns the defaults.
 func NewOptions() *Options {
 	return &Options{
-		Scale: 0.1, LoadFactor: 1, ReadFactor: 1, Zipf: 0.8, Duration: time.Minute, WarmUp: 10 * time.Second, Seed: 1,
+		API: apiRaw, Scale: 0.1, LoadFactor: 1, ReadFactor: 1, Zipf: 0.8, Duration: time.Minute, WarmUp: 10 * time.Second, Seed: 1,
 		Profile: string(storecluster.ProfileStandard), NodeCount: 3, PeerHost: "127.0.0.1", MachineCount: 1,
 		InstanceCPUCount: 2, CombinerCPUCount: 2, InstanceMemoryMiB: 200,
 		MachineTimeout: 10 * time.Minute, CheckTimeout: time.Hour,
@@ -98,6 +100,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.OrgPartitionCount, "org-partitions", o.OrgPartitionCount, "number of loaded org partitions, of similar load (default: one per org)")
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
 	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
+	flags.StringVar(&o.API, "api", o.API, "`API` of fleet and publish-checked: raw keys, or table with unique indexes and idempotency keys")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
@@ -140,6 +143,9 @@ func (o *Options) validateFields() error {
 		{isInRange(o.LoadFactor, minLoadFactor, maxLoadFactor), "--load-factor must be from 0.001 to 100"},
 		{isInRange(o.ReadFactor, 0, 100), "--read-factor must be from 0 to 100"},
 		{isInRange(o.Zipf, 0, 2), "--zipf must be from 0 to 2"},
+		{o.API == apiRaw || o.API == apiTable, "--api must be raw or table"},
+		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked", "--api table requires the workload fleet or publish-checked"},
+		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},

@@ -217,8 +217,8 @@ func newWrongAnswerError(format string, arguments ...any) error {
 }
 
 // commitTransaction runs write and stores the commit timestamp in response.
-func (s *server) commitTransaction(ctx context.Context, response *Response, write func(*ledger.Tx) error) error {
-	commit, err := s.db.RunTransaction(ctx, write)
+func (s *server) commitTransaction(ctx context.Context, response *Response, write func(*ledger.Tx) error, options ...ledger.TransactionOption) error {
+	commit, err := s.db.RunTransaction(ctx, write, options...)
 	response.CommitTimestamp = uint64(commit.Timestamp)
 	return err
 }
@@ -245,7 +245,7 @@ func (o clockOperation) executeOperation(_ context.Context, s *server, _ *Respon
 type firstReadOperation struct{ Key string }
 
 func (o firstReadOperation) executeOperation(ctx context.Context, s *server, _ *Response) error {
-	_, err := s.db.GetValue(ctx, o.Key)
+	_, err := s.data.SelectReads(s.db, o.Key).GetEntry(ctx, o.Key)
 	return ignoreNotFound(err)
 }
 

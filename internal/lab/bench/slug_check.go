@@ -53,7 +53,7 @@ func (d *driver) confirmSlugBatch(ctx context.Context, claims []*attempt) error 
 	}
 	var entries []ledger.Entry
 	err := d.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) (err error) {
-		entries, err = tx.GetEntries(keys...)
+		entries, err = d.data.GetEntries(tx, keys...)
 		return err
 	})
 	if err != nil {
@@ -80,7 +80,8 @@ func (d *driver) findSlugs(ctx context.Context, attempts []*attempt, found *find
 	}
 	return runInParallel(ctx, len(unconfirmed), readConcurrency, func(ctx context.Context, index int) error {
 		a := unconfirmed[index]
-		entry, err := d.db.GetEntry(ctx, dataset.GetSlugKey(a.Slug))
+		key := dataset.GetSlugKey(a.Slug)
+		entry, err := d.data.SelectReads(d.db, key).GetEntry(ctx, key)
 		switch {
 		case ignoreNotFound(err) != nil:
 			return err

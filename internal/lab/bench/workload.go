@@ -93,7 +93,7 @@ func selectWorkload(options *Options) (workload, error) {
 func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 	orgCount := o.scaleCount(fullOrgCount)
 	parameters := dataset.Parameters{
-		Seed: o.Seed, OrgCount: orgCount, IsEmpty: o.IsEmpty, OrgPartitionCount: o.OrgPartitionCount,
+		Seed: o.Seed, OrgCount: orgCount, IsEmpty: o.IsEmpty, UsesTables: o.API == apiTable, OrgPartitionCount: o.OrgPartitionCount,
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
 		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
 	}

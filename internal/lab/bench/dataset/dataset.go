@@ -45,6 +45,8 @@ const (
 	StateIndexPrefix = "table/"
 )
 
+const emailDomain = "@example.com"
+
 // EventOrg stands for the owner of the events under EventPrefix.
 const EventOrg = -1
 
@@ -69,6 +71,8 @@ type Parameters struct {
 	StatusPartitionCount int
 	// OrgPartitionCount, if set, groups neighboring orgs into about this many partitions of similar load.
 	OrgPartitionCount int
+	// UsesTables stores the orgs, slugs and the index with package table.
+	UsesTables bool
 	// IsEmpty means that nothing is loaded.
 	IsEmpty bool
 	// EndTime is above every loaded timestamp, in microseconds since the Unix epoch.
@@ -167,7 +171,7 @@ func (d *Dataset) GetIndexKey(org, identity int) string {
 }
 
 func (d *Dataset) getIndexKeyAt(position int) string {
-	return formatKey(indexPrefix, d.spreadPosition(position, d.getIndexSize(), 0), 16) + "@example.com"
+	return formatKey(indexPrefix, d.spreadPosition(position, d.getIndexSize(), 0), 16) + emailDomain
 }
 
 func (d *Dataset) getIndexSize() int { return d.OrgCount * IdentityCount }

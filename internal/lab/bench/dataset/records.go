@@ -34,7 +34,8 @@ func (d *Dataset) GetPartitions() []Partition {
 	return partitions
 }
 
-func (d *Dataset) getOrgPartitions() (partitions []Partition) {
+// groupOrgs returns the orgs of each partition, in key order.
+func (d *Dataset) groupOrgs() (groups [][]int) {
 	const totalWeight = 1 << 30
 	orgs := make([]int, d.OrgCount)
 	for org := range orgs {
@@ -43,11 +44,17 @@ func (d *Dataset) getOrgPartitions() (partitions []Partition) {
 	slices.SortFunc(orgs, func(a, b int) int { return cmp.Compare(GetOrgPrefix(a), GetOrgPrefix(b)) })
 	for weight := 0; len(orgs) > 0; {
 		count := 1
-		for weight += d.popularity.getPortion(orgs[0], totalWeight); d.OrgPartitionCount > 0 && count < len(orgs) && weight*d.OrgPartitionCount < totalWeight*(len(partitions)+1); count++ {
+		for weight += d.popularity.getPortion(orgs[0], totalWeight); d.OrgPartitionCount > 0 && count < len(orgs) && weight*d.OrgPartitionCount < totalWeight*(len(groups)+1); count++ {
 			weight += d.popularity.getPortion(orgs[count], totalWeight)
 		}
-		group := orgs[:count]
-		orgs, partitions = orgs[count:], append(partitions, Partition{Start: GetOrgPrefix(group[0]), Records: func(yield func(admin.Record) bool) {
+		orgs, groups = orgs[count:], append(groups, orgs[:count])
+	}
+	return groups
+}
+
+func (d *Dataset) getOrgPartitions() (partitions []Partition) {
+	for _, group := range d.groupOrgs() {
+		partitions = append(partitions, Partition{Start: GetOrgPrefix(group[0]), Records: func(yield func(admin.Record) bool) {
 			for _, org := range group {
 				for record := range d.generateOrgRecords(org) {
 					if !yield(record) {
@@ -95,18 +102,23 @@ func (d *Dataset) getSlugRecord(position int) admin.Record {
 // settings of org, which is their key order.
 func (d *Dataset) generateOrgRecords(org int) iter.Seq[admin.Record] {
 	return func(yield func(admin.Record) bool) {
-		yieldDocuments := func(first, end int, getKey func(org, index int) string) bool {
-			for index := first; index < end; index++ {
-				if key := getKey(org, index); !yield(d.newOldRecord(key, d.GenerateValue(key, RecordSize))) {
-					return false
-				}
-			}
-			return true
-		}
-		_ = yieldDocuments(MemberCount, IdentityCount, d.GetIdentityKey) &&
+		_ = d.yieldDocuments(org, MemberCount, IdentityCount, d.GetIdentityKey, yield) &&
 			d.yieldEvents(org, yield) && d.yieldPointers(org, yield) && d.yieldConfigs(org, yield) &&
-			yieldDocuments(0, MemberCount, d.GetIdentityKey) && yieldDocuments(0, SettingCount, GetSettingKey)
+			d.yieldDocuments(org, 0, MemberCount, d.GetIdentityKey, yield) && d.yieldDocuments(org, 0, SettingCount, GetSettingKey, yield)
 	}
+}
+
+func (d *Dataset) yieldDocuments(org, first, end int, getKey func(org, index int) string, yield func(admin.Record) bool) bool {
+	for index := first; index < end; index++ {
+		if !yield(d.newDocument(getKey(org, index))) {
+			return false
+		}
+	}
+	return true
+}
+
+func (d *Dataset) newDocument(key string) admin.Record {
+	return d.newOldRecord(key, d.GenerateValue(key, RecordSize))
 }
 
 func (d *Dataset) yieldEvents(org int, yield func(admin.Record) bool) bool {
