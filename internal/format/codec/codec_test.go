@@ -6,6 +6,7 @@ import (
 	"errors"
 	"hash/crc32"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -27,9 +28,22 @@ func TestEveryTruncationAndBitFlipIsDetected(t *testing.T) {
 	}
 }
 
+func TestTransientEnvelopeIsCompressedAndOpens(t *testing.T) {
+	var e Encoder
+	text := strings.Repeat("payload", minCompressedSize)
+	e.PutString(text)
+	body := SealTransientEnvelope(KindHead, e.Bytes)
+	if d, err := OpenEnvelope(KindHead, body); err != nil || d.GetString() != text || len(body) > len(text)/10 {
+		t.Fatalf("bodySize=%d err=%v, expected the payload from at most %d bytes", len(body), err, len(text)/10)
+	}
+}
+
 // The input is an envelope without its checksum.
 func FuzzOpenEnvelope(f *testing.F) {
-	for _, body := range [][]byte{SealEnvelope(KindNode, bytes.Repeat([]byte("payload"), minCompressedSize)), SealEnvelope(KindReclaimed, nil)} {
+	for _, body := range [][]byte{
+		SealEnvelope(KindNode, bytes.Repeat([]byte("payload"), minCompressedSize)),
+		SealTransientEnvelope(KindNode, bytes.Repeat([]byte("payload"), minCompressedSize)), SealEnvelope(KindReclaimed, nil),
+	} {
 		f.Add(body[:len(body)-checksumSize])
 	}
 	f.Add(binary.AppendUvarint([]byte("LG\x01N"), MaxPayloadSize+1))

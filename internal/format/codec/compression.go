@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"slices"
 
+	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 )
 
@@ -14,6 +16,8 @@ const (
 	windowSize        = 256 << 10
 	// decoderSlack is spare capacity that lets the decoder copy in whole words.
 	decoderSlack = 16
+	// s2Tag precedes an S2 block. No Zstandard frame starts with it.
+	s2Tag = 'z'
 )
 
 // The constructors fail only for invalid options.
@@ -30,11 +34,19 @@ func newEncoder() *zstd.Encoder {
 	return encoder
 }
 
-// appendCompressed appends the size of payload, and then payload or, if that is shorter, a Zstandard frame of it.
-func appendCompressed(body, payload []byte) []byte {
+// compressor appends the compressed payload to body.
+type compressor func(payload, body []byte) []byte
+
+func appendS2Block(payload, body []byte) []byte {
+	body = slices.Grow(append(body, s2Tag), s2.MaxEncodedLen(len(payload)))
+	return body[:len(body)+len(s2.Encode(body[len(body):cap(body)], payload))]
+}
+
+// appendCompressed appends the size of payload, and then payload or, if that is shorter, its compressed form.
+func appendCompressed(body, payload []byte, compress compressor) []byte {
 	body = binary.AppendUvarint(body, uint64(len(payload)))
 	if len(payload) >= minCompressedSize {
-		if compressed := encoder.EncodeAll(payload, body); len(compressed)-len(body) < len(payload) {
+		if compressed := compress(payload, body); len(compressed)-len(body) < len(payload) {
 			return compressed
 		}
 	}
@@ -51,6 +63,12 @@ func decompressPayload(stored []byte) ([]byte, error) {
 	}
 	if stored = stored[length:]; uint64(len(stored)) == size {
 		return bytes.Clone(stored), nil
+	}
+	if block, isS2 := bytes.CutPrefix(stored, []byte{s2Tag}); isS2 {
+		if blockSize, err := s2.DecodedLen(block); err != nil || uint64(blockSize) != size {
+			return nil, errPayloadSize
+		}
+		return s2.Decode(nil, block)
 	}
 	payload, err := decoder.DecodeAll(stored, make([]byte, 0, size+decoderSlack))
 	if err == nil && uint64(len(payload)) != size {

@@ -20,6 +20,9 @@ func (h *Head) getNumbers() [22]*uint64 {
 func EncodeHead(h *Head) []byte {
 	e := &codec.Encoder{Bytes: make([]byte, 0, h.GetWriteSize()+64*len(h.Statuses)+4096)}
 	PutHead(e, h)
+	if h.Load.IsCoarse && h.Load.Group == 0 {
+		return codec.SealTransientEnvelope(codec.KindHead, e.Bytes)
+	}
 	return codec.SealEnvelope(codec.KindHead, e.Bytes)
 }
 

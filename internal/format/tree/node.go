@@ -35,6 +35,9 @@ type Node struct {
 	Entries []Entry
 }
 
+// minTransientSize selects the upper nodes of a coarse tree, which have most of its written bytes and few of its stored ones.
+const minTransientSize = 128 << 10
+
 // EncodeNode returns the stored form of n.
 func EncodeNode(n *Node) []byte {
 	const encodedPointerSize = 64
@@ -44,6 +47,9 @@ func EncodeNode(n *Node) []byte {
 	e.PutByte(byte(n.Height))
 	PutRoot(&e, n.Children)
 	PutEntries(&e, n.Entries)
+	if n.Height > 1 && len(e.Bytes) >= minTransientSize {
+		return codec.SealTransientEnvelope(codec.KindNode, e.Bytes)
+	}
 	return codec.SealEnvelope(codec.KindNode, e.Bytes)
 }
 
