@@ -27,6 +27,8 @@ const (
 	// From firstSplitRate requests per second, the only head of a namespace splits even between the keys of each request.
 	firstSplitRate = 32
 	readPieceCount = 8
+	// A combined head counts as being written for maxCombinerStall, since the reads may be what stops its PUTs.
+	maxCombinerStall = uint64(120 * microsPerSecond)
 )
 
 type sample struct {
@@ -160,8 +162,8 @@ func (h *Head) joinSmallPieces(separators []string, minEntryCount float64) (kept
 // because only the spans of the writes show where it can be cut.
 func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime uint64) []string {
 	isWritten := func(string) bool { return false }
-	if len(h.Live) > 0 && h.Load.GetRate() >= settings.SplitRate && GetDistance(wallTime, h.Load.UpdatedAt) < maxInterval {
-		isWritten = keyrange.ForKey(h.Live[0].Key).ExtendRange(keyrange.ForKey(h.Live[len(h.Live)-1].Key)).ContainsKey
+	if written, found := h.findWrittenRange(settings, wallTime); found {
+		isWritten = written.ContainsKey
 	}
 	var samples []sample
 	for index, key := range keys {
@@ -175,6 +177,38 @@ func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime ui
 	return slices.DeleteFunc(findSeparators(sortSamples(samples), readPieceCount), isWritten)
 }
 
+// findWrittenRange returns the range of the recent writes of h, if it is being written.
+func (h *Head) findWrittenRange(settings *config.Config, wallTime uint64) (written keyrange.Range, found bool) {
+	maxAge := maxInterval
+	if h.Load.Group != 0 {
+		maxAge = maxCombinerStall
+	}
+	if len(h.Live) == 0 || h.Load.GetRate() < settings.SplitRate || GetDistance(wallTime, h.Load.UpdatedAt) >= maxAge {
+		return written, false
+	}
+	written = keyrange.ForKey(h.Live[0].Key).ExtendRange(keyrange.ForKey(h.Live[len(h.Live)-1].Key))
+	for _, span := range h.Load.Samples { // A flush may have left only some of a transaction's keys in the buffer.
+		written = written.ExtendRange(span)
+	}
+	return written, true
+}
+
+// spansKeyFamilies reports whether the sorted samples belong to several entities, and each reaches into another key
+// family: no start has two thirds of them, and a cut through them is no deeper than the boundaries of h.
+func (h *Head) spansKeyFamilies(samples []sample) bool {
+	isLast := len(h.Keys.End) <= len(keyrange.UserNamespace)
+	for index, s := range samples {
+		if other := index + len(samples)*2/3; other < len(samples) && samples[other].span.Start == s.span.Start {
+			return false
+		}
+		depth := min(max(len(h.Keys.Start), len(h.Keys.End)), len(s.span.Start))
+		if !isLast && strings.HasPrefix(s.span.End, s.span.Start[:depth]) {
+			return false
+		}
+	}
+	return true
+}
+
 func sortSamples(samples []sample) []sample {
 	slices.SortStableFunc(samples, func(first, second sample) int { return strings.Compare(first.span.Start, second.span.Start) })
 	return samples
@@ -184,6 +218,7 @@ func sortSamples(samples []sample) []sample {
 // two partitions: the sorted samples start at many keys, and the head has either
 // no room for its small updated values or most of a combiner's capacity. A head
 // that owns a whole namespace is unlikely to be one entity, and needs less load.
+// If the store refuses requests for the head, a few entities are enough.
 func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wallTime uint64) bool {
 	startCount := len(slices.CompactFunc(slices.Clone(samples), func(first, second sample) bool { return first.span.Start == second.span.Start }))
 	residentSize := 0
@@ -198,8 +233,9 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 	} else if h.ownsNamespace() {
 		minRate = min(minRate, firstSplitRate)
 	}
-	return 4*startCount > len(samples) && h.Load.RequestCount >= settings.SplitRequestCount &&
-		(residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate)
+	isFull := residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
+	return h.Load.RequestCount >= settings.SplitRequestCount &&
+		(4*startCount > len(samples) && isFull || h.Load.isCongested() && h.spansKeyFamilies(samples))
 }
 
 // findSeparators divides sorted samples into at most pieceCount pieces. It picks a separator that
