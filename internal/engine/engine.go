@@ -96,7 +96,7 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
 		startedAt := time.Now()
-		err := e.explainTimeout(e.runAdmitted(ctx, run), startedAt)
+		err := e.explainTimeout(e.runAdmitted(ctx, name, run), startedAt)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
@@ -107,8 +107,12 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 // minRefusalTime keeps a caller that retries without a delay from spinning.
 const minRefusalTime = 10 * time.Millisecond
 
-func (e *Engine) runAdmitted(ctx context.Context, run func(context.Context) error) error {
-	admittedAt, err := e.admission.AdmitOperation(ctx)
+func (e *Engine) runAdmitted(ctx context.Context, name string, run func(context.Context) error) error {
+	class := admission.ClassRead
+	if name == "transaction" || name == "resolve_token" {
+		class = admission.ClassWrite
+	}
+	admittedAt, err := e.admission.AdmitOperation(ctx, class)
 	if err != nil {
 		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
 		return err

@@ -13,105 +13,104 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// durationSampleCount is about how many operations the mean duration weights.
+const durationSampleCount = 64
+
+// Class is a kind of operation. Waiting classes are admitted in turn, so that an excess of one does not displace the other.
+type Class int
+
+// Classes of operations.
 const (
-	probeInterval = 25 * time.Millisecond
-	// If no operation ends for stallTimeout, the running ones are waiting for something
-	// other than the CPU, possibly for nested operations. The limit then rises.
-	stallTimeout = 2500 * time.Millisecond
-	// An operation waits for at most its remaining time divided by waitDivisor.
-	// Quicker refusals cost more CPU in retries than they save.
-	waitDivisor = 2
-	// The Controller sheds load for sheddingDuration after a wait has ended in a refusal.
-	sheddingDuration = time.Second
-	// Meanwhile an operation is admitted last unless it has requiredTimeFactor mean
-	// durations or maxRequiredTime left. The mean weights about durationSampleCount operations.
-	requiredTimeFactor  = 8
-	maxRequiredTime     = 2 * time.Second
-	durationSampleCount = 64
+	ClassRead Class = iota
+	ClassWrite
+	classCount
 )
 
 // Controller admits operations in order of arrival, so that a closed loop of many workers
 // starves none. Once that order cannot serve all in time, it sheds load: it admits the
 // newest first, and last those that would probably reach their deadline before an answer.
 type Controller struct {
-	tasks        *background.Group
-	maxDelay     time.Duration
-	getStoreLoad func() float64
-	// measureDelay takes probeInterval or longer, and returns the excess.
+	tasks         *background.Group
+	maxDelay      time.Duration
+	getSaturation func() float64
+	// measureDelay takes policy.AdmissionSampleInterval or longer, and returns the excess.
 	measureDelay func() time.Duration
 
 	mutex         sync.Mutex
 	runningCount  int
-	limit         concurrencyLimit
+	limit         policy.ConcurrencyLimit
 	sheddingUntil time.Time
 	meanDuration  time.Duration
-	isProbing     bool
-	// hasFinished means that an operation has ended since the last probe.
+	isSampling    bool
+	// hasFinished means that an operation has ended since the last sample.
 	hasFinished bool
 	// waiters has one chan struct{} per waiting operation. Closing it admits the operation.
-	waiters list.List
+	waiters [classCount]list.List
+	// lastClass is that of the last waiter that was admitted.
+	lastClass Class
 }
 
 // NewController returns a Controller for which a scheduling delay of maxDelay means a shortage of CPU, and
-// a getStoreLoad of 1 an overloaded store. Without an overload it has no goroutine below minCPULimit operations.
-func NewController(tasks *background.Group, maxDelay time.Duration, getStoreLoad func() float64) *Controller {
-	return &Controller{tasks: tasks, maxDelay: maxDelay, getStoreLoad: getStoreLoad, measureDelay: measureSchedulingDelay, limit: newConcurrencyLimit()}
+// a getSaturation of 1 an overloaded store. Without an overload it has no goroutine below policy.MinCPULimit operations.
+func NewController(tasks *background.Group, maxDelay time.Duration, getSaturation func() float64) *Controller {
+	return &Controller{tasks: tasks, maxDelay: maxDelay, getSaturation: getSaturation, measureDelay: measureSchedulingDelay, limit: policy.NewConcurrencyLimit()}
 }
 
 func measureSchedulingDelay() time.Duration {
-	return background.MeasureSchedulingDelay(context.Background(), probeInterval)
+	return background.MeasureSchedulingDelay(context.Background(), policy.AdmissionSampleInterval)
 }
 
 // AdmitOperation returns the current time once an operation may run, and the caller then
 // passes that to FinishOperation. Any error is failure.ErrRetryable. ctx must have a deadline.
-func (c *Controller) AdmitOperation(ctx context.Context) (admittedAt time.Time, err error) {
+func (c *Controller) AdmitOperation(ctx context.Context, class Class) (admittedAt time.Time, err error) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.limit.setStoreLoad(c.getStoreLoad())
-	if !c.isProbing && c.limit.needsProbes(c.runningCount) {
-		c.isProbing = true
+	c.limit.SetSaturation(c.getSaturation())
+	if !c.isSampling && c.limit.NeedsSamples(c.runningCount) {
+		c.isSampling = true
 		c.tasks.StartGoroutine(c.adjustLimit)
 	}
-	if c.waiters.Len() == 0 && c.hasCapacityLocked() {
+	if c.countWaitersLocked() == 0 && c.hasCapacityLocked() {
 		c.runningCount++
 		return now, nil
 	}
 	deadline, _ := ctx.Deadline()
 	switch {
-	case c.waitForTurnLocked(ctx, deadline.Sub(now)):
+	case c.waitForTurnLocked(ctx, &c.waiters[class], deadline.Sub(now)):
 		return time.Now(), nil
 	case ctx.Err() != nil:
 		return now, fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
 	}
-	c.sheddingUntil = time.Now().Add(sheddingDuration)
-	return now, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.waiters.Len())
+	c.sheddingUntil = time.Now().Add(policy.SheddingDuration)
+	return now, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.countWaitersLocked())
 }
 
 // waitForTurnLocked releases the mutex while it waits, and reports whether the operation was admitted.
-func (c *Controller) waitForTurnLocked(ctx context.Context, remaining time.Duration) bool {
+func (c *Controller) waitForTurnLocked(ctx context.Context, waiters *list.List, remaining time.Duration) bool {
 	admitted := make(chan struct{})
-	waiter := c.waiters.PushBack(admitted)
-	if c.isSheddingLocked() && remaining < min(requiredTimeFactor*c.meanDuration, maxRequiredTime) {
-		c.waiters.MoveToFront(waiter)
+	waiter := waiters.PushBack(admitted)
+	if c.isSheddingLocked() && remaining < policy.GetRequiredTime(c.meanDuration) {
+		waiters.MoveToFront(waiter)
 	}
 	c.mutex.Unlock()
-	_ = background.SleepUnless(ctx, remaining/waitDivisor, admitted) // The state of admitted decides.
+	_ = background.SleepUnless(ctx, policy.GetMaxAdmissionWait(remaining), admitted) // The state of admitted decides.
 	c.mutex.Lock()
 	select {
 	case <-admitted:
 		return true
 	default:
-		c.waiters.Remove(waiter)
+		waiters.Remove(waiter)
 		return false
 	}
 }
 
 // FinishOperation ends an admitted operation.
 func (c *Controller) FinishOperation(admittedAt time.Time) {
-	duration := min(time.Since(admittedAt), maxRequiredTime)
+	duration := min(time.Since(admittedAt), policy.MaxRequiredTime)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount, c.hasFinished = c.runningCount-1, true
@@ -119,38 +118,47 @@ func (c *Controller) FinishOperation(admittedAt time.Time) {
 	c.admitWaitersLocked()
 }
 
+func (c *Controller) countWaitersLocked() int {
+	return c.waiters[ClassRead].Len() + c.waiters[ClassWrite].Len()
+}
+
 func (c *Controller) isSheddingLocked() bool { return time.Now().Before(c.sheddingUntil) }
 
-func (c *Controller) hasCapacityLocked() bool { return float64(c.runningCount+1) <= c.limit.value }
+func (c *Controller) hasCapacityLocked() bool { return c.limit.AllowsCount(c.runningCount + 1) }
 
 func (c *Controller) admitWaitersLocked() {
-	for c.waiters.Len() > 0 && c.hasCapacityLocked() {
-		next := c.waiters.Front()
+	for c.countWaitersLocked() > 0 && c.hasCapacityLocked() {
+		c.lastClass = (c.lastClass + 1) % classCount
+		waiters := &c.waiters[c.lastClass]
+		if waiters.Len() == 0 {
+			continue
+		}
+		next := waiters.Front()
 		if c.isSheddingLocked() {
-			next = c.waiters.Back()
+			next = waiters.Back()
 		}
 		c.runningCount++
-		close(c.waiters.Remove(next).(chan struct{}))
+		close(waiters.Remove(next).(chan struct{}))
 	}
 }
 
-// adjustLimit probes for an overload for as long as that can change the limit.
+// adjustLimit checks for an overload for as long as that can change the limit.
 func (c *Controller) adjustLimit(ctx context.Context) {
 	progressAt := time.Now()
-	for isProbing := true; isProbing && ctx.Err() == nil; {
+	for isSampling := true; isSampling && ctx.Err() == nil; {
 		isShortOfCPU := c.measureDelay() >= c.maxDelay
 		c.mutex.Lock()
 		if c.hasFinished {
 			progressAt, c.hasFinished = time.Now(), false
 		}
-		c.limit.setStoreLoad(c.getStoreLoad())
-		c.limit.applyProbe(probe{
-			isShortOfCPU: isShortOfCPU, isStalled: time.Since(progressAt) > stallTimeout,
-			runningCount: c.runningCount, waitingCount: c.waiters.Len(),
+		c.limit.SetSaturation(c.getSaturation())
+		c.limit.ApplySample(policy.AdmissionSample{
+			IsShortOfCPU: isShortOfCPU, IsStalled: time.Since(progressAt) > policy.AdmissionStallTimeout,
+			RunningCount: c.runningCount, WaitingCount: c.countWaitersLocked(),
 		}, time.Now())
 		c.admitWaitersLocked()
-		c.isProbing = c.limit.needsProbes(c.runningCount)
-		isProbing = c.isProbing
+		c.isSampling = c.limit.NeedsSamples(c.runningCount)
+		isSampling = c.isSampling
 		c.mutex.Unlock()
 	}
 }

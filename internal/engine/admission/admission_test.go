@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const operationDuration, maxSchedulingDelay = 100 * time.Millisecond, 8 * time.Millisecond
@@ -34,8 +35,8 @@ func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 		p.measureDelay = func() time.Duration { return measureSchedulingDelay() + time.Duration(p.delay.Load()) }
 		script(p)
 		p.operations.Wait()
-		if err := tasks.Close(t.Context()); err != nil || p.runningCount != 0 || p.waiters.Len() != 0 {
-			t.Errorf("err=%v runningCount=%d waiterCount=%d after the last operation", err, p.runningCount, p.waiters.Len())
+		if err := tasks.Close(t.Context()); err != nil || p.runningCount != 0 || p.countWaitersLocked() != 0 {
+			t.Errorf("err=%v runningCount=%d waiterCount=%d after the last operation", err, p.runningCount, p.countWaitersLocked())
 		}
 	})
 }
@@ -46,7 +47,7 @@ func (p *testProcess) startOperations(count int, timeout time.Duration) {
 		p.operations.Go(func() {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
 			if err != nil {
 				if p.refusedCount.Add(1); !errors.Is(err, failure.ErrRetryable) || ctx.Err() != nil {
 					p.t.Errorf("err=%v ctx.Err()=%v, expected ErrRetryable before the deadline", err, ctx.Err())
@@ -77,10 +78,10 @@ func TestProcessWithSpareCPUHasNoLimit(t *testing.T) {
 	})
 }
 
-func TestStarvedProcessRefusesExcessAndRecovers(t *testing.T) {
+func TestCPULimitedProcessRefusesExcessAndRecovers(t *testing.T) {
 	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
 		p.startOperations(3000, time.Second)
-		p.requireActiveCount(minCPULimit, minCPULimit)
+		p.requireActiveCount(policy.MinCPULimit, policy.MinCPULimit)
 		if refusedCount := p.refusedCount.Load(); refusedCount < 1500 {
 			t.Errorf("refusedCount=%d, expected at least 1500", refusedCount)
 		}
@@ -112,7 +113,7 @@ func TestStoreThatIsSlowAtAnyLoadIsLimitedOnlyForAWhile(t *testing.T) {
 		for range 2 { // The store recovers in between, so the second slowdown is limited again.
 			load.Store(3)
 			p.startOperations(2000, time.Second)
-			p.requireActiveCount(minStoreLimit, minStoreLimit)
+			p.requireActiveCount(policy.MinStoreLimit, policy.MinStoreLimit)
 			p.startOperations(5000, time.Second)
 			p.requireActiveCount(99, 100)
 			load.Store(0)
@@ -127,7 +128,7 @@ func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
 		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			startedAt := time.Now()
-			admittedAt, err := p.AdmitOperation(ctx)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
 			if cancel(); err == nil {
 				p.FinishOperation(admittedAt)
 			}
@@ -138,7 +139,7 @@ func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
 	})
 }
 
-func TestStarvedProcessCompletesOperationsThatCanWait(t *testing.T) {
+func TestCPULimitedProcessCompletesOperationsThatCanWait(t *testing.T) {
 	runProcess(t, time.Second, func(p *testProcess) {
 		p.startOperations(1000, time.Minute)
 		if p.operations.Wait(); p.successCount.Load() != 1000 {
@@ -154,7 +155,7 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 		runOperation = func(depth int) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
 			if err != nil {
 				return err
 			}
@@ -176,5 +177,19 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 		if p.operations.Wait(); p.refusedCount.Load() > 0 {
 			p.t.Errorf("refusedCount=%d of 1000, expected 0", p.refusedCount.Load())
 		}
+	})
+}
+
+func TestWriteIsAdmittedAheadOfExcessReads(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		p.startOperations(2000, time.Minute)
+		ctx, cancel := context.WithTimeout(p.t.Context(), 4*operationDuration)
+		defer cancel()
+		admittedAt, err := p.AdmitOperation(ctx, ClassWrite)
+		if err != nil {
+			p.t.Errorf("err=%v, expected the write to be admitted", err)
+			return
+		}
+		p.FinishOperation(admittedAt)
 	})
 }
