@@ -110,8 +110,8 @@ func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
 
 // PutRecord stores a record, whether or not key has one. It keeps the JSON fields of the
 // old record that V lacks, or fails the commit with ErrSchemaMismatch if they are in an
-// array element that it changes. If the table has an index or V contains a struct,
-// the transaction reads the old record, and so conflicts with other writes to it.
+// array element that it changes. If the table has an index or V contains a struct or an
+// interface, the transaction reads the old record, and so conflicts with other writes to it.
 func (t *Table[K, V]) PutRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationPut, key, value, false)
 }
