@@ -14,7 +14,7 @@ import (
 func TestChaosOnLocalClusterHasNoViolation(t *testing.T) {
 	var stderr strings.Builder
 	temporaryDirectory := t.TempDir()
-	command := exec.CommandContext(t.Context(), "ledger", "chaos", "--duration", "4s", "--json")
+	command := exec.CommandContext(t.Context(), "ledger", "chaos", "--duration", "4s", "--fleet", "mixed", "--json")
 	command.Env, command.Stderr = append(os.Environ(), "TMPDIR="+temporaryDirectory), &stderr
 	stdout, err := command.Output()
 	var result chaos.Result
@@ -27,7 +27,7 @@ func TestChaosOnLocalClusterHasNoViolation(t *testing.T) {
 }
 
 func TestChaosRefusesInvalidArguments(t *testing.T) {
-	for _, arguments := range [][]string{{"--duration", "0s"}, {"--store", "ftp://host/path"}, {"extra"}} {
+	for _, arguments := range [][]string{{"--duration", "0s"}, {"--fleet", "some"}, {"--store", "ftp://host/path"}, {"extra"}} {
 		output, err := exec.CommandContext(t.Context(), "ledger", append([]string{"chaos"}, arguments...)...).CombinedOutput()
 		if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || exit.ExitCode() != exitUsage {
 			t.Errorf("arguments=%q: err=%v output=%s, expected exit status %d", arguments, err, output, exitUsage)

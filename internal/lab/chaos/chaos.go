@@ -57,6 +57,7 @@ type Options struct {
 	StoreURL string
 	Duration time.Duration
 	Seed     uint64
+	Fleet    workload.Fleet
 	// Progress receives a line every few seconds.
 	Progress io.Writer
 }
@@ -66,6 +67,7 @@ type Result struct {
 	Seed           uint64              `json:"seed"`
 	ViolationCount int                 `json:"violations"`
 	CommittedCount uint64              `json:"committed_count"`
+	ForwardedCount uint64              `json:"forwarded_count"`
 	FaultCount     int                 `json:"fault_count"`
 	OperationCount int                 `json:"operation_count"`
 	FaultCounts    map[string]int      `json:"faults"`
@@ -82,6 +84,8 @@ type run struct {
 	environment []string
 	// instances ends with the instance that reads the final state.
 	instances [instanceCount + 1]*instance
+	// forwardedCount counts the calls that peers have answered.
+	forwardedCount atomic.Uint64
 
 	mutex       sync.Mutex
 	faultCounts map[string]int
@@ -211,8 +215,11 @@ func (r *run) checkHistory(history []*checker.Operation) (Result, error) {
 	report := checker.CheckHistory(history, max(1, int(r.options.Duration.Seconds()*minCommitRate)))
 	result := Result{
 		Seed: r.options.Seed, CommittedCount: report.Counters[checker.CounterCommitted], OperationCount: len(history),
-		FaultCount: r.countFaults(), FaultCounts: r.faultCounts, Counters: report.Counters,
+		FaultCount: r.countFaults(), FaultCounts: r.faultCounts, Counters: report.Counters, ForwardedCount: r.forwardedCount.Load(),
 		Violations: append(r.crashes, report.Violations...),
+	}
+	if r.options.Fleet.IsPeer(0) && result.ForwardedCount == 0 {
+		result.Violations = append(result.Violations, checker.Violation{Rule: checker.RuleProgress, Message: "no peer has answered a call"})
 	}
 	if result.ViolationCount = len(result.Violations); result.ViolationCount == 0 {
 		return result, nil
@@ -237,9 +244,10 @@ func (r *run) restartInstance(instanceIndex int, seed uint64, boundaries []strin
 	settings := instanceSettings{
 		StoreURL: target.proxy.storeURL, Seed: seed, InstanceIndex: instanceIndex,
 		IsFinalReader: instanceIndex == instanceCount, Boundaries: boundaries,
+		IsPeer: instanceIndex < instanceCount && r.options.Fleet.IsPeer(instanceIndex),
 	}
 	commandLine := append([]string{r.options.BinaryPath}, r.options.InstanceArguments...)
-	process, err := startInstanceProcess(commandLine, r.environment, settings, func(message string) {
+	process, err := startInstanceProcess(commandLine, r.environment, settings, &r.forwardedCount, func(message string) {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		r.crashes = append(r.crashes, checker.Violation{Rule: checker.RuleError, Message: message})

@@ -63,11 +63,7 @@ func (r *run) injectInstanceFaults(ctx context.Context, instanceIndex int) error
 	if len(target.proxy.listeners) > 0 {
 		faults = append(faults,
 			fault{"connection_cut", func(duration time.Duration) error {
-				// The requests of this period take effect, and their replies are lost.
-				target.proxy.holdData(0, duration)
-				time.Sleep(duration / 2)
-				target.proxy.cutConnections()
-				target.proxy.holdData(0, 0)
+				target.proxy.loseReplies(duration)
 				return nil
 			}},
 			fault{"request_delay", func(duration time.Duration) error {
@@ -75,6 +71,9 @@ func (r *run) injectInstanceFaults(ctx context.Context, instanceIndex int) error
 				time.Sleep(duration)
 				return nil
 			}})
+	}
+	if r.options.Fleet.IsPeer(instanceIndex) {
+		faults = append(faults, listPeerFaults(target)...)
 	}
 	return r.injectFaults(ctx, random, faults)
 }

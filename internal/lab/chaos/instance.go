@@ -38,7 +38,7 @@ type instanceProcess struct {
 // The child exits when this process does. Its own process group makes the kernel
 // resume it then if it is stopped, and keeps Ctrl-C from reaching it.
 func startInstanceProcess(
-	commandLine, environment []string, settings instanceSettings, reportCrash func(message string),
+	commandLine, environment []string, settings instanceSettings, forwardedCount *atomic.Uint64, reportCrash func(message string),
 ) (*instanceProcess, error) {
 	command := exec.Command(commandLine[0], commandLine[1:]...)
 	command.Env = append(os.Environ(), environment...)
@@ -59,6 +59,7 @@ func startInstanceProcess(
 			if decoder.Decode(&message) != nil {
 				break
 			}
+			forwardedCount.Add(message.ForwardedCount)
 			if responses, isRunning := p.responses.LoadAndDelete(message.RequestID); isRunning {
 				responses.(chan checker.Response) <- message.Response
 			}
@@ -78,7 +79,7 @@ const hangTimeout = openTimeout + time.Minute
 func (p *instanceProcess) executeRequest(request *checker.Request, clockOffset time.Duration) checker.Response {
 	responses := make(chan checker.Response, 1)
 	p.responses.Store(request.ID, responses)
-	_ = p.encoder.Encode(requestMessage{request, clockOffset}) // It fails only if the process has exited.
+	_ = p.encoder.Encode(requestMessage{Request: request, ClockOffset: clockOffset}) // It fails only if the process has exited.
 	select {
 	case response := <-responses:
 		response.ClockID = p.clockID

@@ -13,8 +13,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 )
 
-// proxy forwards one instance's TCP connections to the store's endpoints, and
-// can cut them or delay their data.
+// proxy forwards one instance's TCP connections to the store's endpoints, or from
+// its peers, and can cut them or delay their data.
 type proxy struct {
 	// storeURL names the proxy's listeners in place of the store's http endpoints.
 	storeURL  string
@@ -28,25 +28,25 @@ type proxy struct {
 	requestReleaseTime, replyReleaseTime time.Time
 }
 
-// startProxy listens on loopback until ctx ends. It leaves https endpoints as
-// they are, because their certificates would not match.
-func startProxy(ctx context.Context, storeURL url.URL) (*proxy, error) {
+func newProxy(ctx context.Context) *proxy {
 	p := &proxy{}
 	p.connections, p.cut = context.WithCancel(context.Background())
 	context.AfterFunc(ctx, p.cutConnections)
+	return p
+}
+
+// startProxy listens on loopback until ctx ends. It leaves https endpoints as
+// they are, because their certificates would not match.
+func startProxy(ctx context.Context, storeURL url.URL) (*proxy, error) {
+	p := newProxy(ctx)
 	query := storeURL.Query()
 	var endpoints []string
 	for endpoint := range strings.SplitSeq(strings.Join(query["endpoint"], ","), ",") {
 		target, err := url.Parse(strings.TrimSpace(endpoint))
 		if err == nil && target.Scheme == "http" && target.Port() != "" {
-			listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
-			if err != nil {
+			if target.Host, err = p.addListener(ctx, target.Host); err != nil {
 				return nil, err
 			}
-			context.AfterFunc(ctx, func() { listener.Close() })
-			p.listeners = append(p.listeners, listener)
-			go p.acceptConnections(listener, target.Host)
-			target.Host = listener.Addr().String()
 			endpoint = target.String()
 		}
 		endpoints = append(endpoints, endpoint)
@@ -57,6 +57,18 @@ func startProxy(ctx context.Context, storeURL url.URL) (*proxy, error) {
 	}
 	p.storeURL = storeURL.String()
 	return p, nil
+}
+
+// addListener returns a loopback address that leads to targetAddress until ctx ends.
+func (p *proxy) addListener(ctx context.Context, targetAddress string) (string, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return "", err
+	}
+	context.AfterFunc(ctx, func() { listener.Close() })
+	p.listeners = append(p.listeners, listener)
+	go p.acceptConnections(listener, targetAddress)
+	return listener.Addr().String(), nil
 }
 
 func (p *proxy) acceptConnections(listener net.Listener, targetAddress string) {
@@ -117,6 +129,14 @@ func (p *proxy) cutConnections() {
 	defer p.mutex.Unlock()
 	p.cut()
 	p.connections, p.cut = context.WithCancel(context.Background())
+}
+
+// loseReplies lets the requests of half of duration take effect, and drops their replies.
+func (p *proxy) loseReplies(duration time.Duration) {
+	p.holdData(0, duration)
+	time.Sleep(duration / 2)
+	p.cutConnections()
+	p.holdData(0, 0)
 }
 
 // holdData delays the requests and the replies that arrive within the given durations.

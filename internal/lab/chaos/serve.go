@@ -26,6 +26,7 @@ type instanceSettings struct {
 	Seed          uint64
 	InstanceIndex int
 	IsFinalReader bool
+	IsPeer        bool
 	// Boundaries, if set, makes the instance create the database with these partitions.
 	Boundaries []string
 }
@@ -34,11 +35,15 @@ type instanceSettings struct {
 type requestMessage struct {
 	Request     *checker.Request
 	ClockOffset time.Duration
+	// PeerFault, if set, replaces the other fields.
+	PeerFault *peerFault
 }
 
 type responseMessage struct {
 	RequestID int
 	Response  checker.Response
+	// ForwardedCount is how many calls to peers have succeeded since the previous message.
+	ForwardedCount uint64
 }
 
 // ServeInstance is the body of an instance process. It executes the requests of
@@ -53,7 +58,16 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 	if err != nil {
 		return err
 	}
+	options := workload.GetInstanceOptions(settings.Seed, settings.InstanceIndex)
+	var peers *faultyTransport
+	if settings.IsPeer {
+		if peers, err = listenForPeers(ctx); err != nil {
+			return err
+		}
+		options = append(options, peers.enablePeers)
+	}
 	var clockOffset atomic.Int64
+	var reportedCount atomic.Uint64
 	openDatabase := sync.OnceValues(func() (*ledger.DB, error) {
 		ctx, cancel := context.WithTimeout(ctx, openTimeout)
 		defer cancel()
@@ -62,7 +76,7 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 				return nil, err
 			}
 		}
-		return ledger.OpenDatabase(ctx, store, append(workload.GetInstanceOptions(settings.Seed, settings.InstanceIndex),
+		return ledger.OpenDatabase(ctx, store, append(options,
 			func(c *config.Config) {
 				c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 				c.Logger = slog.New(slog.DiscardHandler)
@@ -76,15 +90,21 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 		} else if err != nil {
 			return err
 		}
+		if message.PeerFault != nil {
+			peers.injectFault(message.PeerFault)
+			continue
+		}
 		clockOffset.Store(int64(message.ClockOffset))
 		go func() {
-			var response checker.Response
+			reply := responseMessage{RequestID: message.Request.ID}
 			if db, err := openDatabase(); err != nil {
-				response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + err.Error()}
+				reply.Response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + err.Error()}
 			} else {
-				response = workload.ExecuteRequest(ctx, store, db, message.Request)
+				reply.Response = workload.ExecuteRequest(ctx, store, db, message.Request)
+				totalCount := db.GetStats().Counters["peer.calls:succeeded"]
+				reply.ForwardedCount = totalCount - reportedCount.Swap(totalCount) // The sum is right even if this wraps.
 			}
-			_ = encoder.Encode(responseMessage{message.Request.ID, response}) // It fails only if the parent has exited.
+			_ = encoder.Encode(reply) // It fails only if the parent has exited.
 		}()
 	}
 }
