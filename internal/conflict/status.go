@@ -158,7 +158,8 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 	r.Telemetry.CountEvent(telemetry.IntentAborted)
 	request := &head.Request{Kind: head.KindAbort, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}}
 	submission := r.Partitions.NewSubmission(request, partition.Freshness{})
-	submission.AcceptExcerpt(ctx)
+	submission.AcceptExcerpt()
+	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
 	result, err := submission.WaitForOutcome(ctx)
 	if err != nil {

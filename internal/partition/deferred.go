@@ -21,7 +21,9 @@ const maxDeferredCount = 4096
 type deferredResolves struct {
 	mutex sync.Mutex
 	// byStart has, for each head, its oldest request first.
-	byStart    map[string][]*delivery.Pending
+	byStart map[string][]*delivery.Pending
+	// hastened has the heads of byStart in which a reader has met a deferred intent.
+	hastened   map[string]bool
 	count      int
 	isDraining bool
 }
@@ -41,14 +43,19 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 }
 
 // HastenResolves ends the delay once a reader has met the intents, because later ones would need a second pass.
+// A reader that goes on to write gets half a round trip in which its PUT can carry the Resolves, instead of waiting for theirs.
 func (h routeHost) HastenResolves(view *View, intents []head.Intent) (statuses []head.Status) {
 	for index := range intents {
 		if status, found := h.FindDeferredStatus(view, intents[index].Attempt); found {
 			statuses = append(statuses, status)
 		}
 	}
-	if len(statuses) > 0 {
-		h.enqueueRequests(view.Keys.Start, view)
+	if start := view.Keys.Start; len(statuses) > 0 && h.deferred.markHastened(start) {
+		h.Tasks.StartGoroutine(func(ctx context.Context) {
+			if background.SleepFor(ctx, h.Store.GetRoundTrip()/2) == nil && h.deferred.isHastened(start) {
+				h.enqueueRequests(start, view)
+			}
+		})
 	}
 	return statuses
 }
@@ -65,11 +72,29 @@ func (m *Manager) FindDeferredStatus(view *View, attempt head.Attempt) (head.Sta
 	return head.Status{}, false
 }
 
+// markHastened reports whether the mark is new.
+func (d *deferredResolves) markHastened(start string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.hastened[start] || len(d.byStart[start]) == 0 {
+		return false
+	}
+	d.hastened[start] = true
+	return true
+}
+
+func (d *deferredResolves) isHastened(start string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.hastened[start]
+}
+
 func (d *deferredResolves) takeRequests(start string) []*delivery.Pending {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	requests := d.byStart[start]
 	delete(d.byStart, start)
+	delete(d.hastened, start)
 	d.count -= len(requests)
 	return requests
 }
@@ -77,7 +102,7 @@ func (d *deferredResolves) takeRequests(start string) []*delivery.Pending {
 // startFlushingResolves queues the Resolves that are MaxResolveDelay old, and during Close all.
 func (m *Manager) startFlushingResolves() {
 	d := &m.deferred
-	d.byStart = map[string][]*delivery.Pending{}
+	d.byStart, d.hastened = map[string][]*delivery.Pending{}, map[string]bool{}
 	m.Tasks.BeginTask()
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer m.Tasks.EndTask()

@@ -40,9 +40,11 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 // MarkLatencyCritical spends a GET on each PUT, so that a lost race costs one round trip instead of two.
 func (s *Submission) MarkLatencyCritical() { s.isLatencyCritical = true }
 
-// AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt. The request joins the trace of ctx.
-func (s *Submission) AcceptExcerpt(ctx context.Context) {
-	s.span = trace.SpanFromContext(ctx)
+// JoinTrace makes the span of an owner a child of that in ctx.
+func (s *Submission) JoinTrace(ctx context.Context) { s.span = trace.SpanFromContext(ctx) }
+
+// AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt.
+func (s *Submission) AcceptExcerpt() {
 	s.extent = &head.Extent{Keys: cmp.Or(s.request.Span, keyrange.ForKey(s.request.RoutingKey)), Attempt: s.request.Owner.Attempt}
 	if s.request.Kind == head.KindPrewrite && s.extent.Keys.IsSingleKey() && len(s.request.Writes) > 0 && s.request.Writes[0].IsAbsenceCheck() {
 		s.extent.Count = 1
@@ -107,6 +109,7 @@ func (s *Submission) MayApply() bool { return s.mayApply }
 // SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits for its outcome.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
 	submission := m.NewSubmission(request, Freshness{})
+	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
 	return submission.WaitForOutcome(ctx)
 }

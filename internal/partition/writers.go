@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -56,10 +57,18 @@ func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Fr
 	return m.LocateHead(ctx, key, freshness)
 }
 
+// LoadKeyForWrite is LoadHeadForWrite for a caller that reads key from the view: in peer mode too, freshness applies and key's intents are present.
+func (m *Manager) LoadKeyForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
+	if m.Peers == nil {
+		return m.LoadHeadForWrite(ctx, key, freshness)
+	}
+	return m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
+}
+
 // NewAttemptSubmission is NewSubmission for a request of an attempt whose status object is status.
 func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshness, status *View) *Submission {
 	submission := m.NewSubmission(request, freshness)
-	submission.AcceptExcerpt(m.Tasks.GetContext())
+	submission.AcceptExcerpt()
 	// Commits to an indirect head are the slowest, and other transactions wait for a Hold or an Abort.
 	if request.Owner.IsWide() || request.Kind != head.KindCommit && (request.Kind != head.KindPrewrite || m.IsIndirect(status)) {
 		submission.MarkLatencyCritical()

@@ -74,6 +74,7 @@ func (a *attempt) sendCommit(ctx context.Context, t *Transaction, commit *head.R
 	} else {
 		a.withdrawConditionalCommit()
 	}
+	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
 	defer a.call.passTurn(t, a.owner.ID)()
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)

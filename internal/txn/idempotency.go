@@ -88,7 +88,7 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 	c.Tasks.StartGoroutine(func(context.Context) {
 		defer close(state.hasFirstView)
 		ctx := c.partitions.AnnounceWrites(ctx, []head.Write{{Key: state.RecordKey}})
-		state.firstView, state.firstViewErr = c.partitions.LoadHeadForWrite(ctx, state.RecordKey, c.getPlanFreshness())
+		state.firstView, state.firstViewErr = c.partitions.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
 	})
 }
 

@@ -83,6 +83,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
 	a.addPrewritten(p)
+	submission.JoinTrace(ctx)
 	submission.SendRequest(p.view)
 	result, err := a.waitForOutcome(ctx, submission, p)
 	if err == nil {

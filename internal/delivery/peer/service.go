@@ -78,10 +78,10 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tre
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
-	s.HandleMethod(methodReadHead, s.serveHead)
-	s.HandleMethod(methodReadRevision, s.serveRevision)
-	s.HandleMethod(methodReadSubtree, s.serveSubtree)
-	s.HandleMethod(methodSubmitRequest, s.serveRequest)
+	s.HandleMethod(methodReadHead, "peer.read_head", s.serveHead)
+	s.HandleMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
+	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
+	s.HandleMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	return s
 }
 
@@ -93,10 +93,10 @@ func (s *Service) Start() {
 
 // HandleMethod registers serve, which appends its reply to e. After an error the reply
 // is empty: the caller then uses the store, and so gets the error with all its details.
-func (s *Service) HandleMethod(method mesh.Method, serve func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error) {
+func (s *Service) HandleMethod(method mesh.Method, spanName string, serve func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error) {
 	s.handlers[method] = func(ctx context.Context, payload []byte) ([]byte, error) {
 		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
-		if serve(ctx, codec.TakeBytes(payload), &e) != nil {
+		if s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) }) != nil {
 			e.Bytes = nil
 		}
 		return e.Bytes, nil

@@ -2,12 +2,14 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // forwardedRequest asks an owner to get a request applied.
@@ -116,6 +118,9 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	s.host.EnqueueRequest(view, p)
 	select {
 	case <-p.Done:
+		if errors.Is(p.Err, objectstore.ErrRejected) {
+			s.Mesh.Resign() // The caller's credentials may still be valid.
+		}
 		return p.Result, p.Err
 	case <-ctx.Done():
 		close(p.Cancelled)

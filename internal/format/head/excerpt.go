@@ -73,7 +73,7 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 
 func (in *Intent) touchesRange(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
-		return w.overlapsRange(keys, 0) || w.IsAppend && keys.ContainsKey(w.getRoutingKey())
+		return w.overlapsRange(keys, 0) || w.IsAppend && keys.OverlapsRange(keyrange.ForPrefix(w.getRoutingKey()))
 	}) ||
 		slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
 }

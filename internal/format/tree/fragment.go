@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
@@ -131,10 +132,7 @@ func getRemainder(keys, passed keyrange.Range, reverse bool) keyrange.Range {
 // findRemoteContent is loadRemoteContent without I/O. It returns nil if that is necessary.
 func findRemoteContent(pointer *Pointer, options ScanOptions) *Fragment {
 	f, keys := pointer.Remote.GetCachedFragment(), options.Keys.IntersectRange(pointer.Keys)
-	if f == nil {
-		return nil
-	}
-	if shared := f.Keys.IntersectRange(keys); shared.IsEmpty() || options.Reverse && shared.End != keys.End || !options.Reverse && shared.Start != keys.Start {
+	if f == nil || !f.hasFirstKey(keys, options.Reverse) {
 		return nil
 	}
 	return f.completeContent(pointer, keys, options.Reverse)
@@ -150,7 +148,16 @@ func loadRemoteContent(ctx context.Context, pointer *Pointer, options ScanOption
 	if err != nil {
 		return nil, err
 	}
+	if !f.hasFirstKey(options.Keys, options.Reverse) {
+		return nil, failure.ErrNotInExcerpt
+	}
 	return f.completeContent(pointer, options.Keys, options.Reverse), nil
+}
+
+// hasFirstKey reports whether f has the first of keys in scan order.
+func (f *Fragment) hasFirstKey(keys keyrange.Range, reverse bool) bool {
+	shared := f.Keys.IntersectRange(keys)
+	return !shared.IsEmpty() && (reverse && shared.End == keys.End || !reverse && shared.Start == keys.Start)
 }
 
 // completeContent returns the part of f in keys, and parent for the keys that follow it.

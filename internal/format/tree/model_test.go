@@ -54,7 +54,9 @@ func TestTreeMatchesModel(t *testing.T) {
 					m.insertBatch(step/20%2 == 1)
 				}
 				m.checkStructure()
-				m.checkReads()
+				if m.checkReads(); step%4 == 0 {
+					m.checkFragments()
+				}
 			}
 		})
 	}

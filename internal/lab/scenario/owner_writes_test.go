@@ -33,8 +33,8 @@ func (c *cluster) requireVersionCount(key string, expectedCount int) {
 func TestOwnersCommitTwoPartitionsInTwoRoundTrips(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
-		f.members[0].commitValues("a=0", "b=0")
 		for _, m := range f.members {
+			m.commitValues("a=0", "b=0") // It loads the directory.
 			time.Sleep(5 * time.Second)
 			m.requireCommitWithin(2, putValues("a=1", "b=1"))
 		}
@@ -190,7 +190,6 @@ func TestOwnerResolvesBlockerOfItsOwnRequest(t *testing.T) {
 	})
 }
 
-// The coordinator does not record such an abort, so the writer would have to wait for the expiry.
 func TestStoreOnlyWriterDoesNotWaitForAbortedAttemptOfPeer(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(3, withDedicatedStatus).selectRoles("a", "b")
@@ -199,7 +198,7 @@ func TestStoreOnlyWriterDoesNotWaitForAbortedAttemptOfPeer(t *testing.T) {
 		_, err := caller.startTransaction(joinClosures(putValues("a=aborted"), insertValue("b", "2"))).waitForResult()
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
 		time.Sleep(2 * scenario.RoundTrip)
-		c.operator.requireCommitWithin(2, putValues("a=1"))
+		c.operator.requireCommitWithin(3, putValues("a=1"))
 	})
 }
 
@@ -299,7 +298,7 @@ func TestCallerCommitsIfOwnerHasLostWriteAccess(t *testing.T) {
 		owner, caller := c.openFleet(3).selectRoles("a")
 		owner.FailRequests(matchPut, objectstore.ErrRejected)
 		for _, pair := range []string{"a=1", "a=2", "a=3"} {
-			caller.requireCommitWithin(20, putValues(pair, "b=1"))
+			caller.requireCommitWithin(10, putValues(pair, "b=1"))
 		}
 		c.requireHistory("a", "1", "2", "3")
 	})

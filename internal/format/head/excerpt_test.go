@@ -1,0 +1,81 @@
+package head
+
+import (
+	"errors"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// drawExcerptKey returns keys before, among and after the appends of a few prefixes.
+func drawExcerptKey(random *rand.Rand) string {
+	suffixes := []string{"", "\x00", "@", appendMarker, appendMarker + "0", appendMarker + "00000000000005", "@01", "x"}
+	return string(rune('a'+random.IntN(4))) + suffixes[random.IntN(len(suffixes))]
+}
+
+func drawExcerptRange(random *rand.Rand) keyrange.Range {
+	for {
+		key := drawExcerptKey(random)
+		choices := []keyrange.Range{keyrange.ForKey(key), keyrange.ForPrefix(key), {Start: key}, {Start: key, End: drawExcerptKey(random)}}
+		if keys := choices[random.IntN(len(choices))]; !keys.IsEmpty() {
+			return keys
+		}
+	}
+}
+
+// drawBusyHead returns a head in which each of attempts may have an intent and a status.
+func drawBusyHead(random *rand.Rand) (h *Head, attempts []Attempt) {
+	h = NewHead(keyrange.Range{})
+	for index := range byte(5) {
+		attempt := Attempt{ID: tree.TransactionID{index + 1}, BaseRevision: 1}
+		if attempts = append(attempts, attempt); random.IntN(2) == 0 {
+			h.Statuses = append(h.Statuses, Status{Attempt: attempt, State: StateCommitted})
+		}
+		in := Intent{Owner: Owner{Attempt: attempt}, MinTimestamp: random.Uint64N(10)}
+		for range random.IntN(3) {
+			switch key := drawExcerptKey(random); random.IntN(4) {
+			case 0:
+				in.Writes = append(in.Writes, TentativeWrite{Key: key[:1], IsAppend: true})
+			case 1:
+				in.Locks = append(in.Locks, Lock{Keys: keyrange.ForKey(key)})
+			default:
+				in.Writes = append(in.Writes, TentativeWrite{Key: key})
+			}
+		}
+		if len(in.Writes)+len(in.Locks) > 0 {
+			h.Intents = append(h.Intents, in)
+		}
+	}
+	return h, attempts
+}
+
+// An excerpt has all that its extent asks for. Any other answer is that of the head, or is declined.
+func TestExcerptMatchesItsHead(t *testing.T) {
+	for seed := range uint64(5000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		h, attempts := drawBusyHead(random)
+		extent := Extent{Keys: drawExcerptRange(random), Attempt: []Attempt{{}, attempts[0]}[random.IntN(2)]}
+		excerpt := h.MakeExcerpt(&extent)
+		if !excerpt.HasIntentsIn(extent.Keys) {
+			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, excerpt.Excerpt.IntentKeys, extent.Keys)
+		}
+		for _, in := range h.Intents {
+			keys := drawExcerptRange(random)
+			isRequired := in.Attempt == extent.Attempt || in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && excerpt.HasIntentsIn(keys)
+			if isRequired && excerpt.FindIntent(in.ID) == nil {
+				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the excerpt omits %+v", seed, extent.Keys, excerpt.Excerpt.IntentKeys, in)
+			}
+		}
+		for _, attempt := range attempts {
+			expected, _ := h.GetStatus(t.Context(), nil, attempt) // A complete head above its watermark reads no node.
+			status, err := excerpt.GetStatus(t.Context(), nil, attempt)
+			isDeclined := errors.Is(err, failure.ErrNotInExcerpt) && attempt != extent.Attempt && excerpt.FindIntent(attempt.ID) == nil
+			if !isDeclined && (err != nil || status != expected) {
+				t.Fatalf("seed=%d: status=%+v err=%v, expected %+v", seed, status, err, expected)
+			}
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package mutation
+
+const (
+	peerPackage  = "internal/delivery/peer"
+	excerptFile  = "internal/format/head/excerpt.go"
+	fragmentFile = "internal/format/tree/fragment.go"
+)
+
+// ownerMutations break the rules of forwarded reads and requests, excerpts and fragments.
+var ownerMutations = []Mutation{
+	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
+		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness.MaxAge = time.Second`},
+	}},
+	{"owner-uses-sequence-of-caller", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
+		{peerPackage + "/read.go", `!= 0, freshness.MaxAge,`, `!= 0, time.Duration(freshness.Sequence),`},
+		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness = delivery.Freshness{Sequence: uint64(query.maxAge)}`},
+	}},
+	{"owner-answers-from-earlier-request", scenarios, "TestOwnerAnswersNoReadFromEarlierStoreRequest", []Edit{
+		{"internal/partition/fetch.go", ` && f.sent[0].sequence <= view.Sequence`, ``},
+	}},
+	{"owner-ignores-max-age", scenarios, "TestOwnerBoundsStaleness", []Edit{
+		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: query.maxAge}`, `delivery.Freshness{}`},
+	}},
+	{"owner-reply-gets-sequence-on-arrival", scenarios, "TestLateExcerptDoesNotCountAsLaterRead", []Edit{
+		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, s.host.RequireFresh().Sequence), sentAt`},
+	}},
+	{"owner-rejects-without-put", scenarios, "TestDuplicateOfRejectedRequestIsNotApplied", []Edit{
+		{peerPackage + "/submit.go", `p.MayApply = true, true`, `p.MayApply = true, false`},
+	}},
+	{"owner-bypass-rejects-without-put", scenarios, "TestCallerRecordsRejectionOfRequestThatItHasForwarded", []Edit{
+		{peerPackage + "/route.go", `p.MayApply = true`, ``},
+	}},
+	{"owner-is-behind-caller", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
+		{peerPackage + "/submit.go", `view.Revision < f.minRevision`, `false`},
+	}},
+	{"owner-bypass-is-behind-excerpt", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
+		{"internal/partition/queue.go", `p.MinRevision > view.Revision`, `false`},
+	}},
+	{"owner-treats-deferred-intent-as-abandoned", scenarios, "TestDeferredResolveTakesNoPutOfItsOwn", []Edit{
+		{"internal/conflict/cleanup.go", `; isDeferred {`, `; isDeferred && false {`},
+	}},
+	{"owner-drops-deferred-resolves-on-close", scenarios, "TestDeferredIntentIsResolved", []Edit{
+		{"internal/partition/deferred.go", `return !isDraining && `, `return `},
+	}},
+	{"owner-without-merge-function-fails-commit", scenarios, "TestCallerMergesIfOwnerLacksMergeFunction", []Edit{
+		{peerPackage + "/route.go", `c.result.Code == head.CodeUnsupported`, `c.result.Code == head.CodeUnsupported && false`},
+	}},
+	{"owner-excerpt-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt", []Edit{
+		{"internal/partition/merge.go", `frozen.Excerpt != nil`, `false`},
+	}},
+	{"owner-excerpt-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstExcerptOmits", []Edit{
+		{excerptFile, `h.Excerpt.IntentKeys.ContainsRange(keys)`, `true`},
+	}},
+	{"owner-excerpt-skips-buffered-commit-record", scenarios, "TestExcerptFindsCommitRecordInHeadBuffer", []Edit{
+		{excerptFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
+	}},
+	{"owner-excerpt-continues-in-later-revision", scenarios, "TestExcerptContinuesInItsOwnRevision", []Edit{
+		{peerPackage + "/trees.go", `served := s.revisions.findRevision(key)`, `served := &servedRevision{}; served.view, _ = s.host.LoadStoredView(ctx, key.start, delivery.Freshness{})`},
+	}},
+	{"owner-excerpt-reports-omitted-status-as-pending", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
+		{"internal/format/head/status.go", `if !h.hasStatusOf(attempt) {`, `if false {`},
+	}},
+	{"owner-excerpt-hides-omitted-append", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
+		{excerptFile, `getAppendRange(write.Key, 0).End`, `write.Key`},
+	}},
+	{"owner-fragment-claims-unread-keys", "internal/format/tree", "TestTreeMatchesModel", []Edit{
+		{fragmentFile, `f.Keys = getRemainder(`, `_ = getRemainder(`},
+	}},
+	{"owner-fragment-drops-older-versions", "internal/format/tree", "TestTreeMatchesModel", []Edit{
+		{fragmentFile, `if len(found) > 0 || isExcluded(pointer) {`, `if len(found) > 0 { break } else if isExcluded(pointer) {`},
+	}},
+}
