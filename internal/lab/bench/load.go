@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -123,12 +124,19 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 		return err
 	}
 	if d.data.UsesTables {
-		return d.loadTables(ctx, plan.DatabaseID)
+		return d.loadTables(ctx, plan.DatabaseID, d.configureLoader)
 	}
 	partitions := d.data.GetPartitions()
 	return d.loadPartitions(ctx, len(partitions), func(ctx context.Context, index int) error {
-		return plan.LoadPartition(ctx, d.store, index, partitions[index].Records)
+		return plan.LoadPartition(ctx, d.store, index, partitions[index].Records, d.configureLoader)
 	}, func() error { return plan.CreateDatabase(ctx, d.store) })
+}
+
+// configureLoader gives large partitions the tree shape of peer mode, if the run uses that. A loader sends no message.
+func (d *driver) configureLoader(settings *config.Config) {
+	if d.options.UsesPeers {
+		settings.Peers = cuttableTransport{}
+	}
 }
 
 // loadPartitions calls loadPartition for this machine's share of the indexes. Machine 0 then calls createDatabase.
