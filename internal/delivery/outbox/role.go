@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -156,7 +157,11 @@ func (s *slotState) addETag(eTag objectstore.ETag) bool {
 func (r *role) readOutbox(ctx context.Context, name string, state *slotState, isFirstList bool) {
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
-	object, err := r.store.GetObject(ctx, name, objectstore.NoETag)
+	getContext := ctx
+	if !isFirstList { // Not for a pass over every outbox.
+		getContext = storeio.MarkUrgent(ctx)
+	}
+	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
 	if err != nil {
 		r.reportFailure(ctx, "read outbox", err)
 		return // The owner posts again.

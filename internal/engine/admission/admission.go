@@ -43,12 +43,14 @@ type Controller struct {
 	runningCount  int
 	limit         policy.ConcurrencyLimit
 	sheddingUntil time.Time
-	meanDuration  time.Duration
+	meanDurations [classCount]time.Duration
 	isSampling    bool
 	// hasFinished means that an operation has ended since the last sample.
 	hasFinished bool
 	// waiters has one chan struct{} per waiting operation. Closing it admits the operation.
 	waiters [classCount]list.List
+	// deferred has the waiters that are short of time. They follow all others.
+	deferred list.List
 	// lastClass is that of the last waiter that was admitted.
 	lastClass Class
 }
@@ -63,9 +65,15 @@ func measureSchedulingDelay() time.Duration {
 	return background.MeasureSchedulingDelay(context.Background(), policy.AdmissionSampleInterval)
 }
 
-// AdmitOperation returns the current time once an operation may run, and the caller then
+// Admission is an operation that has been admitted.
+type Admission struct {
+	class Class
+	time  time.Time
+}
+
+// AdmitOperation returns an Admission once an operation may run, and the caller then
 // passes that to FinishOperation. Any error is failure.ErrRetryable. ctx must have a deadline.
-func (c *Controller) AdmitOperation(ctx context.Context, class Class) (admittedAt time.Time, err error) {
+func (c *Controller) AdmitOperation(ctx context.Context, class Class) (Admission, error) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -76,26 +84,27 @@ func (c *Controller) AdmitOperation(ctx context.Context, class Class) (admittedA
 	}
 	if c.countWaitersLocked() == 0 && c.hasCapacityLocked() {
 		c.runningCount++
-		return now, nil
+		return Admission{class, now}, nil
 	}
 	deadline, _ := ctx.Deadline()
 	switch {
-	case c.waitForTurnLocked(ctx, &c.waiters[class], deadline.Sub(now)):
-		return time.Now(), nil
+	case c.waitForTurnLocked(ctx, class, deadline.Sub(now)):
+		return Admission{class, time.Now()}, nil
 	case ctx.Err() != nil:
-		return now, fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
+		return Admission{}, fmt.Errorf("%w: %w", failure.ErrRetryable, ctx.Err())
 	}
 	c.sheddingUntil = time.Now().Add(policy.SheddingDuration)
-	return now, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.countWaitersLocked())
+	return Admission{}, fmt.Errorf("%w: the process or the store is overloaded, with %d operations running and %d waiting", failure.ErrRetryable, c.runningCount, c.countWaitersLocked())
 }
 
 // waitForTurnLocked releases the mutex while it waits, and reports whether the operation was admitted.
-func (c *Controller) waitForTurnLocked(ctx context.Context, waiters *list.List, remaining time.Duration) bool {
+func (c *Controller) waitForTurnLocked(ctx context.Context, class Class, remaining time.Duration) bool {
 	admitted := make(chan struct{})
-	waiter := waiters.PushBack(admitted)
-	if c.isSheddingLocked() && remaining < policy.GetRequiredTime(c.meanDuration) {
-		waiters.MoveToFront(waiter)
+	waiters := &c.waiters[class]
+	if c.isSheddingLocked() && remaining < policy.GetRequiredTime(c.meanDurations[class]) {
+		waiters = &c.deferred
 	}
+	waiter := waiters.PushBack(admitted)
 	c.mutex.Unlock()
 	_ = background.SleepUnless(ctx, policy.GetMaxAdmissionWait(remaining), admitted) // The state of admitted decides.
 	c.mutex.Lock()
@@ -109,17 +118,17 @@ func (c *Controller) waitForTurnLocked(ctx context.Context, waiters *list.List, 
 }
 
 // FinishOperation ends an admitted operation.
-func (c *Controller) FinishOperation(admittedAt time.Time) {
-	duration := min(time.Since(admittedAt), policy.MaxRequiredTime)
+func (c *Controller) FinishOperation(admitted Admission) {
+	duration := min(time.Since(admitted.time), policy.MaxRequiredTime)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.runningCount, c.hasFinished = c.runningCount-1, true
-	c.meanDuration += (duration - c.meanDuration) / durationSampleCount
+	c.meanDurations[admitted.class] += (duration - c.meanDurations[admitted.class]) / durationSampleCount
 	c.admitWaitersLocked()
 }
 
 func (c *Controller) countWaitersLocked() int {
-	return c.waiters[ClassRead].Len() + c.waiters[ClassWrite].Len()
+	return c.waiters[ClassRead].Len() + c.waiters[ClassWrite].Len() + c.deferred.Len()
 }
 
 func (c *Controller) isSheddingLocked() bool { return time.Now().Before(c.sheddingUntil) }
@@ -130,7 +139,9 @@ func (c *Controller) admitWaitersLocked() {
 	for c.countWaitersLocked() > 0 && c.hasCapacityLocked() {
 		c.lastClass = (c.lastClass + 1) % classCount
 		waiters := &c.waiters[c.lastClass]
-		if waiters.Len() == 0 {
+		if c.deferred.Len() == c.countWaitersLocked() {
+			waiters = &c.deferred
+		} else if waiters.Len() == 0 {
 			continue
 		}
 		next := waiters.Front()
