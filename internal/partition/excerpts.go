@@ -43,9 +43,15 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 		return nil, err
 	}
 	extent := head.Extent{Keys: keyrange.ForKey(key)}
+	if cached := m.getCachedView(start); cached != nil && cached.Phase == head.PhaseForwarding {
+		return m.LoadExcerpt(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
+	}
 	view, err := callOwner(start, &extent)
 	if err == nil && view.IsActive() && view.Keys.ContainsKey(key) {
 		return view, nil
+	}
+	if err == nil {
+		freshness.Sequence = 0
 	}
 	return m.LoadExcerpt(ctx, extent, freshness)
 }
@@ -80,12 +86,19 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
+	if cached := h.getCachedView(start); cached != nil && cached.Phase == head.PhaseForwarding {
+		return cached, nil // It is final.
+	}
 	return h.loadStoredView(ctx, start, freshness)
 }
 
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 	h.observeClocks(view.Head)
 	h.learnStarts(view)
+	if view.Phase == head.PhaseForwarding && view.Excerpt != nil {
+		view.Excerpt = nil // The record is final and has no other content.
+		h.storeView(new(*view))
+	}
 	for _, status := range statuses {
 		h.OnFinalStatus(status)
 	}

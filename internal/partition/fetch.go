@@ -8,14 +8,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // maxFetchCount bounds an instance's outstanding fetches of one head. It is 1
 // while the head is congested. Further readers share the next fetch.
 const maxFetchCount = 8
-
-// ownerFetchesPerRoundTrip paces an owner's GETs of one head. A read waits for a tenth of a round trip on average.
-const ownerFetchesPerRoundTrip = 5
 
 // fetch is a GET of a head, with its hedges and retries. It ends early if a later request, GET or PUT, is answered first.
 type fetch struct {
@@ -134,7 +132,7 @@ func (m *Manager) waitUntilFetchIsDue(ctx context.Context, name string, fetches 
 		m.mutex.Lock()
 		count := fetches.outstandingCount
 		if last := len(fetches.sent) - 1; last >= 0 && m.Peers != nil {
-			delay = m.Store.GetRoundTrip()/ownerFetchesPerRoundTrip - time.Since(fetches.sent[last].requestedAt)
+			delay = m.Store.GetRoundTrip()/policy.OwnerFetchCount - time.Since(fetches.sent[last].requestedAt)
 		}
 		m.mutex.Unlock()
 		if count >= maxFetchCount || count > 0 && m.Store.IsCongested(name) {

@@ -56,6 +56,7 @@ type Manager struct {
 
 	observed  observedClocks
 	deferred  deferredResolves
+	layout    layout
 	locations background.SharedCalls[string, *View]
 
 	mutex       sync.Mutex
@@ -82,6 +83,9 @@ func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
 		m.startFlushingResolves()
+		m.layout.heads = map[string]*ownedHead{}
+		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
+		m.Tasks.StartGoroutine(m.adjustLayout)
 		m.Peers.Start()
 	}
 }

@@ -158,20 +158,13 @@ func (m *Manager) absorbFrozenNeighbor(ctx context.Context, view *View) error {
 // that their tombstones leave the live tree together with the values that they delete.
 func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 	shape := head.GetShape(m.Settings, lower.Load.IsCoarse || frozen.Load.IsCoarse)
-	editor, edit, separator := m.newEditor(lower, shape), newEdit(lower), frozen.Keys.Start
-	joined := head.Piece{Start: lower.Keys.Start}
-	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
-		if index == 0 {
-			joined.LiveRoot, edit.Displaced, err = editor.JoinTrees(ctx, tree.SectionLive, lower.LiveRoot, frozen.LiveRoot, separator)
-		} else {
-			joined.HistoryRoot, _, err = editor.JoinTrees(ctx, tree.SectionHistory, lower.HistoryRoot, frozen.HistoryRoot, head.EscapeKey(separator))
-		}
-		return err
-	})
+	editor, edit := m.newEditor(lower, shape), newEdit(lower)
+	joined, displaced, err := joinTrees(ctx, editor, lower, frozen)
 	if err != nil {
 		return err
 	}
 	absorbed := *frozen.Head
+	edit.Displaced = displaced
 	edit.Absorbed, absorbed.Live, absorbed.History = &absorbed, nil, nil
 	plan := head.FlushPlan{Live: slices.Concat(lower.Live, frozen.Live), History: slices.Concat(lower.History, frozen.History)}
 	if err := edit.FlushEntries(ctx, editor, shape, joined, plan); err != nil {
@@ -192,6 +185,20 @@ func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 		return m.sweepHead(ctx, installed)
 	})
 	return nil
+}
+
+func joinTrees(ctx context.Context, editor *tree.Editor, lower, upper *View) (joined head.Piece, displaced []tree.Entry, err error) {
+	joined.Start = lower.Keys.Start
+	separator := upper.Keys.Start
+	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+		if index == 0 {
+			joined.LiveRoot, displaced, err = editor.JoinTrees(ctx, tree.SectionLive, lower.LiveRoot, upper.LiveRoot, separator)
+		} else {
+			joined.HistoryRoot, _, err = editor.JoinTrees(ctx, tree.SectionHistory, lower.HistoryRoot, upper.HistoryRoot, head.EscapeKey(separator))
+		}
+		return err
+	})
+	return joined, displaced, err
 }
 
 // RetireHead completes the merge of the head at start, which is not active, and returns its last revision.
@@ -216,9 +223,13 @@ func (m *Manager) RetireHead(ctx context.Context, start string) (*View, error) {
 // forwardHead drops the state of a frozen head that the head at absorber has absorbed.
 // That saves bytes and hops, and no result depends on it.
 func (m *Manager) forwardHead(ctx context.Context, frozen *View, absorber string) error {
-	_, _, err := m.Store.SwapObject(ctx, storeio.Swap{
+	sent, sentAt := m.RequireFresh(), time.Now()
+	object, _, err := m.Store.SwapObject(ctx, storeio.Swap{
 		Name: m.GetHeadName(frozen.Keys.Start), Body: head.EncodeHead(frozen.MakeForwardingRecord(absorber)), ExpectedETag: frozen.ETag,
 	})
+	if err == nil {
+		_, err = routeHost{m}.RecordRevision(object, frozen, sent, sentAt)
+	}
 	return err
 }
 

@@ -68,6 +68,7 @@ func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.G
 
 func (h routeHost) PrepareRevision(next *head.Head) {
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
+	h.protectLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {
 		next.Load.Group, next.Load.ConflictScore = 0, 0
 		next.UpdateShape(h.Settings)

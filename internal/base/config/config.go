@@ -89,6 +89,10 @@ type Config struct {
 	LeafSize, NodeBufferSize, MaxFanout, MaxRootFanout int
 	// MinPooledTreeSize is the size from which a tree's lower nodes are cached by other peers than its owner.
 	MinPooledTreeSize uint64
+	// TargetDemand is the demand up to which owned heads merge. See package policy.
+	TargetDemand float64
+	// LayoutWindow is the time over which an owner averages a demand, and the mean time between two merges of one head.
+	LayoutWindow time.Duration
 	// MaxResolveDelay is how long an owner waits for a PUT that can carry a Resolve.
 	MaxResolveDelay time.Duration
 	// DirectoryPageSize is the count of partitions at which a directory page splits.
@@ -152,6 +156,8 @@ func NewConfig() *Config {
 		MaxFanout:          256,
 		MaxRootFanout:      32,
 		MinPooledTreeSize:  32 << 20,
+		TargetDemand:       500,
+		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
 

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 type readKey struct{}
@@ -69,6 +70,9 @@ func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	view, err := s.host.LoadStoredView(ctx, query.start, freshness)
 	if err != nil {
 		return err
+	}
+	if query.isStrong || query.extent.Count > 0 {
+		s.host.RecordDemand(view, query.extent.Keys, policy.ReadDemand)
 	}
 	return s.encodeView(ctx, e, view, &query.extent)
 }

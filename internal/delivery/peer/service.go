@@ -21,6 +21,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -30,6 +31,8 @@ const (
 	methodReadRevision
 	methodReadSubtree
 	methodSubmitRequest
+	// MethodReserveMerge is served by package partition.
+	MethodReserveMerge
 )
 
 const (
@@ -54,6 +57,8 @@ type Host interface {
 	DeferResolve(view *delivery.View, request *head.Request)
 	// HastenResolves returns the statuses in the deferred Resolves of intents, and queues those.
 	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
+	// RecordDemand counts an operation on span. If it returns a channel, a Prewrite should wait until that is closed.
+	RecordDemand(view *delivery.View, span keyrange.Range, demand float64) (resumed <-chan struct{})
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 }
@@ -70,6 +75,8 @@ type Service struct {
 	revisions *revisionCache
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
+	// answeredAt is the uptime at the last reply of another member.
+	answeredAt atomic.Int64
 }
 
 // NewService returns a Service. It takes no part until Start is called.
@@ -109,8 +116,8 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 	var reply []byte
 	if member == s.Mesh.GetSelf() {
 		reply, err = s.handlers[method](ctx, payload)
-	} else {
-		reply, err = s.Mesh.CallMember(ctx, member, method, payload)
+	} else if reply, err = s.Mesh.CallMember(ctx, member, method, payload); err == nil {
+		s.answeredAt.Store(int64(s.store.GetUptime()))
 	}
 	switch {
 	case err == nil && len(reply) > 0:
@@ -133,6 +140,11 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		}
 	}
 	return nil, ErrNoOwner
+}
+
+// GetTimeWithoutOwner returns the time since the last reply of another member, or since the start.
+func (s *Service) GetTimeWithoutOwner() time.Duration {
+	return s.store.GetUptime() - time.Duration(s.answeredAt.Load())
 }
 
 // HashHead returns the hash that selects the owner of the head that starts at start.

@@ -65,6 +65,11 @@ func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 	if !h.ownsNamespace() || generation < maxUrgencyGeneration {
 		pieceCount = 2
 	}
+	return h.separateBounds(samples, pieceCount)
+}
+
+// separateBounds divides the first and last keys of samples, as if those were independent.
+func (h *Head) separateBounds(samples []sample, pieceCount int) []string {
 	var bounds []sample
 	for _, s := range samples {
 		bounds = append(bounds, sample{keyrange.ForKey(s.span.Start), s.order}, sample{keyrange.Range{Start: s.span.End, End: s.span.End}, s.order})

@@ -96,7 +96,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/tree/join.go", `root[index].Height == 1 && `, ``},
 	}},
 	{"absorb-drops-displaced-entries", scenarios, "TestMergeKeepsVersionsThatJoinDisplaces", []Edit{
-		{"internal/partition/merge.go", `joined.LiveRoot, edit.Displaced, err`, `joined.LiveRoot, _, err`},
+		{"internal/partition/merge.go", `joined.LiveRoot, displaced, err`, `joined.LiveRoot, _, err`},
 	}},
 	{"takeover-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesFinishAbandonedMerge", []Edit{
 		{"internal/partition/merge.go", `m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {`, `m.Tasks.StartTask(maintenanceTimeout, func(context.Context) {`},

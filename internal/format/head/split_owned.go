@@ -1,0 +1,34 @@
+package head
+
+import (
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// PlanOwnedSplit returns the ascending separators that divide spans, the keys of recent
+// operations in their order of arrival, into at most pieceCount pieces.
+//
+// It separates the keys of one operation only if such operations start at many
+// keys. They then span two key families, such as orgs and slugs, and not one entity.
+func (h *Head) PlanOwnedSplit(spans []keyrange.Range, pieceCount int) []string {
+	var samples []sample
+	wideCount, wideStarts := 0, map[string]bool{}
+	for index, span := range spans {
+		if h.Keys.ContainsRange(span) {
+			if samples = append(samples, sample{span, index}); !span.IsSingleKey() {
+				wideCount, wideStarts[span.Start] = wideCount+1, true
+			}
+		}
+	}
+	pieceCount = min(pieceCount, maxPieceCount, 2+maxInheritedResultCount/(len(h.Results)+1))
+	if separators := findSeparators(sortSamples(samples), pieceCount); len(separators) > 0 || 4*len(wideStarts) <= wideCount {
+		return separators
+	}
+	return h.separateBounds(samples, 2)
+}
+
+// PostponeMaintenance claims h for a split or a merge that is already running.
+func (h *Head) PostponeMaintenance(wallTime uint64) {
+	if !h.HasFrozenNeighbor && !h.Load.isClaimed(wallTime) {
+		h.Load.ClaimedAt, h.Load.ClaimRevision, h.Load.ClaimCount = wallTime, h.LowWatermark, 1
+	}
+}
