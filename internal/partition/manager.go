@@ -49,6 +49,9 @@ type Manager struct {
 	// written for view's head and never installed, and returns the new SweptRevision.
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
 
+	// starvedHeads has the tree.HeadID of each head whose next revision turns combining on.
+	starvedHeads sync.Map
+
 	sequence atomic.Uint64
 	outboxes *outbox.Service
 	reads    readSample

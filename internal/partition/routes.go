@@ -16,7 +16,7 @@ func (m *Manager) newRoutes(q *queue) (routes []delivery.Route) {
 	if m.Peers != nil {
 		routes = append(routes, m.Peers.NewRoute(q.start, q.wake))
 	}
-	return append(routes, settlement{q}, m.outboxes.NewRoute(q.start, q.wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
+	return append(routes, m.newStarvationRoute(), settlement{q}, m.outboxes.NewRoute(q.start, q.wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
 }
 
 // PrepareWrite announces a request to view's head that follows in about one round
@@ -67,6 +67,7 @@ func (h routeHost) WakeQueues() {
 func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.GetCombineRate(next) }
 
 func (h routeHost) PrepareRevision(next *head.Head) {
+	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
 	h.protectLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {
@@ -87,6 +88,9 @@ func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent
 }
 
 func (h routeHost) NoticeOwnRevision(view *View) {
+	if !h.IsActingOwner(view.Keys.Start) {
+		h.checkForStarvation(view)
+	}
 	if len(view.Intents) > 0 && h.OnHeadLoaded != nil && (view.Load.Group != 0 || h.IsActingOwner(view.Keys.Start)) {
 		h.OnHeadLoaded(view, true)
 	}

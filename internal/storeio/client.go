@@ -39,6 +39,8 @@ type Client struct {
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64
 	exchangeCount   atomic.Int64
+	// uploadSize is the bytes of the PUTs in flight.
+	uploadSize atomic.Int64
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
 	probes       singleflight.Group

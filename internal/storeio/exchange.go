@@ -188,6 +188,9 @@ func (x *exchange) recordAnswer() {
 // shouldResend reports whether to send a retry, or a hedge beside the requests that have no reply yet.
 func (x *exchange) shouldResend() bool {
 	isHedge := x.outstandingCount > 0
+	if isHedge && x.unrejectedPutCount > 0 && time.Since(x.sentAt) < policy.GetUploadAllowance(x.client.uploadSize.Load()) {
+		return false
+	}
 	isOverdue := isHedge && !time.Now().Before(x.overloadAt)
 	if isOverdue {
 		x.client.congestion.recordOverload(x.name, x.sentAt)

@@ -74,3 +74,8 @@ func (n Names) GetOutboxPrefix(group uint64) string {
 func (n Names) GetLeaseName(group uint64) string {
 	return fmt.Sprintf("%sleases/%d/lease", n.prefix, group)
 }
+
+// GetContentionName returns the name of a head's contention marker.
+func (n Names) GetContentionName(id tree.HeadID) string {
+	return n.prefix + "contention/" + hex.EncodeToString(id[:])
+}

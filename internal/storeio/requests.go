@@ -57,7 +57,9 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 
 func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 	x.unrejectedPutCount++
+	x.client.uploadSize.Add(int64(len(body)))
 	x.sendRequest(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
+		defer x.client.uploadSize.Add(-int64(len(body)))
 		eTag, err := x.client.store.PutObject(ctx, x.name, body, expectedETag)
 		return reply{object: objectstore.Object{Body: body, ETag: eTag}, err: err, isPut: true}
 	})

@@ -23,6 +23,7 @@ const (
 	KindReclaimed     Kind = 'X'
 	KindOutbox        Kind = 'O'
 	KindLease         Kind = 'L'
+	KindContention    Kind = 'W'
 	KindRoster        Kind = 'M'
 	KindJoinRecord    Kind = 'J'
 	KindProbe         Kind = 'B'
