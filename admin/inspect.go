@@ -78,6 +78,8 @@ type PartitionInfo struct {
 	// IsCombined reports that one instance writes the head on behalf of all.
 	IsCombined  bool `json:"is_combined"`
 	IntentCount int  `json:"intent_count"`
+	// Owner is the address of a member, as in [MemberInfo], or empty if there is none.
+	Owner string `json:"owner,omitempty"`
 }
 
 // IntentInfo describes the tentative writes and locks of one transaction in one partition.
@@ -91,29 +93,46 @@ type IntentInfo struct {
 	LockCount  int    `json:"lock_count"`
 	// Age compares the writer's wall clock with this instance's.
 	Age time.Duration `json:"-"`
-	// IsExpired means that the next instance to read the partition resolves the intent.
+	// IsExpired means that the next instance to read the partition resolves the intent. In peer
+	// mode, that of a finished transaction also waits for the next write, for about a minute at most.
 	IsExpired bool `json:"is_expired"`
+}
+
+// An InspectOption configures [InspectDatabase].
+type InspectOption func(*inspectSettings)
+
+type inspectSettings struct{ onProgress ProgressFunc }
+
+// WithInspectProgress reports the count of heads that have been read.
+func WithInspectProgress(onProgress ProgressFunc) InspectOption {
+	return func(settings *inspectSettings) { settings.onProgress = onProgress }
 }
 
 // InspectDatabase reads every head once and changes nothing, so it does not resolve the
 // intents that it reports. The heads are not read at one instant.
-func InspectDatabase(ctx context.Context, db *ledger.DB) (inspection Inspection, err error) {
+func InspectDatabase(ctx context.Context, db *ledger.DB, options ...InspectOption) (inspection Inspection, err error) {
+	var settings inspectSettings
+	for _, option := range options {
+		option(&settings)
+	}
 	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	reader := headReader{manager.Store, manager.Directory.Names}
 	var mutex sync.Mutex
 	err = engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "inspect", func(ctx context.Context) error {
-		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
+		owners, err := loadOwners(ctx, manager)
 		if err != nil {
 			return err
 		}
-		byStart := map[string]Inspection{}
-		found, err := walkHeads(ctx, starts, maxInspectedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
+		byStart, progress := map[string]Inspection{}, newProgressCounter(settings.onProgress, "partitions read", int64(len(owners.starts)))
+		found, err := walkHeads(ctx, owners.starts, maxInspectedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
 			stored, err := reader.readHead(ctx, link)
 			if err != nil {
 				return nil, err
 			}
 			wallTime := manager.Store.GetHintMicros()
 			described := Inspection{Partitions: []PartitionInfo{describePartition(stored, wallTime)}}
+			described.Partitions[0].Owner = owners.findOwner(link.Start).Address
+			progress.addCount(1)
 			for index := range stored.Intents {
 				described.Intents = append(described.Intents, describeIntent(stored.name, &stored.Intents[index], wallTime))
 			}

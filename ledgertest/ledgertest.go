@@ -11,6 +11,8 @@
 //	instance.FailNextCommit(ledgertest.CommitReplyLost)
 //	err := chargeCustomer(ctx, instance.DB) // It gets ledger.ErrUnknownOutcome.
 //
+// [Database.OpenPeers] opens instances in peer mode.
+//
 // Everything is closed when the test ends. Inside testing/synctest, latency and
 // timeouts take no real time. Run such tests with -cpu 1 under -race: the race detector
 // of Go 1.26 can crash when two threads fire timers of one bubble (https://go.dev/issue/78156).
@@ -28,6 +30,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -43,11 +46,14 @@ func OpenDatabase(t testing.TB, options ...ledger.Option) *ledger.DB {
 type Database struct {
 	t             testing.TB
 	store         objectstore.Store
+	network       *memnet.Network
 	instanceCount atomic.Uint64
 }
 
 // NewDatabase returns an empty database.
-func NewDatabase(t testing.TB) *Database { return &Database{t: t, store: memstore.NewStore()} }
+func NewDatabase(t testing.TB) *Database {
+	return &Database{t: t, store: memstore.NewStore(), network: memnet.NewNetwork(1, memnet.Conditions{Delay: peerLatency})}
+}
 
 // GetStore returns the store without faults, as functions of package admin take it.
 func (d *Database) GetStore() objectstore.Store { return d.store }

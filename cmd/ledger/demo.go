@@ -10,8 +10,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
-const demoIntroduction = `Stateless instances publish and read configs, and share nothing but an object store.
-Each request to the store takes 20-80 ms, and 0.4% of them time out.
+const demoIntroduction = `Stateless instances publish and read configs, and %s.
+Each request to the store takes 20-80 ms, and 0.4%% of them time out.
 
 `
 
@@ -27,15 +27,18 @@ Each acknowledged one is present whole and once, no other is present in part, an
 `
 
 func newDemoCommand() *cobra.Command {
-	return &cobra.Command{
+	var usesPeers bool
+	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Run the main workload on a local cluster, kill an instance mid-commit, and check the result",
 		Args:  requireOperands(),
-		RunE:  runDemo,
+		RunE:  func(command *cobra.Command, _ []string) error { return runDemo(command, usesPeers) },
 	}
+	command.Flags().BoolVar(&usesPeers, "peers", false, "run the instances in peer mode, on loopback")
+	return command
 }
 
-func runDemo(command *cobra.Command, _ []string) error {
+func runDemo(command *cobra.Command, usesPeers bool) error {
 	if getStoreURL(command) != "" {
 		return newUsageError("the demo starts its own store; to measure another one, use: ledger bench fleet --store URL")
 	}
@@ -43,7 +46,11 @@ func runDemo(command *cobra.Command, _ []string) error {
 	options.Workload, options.Scale, options.InstanceCount = "fleet", 0.005, 4
 	options.WarmUp, options.Duration, options.KillCommitAt = 6*time.Second, 10*time.Second, 4500*time.Millisecond
 	output := command.OutOrStdout()
-	_, _ = fmt.Fprint(output, demoIntroduction)
+	mode := "share nothing but an object store"
+	if options.UsesPeers = usesPeers; usesPeers {
+		mode = "forward each request to its partition's owner.\nAll state is in an object store"
+	}
+	_, _ = fmt.Fprintf(output, demoIntroduction, mode)
 	result, err := runBenchmark(command, options, output, 1)
 	if err != nil {
 		return err

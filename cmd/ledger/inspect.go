@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -16,15 +17,16 @@ import (
 )
 
 func newInspectCommand() *cobra.Command {
-	var printsJSON bool
+	var printsJSON, showsOnlyMembers bool
 	var limit int
 	command := &cobra.Command{
 		Use:   "inspect",
-		Short: "Show the partitions, the hottest heads and unresolved intents",
-		Long: `Read every head once, and show the partitions with the most writes per second and the
-oldest unresolved intents. It changes nothing. An intent is normally gone within a
-second; an expired one is resolved by the next instance that reads its partition.`,
-		Example: "  ledger inspect\n  ledger inspect --limit 0 --json | jq '.partitions[].head_size'",
+		Short: "Show the members, the hottest partitions and their owners, and unresolved intents",
+		Long: `Show the instances in peer mode, which takes a few round trips. Then read every head once,
+and show the partitions with the most writes per second and the oldest unresolved intents.
+It changes nothing. An intent is normally gone within a second, or in peer mode within about
+a minute; an expired one is resolved by the next instance that reads its partition.`,
+		Example: "  ledger inspect\n  ledger inspect --members\n  ledger inspect --limit 0 --json | jq '.partitions[].head_size'",
 		RunE: func(command *cobra.Command, _ []string) error {
 			if limit < 0 {
 				return newUsageError("--limit is %d, expected 0 or more", limit)
@@ -33,11 +35,22 @@ second; an expired one is resolved by the next instance that reads its partition
 				limit = math.MaxInt
 			}
 			return runWithDatabase(command, func(db *ledger.DB) error {
-				inspection, err := admin.InspectDatabase(command.Context(), db)
-				if err != nil {
+				membership, err := admin.InspectMembers(command.Context(), db)
+				if err == nil && !printsJSON {
+					err = writeMembers(command.OutOrStdout(), membership)
+				} else if err == nil && showsOnlyMembers {
+					err = jsonl.NewEncoder(command.OutOrStdout()).Encode(membership)
+				}
+				if err != nil || showsOnlyMembers {
+					return err
+				}
+				progress := newProgressPrinter(command)
+				inspection, err := admin.InspectDatabase(command.Context(), db, admin.WithInspectProgress(progress.printProgress))
+				if progress.eraseProgress(); err != nil {
 					return err
 				}
 				report := newInspectReport(inspection, limit)
+				report.Members = membership.Members
 				if printsJSON {
 					return jsonl.NewEncoder(command.OutOrStdout()).Encode(report)
 				}
@@ -46,18 +59,20 @@ second; an expired one is resolved by the next instance that reads its partition
 		},
 	}
 	command.Flags().IntVar(&limit, "limit", 20, "most partitions and most intents to show; 0 shows all")
+	command.Flags().BoolVar(&showsOnlyMembers, "members", false, "show only the members and the count of partitions, and read no head")
 	addReportFlag(command, &printsJSON)
 	return command
 }
 
 type inspectReport struct {
-	PartitionCount     int            `json:"partition_count"`
-	LiveByteCount      uint64         `json:"live_byte_count"`
-	HistoryByteCount   uint64         `json:"history_byte_count"`
-	IntentCount        int            `json:"intent_count"`
-	ExpiredIntentCount int            `json:"expired_intent_count"`
-	Partitions         []partitionRow `json:"partitions"`
-	Intents            []intentRow    `json:"intents"`
+	PartitionCount     int                `json:"partition_count"`
+	LiveByteCount      uint64             `json:"live_byte_count"`
+	HistoryByteCount   uint64             `json:"history_byte_count"`
+	IntentCount        int                `json:"intent_count"`
+	ExpiredIntentCount int                `json:"expired_intent_count"`
+	Members            []admin.MemberInfo `json:"members"`
+	Partitions         []partitionRow     `json:"partitions"`
+	Intents            []intentRow        `json:"intents"`
 }
 
 type partitionRow struct {
@@ -98,13 +113,26 @@ func newInspectReport(inspection admin.Inspection, limit int) *inspectReport {
 	return report
 }
 
+func writeMembers(output io.Writer, membership admin.Membership) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "%s in peer mode; the directory lists %s.\n", formatCount(len(membership.Members), "instance"), formatCount(membership.PartitionCount, "partition"))
+	if len(membership.Members) > 0 {
+		fmt.Fprintln(table, "\nADDRESS\tMEMBER\tSUSPECTED\tPARTITIONS")
+		for _, member := range membership.Members {
+			fmt.Fprintf(table, "%s\t%s\t%t\t%d\n", escapeControlCharacters(member.Address), member.ID, member.IsSuspected, member.PartitionCount)
+		}
+		fmt.Fprintln(table)
+	}
+	return table.Flush()
+}
+
 func (r *inspectReport) writeTables(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s with %s of current versions and %s of history; %s, %d expired.\n\n", formatCount(r.PartitionCount, "partition"),
 		humanize.IBytes(r.LiveByteCount), humanize.IBytes(r.HistoryByteCount), formatCount(r.IntentCount, "unresolved intent"), r.ExpiredIntentCount)
-	fmt.Fprintln(table, "NAMESPACE\tWRITES/S\tCOMBINED\tENTRIES\tLIVE\tHISTORY\tDEPTH\tHEAD\tINTENTS\tSTART")
+	fmt.Fprintln(table, "NAMESPACE\tWRITES/S\tOWNER\tCOMBINED\tENTRIES\tLIVE\tHISTORY\tDEPTH\tHEAD\tINTENTS\tSTART")
 	for _, row := range r.Partitions {
-		fmt.Fprintf(table, "%s\t%.2f\t%t\t%d\t%s\t%s\t%d\t%s\t%d\t%s\n", row.Namespace, row.WriteRate, row.IsCombined, row.LiveEntryCount,
+		fmt.Fprintf(table, "%s\t%.2f\t%s\t%t\t%d\t%s\t%s\t%d\t%s\t%d\t%s\n", row.Namespace, row.WriteRate, escapeControlCharacters(cmp.Or(row.Owner, "-")), row.IsCombined, row.LiveEntryCount,
 			humanize.IBytes(row.LiveByteCount), humanize.IBytes(row.HistoryByteCount), row.Depth, humanize.IBytes(uint64(row.HeadSize)), row.IntentCount, formatBytes(row.Start))
 	}
 	if len(r.Intents) > 0 {

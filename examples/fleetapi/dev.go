@@ -22,6 +22,7 @@ const ledgerCommandPackage = "github.com/nuvola-fleet/ledger/cmd/ledger"
 type devOptions struct {
 	instanceCount, firstPort int
 	storeURL, ledgerPath     string
+	usesPeers                bool
 }
 
 func newDevCommand() *cobra.Command {
@@ -39,6 +40,7 @@ latency and faults of its standard profile, and its data is deleted at the end.`
 	command.Flags().IntVar(&options.firstPort, "port", 8081, "port of the first instance; 0 selects free ports")
 	command.Flags().StringVar(&options.storeURL, "store", "", "use the store at `URL` instead of starting one")
 	command.Flags().StringVar(&options.ledgerPath, "ledger", "", "`PATH` of the ledger command (default: build it with go)")
+	command.Flags().BoolVar(&options.usesPeers, "peers", false, "run the instances in peer mode")
 	return command
 }
 
@@ -78,7 +80,11 @@ func runDevCluster(command *cobra.Command, options devOptions) error {
 		if options.firstPort != 0 {
 			port = options.firstPort + index
 		}
-		url, err := processes.startProcess(ctx, executable, "serve", "--store", options.storeURL, "--listen", fmt.Sprintf("127.0.0.1:%d", port))
+		arguments := []string{"serve", "--store", options.storeURL, "--listen", fmt.Sprintf("127.0.0.1:%d", port)}
+		if options.usesPeers {
+			arguments = append(arguments, "--peer-listen", "127.0.0.1:0")
+		}
+		url, err := processes.startProcess(ctx, executable, arguments...)
 		if err != nil {
 			return err
 		}

@@ -68,38 +68,58 @@ func newTokenCommand() *cobra.Command {
 	}
 }
 
+type serveOptions struct {
+	storeURL, address string
+	// peerAddress is empty in store-only mode.
+	peerAddress, advertisedAddress string
+}
+
 func newServeCommand() *cobra.Command {
-	var storeURL, address string
+	var options serveOptions
 	command := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Run one instance, which prints its URL when it is ready",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return serveInstance(command, storeURL, address) },
+		RunE:  func(command *cobra.Command, _ []string) error { return serveInstance(command, options) },
 	}
-	command.Flags().StringVar(&storeURL, "store", "", "store `URL`: s3://bucket/prefix or file:///directory")
-	command.Flags().StringVar(&address, "listen", "127.0.0.1:8081", "`HOST:PORT` to listen on")
+	command.Flags().StringVar(&options.storeURL, "store", "", "store `URL`: s3://bucket/prefix or file:///directory")
+	command.Flags().StringVar(&options.address, "listen", "127.0.0.1:8081", "`HOST:PORT` to listen on")
+	command.Flags().StringVar(&options.peerAddress, "peer-listen", "", "`HOST:PORT` to listen on for other instances, which enables peer mode")
+	command.Flags().StringVar(&options.advertisedAddress, "peer-advertise", "", "`HOST:PORT` at which other instances reach this one (default: that of --peer-listen)")
 	return command
 }
 
-func serveInstance(command *cobra.Command, storeURL, address string) error {
+func serveInstance(command *cobra.Command, options serveOptions) error {
+	if options.peerAddress == "" && options.advertisedAddress != "" {
+		return errors.New("--peer-advertise requires --peer-listen")
+	}
 	ctx := command.Context()
 	authenticator, err := loadAuthenticator()
 	if err != nil {
 		return err
 	}
-	store, err := storeurl.OpenStore(ctx, storeURL)
+	store, err := storeurl.OpenStore(ctx, options.storeURL)
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", address)
+	listener, err := net.Listen("tcp", options.address)
 	if err != nil {
 		return err
 	}
 	defer listener.Close()
+	databaseOptions := []ledger.Option{ledger.WithOperationTimeout(service.RequestTimeout)}
+	if options.peerAddress != "" {
+		peerListener, err := net.Listen("tcp", options.peerAddress)
+		if err != nil {
+			return err
+		}
+		defer peerListener.Close()
+		databaseOptions = append(databaseOptions, ledger.WithPeers(peerListener, options.advertisedAddress))
+	}
 	// Opening may create the database, so it gets more time than a request.
 	openContext, cancelOpen := context.WithTimeout(ctx, time.Minute)
 	defer cancelOpen()
-	db, err := ledger.OpenDatabase(openContext, store, ledger.WithOperationTimeout(service.RequestTimeout))
+	db, err := ledger.OpenDatabase(openContext, store, databaseOptions...)
 	if err != nil {
 		return err
 	}

@@ -50,8 +50,12 @@ func (m *Manager) AnnounceCommit(status *View) {
 }
 
 // LoadHeadForWrite is LocateHead that skips the GET of an indirect head: a request needs only a recent base revision from it.
+// A freshness without MaxAge always applies, so that a plan can replace views that have proved to be outdated.
 func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) && freshness.MaxAge != 0 {
+	if freshness.MaxAge == 0 {
+		return m.LoadHead(ctx, key, freshness)
+	}
+	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) {
 		freshness.Sequence = 0
 	}
 	return m.LocateHead(ctx, key, freshness)

@@ -256,6 +256,21 @@ func TestRelayedWriterNoticesSplit(t *testing.T) {
 	})
 }
 
+// The plan has the head's former range from the owner, and its new neighbor from the store.
+func TestPlanReplacesOutdatedHeadOfOwner(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		_, caller := c.openFleet(3).selectRoles("a")
+		caller.commitValues("a1=1", "a7=1")
+		c.splitAt("a5")
+		caller.requireCommitWithin(20, func(tx *ledger.Tx) error {
+			tx.PutValue("a1", []byte("2"))
+			tx.PutValue("a9", []byte("2"))
+			_, err := tx.GetRange(ledger.Query{Prefix: "a"})
+			return err
+		})
+	})
+}
+
 func TestRetryCommitsOverRefusalThatOwnerHasNotSeen(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
