@@ -26,8 +26,10 @@ const (
 	maxWindowInlineSize = 384 << 10
 	maxInlineRecordSize = 4 << 10
 
-	progressKeyPrefix = keyrange.IdempotencyNamespace + "import/1/"
-	maxTryCount       = 5
+	// The stored progress counts records in the order of the input, or in that of readSortedRuns.
+	progressKeyPrefix       = keyrange.IdempotencyNamespace + "import/1/"
+	sortedProgressKeyPrefix = keyrange.IdempotencyNamespace + "import/2/"
+	maxTryCount             = 5
 )
 
 // committer applies records in transactions. Each transaction also advances the
@@ -50,23 +52,32 @@ type batch struct {
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCount int64, err error) {
 	c := &committer{engine: engine.UnwrapHandle(db), progressKey: progressKeyPrefix + string(j.digest[:])}
-	err = c.engine.RunOperation(ctx, "import", func(ctx context.Context) error {
+	readInput := j.rereadInput
+	// An import that the first release began continues in the order of the input.
+	if err = c.loadProgress(ctx); err == nil && c.storedCount == 0 && !j.isSorted {
+		c.progressKey, readInput = sortedProgressKeyPrefix+string(j.digest[:]), j.readSortedRuns
+		err = c.loadProgress(ctx)
+	}
+	if resumedCount = c.storedCount; err != nil || resumedCount == j.recordCount {
+		return resumedCount, err
+	}
+	if !j.options.Overwrite {
+		c.conflicts = &conflictChecker{reader: c.engine.GetReader(), progressKey: c.progressKey, ownTransactions: map[tree.TransactionID]bool{}}
+		if err := j.visitBatches(ctx, readInput, "records compared", c.checkBatch); err != nil {
+			return resumedCount, err
+		}
+	}
+	return resumedCount, j.visitBatches(ctx, readInput, "records imported", c.commitBatch)
+}
+
+func (c *committer) loadProgress(ctx context.Context) error {
+	return c.engine.RunOperation(ctx, "import", func(ctx context.Context) error {
 		entry, err := c.engine.GetReader().GetEntry(ctx, c.progressKey, read.Options{})
 		if err == nil {
 			c.storedCount, err = parseProgress(entry)
 		}
 		return err
 	})
-	if resumedCount = c.storedCount; err != nil || resumedCount == j.recordCount {
-		return resumedCount, err
-	}
-	if !j.options.Overwrite {
-		c.conflicts = &conflictChecker{reader: c.engine.GetReader(), progressKey: c.progressKey, ownTransactions: map[tree.TransactionID]bool{}}
-		if err := j.visitBatches(ctx, "records compared", c.checkBatch); err != nil {
-			return resumedCount, err
-		}
-	}
-	return resumedCount, j.visitBatches(ctx, "records imported", c.commitBatch)
 }
 
 func parseProgress(entry tree.Entry) (int64, error) {
@@ -100,7 +111,7 @@ func (w *window) addRecord(entry tree.Entry) bool {
 }
 
 // visitBatches reads the input again and passes its batches to visit. It reports progress in unit.
-func (j *importJob) visitBatches(ctx context.Context, unit string, visit func(context.Context, batch) error) error {
+func (j *importJob) visitBatches(ctx context.Context, readInput func(context.Context, func(tree.Entry) error) error, unit string, visit func(context.Context, batch) error) error {
 	progress := newProgressCounter(j.options.OnProgress, unit, j.recordCount)
 	current, offset := window{occurrenceCounts: map[string]int{}}, int64(0)
 	var visitErr error
@@ -116,7 +127,7 @@ func (j *importJob) visitBatches(ctx context.Context, unit string, visit func(co
 		current = window{occurrenceCounts: map[string]int{}}
 		return nil
 	}
-	err := j.rereadInput(ctx, func(entry tree.Entry) error {
+	err := readInput(ctx, func(entry tree.Entry) error {
 		if current.addRecord(entry) {
 			return visitWindow()
 		}
