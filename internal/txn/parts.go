@@ -63,7 +63,7 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 		if keys := ranges[index]; keys.IsSingleKey() {
 			view, err := c.partitions.LoadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
-			if err == nil && !c.partitions.IsIndirect(view) && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
+			if err == nil && view.Excerpt == nil && !c.partitions.IsIndirect(view) && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
 				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.
 			}
 			return err

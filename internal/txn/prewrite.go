@@ -20,7 +20,7 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		a.partitions.AnnounceCommit(a.statusView)
 	}
 	for _, write := range a.plan.commit.writes {
-		if !write.IsUnconditional() && !a.partitions.IsIndirect(a.statusView) {
+		if !write.IsUnconditional() && a.statusView.Excerpt == nil && !a.partitions.IsIndirect(a.statusView) {
 			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}
@@ -28,7 +28,9 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
-			commit, err = a.prepareCommit(ctx, a.plan.commit)
+			if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil {
+				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+			}
 		case a.conditional != nil && len(a.plan.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
 			err = a.prewritePrerequisite(ctx, a.plan.prewrites[0])
 		default:

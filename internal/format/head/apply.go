@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -231,13 +232,21 @@ func CountWritesToKey(writes []Write) int {
 	return count
 }
 
-// evaluateKey evaluates all writes of r to one key. A Prewrite checks a leading
-// insert against the buffer only. Its sender checks the tree afterwards, while
-// the intent keeps the key from changing.
+// isCheckedBySender reports whether write is an absence check that needs no search of the tree. The sender
+// of a Prewrite searches it afterwards, while the intent keeps the key from changing. That of a Commit may have done so before.
+func (h *Head) isCheckedBySender(ctx context.Context, r *Request, write *Write, nodes tree.Source) bool {
+	if !write.IsAbsenceCheck() || r.Kind == KindPrewrite || r.AbsenceRevision == 0 {
+		return write.IsAbsenceCheck() && r.Kind == KindPrewrite
+	}
+	isChanged, err := tree.FindChange(ctx, nodes, h.LiveRoot, keyrange.ForKey(write.Key), r.AbsenceRevision, nil)
+	return err == nil && !isChanged
+}
+
+// evaluateKey evaluates all writes of r to one key.
 func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, environment *Environment) (TentativeWrite, Rejection, error) {
 	first := &writes[0]
 	entry, found := h.FindBufferedVersion(first.Key)
-	if !found && !first.IsUnconditional() && (r.Kind != KindPrewrite || !first.IsAbsenceCheck()) {
+	if !found && !first.IsUnconditional() && !h.isCheckedBySender(ctx, r, first, environment.Nodes) {
 		var err error
 		if entry, found, err = h.FindVersion(ctx, environment.Nodes, first.Key); err != nil {
 			return TentativeWrite{}, Rejection{}, err

@@ -61,6 +61,8 @@ type Request struct {
 	// IsAppendOrdered is set on a Commit whose MinTimestamp is above every append to
 	// its prefixes that had committed when its call began.
 	IsAppendOrdered bool
+	// AbsenceRevision, if set on a Commit, is a revision in which no key whose first write is an absence check had a value.
+	AbsenceRevision uint64
 
 	// Timestamp is the sender's wall time. A Commit picks the first timestamp at or after
 	// it that is above the clock and within [MinTimestamp, MaxTimestamp].

@@ -24,6 +24,7 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	e.PutUint(r.MaxTimestamp)
 	e.PutString(r.Prerequisite.RoutingKey)
 	e.PutUint(r.Prerequisite.RequestID)
+	e.PutUint(r.AbsenceRevision)
 	if r.Kind == KindResolve {
 		putStatus(e, r.Status, 0)
 	}
@@ -43,6 +44,9 @@ func GetRequest(d *codec.Decoder) *Request {
 		Locks: codec.GetList(d, getLock), Fences: codec.GetList(d, getFence), IsStackable: d.GetBool(), IsAppendOrdered: d.GetBool(),
 		Timestamp: d.GetUint(), MinTimestamp: d.GetUint(), MaxTimestamp: d.GetUint(),
 		Prerequisite: Prerequisite{d.GetString(), d.GetUint()},
+	}
+	if d.GetVersion() >= 2 {
+		r.AbsenceRevision = d.GetUint()
 	}
 	if r.Kind == KindResolve {
 		r.Status = getStatus(d, 0)

@@ -8,6 +8,12 @@ const (
 
 // ownerMutations break the rules of forwarded reads and requests, excerpts and fragments.
 var ownerMutations = []Mutation{
+	{"absence-revision-ignores-later-insert", scenarios, "TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck", []Edit{
+		{"internal/format/head/apply.go", `err == nil && !isChanged`, `err != nil || isChanged || true`},
+	}},
+	{"absence-revision-ignores-value", scenarios, "TestOwnerRejectsInsertOfKeyInTree", []Edit{
+		{"internal/txn/absence.go", `return errKeyHasValue`, `return nil`},
+	}},
 	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
 		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness.MaxAge = time.Second`},
 	}},

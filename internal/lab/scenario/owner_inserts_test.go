@@ -1,0 +1,52 @@
+package scenario_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+)
+
+// runWithPooledLeaves runs script on a partition whose leaves surround the absent key "a-10x", and are not read by its owner.
+func runWithPooledLeaves(t *testing.T, script func(c *cluster, f *fleet)) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.openInstance().commitValues(makePairs(formatKeys("a-%02d", 20), string(make([]byte, 300)))...)
+		c.flushHead("a-10")
+		f := c.openFleet(6, func(settings *config.Config) { settings.MinPooledTreeSize = 1 })
+		for _, m := range f.members {
+			m.commitValues("a=0", "b=0") // It loads the directory.
+		}
+		time.Sleep(5 * time.Second)
+		script(c, f)
+	})
+}
+
+func TestAbsenceCheckOfCommitOverlapsPrewrite(t *testing.T) {
+	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+		_, caller := f.selectRoles("a", "b")
+		caller.requireCommitWithin(2, joinClosures(insertValue("a-10x", "new"), putValues("a=1", "b=1")))
+		c.requireValues("a-10x=new")
+	})
+}
+
+func TestOwnerRejectsInsertOfKeyInTree(t *testing.T) {
+	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+		_, caller := f.selectRoles("a", "b")
+		_, err := caller.startTransaction(joinClosures(insertValue("a-10x", "new"), insertValue("a-10", "second"), putValues("b=1"))).waitForResult()
+		requireErrorIs(c.t, err, ledger.ErrKeyExists)
+	})
+}
+
+func TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck(t *testing.T) {
+	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+		owner, caller := f.selectRoles("a", "b")
+		paused := caller.pauseBeforeFlip(joinClosures(insertValue("a-10x", "second"), putValues("a=1", "b=1")))
+		owner.commitTransaction(insertValue("a-10x", "first"))
+		c.flushHead("a-10x")
+		paused.resumeFlip()
+		_, err := paused.waitForResult()
+		requireErrorIs(c.t, err, ledger.ErrKeyExists)
+		c.requireHistory("a-10x", "first")
+	})
+}
