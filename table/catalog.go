@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 const (
@@ -164,11 +163,17 @@ func cacheCatalog(e *engine.Engine, c *catalog) *catalog {
 
 // loadCatalog returns a catalog that was current during the call.
 func loadCatalog(ctx context.Context, e *engine.Engine) (*catalog, error) {
-	entry, err := e.GetReader().GetEntry(ctx, catalogKey, read.Options{})
+	reader := e.GetReader()
+	session := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{})
+	if getCatalogCache(e).newest.Load() == nil {
+		// In a small database, the index and the record that the call needs next are in the catalog's tree.
+		reader.PrefetchInnerNodes(ctx, catalogKey)
+	}
+	entries, err := session.GetEntries(ctx, catalogKey)
 	if err != nil {
 		return nil, err
 	}
-	c, err := decodeCatalog(entry)
+	c, err := decodeCatalog(entries[0])
 	if err != nil {
 		return nil, err
 	}

@@ -136,6 +136,11 @@ func (x *Index[I, K, V]) GetName() string { return x.index.name }
 
 // GetRecord returns the record that has value, or ledger.ErrNotFound.
 func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[K, V], error) {
+	return x.getRecord(reader, value, true)
+}
+
+// getRecord is GetRecord. mayContinue says whether the transaction can have further reads.
+func (x *UniqueIndex[I, K, V]) getRecord(reader ledger.Reader, value I, mayContinue bool) (Record[K, V], error) {
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return Record[K, V]{}, err
@@ -144,7 +149,7 @@ func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[
 	if err := x.index.checkValueSize(encoded); err != nil {
 		return Record[K, V]{}, err
 	}
-	records, err := x.readIndex(getRunState(run), func(index *boundIndex) (read.Scan, error) {
+	records, err := x.readIndex(getRunState(run), mayContinue, func(index *boundIndex) (read.Scan, error) {
 		return read.Scan{Keys: keyrange.ForKey(index.prefix + encoded), Limit: 1}, nil
 	})
 	if err != nil {
@@ -158,7 +163,7 @@ func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[
 
 // LoadRecord is GetRecord in a transaction of its own.
 func (x *UniqueIndex[I, K, V]) LoadRecord(ctx context.Context, db *ledger.DB, value I, options ...ledger.ReadOption) (Record[K, V], error) {
-	return runRead(ctx, db, options, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.GetRecord(tx, value) })
+	return runRead(ctx, db, options, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.getRecord(tx, value, false) })
 }
 
 func (d *indexDeclaration) checkValueSize(encoded string) error {

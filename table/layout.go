@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -132,6 +133,8 @@ type layout struct {
 	// In a table, whose keys have keyLength elements, a manifest may follow each record.
 	isTable   bool
 	keyLength int
+	// hasIndexes, if not nil, says whether the table is declared with an index, so that its records probably have manifests.
+	hasIndexes *atomic.Bool
 	// interval, if set, restricts one listing of a log.
 	interval *interval
 }
@@ -148,7 +151,7 @@ func newLayout(kindTag, name string, keyTypes []string, options []Option) (layou
 	if len(keyTypes) < len(p.parentTypes) || !slices.Equal(keyTypes[:len(p.parentTypes)], p.parentTypes) {
 		panic(fmt.Sprintf("table: the key of %q has types %v, and must start with %v of group %q", name, keyTypes, p.parentTypes, p.groupName))
 	}
-	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes), nil}, p.groupName + "/" + name
+	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes), nil, nil}, p.groupName + "/" + name
 }
 
 // makeKey returns the internal key of a tuple key, or the internal bound of a prefix of one.
@@ -192,7 +195,11 @@ func (l layout) getRecords(ctx context.Context, source engine.Source, scan read.
 	if l.interval != nil {
 		return l.interval.getEvents(ctx, source, scan)
 	}
-	for rest := scan; ; {
+	rest := scan
+	if scan.Limit > 0 && l.hasIndexes != nil && l.hasIndexes.Load() {
+		rest.Limit = 2*min(scan.Limit, math.MaxInt/2) - 1
+	}
+	for {
 		page, err := source.GetRange(ctx, rest)
 		if err != nil || !l.isTable {
 			return page, err

@@ -41,7 +41,7 @@ func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, 
 
 func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], error) {
 	if l.index != nil {
-		return l.readIndex(getRunState(run), func(index *boundIndex) (read.Scan, error) { return query.getScan(index.layout, l.encodePrefix) })
+		return l.readIndex(getRunState(run), false, func(index *boundIndex) (read.Scan, error) { return query.getScan(index.layout, l.encodePrefix) })
 	}
 	recordLayout := l.records.getQueryLayout(query)
 	scan, err := query.getScan(recordLayout, l.encodePrefix)
@@ -55,7 +55,7 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 	return l.decodeRecords(l.records.layout, entries, entries)
 }
 
-func (l listing[K, V]) readIndex(state *runState, getScan func(*boundIndex) (read.Scan, error)) ([]Record[K, V], error) {
+func (l listing[K, V]) readIndex(state *runState, prefetchesHead bool, getScan func(*boundIndex) (read.Scan, error)) ([]Record[K, V], error) {
 	index, err := state.bindIndex(l.index)
 	if err != nil {
 		return nil, err
@@ -64,7 +64,7 @@ func (l listing[K, V]) readIndex(state *runState, getScan func(*boundIndex) (rea
 	if err != nil {
 		return nil, err
 	}
-	entries, versions, err := state.readIndex(index, scan)
+	entries, versions, err := state.readIndex(index, scan, prefetchesHead)
 	if err != nil {
 		return nil, err
 	}

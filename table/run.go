@@ -166,9 +166,13 @@ func (s *runState) mayPrecedeBackfill(index *boundIndex) bool {
 }
 
 // readIndex returns the entries of scan, and the version of the record that each names.
-func (s *runState) readIndex(index *boundIndex, scan read.Scan) (entries, versions []tree.Entry, err error) {
+// With prefetchesHead, a read transaction prepares to read other keys beside the first record.
+func (s *runState) readIndex(index *boundIndex, scan read.Scan, prefetchesHead bool) (entries, versions []tree.Entry, err error) {
 	if s.Transaction == nil {
 		if entries, err = s.getStoredEntries(scan); err == nil {
+			if session, isSession := s.Source.(*read.Session); isSession && prefetchesHead && len(entries) > 0 {
+				session.PrefetchNextHead(s.Context, index.getRecordKey(entries[0]))
+			}
 			versions, err = index.loadVersions(s.Context, s.Engine, entries)
 		}
 		return entries, versions, s.recordFailure(err)

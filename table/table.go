@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -56,6 +57,7 @@ func NewTable[K, V any](name string, options ...Option) *Table[K, V] {
 // NewTableWithCodec is NewTable with another encoding of the values.
 func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option) *Table[K, V] {
 	records := newCollection[K](tableTag, name, codec, options)
+	records.hasIndexes = new(atomic.Bool)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
 	t.declaration = newTableDeclaration(records)
 	t.declaration.computeValues = t.computeValues
@@ -75,6 +77,7 @@ func (t *Table[K, V]) addIndex(index *indexDeclaration, function func(K, V) []st
 	if slices.ContainsFunc(d.indexes, func(other *indexDeclaration) bool { return other.name == index.name }) {
 		panic(fmt.Sprintf("table: table %q has two indexes named %q", d.name, index.name))
 	}
+	d.hasIndexes.Store(true)
 	index.ordinal = len(d.indexes)
 	d.indexes, t.indexFunctions = append(d.indexes, index), append(t.indexFunctions, function)
 }

@@ -75,33 +75,38 @@ type rangeWalk struct {
 	prefetched []string
 	// lastTreeSize is the bytes of the previous head's live tree.
 	lastTreeSize uint64
+	// lastEntryCount is the count of entries that the walk has passed on from the previous head.
+	lastEntryCount int
 	// lastEmpty is the latest head that had no value, unless it is in a proposed merge.
 	lastEmpty *partition.View
 }
 
 func (w *rangeWalk) getExtent() head.Extent { return w.rest.getExtent() }
 
-// readAhead loads up to count heads in the background. An unlimited scan loads
-// the nodes of small partitions too, as far as the cache can keep them.
+// readAhead loads up to count heads in the background. It loads the nodes of small
+// partitions too, as far as the cache can keep them and the limit will probably reach.
 func (w *rangeWalk) readAhead(ctx context.Context, count int) {
-	s, reverse := w.session, w.rest.Reverse
-	var nodeBudget uint64
-	if w.rest.Limit == 0 {
-		nodeBudget = uint64(s.reader.Settings.CacheSize / readAheadCacheRatio)
-		count = min(count, max(int(nodeBudget/max(w.lastTreeSize, 1)), 1))
+	s, rest := w.session, w.rest
+	nodeBudget := uint64(s.reader.Settings.CacheSize / readAheadCacheRatio)
+	treeCount := max(int(nodeBudget/max(w.lastTreeSize, 1)), 1)
+	if rest.Limit > 0 {
+		treeCount = min(treeCount, 1+rest.Limit/max(w.lastEntryCount, 1))
 	}
-	for _, start := range s.reader.Partitions.Directory.ListNextStarts(w.rest.Keys, reverse, count) {
+	for _, start := range s.reader.Partitions.Directory.ListNextStarts(rest.Keys, rest.Reverse, min(count, treeCount)) {
 		if slices.Contains(w.prefetched, start) {
 			continue
 		}
 		w.prefetched = append(w.prefetched[max(len(w.prefetched)-2*maxHeadReadAhead, 0):], start)
-		freshness, keys := s.getFreshness(), w.rest.Keys
+		freshness := s.getFreshness()
 		s.reader.startPrefetch(ctx, func(ctx context.Context) error {
 			view, err := s.reader.Partitions.LoadHead(ctx, start, freshness)
-			if err != nil || view.LiveRoot.GetSummary().ByteCount >= nodeBudget {
+			if err != nil {
 				return err
 			}
-			return s.reader.fetchNodes(ctx, view, Scan{Keys: keys, Reverse: reverse})
+			if summary := view.LiveRoot.GetSummary(); summary.ByteCount >= nodeBudget || rest.Limit > 0 && summary.EntryCount > uint64(rest.Limit) {
+				return nil
+			}
+			return s.reader.fetchNodes(ctx, view, rest)
 		})
 	}
 }
@@ -119,7 +124,7 @@ func (r Reader) fetchNodes(ctx context.Context, view *partition.View, scan Scan)
 
 func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
-	w.lastTreeSize = p.view.LiveRoot.GetSummary().ByteCount
+	w.lastTreeSize, w.lastEntryCount = p.view.LiveRoot.GetSummary().ByteCount, 0
 	entries := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
 	defer entries.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
@@ -148,7 +153,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 		}
 		skipped, skippedCount = keyrange.Range{}, 0
 		w.isDone = !w.visit(entry) || w.rest.Limit == 1
-		w.rest.Limit = max(w.rest.Limit-1, 0)
+		w.rest.Limit, w.lastEntryCount = max(w.rest.Limit-1, 0), w.lastEntryCount+1
 	}
 	if lastKey != "" {
 		w.rest.Keys = w.rest.Keys.GetRemainder(lastKey, w.rest.Reverse)

@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -50,8 +49,9 @@ type Session struct {
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut
 
-	mutex sync.Mutex
-	pins  []*pin
+	mutex      sync.Mutex
+	pins       []*pin
+	prefetched *prefetchedView
 	// Fences lists the declared fences.
 	Fences []head.Fence
 	// failure is the first error that makes the run's result meaningless.
@@ -112,11 +112,14 @@ func (s *Session) RequireFence(prefix string, version uint64) {
 	}
 }
 
-// findPin returns a pin that owns the first key of extent, and has the intents in its part of extent.
+// canPin reports whether view owns the first key of extent, and has the intents in its part of extent.
+func canPin(view *partition.View, extent head.Extent) bool {
+	return partition.GetFirstPosition(extent).IsIn(view.Keys) && view.HasIntentsIn(extent.Keys.IntersectRange(view.Keys))
+}
+
 func (s *Session) findPin(extent head.Extent) *pin {
-	position := partition.GetFirstPosition(extent)
 	for _, p := range s.pins {
-		if !p.isRetired && position.IsIn(p.view.Keys) && p.view.HasIntentsIn(extent.Keys.IntersectRange(p.view.Keys)) {
+		if !p.isRetired && canPin(p.view, extent) {
 			return p
 		}
 	}
@@ -128,16 +131,26 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 	p, freshness := s.findPin(extent), s.freshness
 	s.mutex.Unlock()
 	if p == nil {
-		view, err := s.loadView(ctx, extent, freshness)
-		if err != nil {
+		var err error
+		if p, err = s.loadPin(ctx, extent, freshness); err != nil {
 			return nil, err
 		}
-		p = s.addPin(ctx, extent, view)
 	}
 	if _, violated := p.view.FindViolatedFence(s.Fences); violated {
 		return nil, failure.ErrFenced
 	}
 	return p, nil
+}
+
+func (s *Session) loadPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
+	if next := s.findPrefetchedView(ctx, extent, freshness); next != nil {
+		return s.addPinAt(ctx, extent, next.view, next.loadedAt), nil
+	}
+	view, err := s.loadView(ctx, extent, freshness)
+	if err != nil {
+		return nil, err
+	}
+	return s.addPin(ctx, extent, view), nil
 }
 
 func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
@@ -159,50 +172,20 @@ func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness pa
 }
 
 func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partition.View) *pin {
+	return s.addPinAt(ctx, extent, view, s.reader.Partitions.GetSequence())
+}
+
+func (s *Session) addPinAt(ctx context.Context, extent head.Extent, view *partition.View, loadedAt uint64) *pin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if p := s.findPin(extent); p != nil {
 		return p
 	}
-	p := &pin{view: view, loadedAt: s.reader.Partitions.GetSequence()}
-	p.settledAt = p.loadedAt
-	if s.pins = append(s.pins, p); s.isReadOnly && s.snapshot == nil && s.cut == nil && len(s.pins) == 2 && s.pins[0].view.Excerpt == nil && s.canAnchor(p) {
-		// Start the second pass now, beside this head's node fetches.
-		s.prefetchHead(ctx, directory.Position{Key: s.pins[0].view.Keys.Start}, partition.Freshness{Sequence: p.loadedAt})
+	p := &pin{view: view, loadedAt: loadedAt, settledAt: loadedAt}
+	if s.pins = append(s.pins, p); s.needsSecondPass() && len(s.pins) == 2 && s.canAnchor(p) {
+		s.startSecondPass(ctx, s.pins[0].view, loadedAt)
 	}
 	return p
-}
-
-const (
-	prefetchTimeout = 2 * time.Second
-	// maxMissedWrites is how many writes a cached head may have missed for its trees to be probably current.
-	maxMissedWrites = 4
-)
-
-// startPrefetch runs work whose only effect is on the caches. The read that needs the data reports errors.
-func (r Reader) startPrefetch(ctx context.Context, work func(context.Context) error) {
-	r.Tasks.StartGoroutine(func(context.Context) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), prefetchTimeout)
-		defer cancel()
-		_ = work(ctx)
-	})
-}
-
-func (s *Session) prefetchHead(ctx context.Context, position directory.Position, freshness partition.Freshness) {
-	s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-		_, err := s.reader.Partitions.LoadHeadAt(ctx, position, freshness)
-		return err
-	})
-}
-
-// PrefetchVersion fetches, in the background, the nodes on the path to key in view.
-func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key string) {
-	if _, found := view.FindBufferedVersion(key); !found && len(view.LiveRoot) > 0 {
-		r.startPrefetch(ctx, func(ctx context.Context) error {
-			_, _, err := view.FindVersion(ctx, r.Partitions.Objects, key)
-			return err
-		})
-	}
 }
 
 // usePin calls read with the pin for extent, and again with a new pin after a reclaimed node.

@@ -114,12 +114,13 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 	entries, freshness := make([]tree.Entry, len(references)), r.Partitions.RequireFresh()
 	err := background.RunParallel(ctx, len(references), func(ctx context.Context, index int) error {
 		reference := references[index]
-		view := r.Partitions.FindCachedHead(ctx, reference.Key)
-		if view == nil || !hasVersion(view, reference) {
-			var err error
-			if view, err = r.loadExtent(ctx, head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}, freshness); err != nil {
-				return err
-			}
+		extent := head.Extent{Keys: keyrange.ForKey(reference.Key), Count: 1}
+		view, err := r.Partitions.LoadExcerpt(ctx, extent, partition.Freshness{})
+		if err == nil && !hasVersion(view, reference) {
+			view, err = r.Partitions.LoadExcerpt(ctx, extent, freshness)
+		}
+		if err != nil {
+			return err
 		}
 		return r.Partitions.ReadTrees(ctx, view, reference.Key, func(view *partition.View) (err error) {
 			var committed []tree.Entry
