@@ -22,8 +22,10 @@ const (
 	MinCPULimit, MinStoreLimit = 24, 3
 	// Each sample multiplies the limit by one of these factors. The store's signal lags
 	// by several round trips, and quicker steps would make the load oscillate.
-	cpuDecrease, fastIncrease    = 7.0 / 8, 9.0 / 8
-	storeDecrease, storeIncrease = 31.0 / 32, 129.0 / 128
+	cpuDecrease, fastIncrease = 7.0 / 8, 9.0 / 8
+	storeDecrease             = 31.0 / 32
+	// Near saturation, each sample adds storeIncrement. With a factor, some instances would stay at the lowest limit.
+	storeIncrement = 1.0 / 8
 	// storeMemory is the time after the store's last signal for which fastIncrease does not apply.
 	storeMemory = 5 * time.Second
 	// limitExpiry is the time after the last signal from which an idle limit ends.
@@ -110,26 +112,29 @@ func (l *ConcurrencyLimit) ApplySample(p AdmissionSample, now time.Time) {
 	case p.WaitingCount == 0 && now.Sub(l.cpuSignalAt) > limitExpiry && now.Sub(l.storeSignalAt) > limitExpiry:
 		l.value = math.Inf(1)
 	default:
-		l.value = min(l.value, max(2*running, MinCPULimit)) * l.selectIncrease(now)
+		l.value = l.increaseValue(min(l.value, max(2*running, MinCPULimit)), now)
 	}
 }
 
-func (l *ConcurrencyLimit) selectIncrease(now time.Time) float64 {
+func (l *ConcurrencyLimit) increaseValue(value float64, now time.Time) float64 {
 	switch {
 	case now.Sub(l.storeSignalAt) > storeMemory:
-		return fastIncrease
+		return value * fastIncrease
 	case l.saturation < idleShare*l.tolerance:
-		return 1 / storeDecrease
+		return value / storeDecrease
 	default:
-		return storeIncrease
+		return value + storeIncrement
 	}
 }
 
 func (l *ConcurrencyLimit) updateTolerance(running float64, now time.Time) {
 	isFalling := l.saturation < l.referenceSaturation*significantFall
-	if running >= 1.5*MinStoreLimit || isFalling {
+	if l.isStoreOverloaded() {
+		l.tolerance = 1 // A saturation that has reached a raised tolerance does depend on the load.
+	}
+	if running >= 1.5*MinStoreLimit || isFalling || !l.isStoreOverloaded() {
 		l.referenceAt, l.referenceSaturation = now, l.saturation
-	} else if l.isStoreOverloaded() && now.Sub(l.referenceAt) > toleranceDelay {
+	} else if now.Sub(l.referenceAt) > toleranceDelay {
 		l.tolerance, l.referenceAt, l.storeSignalAt = 2*l.saturation, now, time.Time{}
 	}
 }
