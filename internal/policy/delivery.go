@@ -33,7 +33,7 @@ func GetPutBackoff(conflictCount int) Interval {
 // The sender of a posted request.
 const (
 	// FirstPollDelay is the time before which a posted request is rarely applied.
-	FirstPollDelay = Interval(100 * time.Millisecond)
+	FirstPollDelay = Interval(115 * time.Millisecond)
 	// ConditionalCommitLead is how much sooner the result of a conditional Commit can appear.
 	ConditionalCommitLead = Interval(25 * time.Millisecond)
 	// MergeFunctionTimeout is the wait after which the combiner probably lacks a request's merge function.
@@ -49,8 +49,8 @@ const (
 // GetResultPollInterval returns the time between the GETs of a head by a sender that has waited for
 // elapsed. It never falls as elapsed rises, so a slow combiner gets fewer polls per waiting request.
 func GetResultPollInterval(elapsed, roundTrip time.Duration) time.Duration {
-	const minInterval, maxInterval = Interval(18 * time.Millisecond), Timeout(200 * time.Millisecond)
-	const usualWait = Interval(180 * time.Millisecond)
+	const minInterval, maxInterval = Interval(13 * time.Millisecond), Timeout(200 * time.Millisecond)
+	const usualWait = Interval(200 * time.Millisecond)
 	return min(max((elapsed-usualWait.GetDuration(roundTrip))/4, minInterval.GetDuration(roundTrip)), maxInterval.GetDuration(roundTrip))
 }
 

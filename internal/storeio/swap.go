@@ -22,6 +22,8 @@ type Swap struct {
 	PollsObject bool
 	// DuplicatesPut sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
 	DuplicatesPut bool
+	// DuplicatesGet sends the GET after a refused PUT twice.
+	DuplicatesGet bool
 	// IsShared means that other instances wait for the PUT. Its retries need no token, and back off little.
 	IsShared bool
 }
@@ -72,6 +74,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case result.isPut && result.err == nil:
 			return result.object, true, nil
 		case result.isPut:
+			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {
+				x.sendGet(swap.ExpectedETag)
+			}
 			isRefused, refusedAt = true, time.Now()
 			refusedCount++
 			x.timer.Reset(c.getLatency.getHedgeDelay(0))
