@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -56,6 +57,7 @@ type Manager struct {
 	outboxes *outbox.Service
 	reads    readSample
 	merges   merges
+	turns    turn.Table
 
 	observed  observedClocks
 	deferred  deferredResolves
@@ -89,6 +91,7 @@ func (m *Manager) JoinPeers() {
 		m.layout.heads = map[string]*ownedHead{}
 		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
 		m.Tasks.StartGoroutine(m.adjustLayout)
+		m.Peers.ServeTurns(&m.turns)
 		m.Peers.Start()
 	}
 }

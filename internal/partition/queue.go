@@ -56,6 +56,7 @@ func (m *Manager) enqueueRequests(start string, view *View, requests ...*deliver
 		}
 		q.requests = append(q.requests, p)
 		m.queuedCount++
+		m.turns.NoticeRequest(p, q.view)
 	}
 	background.NotifyChannel(q.wake)
 }

@@ -1,137 +1,161 @@
 package txn
 
 import (
+	"cmp"
 	"context"
-	"sync"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// turnTimeout bounds the wait for a turn, because its holder runs application code.
-const turnTimeout = time.Second
+// Closures that rewrite one key take turns, and each reads the value of the Commit that is queued before its own. See package turn.
 
-// chains lets the closures of one process that rewrite one key share a PUT. They
-// take turns, and each reads the value of the Commit that is queued before its
-// own. The head accepts that read only if the earlier Commit took effect.
-type chains struct {
-	mutex sync.Mutex
-	byKey map[string]*chain
+const maxHotKeyCount = 1024
+
+// hotKey is what an instance remembers of a key for which closures have contended.
+type hotKey struct {
+	contendedAt time.Time
+	// turnDuration is how long the last closure needed the turn.
+	turnDuration time.Duration
 }
 
-// chain exists while a call that has lost a race for key is running, or has joined since.
-type chain struct {
-	key         string
-	memberCount int
-	turn        chan struct{}
-	// last is the newest queued write, or nil.
-	last *tree.Entry
-}
-
-// membership is one call's part in a chain. The zero value has none.
+// membership is one call's part in a chain.
 type membership struct {
-	chain   *chain
-	hasTurn bool
+	// key is the one whose turn the attempt has, or could have had. It may be empty.
+	key         string
+	transaction tree.TransactionID
+	grant       turn.Grant
+	// startedAt is the start of the turn, or else of the attempt. passedAt is when a Commit that writes key was sent.
+	startedAt, passedAt time.Time
+	// turnDuration is for how long the previous attempt needed the turn, or would have.
+	turnDuration time.Duration
 	// isSuspended makes the next run read from the store.
 	isSuspended bool
+	// readsStored makes each attempt wait for the turn before its closure runs, and read no queued value.
+	readsStored bool
+	retryCount  int
 }
 
-// joinChain makes the call a member of key's chain, if it has no other.
-func (c *call) joinChain(key string, create bool) bool {
-	if c.membership.chain != nil {
-		return c.membership.chain.key == key
+// beginAttempt prepares the turn of a new attempt.
+func (c *call) beginAttempt(ctx context.Context, transaction tree.TransactionID) {
+	m := &c.membership
+	m.transaction, m.grant, m.startedAt, m.passedAt = transaction, turn.Grant{}, time.Now(), time.Time{}
+	if m.readsStored = m.readsStored && !c.isLocking && !m.isSuspended; !m.readsStored {
+		m.key = ""
+		return
 	}
-	c.chains.mutex.Lock()
-	defer c.chains.mutex.Unlock()
-	existing := c.chains.byKey[key]
-	if existing == nil {
-		if !create {
-			return false
-		}
-		existing = &chain{key: key, turn: make(chan struct{}, 1)}
-		c.chains.byKey[key] = existing
-	}
-	existing.memberCount++
-	c.membership.chain = existing
-	return true
+	c.acquireTurn(ctx, m.turnDuration)
 }
 
-func (c *call) leaveChain() {
-	if joined := c.membership.chain; joined != nil {
-		c.releaseTurn()
-		c.chains.mutex.Lock()
-		defer c.chains.mutex.Unlock()
-		if joined.memberCount--; joined.memberCount == 0 {
-			delete(c.chains.byKey, joined.key)
-		}
+// acquireTurn waits for the turn of the membership's key, for at most half of the time that ctx has left.
+func (c *call) acquireTurn(ctx context.Context, expectedDuration time.Duration) {
+	m := &c.membership
+	request := turn.Request{Key: m.key, Transaction: m.transaction, Priority: c.priority, HoldTimeout: policy.GetHoldTimeout(expectedDuration), ReadsStored: m.readsStored}
+	timeout := c.Settings.OperationTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = time.Until(deadline)
 	}
-}
-
-func (c *call) releaseTurn() {
-	if c.membership.hasTurn {
-		c.membership.hasTurn = false
-		<-c.membership.chain.turn
+	for end := time.Now().Add(timeout / 2); !m.grant.IsGranted && ctx.Err() == nil && time.Now().Before(end); {
+		request.WaitTimeout = min(time.Until(end), policy.MaxTurnWait)
+		m.grant = c.partitions.AcquireTurn(ctx, request)
+	}
+	if m.startedAt = time.Now(); m.grant.View != nil {
+		c.freshness = c.partitions.RequireFresh()
 	}
 }
 
 // readFromChain reports whether t.chainedEntry is the value of key. It waits for
-// the turn if key has a chain, and is the run's first read.
+// the turn if key is hot, and is the run's first read.
 func (t *Transaction) readFromChain(ctx context.Context, key string) bool {
-	c := t.call
-	if t.chainedRead != nil {
-		return t.chainedEntry.Key == key
+	c, m := t.call, &t.call.membership
+	if m.key == "" && !m.isSuspended && !t.holdsIntents && t.session.IsUnused() {
+		m.key = key
+		if hot, found := c.hotKeys.Get(key); found && time.Since(hot.contendedAt) < policy.HotKeyMemory {
+			c.acquireTurn(ctx, cmp.Or(m.turnDuration, hot.turnDuration))
+		}
 	}
-	if c.membership.hasTurn || t.holdsIntents || !t.session.IsUnused() || !c.joinChain(key, false) {
+	return t.readGrantedEntry(key, true)
+}
+
+// readGrantedEntry reports whether t.chainedEntry is the value of key, because the attempt's turn came with it.
+func (t *Transaction) readGrantedEntry(key string, mayBeQueued bool) bool {
+	entry := t.call.membership.grant.Entry
+	if entry == nil || entry.Key != key || t.holdsIntents || entry.Timestamp == 0 && !mayBeQueued {
 		return false
 	}
-	timer := time.NewTimer(turnTimeout)
-	defer timer.Stop()
-	select {
-	case c.membership.chain.turn <- struct{}{}:
-		c.membership.hasTurn = true
-	case <-timer.C:
-		return false
-	case <-ctx.Done():
-		return false
+	if t.chainedRead == nil {
+		t.call.Telemetry.CountEvent(telemetry.CommitChained)
+		t.chainedEntry = *entry
+		t.chainedRead = &head.Read{Keys: keyrange.ForKey(key), Observed: []tree.TransactionID{entry.Transaction}, IsChained: true}
 	}
-	c.chains.mutex.Lock()
-	last := c.membership.chain.last
-	c.chains.mutex.Unlock()
-	if last == nil || c.membership.isSuspended {
-		return false
-	}
-	c.Telemetry.CountEvent(telemetry.CommitChained)
-	t.chainedEntry = *last
-	t.chainedRead = &head.Read{Keys: keyrange.ForKey(key), Observed: []tree.TransactionID{last.Transaction}, IsChained: true}
 	return true
 }
 
-// passTurn offers the write of a queued Commit to the next closure. The caller
-// calls the result once that Commit has an outcome.
-func (c *call) passTurn(t *Transaction, id tree.TransactionID) (withdraw func()) {
-	if !c.membership.hasTurn {
-		return func() {}
+// loadHeadForWrite uses the excerpt that came with the turn, if it can: all waiters pay for each call that the holder makes.
+func (c *call) loadHeadForWrite(ctx context.Context, key string, freshness partition.Freshness) (*partition.View, error) {
+	if m := &c.membership; m.grant.View != nil && m.grant.Entry != nil && m.grant.View.Keys.ContainsKey(key) && time.Since(m.startedAt) < freshness.MaxAge {
+		return m.grant.View, nil
 	}
-	joined := c.membership.chain
-	writes := t.writes[joined.key]
-	if len(writes) == 0 || !writes[0].IsUnconditional() {
-		c.releaseTurn()
-		return func() {}
+	return c.partitions.LoadHeadForWrite(ctx, key, freshness)
+}
+
+// writesTurnKey reports whether writes include the key whose turn the attempt has.
+func (c *call) writesTurnKey(writes []head.Write) bool {
+	return c.membership.grant.IsGranted && slices.ContainsFunc(writes, func(write head.Write) bool { return write.Key == c.membership.key })
+}
+
+// passTurn records that commit has been sent. It ends the turn when it is queued, if it writes that key.
+func (c *call) passTurn(commit *head.Request) {
+	if !c.membership.grant.IsGranted || c.writesTurnKey(commit.Writes) {
+		c.membership.passedAt = time.Now()
 	}
-	entry := t.applyOwnWrites(tree.Entry{Key: joined.key})
-	entry.Transaction = id
-	c.chains.mutex.Lock()
-	joined.last = &entry
-	c.chains.mutex.Unlock()
-	c.releaseTurn()
-	return func() {
-		c.chains.mutex.Lock()
-		defer c.chains.mutex.Unlock()
-		if joined.last == &entry {
-			joined.last = nil
-		}
+}
+
+// releaseTurn ends the turn of an attempt, unless its Commit has.
+func (c *call) releaseTurn() {
+	m := &c.membership
+	m.turnDuration = cmp.Or(m.passedAt, time.Now()).Sub(m.startedAt)
+	if !m.grant.IsGranted {
+		return
 	}
+	if m.passedAt.IsZero() || m.grant.View == nil {
+		c.partitions.ReleaseTurn(m.grant, m.key, m.transaction)
+	}
+	if m.isSuspended || !c.previous.isRewritten[m.key] {
+		c.hotKeys.Remove(m.key) // Closures that only read the key would wait for each other.
+	} else if m.grant.IsContended {
+		c.rememberHotKey(m.key)
+	}
+}
+
+func (c *call) rememberHotKey(key string) {
+	c.hotKeys.Add(strings.Clone(key), hotKey{time.Now(), c.membership.turnDuration})
+}
+
+// joinChain makes later attempts take turns on key, which the call has read, rewritten and lost.
+// It reports whether the owner's turns order the call after its rivals, so that it needs no backoff or lock.
+func (c *call) joinChain(ctx context.Context, key string) (isOrdered bool) {
+	m := &c.membership
+	c.rememberHotKey(key)
+	readsStored := m.readsStored || m.key != key // A queued value helps only a closure that loses nothing but its first read.
+	m.readsStored = false
+	if m.retryCount >= policy.MaxTurnRetryCount || m.turnDuration >= policy.MaxTurnDuration || c.isLocking {
+		return false
+	}
+	if _, view := c.findWinningRewrite(ctx, key); view == nil || view.Excerpt == nil {
+		return false
+	}
+	if m.readsStored = readsStored; !m.grant.IsGranted {
+		m.key = key
+	}
+	m.retryCount++
+	return true
 }

@@ -45,7 +45,7 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	if err := a.validateAttempt(ctx, commit); err != nil {
 		return err
 	}
-	return a.call.runWithHooks(ctx, func() error { return a.sendCommit(ctx, t, commit) })
+	return a.call.runWithHooks(ctx, func() error { return a.sendCommit(ctx, commit) })
 }
 
 // validateAttempt returns nil if commit may be sent, after setting the bounds of its timestamp.
@@ -63,7 +63,7 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 }
 
 // sendCommit returns nil if the attempt has committed.
-func (a *attempt) sendCommit(ctx context.Context, t *Transaction, commit *head.Request) error {
+func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	if err := ctx.Err(); err != nil {
 		return a.settleOutcome(ctx, err)
 	}
@@ -76,7 +76,7 @@ func (a *attempt) sendCommit(ctx context.Context, t *Transaction, commit *head.R
 	}
 	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
-	defer a.call.passTurn(t, a.owner.ID)()
+	a.call.passTurn(commit)
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
 		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) {

@@ -61,7 +61,7 @@ func (c *call) planParts(ctx context.Context, all items, freshness partition.Fre
 	inserted := selectAbsenceChecks(all.writes[:min(len(all.writes), maxSmallCount)])
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		if keys := ranges[index]; keys.IsSingleKey() {
-			view, err := c.partitions.LoadHeadForWrite(ctx, keys.Start, freshness)
+			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
 			if err == nil && view.Excerpt == nil && !c.partitions.IsIndirect(view) && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
 				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.

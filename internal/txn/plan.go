@@ -113,11 +113,12 @@ func (a *attempt) loadPrimary(ctx context.Context, key string) error {
 	return err
 }
 
-// selectPrimary returns the part whose writes gain most from being in the Commit: one with a contended add,
+// selectPrimary returns the part whose writes gain most from being in the Commit: one whose turn others wait for, then one with a contended add,
 // then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
 func (a *attempt) selectPrimary(parts []*part) *part {
 	for _, isPreferred := range []func(*part) bool{
 		func(p *part) bool { return len(p.writes) > 0 },
+		func(p *part) bool { return a.call.writesTurnKey(p.writes) },
 		a.hasContendedAdd,
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
 		func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) },
@@ -161,10 +162,13 @@ func (c *call) newStatusKey() string {
 // maxUnlockedReadCount bounds what readers of a pending intent have to check.
 const maxUnlockedReadCount = 8
 
+// isChained reports whether read names a transaction that may not have committed, so that only a head can validate it.
+func isChained(read head.Read) bool { return read.IsChained }
+
 // takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
 func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && len(reads)+len(p.reads) <= maxUnlockedReadCount {
+		if len(p.writes) == 0 && p.view.Load.IsShared() && !slices.ContainsFunc(p.reads, isChained) && len(reads)+len(p.reads) <= maxUnlockedReadCount {
 			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)

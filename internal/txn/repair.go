@@ -41,7 +41,7 @@ type repair struct {
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	return len(parts) >= a.Settings.RepairPartitionCount && len(all.reads) > 0 &&
-		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.hasTurn && t.runDuration < maxRepairRunDuration
+		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.grant.IsGranted && t.runDuration < maxRepairRunDuration
 }
 
 // recordPrewrite reports whether the attempt goes on although outcome is a rejection of p.

@@ -12,6 +12,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -49,8 +51,8 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 		c.expiry = min(2*c.expiry, max(maxExpiry, c.Settings.IntentExpiry))
 	}
 	isRewrite := c.previous.isRewritten[retry.staleKey]
-	if isRewrite {
-		c.joinChain(retry.staleKey, true)
+	if isRewrite && c.joinChain(ctx, retry.staleKey) {
+		return ctx.Err()
 	}
 	if isRewrite && runDuration < maxRaceDuration && c.raceCount < maxRaceCount && c.isRacing(ctx, retry.staleKey) {
 		return c.backOffFromRace(ctx)
@@ -87,22 +89,24 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 // itself. Handing a lock from one process to the next takes three round trips,
 // and winning a race takes less than one.
 func (c *call) isRacing(ctx context.Context, key string) bool {
-	view := c.partitions.FindCachedHead(ctx, key)
-	if view == nil || !c.previous.isOnePart || c.Settings.DedicatedStatus || !c.hasLostToRewrite(ctx, key) {
-		return false
-	}
-	entry, _ := view.FindBufferedVersion(key)
-	return view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp
+	entry, view := c.findWinningRewrite(ctx, key)
+	return view != nil && c.previous.isOnePart && !c.Settings.DedicatedStatus && (view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp)
 }
 
 // hasLostToRewrite reports whether a small transaction has lost key to one that read it too.
 func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
-	view := c.partitions.FindCachedHead(ctx, key)
-	if view == nil || c.previous.readCount > maxSmallCount {
-		return false
+	_, view := c.findWinningRewrite(ctx, key)
+	return view != nil
+}
+
+// findWinningRewrite returns the version and the head that show hasLostToRewrite, or a nil view.
+func (c *call) findWinningRewrite(ctx context.Context, key string) (tree.Entry, *partition.View) {
+	if c.previous.readCount <= maxSmallCount {
+		if entry, view := c.partitions.PreviewVersion(ctx, key); entry.Flags&head.FlagReadModifyWrite != 0 {
+			return entry, view
+		}
 	}
-	entry, found := view.FindBufferedVersion(key)
-	return found && entry.Flags&head.FlagReadModifyWrite != 0
+	return tree.Entry{}, nil
 }
 
 func (c *call) backOffFromRace(ctx context.Context) error {

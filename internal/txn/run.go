@@ -37,12 +37,12 @@ type dependencies struct {
 	maxAcknowledged atomicmax.Uint64
 	// sharedReadTimes has the time of the last unlocked read, by the head's start key.
 	sharedReadTimes *lru.Cache[string, time.Time]
+	hotKeys         *lru.Cache[string, hotKey]
 }
 
 // Runner is one instance's write path.
 type Runner struct {
 	*dependencies
-	chains       *chains
 	runningCount atomic.Int64
 }
 
@@ -50,7 +50,8 @@ type Runner struct {
 func NewRunner(resolver *conflict.Resolver) *Runner {
 	layers := &dependencies{Services: resolver.Services, store: resolver.Store, partitions: resolver.Partitions, resolver: resolver, reader: read.NewReader(resolver)}
 	layers.sharedReadTimes, _ = lru.New[string, time.Time](sharedReadCacheSize) // Fails only for a size below 1.
-	return &Runner{dependencies: layers, chains: &chains{byKey: map[string]*chain{}}}
+	layers.hotKeys, _ = lru.New[string, hotKey](maxHotKeyCount)
+	return &Runner{dependencies: layers}
 }
 
 // Commit describes a committed transaction. It is zero if that had no writes.
@@ -64,7 +65,6 @@ type Commit struct {
 // call is one call of RunTransaction, across its attempts.
 type call struct {
 	*dependencies
-	chains *chains
 	// idempotency is nil if the call has no idempotency key.
 	idempotency *Idempotency
 	startedAt   time.Time
@@ -102,7 +102,6 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		// A further call of the closure must not see the heads that made this one fail.
 		defer func() { idempotency.freshness = r.partitions.RequireFresh() }()
 	}
-	defer c.leaveChain()
 	defer c.releaseUploads()
 	for {
 		a := c.newAttempt()
@@ -122,7 +121,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 
 func (r *Runner) newCall(idempotency *Idempotency) *call {
 	c := &call{
-		dependencies: r.dependencies, chains: r.chains, idempotency: idempotency, startedAt: time.Now(), priority: r.store.GetHintMicros(),
+		dependencies: r.dependencies, idempotency: idempotency, startedAt: time.Now(), priority: r.store.GetHintMicros(),
 		expiry: r.Settings.IntentExpiry, freshness: r.partitions.RequireFresh(),
 	}
 	if idempotency != nil {
@@ -139,6 +138,7 @@ func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction
 			a.resolveAttempt()
 		}
 	}()
+	c.beginAttempt(ctx, a.owner.ID)
 	if c.isLocking {
 		c.fences = nil
 		if err := a.acquireLocks(ctx); err != nil {

@@ -44,7 +44,7 @@ type Transaction struct {
 	minTimestamp uint64
 	// err is the first invalid write. It fails the transaction.
 	err error
-	// chainedRead is set if a value came from a queued commit of this process.
+	// chainedRead is set if a value came with a turn, and not from the session.
 	chainedRead  *head.Read
 	chainedEntry tree.Entry
 	readDuration time.Duration
@@ -226,7 +226,7 @@ func (t *Transaction) getEntries(ctx context.Context, keys []string, mayChain bo
 	for index, key := range keys {
 		if writes := t.writes[key]; len(writes) > 0 && writes[0].IsUnconditional() {
 			entries[index] = tree.Entry{Key: key, Flags: tree.FlagTombstone}
-		} else if mayChain && t.readFromChain(ctx, key) {
+		} else if mayChain && t.readFromChain(ctx, key) || t.readGrantedEntry(key, false) {
 			entries[index] = t.chainedEntry
 		} else {
 			storedKeys, storedIndexes = append(storedKeys, key), append(storedIndexes, index)

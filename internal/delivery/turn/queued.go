@@ -1,0 +1,63 @@
+package turn
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// queuedWrite is the version that a queued Commit is expected to add.
+type queuedWrite struct {
+	entry   tree.Entry
+	pending *delivery.Pending
+}
+
+// findLastWrite returns the last write that is still expected to commit. It drops those
+// that have committed, and each that has failed together with its successors, which have read it.
+func (c *chain) findLastWrite() (last queuedWrite, found bool) {
+	committedCount := 0
+	for index, write := range c.queued {
+		p := write.pending
+		if isDone := background.IsClosed(p.Done); isDone && p.Result.Status.State == head.StateCommitted {
+			committedCount = index + 1
+		} else if isDone || background.IsClosed(p.Cancelled) {
+			c.queued = slices.Delete(c.queued, index, len(c.queued))
+			break
+		}
+	}
+	if c.queued = slices.Delete(c.queued, 0, committedCount); len(c.queued) == 0 {
+		return last, false
+	}
+	return c.queued[len(c.queued)-1], true
+}
+
+// addWrites predicts the effect of writes, which are those of p to the chain's key. It
+// ignores a Commit that is going to be rejected, because every later closure would be too.
+func (c *chain) addWrites(p *delivery.Pending, writes []head.Write, view *delivery.View) {
+	last, isQueued := c.findLastWrite()
+	key, current, isKnown := writes[0].Key, last.entry, isQueued
+	if !isQueued && view != nil {
+		current, isKnown = view.FindBufferedVersion(key)
+	}
+	isStale := func(read head.Read) bool {
+		return read.Keys.ContainsKey(key) && !slices.Contains(read.Observed, current.Transaction) && (read.IsChained || isQueued || current.Revision > read.Revision)
+	}
+	if isKnown && slices.ContainsFunc(p.Request.Reads, isStale) || !isKnown && !writes[0].IsUnconditional() {
+		return
+	}
+	value := head.Value{Bytes: current.Value, Flags: current.Flags}
+	for index := range writes {
+		if writes[index].Operation == head.OperationMerge { // Application code must not run under the locks of the caller.
+			c.queued = nil
+			return
+		}
+		var rejection head.Rejection
+		if value, rejection = head.EvaluateWrite(&writes[index], value, nil); rejection.Reason != head.ReasonNone {
+			return
+		}
+	}
+	c.queued = append(c.queued, queuedWrite{tree.Entry{Key: key, Value: value.Bytes, Flags: value.Flags, Transaction: p.Request.Owner.ID}, p})
+}

@@ -1,0 +1,52 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// AcquireTurn waits for a turn among all members if the key has an owner, and otherwise among the closures of this instance.
+func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) turn.Grant {
+	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: request.Key}); err == nil && m.Peers != nil {
+		if grant, err := m.Peers.AcquireTurn(ctx, start, request); err == nil {
+			return grant
+		}
+	}
+	// A local holder cannot die alone. Other instances write the head, so its cached version is probably stale.
+	request.HoldTimeout = policy.MaxTurnDuration
+	return m.turns.AcquireTurn(ctx, request, m.Store.GetDelay(policy.TurnReadTime), func() *tree.Entry { return nil })
+}
+
+// ReleaseTurn ends a turn that no Commit has ended.
+func (m *Manager) ReleaseTurn(grant turn.Grant, key string, transaction tree.TransactionID) {
+	if grant.View != nil {
+		m.Peers.ReleaseTurn(grant.View.Keys.Start, key, transaction)
+	} else {
+		m.turns.ReleaseTurn(key, transaction)
+	}
+}
+
+// PreviewVersion returns key's version and head as its owner or else this instance's cache
+// has them, for a decision that affects only speed. The view is nil if the version is unknown.
+func (m *Manager) PreviewVersion(ctx context.Context, key string) (tree.Entry, *View) {
+	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: key}); err == nil && m.Peers != nil {
+		view, err := m.Peers.LoadExcerpt(ctx, start, Freshness{}, &head.Extent{Keys: keyrange.ForKey(key), Count: 1})
+		if err == nil && view.Keys.ContainsKey(key) {
+			if entry, found, err := view.FindVersion(ctx, m.Objects, key); err == nil && found {
+				return entry, view
+			}
+		}
+	}
+	if view := m.FindCachedHead(ctx, key); view != nil {
+		if entry, found := view.FindBufferedVersion(key); found {
+			return entry, view
+		}
+	}
+	return tree.Entry{}, nil
+}
