@@ -1,0 +1,92 @@
+# An independent check that stays in the repository
+
+## Problem
+
+The client and checker of the [first independent check](independent-check.md) were not kept, and it passed a release whose listings
+contradicted real time. A model that wrote none of the library reviewed the corrections, and wrote `internal/lab/audit`
+without reading the simulation's checker or workload. It read the runner of `ledger chaos`, and uses the same store cluster.
+
+## Promises and rules
+
+| Promise | Rule |
+| --- | --- |
+| An acknowledged commit is whole and durable. A refused one is absent. An unknown one is whole or absent, as its token says. Only the last run counts | `atomicity` |
+| An idempotency key commits once, a replay has the first result, and no call that ended before a final failure commits | `exactly-once` |
+| Inserts, compare-and-sets and unique indexes admit one owner | `uniqueness` |
+| Reads return committed versions. Listings are ordered and hide idempotency records. `AsOf` is exact | `snapshot` |
+| Transactions, read transactions, gets, index lookups, ranges, scans, cursors on other instances, histories, failed conditions and closure errors have one order, which agrees with real time. `WithMaxStaleness` only moves a call's start | `serial-order` |
+| Timestamp order explains each commit's reads of keys. It follows real time in one instance, and across instances with equal clocks | `timestamp-order` |
+| A consumer that pages by `Query.After` misses no append. An append sorts after the acknowledged ones | `append-order` |
+| A history is complete and ordered | `history` |
+| Every process commits after the faults, and the run has one commit per second | `progress` |
+| Only documented errors, and no crash. `VerifyDatabase` passes at the end | `error` |
+| All of this holds in both status placements, and in a mix of peer and store-only mode | The processes' settings |
+
+Not covered: waits, exports and imports, erasure and retention, online index changes, merge functions, request digests, listings of
+over 64 partitions, and data of format 1. The load empties partitions so that they can merge, but the run counts neither merges nor splits.
+
+## Method
+
+The parent sends each request to one of nine processes, and times it on its own monotonic clock. 54 closed-loop workers use eight groups of
+keys, of which one is replaced every 6 s. A group has eight registers in four partitions, a log, a counter, and three records with a unique index.
+Each value names its call and run, so the final histories attribute every version. The clock offset is the only private hook; four
+processes also hide the store's time, so that nothing corrects theirs. The seed fixes the random streams, not the interleaving.
+
+An absent key or a failed condition names no version.
+
+| Option | Verdict |
+| --- | --- |
+| Never delete | It would miss a listing with two owners |
+| Search for a linearization | Not built. It is exponential in the concurrent and unknown calls |
+| **Keep the candidate versions of each such read, and remove those that the graph excludes, to a fixed point** | Chosen. It reports no false violation, but could miss one that only a case split shows. Reads with several candidates left are 1.4 to 3.6% of the values checked |
+
+## Can it fail?
+
+`TestCheckerRejectsPlantedBugs` has 29 pairs of records that differ in one detail, including too few commits. Six builds of the library
+also had one step removed, and ran for 2 minutes each:
+
+| Removed step | Violations |
+| --- | --- |
+| The second pass of read transactions | A `serial-order` cycle |
+| Validation of deletions | A cycle, and 14 of `timestamp-order` |
+| The refusal of a failed call | 1 of `exactly-once` |
+| Pushing pending appends | 4 of `append-order` |
+| An instance's order of its own commits | 211 of `timestamp-order` |
+| Cuts in listings, which then follow timestamp order | **None** at first; a cycle with bursts |
+
+Wrong guess: that random load would show a listing in timestamp order. That needs two reads inside the round trip in which two independent
+commits become visible. Every 400 ms, a burst now sends three puts and 15 reads to an otherwise idle group.
+
+The first run of all reported nine violations. They were the checker's: it attributed a deletion to the call that had resolved its token.
+
+## Results
+
+One machine, which other work overloaded for much of the time. These are all runs of the unchanged library that lasted over 30 s.
+
+| Commit | Arguments of `ledger audit` | Calls | Commits | Values checked | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before `e031443`, without bursts | `--duration 100s --peers` | 14,065 | 3,491 | 26,382 | 77 | 0 |
+| `e031443`, without bursts | `--duration 5m --seed 2` | 37,879 | 8,834 | 69,863 | 224 | 0 |
+| `d342fe6` | `--duration 6m --seed 3 --peers` | 56,461 | 13,132 | 147,158 | 264 | 0 |
+| `d342fe6` | `--duration 4m --seed 4` | 34,394 | 7,542 | 89,761 | 188 | 0 |
+| `949daf3` | `--duration 3m --seed 5 --peers` | 30,225 | 7,055 | 77,140 | 142 | 0 |
+
+## Review of the corrections
+
+Reading the cuts, listings and store adapters showed no further fault. The rest:
+
+| Finding | Decision |
+| --- | --- |
+| A put through narrower types changed fields that it had not touched: 2^60 + 1 through `map[string]any`, a `float32`, a `null`, a shorter array | Fixed. Keeping every unchanged member as stored would be simpler, but would undo a codec's deliberate migration |
+| The round-trip check panicked on a struct that embeds `*big.Int` | Fixed: the write is refused |
+| A refusal in a live database blocked the import of that key's record, and so the whole import | Fixed |
+| A plain import line could create a hidden idempotency record | Fixed: such a line needs a transaction ID |
+| `AsOf` a real commit was refused if only a head beyond the first 64 was ahead | Fixed on stores without a time. Elsewhere such a lead is inherited from format 1 or an import, and reading every head would make each wrong timestamp expensive. It gives an error, never a wrong value |
+| A call that is frozen before its first GET can commit after a repetition's failure, if clocks differ | Kept. It cannot be told from a later call, and its caller gets the true result. Only a failure that uses up the key would exclude it |
+| A key that format 1 inserted at a record's name replays, and deleting a record of format 1 frees its key | Kept. The two have the same bytes, so protecting one would hide or protect the other |
+| A key of format 1 that contains the record marker is hidden | Kept, with an upgrade step. It takes 12 particular bytes that are not UTF-8 |
+| An insert does not detect a changed index function | Kept. Functions cannot be compared, and a new record has no earlier result |
+| Three tests of unlocked reads got a clock lead of one minute | As strict: each still catches its mutation |
+
+The programs in the first release's docs, `examples/fleetapi` with its tests, its `Example` functions and its scripts of the data commands ran against
+the corrected library. Two differ, both as the changelog says: `ExampleImportRecords` needs `Overwrite`, and an import of equal values adds no version.
