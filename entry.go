@@ -27,6 +27,8 @@ const (
 	MaxTransactionReads = 32768
 	// MaxTransactionReadSize (10 MiB) is the most bytes in the bounds of those reads. A key counts twice.
 	MaxTransactionReadSize = 10 << 20
+	// MaxTransactionRanges is the most ranges that one transaction deletes.
+	MaxTransactionRanges = 64
 	// MaxPageSize is the highest Query.Limit of a page.
 	MaxPageSize = 10000
 )
@@ -57,6 +59,36 @@ type Entry struct {
 	// Timestamp and TransactionID are zero for an absent key and for a transaction's own write.
 	Timestamp     Timestamp
 	TransactionID TransactionID
+	// Removal is set only in a history, where Exists is false.
+	Removal Removal
+}
+
+// Removal says why an entry of a history has no value, if it is not an ordinary deletion.
+type Removal string
+
+const (
+	// RemovalErased is a version whose value has been erased.
+	RemovalErased Removal = "erased"
+	// RemovalExpired is a deletion by a retention policy.
+	RemovalExpired Removal = "expired"
+	// RemovalGap is no version. It starts a history from which a retention policy,
+	// or the erasure of a range, has removed any versions up to its Timestamp.
+	RemovalGap Removal = "gap"
+)
+
+// KeyRange selects the keys that have Prefix and are in [Start, End). Empty fields
+// do not restrict it, and at least one must be set.
+type KeyRange struct{ Prefix, Start, End string }
+
+func (r KeyRange) importRange() (keyrange.Range, error) {
+	if r == (KeyRange{}) {
+		return keyrange.Range{}, fmt.Errorf(`%w: the key range has no Prefix, Start or End; Start "\x00" selects all keys`, ErrInvalidArgument)
+	}
+	if r.End != "" && r.End < r.Start {
+		return keyrange.Range{}, fmt.Errorf("%w: the End of the key range is below its Start", ErrInvalidArgument)
+	}
+	scan, err := Query{Prefix: r.Prefix, Start: r.Start, End: r.End}.getScan()
+	return scan.Keys, err
 }
 
 // Query selects the keys that have Prefix, are in [Start, End) and follow After
@@ -104,7 +136,7 @@ func exportKey(key string) string { return strings.Clone(key[len(keyrange.UserNa
 
 func exportVersion(entry tree.Entry) Entry {
 	exported := Entry{
-		Key: exportKey(entry.Key), Exists: !entry.IsTombstone(),
+		Key: exportKey(entry.Key), Exists: read.HasValue(&entry), Removal: Removal(read.DescribeRemoval(&entry)),
 		Timestamp: Timestamp(entry.Timestamp), TransactionID: TransactionID(entry.Transaction),
 	}
 	if exported.Exists {
@@ -117,7 +149,7 @@ func exportEntries(entries []tree.Entry) []Entry {
 	exported := make([]Entry, len(entries))
 	for index, entry := range entries {
 		if entry.IsTombstone() {
-			entry = tree.Entry{Key: entry.Key, Flags: entry.Flags}
+			entry = tree.Entry{Key: entry.Key, Flags: tree.FlagTombstone}
 		}
 		exported[index] = exportVersion(entry)
 	}

@@ -92,8 +92,8 @@ func WithMaxStaleness(staleness time.Duration) ReadOption {
 }
 
 // AsOf reads the state after all commits at or below timestamp. Repeating the
-// read gives the same answer forever. It waits for a timestamp up to 2 s in the future,
-// and returns ErrInvalidArgument for a later one that the database has not reached.
+// read gives the same answer or, after an erasure or a retention pass, ErrHistoryUnavailable. It waits
+// for a timestamp up to 2 s in the future, and returns ErrInvalidArgument for a later one that the database has not reached.
 func AsOf(timestamp Timestamp) ReadOption {
 	return func(options *read.Options) {
 		options.AsOf = read.NewSnapshot(min(uint64(timestamp), head.MaxTimestamp))

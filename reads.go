@@ -46,7 +46,7 @@ func (db *DB) GetRange(ctx context.Context, query Query, options ...ReadOption) 
 
 // ListPage returns one page of query. An empty cursor opens a snapshot, which
 // takes requests to every partition of the query. A Page.Cursor continues that
-// snapshot, on any instance and at any later time. The query must be the same,
+// snapshot, on any instance, while its versions are kept. The query must be the same,
 // except for Limit. The snapshot is strictly serializable if the query spans at most
 // 64 partitions, and follows timestamp order otherwise.
 func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options ...ReadOption) (Page, error) {

@@ -77,6 +77,7 @@ func TestPublicLimitsEqualEnforcedLimits(t *testing.T) {
 	for name, limits := range map[string]struct{ public, enforced int }{
 		"MaxValueSize":           {ledger.MaxValueSize, txn.MaxValueSize},
 		"MaxMergeSize":           {ledger.MaxMergeSize, head.MaxMergeSize},
+		"MaxTransactionRanges":   {ledger.MaxTransactionRanges, txn.MaxDeletedRangeCount},
 		"MaxTransactionKeys":     {ledger.MaxTransactionKeys, txn.MaxKeyCount},
 		"MaxTransactionSize":     {ledger.MaxTransactionSize, txn.MaxSize},
 		"MaxTransactionReads":    {ledger.MaxTransactionReads, txn.MaxReadCount},

@@ -130,6 +130,18 @@ func (tx *Tx) InsertValue(key string, value []byte) {
 // DeleteValue adds a deletion to the history of key, whether or not it has a value.
 func (tx *Tx) DeleteValue(key string) { tx.addWrite(key, head.Write{Operation: head.OperationDelete}) }
 
+// DeleteRange deletes every value in keys, atomically with the transaction's other writes. It reads
+// nothing, and its cost follows the count of partitions, not of keys. Each key that had a value gets a
+// deletion in its history. Idempotency records and the transaction's own appends stay.
+func (tx *Tx) DeleteRange(keys KeyRange) {
+	internalKeys, err := keys.importRange()
+	if err != nil {
+		tx.getTransaction().RecordError(err)
+		return
+	}
+	tx.getTransaction().DeleteRange(head.DeletedRange{Keys: internalKeys})
+}
+
 // CompareAndSetValue sets the value of key. The commit fails with
 // ErrConditionFailed unless key has the value expected.
 func (tx *Tx) CompareAndSetValue(key string, expected, value []byte) {

@@ -93,7 +93,7 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 			return err
 		}
 		for _, floor := range floors {
-			if err := encoder.Encode(exportLine{Floor: &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp}}); err != nil {
+			if err := encoder.Encode(exportLine{Floor: encodeFloor(floor)}); err != nil {
 				return err
 			}
 		}

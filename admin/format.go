@@ -8,8 +8,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -29,6 +31,8 @@ type exportLine struct {
 	Deleted       bool      `json:"deleted,omitempty"`
 	Timestamp     uint64    `json:"timestamp,omitempty"`
 	TransactionID string    `json:"transaction_id,omitempty"`
+	// Removal is as in a history. Deleted is set with it.
+	Removal ledger.Removal `json:"removal,omitempty"`
 	// Legacy marks a value that may be an idempotency record of storage format 1.
 	Legacy bool `json:"legacy,omitempty"`
 	// Time is ignored. The command line's listings print it beside Timestamp.
@@ -43,9 +47,27 @@ type exportHeader struct {
 
 // exportFloor is a head.HistoryFloor. Its bounds are internal keys.
 type exportFloor struct {
-	Start     []byte `json:"start_base64,omitempty"`
-	End       []byte `json:"end_base64,omitempty"`
-	Timestamp uint64 `json:"timestamp"`
+	Start     []byte       `json:"start_base64,omitempty"`
+	End       []byte       `json:"end_base64,omitempty"`
+	Timestamp uint64       `json:"timestamp"`
+	Removal   head.Removal `json:"removal,omitempty"`
+	// These are the fields of keyrange.Pattern.
+	Offset       uint64                `json:"offset,omitempty"`
+	ElementCount uint64                `json:"element_count,omitempty"`
+	Infix        []byte                `json:"infix_base64,omitempty"`
+	Records      keyrange.RecordFilter `json:"records,omitempty"`
+}
+
+func encodeFloor(floor head.HistoryFloor) *exportFloor {
+	pattern := floor.Pattern
+	return &exportFloor{[]byte(floor.Keys.Start), []byte(floor.Keys.End), floor.Timestamp, floor.Removal, pattern.Offset, pattern.ElementCount, []byte(pattern.Infix), pattern.Records}
+}
+
+func decodeFloor(line *exportFloor) head.HistoryFloor {
+	return head.HistoryFloor{
+		Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp, Removal: line.Removal,
+		Pattern: keyrange.Pattern{Offset: line.Offset, ElementCount: line.ElementCount, Infix: string(line.Infix), Records: line.Records},
+	}
 }
 
 type exportTrailer struct {
@@ -53,7 +75,10 @@ type exportTrailer struct {
 }
 
 func encodeRecord(entry tree.Entry) *exportLine {
-	line := &exportLine{Deleted: entry.IsTombstone(), Timestamp: entry.Timestamp, TransactionID: hex.EncodeToString(entry.Transaction[:])}
+	line := &exportLine{
+		Deleted: !read.HasValue(&entry), Removal: ledger.Removal(read.DescribeRemoval(&entry)),
+		Timestamp: entry.Timestamp, TransactionID: hex.EncodeToString(entry.Transaction[:]),
+	}
 	namespace, key := splitKey(entry.Key)
 	if namespace != NamespaceUser {
 		line.Namespace = namespace
@@ -99,6 +124,10 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 		entry.Value, err = jsonl.DecodeBytes("value", line.Value, line.ValueBase64)
 	case line.Value != nil || line.ValueBase64 != nil:
 		err = fmt.Errorf("%w: a deletion has a value", ledger.ErrInvalidArgument)
+	case line.Removal == ledger.RemovalErased:
+		entry.Flags = tree.FlagTombstone | head.FlagErased
+	case line.Removal == ledger.RemovalExpired:
+		entry.Flags = tree.FlagTombstone | head.FlagExpired
 	default:
 		entry.Flags = tree.FlagTombstone
 	}

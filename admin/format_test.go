@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -20,6 +21,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
+	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -105,7 +107,17 @@ func checkFixture(t *testing.T, version int) {
 		mustPutValue(t, current, "key/0001", nil)
 		checkIdempotencyRecords(t, current, version >= 2)
 	}
+	checkErasure(t, db, store)
 	verifyDatabase(t, store)
+}
+
+// checkErasure erases the fixture's member. Version 1 has no manifest of its earlier index entry.
+func checkErasure(t *testing.T, db *ledger.DB, store objectstore.Store) {
+	mustSucceed(t, members.EraseRecord(t.Context(), db, "ada"))
+	report, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile(`[a-z]{3}@example\.test`))
+	if err != nil || len(report.ObjectNames) != 1 {
+		t.Errorf("emails=%v err=%v, expected only that of bob", report.ObjectNames, err)
+	}
 }
 
 // checkIdempotencyRecords leaves a record with a prefix and a request digest, and a refusal.
@@ -205,6 +217,8 @@ func writeFixture(t *testing.T) {
 		mustSucceed(t, err)
 		time.Sleep(time.Second)
 	}
+	mustPutValue(t, db, "erased/1", largeValue)
+	mustSucceed(t, errors.Join(db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "erased/"}), db.EraseHistory(t.Context(), "key/0000")))
 	checkIdempotencyRecords(t, db, false)
 	manager, view := loadView(t, db, "")
 	mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))

@@ -7,14 +7,11 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
@@ -108,25 +105,8 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 
 // sweepRemainingHeads sweeps the merged heads to which no link leads any more.
 func (c *collection) sweepRemainingHeads(ctx context.Context) error {
-	var names []string
-	err := c.manager.Store.VisitObjects(ctx, c.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
-		if !c.sweptNames[info.Name] {
-			names = append(names, info.Name)
-		}
-	})
-	if err != nil {
-		return err
-	}
-	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
-		object, err := c.manager.Store.GetRequiredObject(ctx, names[index])
-		if err != nil {
-			return err
-		}
-		stored, err := head.DecodeAnyHead(object.Body)
-		if err != nil {
-			return &failure.ObjectError{Name: names[index], Err: err}
-		}
-		_, err = c.sweepHead(ctx, strings.Clone(stored.Keys.Start))
+	return c.sweeper.VisitStoredHeads(ctx, func(name string) bool { return !c.sweptNames[name] }, func(ctx context.Context, stored *head.Head) error {
+		_, err := c.sweepHead(ctx, strings.Clone(stored.Keys.Start))
 		return err
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
@@ -112,7 +111,7 @@ func checkExportTimestamp(timestamp uint64) error {
 }
 
 func (p *inputParser) parseFloor(line *exportFloor) error {
-	floor := head.HistoryFloor{Keys: keyrange.Range{Start: string(line.Start), End: string(line.End)}, Timestamp: line.Timestamp}
+	floor := decodeFloor(line)
 	if floor.Keys.IsEmpty() || floor.Timestamp > p.header.Timestamp {
 		return fmt.Errorf("%w: the history floor has no keys, or is above the export's timestamp %d", ledger.ErrInvalidArgument, p.header.Timestamp)
 	}

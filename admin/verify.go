@@ -224,7 +224,7 @@ func (c *partitionCheck) VisitNode(node *tree.Node) {
 	if node.Height == 0 {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.checkedLeaves[node.ID] = true
+		c.checkedLeaves[node.ID] = len(c.reclaimedNodes) == 0 || !slices.ContainsFunc(node.Entries, func(entry tree.Entry) bool { return entry.Flags&tree.FlagExternal != 0 })
 	}
 }
 
@@ -264,7 +264,11 @@ func (c *partitionCheck) checkEntries(section tree.Section, entries []tree.Entry
 		}
 	}
 	return background.RunParallel(c.ctx, len(references), func(ctx context.Context, index int) error {
-		return c.recordFault(c.names.GetObjectName(references[index].ID), c.checkValue(ctx, references[index]))
+		if err := c.checkValue(ctx, references[index]); !errors.Is(err, head.ErrValueReclaimed) {
+			return c.recordFault(c.names.GetObjectName(references[index].ID), err)
+		}
+		c.ReportFault(references[index].ID, failure.ErrReclaimed) // A purge may have removed the version.
+		return nil
 	})
 }
 

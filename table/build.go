@@ -2,8 +2,6 @@ package table
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger"
@@ -101,8 +99,7 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 // only reads the schema if there is none. Remove the declaration only afterwards. After
 // any error, or a crash, call it again on any instance.
 //
-// Its cost does not depend on the count of entries. They stay in the store, as all
-// committed versions do, and are never read again.
+// It removes all versions of the entries, with a few requests for each node that holds them.
 func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "drop_index", func(ctx context.Context) error { return dropIndex(ctx, e, t.declaration, name) })
@@ -123,7 +120,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	}
 	dropped := c.Tables[d.name].findIndex(name)
 	if dropped == nil {
-		return nil
+		return reclaimDroppedIndexes(ctx, e, c)
 	}
 	maxClock, err := closeIndex(ctx, e, getEntryPrefix(dropped.ID), c.Version)
 	if err != nil {
@@ -142,8 +139,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	if err != nil {
 		return err
 	}
-	// This fence only spares writers the entries.
-	return raiseFence(ctx, e, d.prefix, c.Version)
+	return reclaimDroppedIndexes(ctx, e, c)
 }
 
 // closeIndex fences the entries under prefix. It returns the highest timestamp at
@@ -191,9 +187,6 @@ func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes [
 	return indexes, err
 }
 
-// maxStepAttemptCount bounds the attempts of one step of a schema change.
-const maxStepAttemptCount = 5
-
 // admittedContextKey marks the context of a schema change inside an operation. Its
 // steps must not wait for admission, because that operation holds a slot.
 type admittedContextKey struct{}
@@ -202,26 +195,21 @@ type admittedContextKey struct{}
 // timeout, and again after a retryable failure.
 func runStep(ctx context.Context, e *engine.Engine, step func(context.Context) error) (err error) {
 	if ctx.Value(admittedContextKey{}) != nil {
-		return hideUnknownOutcome(step(ctx))
+		return engine.HideUnknownOutcome(step(ctx))
 	}
-	for range maxStepAttemptCount {
-		stepContext, cancel := context.WithTimeout(ctx, e.GetResolver().Settings.OperationTimeout)
-		err = hideUnknownOutcome(e.RunOperation(stepContext, "schema_step", step))
-		if cancel(); !errors.Is(err, ledger.ErrRetryable) {
-			return err
-		}
-		if err := background.SleepFor(ctx, e.GetResolver().Settings.AddJitter(e.GetResolver().Settings.IntentExpiry)); err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("a step failed %d times: %w", maxStepAttemptCount, err)
+	return e.RunStep(ctx, "schema_step", step)
 }
 
 // editTable is updateCatalog for one table, which it registers first.
 func editTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit func(*catalog, *storedTable) (bool, error)) (c *catalog, err error) {
 	err = runStep(ctx, e, func(ctx context.Context) (err error) {
 		if _, err = registerTable(ctx, e, d); err == nil {
-			c, err = updateCatalog(ctx, e, func(c *catalog) (bool, error) { return edit(c, c.Tables[d.name]) })
+			c, err = updateCatalog(ctx, e, func(c *catalog) (bool, error) {
+				if table := c.Tables[d.name]; table != nil && table.DropVersion == 0 {
+					return edit(c, table)
+				}
+				return false, d.newDroppedError()
+			})
 		}
 		return err
 	})

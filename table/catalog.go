@@ -45,6 +45,9 @@ type catalog struct {
 	Version     uint64                  `json:"version"`
 	LastIndexID uint64                  `json:"last_index_id"`
 	Tables      map[string]*storedTable `json:"tables"`
+	// ReclaimedIndexIDs has dropped indexes that have no entries. No object has a key of those in ErasedIndexIDs.
+	ReclaimedIndexIDs []uint64 `json:"reclaimed_index_ids,omitempty"`
+	ErasedIndexIDs    []uint64 `json:"erased_index_ids,omitempty"`
 
 	// timestamp is that of the commit of this version. Writes that use the version
 	// commit above it, so that a snapshot, and an export of it, has their schema.
@@ -61,6 +64,8 @@ type storedTable struct {
 	Indexes []*storedIndex `json:"indexes"`
 	// Dropped has the indexes that DropIndex has removed and that have not been built again.
 	Dropped []droppedIndex `json:"dropped,omitempty"`
+	// DropVersion, if set, is the version of the catalog in which DropTable began.
+	DropVersion uint64 `json:"drop_version,omitempty"`
 }
 
 type droppedIndex struct {
@@ -90,7 +95,11 @@ func (x *storedIndex) hasStateOf(other *storedIndex) bool {
 	return x != nil && x.ID == other.ID && x.State == other.State
 }
 
+// findIndex returns nil if t, which is nil once it is dropped, has no index called name.
 func (t *storedTable) findIndex(name string) *storedIndex {
+	if t == nil {
+		return nil
+	}
 	if position := slices.IndexFunc(t.Indexes, func(index *storedIndex) bool { return index.Name == name }); position >= 0 {
 		return t.Indexes[position]
 	}
@@ -103,9 +112,16 @@ func (c *catalog) addIndex(table *storedTable, d *indexDeclaration, state IndexS
 	table.Indexes = append(table.Indexes, &storedIndex{Name: d.name, Definition: d.getDefinition(), ID: c.LastIndexID, State: state})
 }
 
-// getTable returns the stored form of a table that c has.
+func (d *tableDeclaration) newDroppedError() error {
+	return fmt.Errorf("%w: table %q is being dropped; if DropTable was interrupted, call it again", ErrSchemaMismatch, d.name)
+}
+
+// getTable returns the stored form of a table that has been registered.
 func (c *catalog) getTable(d *tableDeclaration) (*storedTable, error) {
 	table := c.Tables[d.name]
+	if table == nil || table.DropVersion != 0 {
+		return nil, d.newDroppedError()
+	}
 	if table.KeyType != d.keyType {
 		return nil, fmt.Errorf("%w: table %q is declared with key %s and stored with key %s", ErrSchemaMismatch, d.name, d.keyType, table.KeyType)
 	}
@@ -213,7 +229,7 @@ func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (b
 		return err
 	})
 	if err != nil {
-		return nil, hideUnknownOutcome(err)
+		return nil, engine.HideUnknownOutcome(err)
 	}
 	c.timestamp = max(c.timestamp, commit.Timestamp)
 	cacheCatalog(e, c)

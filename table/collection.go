@@ -23,6 +23,8 @@ type Record[K, V any] struct {
 	// Timestamp and TransactionID are zero for an absent key and for a transaction's own write.
 	Timestamp     ledger.Timestamp
 	TransactionID ledger.TransactionID
+	// Removal is set only in a history, where Exists is false.
+	Removal ledger.Removal
 	// Position is set in listings. As Query.After, it continues the listing after this record.
 	Position Position
 }
@@ -84,7 +86,8 @@ func (c *collection[K, V]) describeRecord(internalKey string) string {
 }
 
 func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], err error) {
-	record.Exists, record.Timestamp, record.TransactionID = !entry.IsTombstone(), ledger.Timestamp(entry.Timestamp), ledger.TransactionID(entry.Transaction)
+	record.Exists, record.Timestamp, record.TransactionID = read.HasValue(&entry), ledger.Timestamp(entry.Timestamp), ledger.TransactionID(entry.Transaction)
+	record.Removal = ledger.Removal(read.DescribeRemoval(&entry))
 	key := entry.Key[:max(len(entry.Key)-c.suffixSize, len(c.prefix))]
 	if record.Key, err = c.keys.DecodeKey(c.getTupleKey(key)); err != nil {
 		return Record[K, V]{}, fmt.Errorf("%w: %s does not fit the key type %T", ErrSchemaMismatch, c.describeRecord(key), record.Key)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -49,13 +48,4 @@ func describeKey(encoded string) tuple.Tuple {
 		return tuple.Tuple{[]byte(encoded)}
 	}
 	return elements
-}
-
-// hideUnknownOutcome converts the unknown outcome of one of this package's own
-// transactions. Those are safe to repeat, and are not the caller's commit.
-func hideUnknownOutcome(err error) error {
-	if unknown, isUnknown := errors.AsType[*txn.UnknownOutcomeError](err); isUnknown {
-		return fmt.Errorf("%w: %w", ledger.ErrRetryable, unknown.Err)
-	}
-	return err
 }

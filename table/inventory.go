@@ -112,14 +112,20 @@ func (s *collectionSearch) addTables(ctx context.Context) error {
 		return err
 	}
 	for name, table := range c.Tables {
-		keyTypes, rest := cutElementTypes(table.KeyType)
-		parentLength, err := strconv.Atoi(strings.TrimPrefix(rest, "parent="))
-		if err != nil || parentLength < 0 || parentLength > len(keyTypes) {
-			return fmt.Errorf("%w: the catalog has the malformed key type %q for table %q", ledger.ErrCorrupt, table.KeyType, name)
+		if s.found[collectionID{name, KindTable}], err = table.describeTable(name); err != nil {
+			return err
 		}
-		s.found[collectionID{name, KindTable}] = CollectionInfo{name, KindTable, keyTypes, parentLength, table.describeIndexes()}
 	}
 	return nil
+}
+
+func (t *storedTable) describeTable(name string) (CollectionInfo, error) {
+	keyTypes, rest := cutElementTypes(t.KeyType)
+	parentLength, err := strconv.Atoi(strings.TrimPrefix(rest, "parent="))
+	if err != nil || parentLength < 0 || parentLength > len(keyTypes) {
+		return CollectionInfo{}, fmt.Errorf("%w: the catalog has the malformed key type %q for table %q", ledger.ErrCorrupt, t.KeyType, name)
+	}
+	return CollectionInfo{name, KindTable, keyTypes, parentLength, t.describeIndexes()}, nil
 }
 
 // cutElementTypes splits a stored key type or index definition, which starts as "(string, integer) ".

@@ -37,7 +37,7 @@ func (s *runState) addRecordWrite(table *tableDeclaration, write head.Write, isR
 	}
 	change.table, change.final, change.hasFinalEntries = table, tree.Entry{Key: write.Key, Value: write.Value}, false
 	change.wasReplaced = change.wasReplaced || isReplacement
-	if write.Operation == head.OperationDelete {
+	if write.Operation == head.OperationDelete || write.Operation == head.OperationExpire {
 		change.final.Flags = tree.FlagTombstone
 	}
 }

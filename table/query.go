@@ -66,14 +66,20 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 		keys = keys.IntersectRange(keyrange.Range{End: bounds[2]})
 	}
 	if q.After != "" {
-		text, hasMarker := strings.CutPrefix(string(q.After), positionMarker)
-		suffix, err := base64.RawURLEncoding.DecodeString(text)
-		if !hasMarker || err != nil || len(suffix) > txn.MaxKeySize {
+		lastKey, isValid := l.parsePosition(q.After)
+		if !isValid {
 			return read.Scan{}, fmt.Errorf("%w: Query.After is not the Position of a record", ledger.ErrInvalidArgument)
 		}
-		keys = keys.GetRemainder(l.prefix+string(suffix), q.Reverse)
+		keys = keys.GetRemainder(lastKey, q.Reverse)
 	}
 	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, read.CheckLimit(q.Limit)
+}
+
+// parsePosition reverses getPosition.
+func (l layout) parsePosition(position Position) (key string, isValid bool) {
+	text, hasMarker := strings.CutPrefix(string(position), positionMarker)
+	suffix, err := base64.RawURLEncoding.DecodeString(text)
+	return l.prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
 }
 
 func (l layout) getPosition(key string) Position {

@@ -175,6 +175,9 @@ func (s *runState) readIndex(index *boundIndex, scan read.Scan, prefetchesHead b
 			}
 			versions, err = index.loadVersions(s.Context, s.Engine, entries)
 		}
+		if s.Options.AsOf == nil && errors.Is(err, ledger.ErrHistoryUnavailable) {
+			err = engine.ErrRerun // A record was erased after its entry was read.
+		}
 		return entries, versions, s.recordFailure(err)
 	}
 	if entries, err = s.getEntriesWithChanges(index, scan); err == nil {

@@ -54,7 +54,7 @@ func newRootCommand() *cobra.Command {
 		"store `URL`: s3://bucket/prefix[?endpoint=...] or file:///directory (default $"+storeVariableName+", except in bench, chaos and demo)")
 
 	root.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Data commands:"})
-	root.AddCommand(newPutCommand(), newInsertCommand(), newAddCommand(), newAppendCommand(), newDeleteCommand(), newCommitCommand())
+	root.AddCommand(newPutCommand(), newInsertCommand(), newAddCommand(), newAppendCommand(), newDeleteCommand(), newEraseCommand(), newCommitCommand())
 	root.AddCommand(newGetCommand(), newListCommand(), newHistoryCommand(), newResolveCommand(), newTableCommand())
 
 	addAdminCommands(root)

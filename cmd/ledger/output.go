@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -29,7 +30,7 @@ const (
 // terminal, and otherwise a Go string literal.
 func formatBytes(data string) string {
 	hasHiddenCharacter := !utf8.ValidString(data) || strings.ContainsFunc(data, func(character rune) bool { return !unicode.IsPrint(character) })
-	if hasHiddenCharacter || data == "" || data[0] == '"' || data == deletedMarker || data != strings.TrimSpace(data) {
+	if hasHiddenCharacter || data == "" || data[0] == '"' || slices.Contains(absenceMarkers, data) || data != strings.TrimSpace(data) {
 		return strconv.Quote(data)
 	}
 	return data
@@ -84,14 +85,15 @@ func newKeyFields(key string) (fields keyFields) {
 // entryFields is a version of a raw key in JSON.
 type entryFields struct {
 	keyFields
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
-	Deleted     bool    `json:"deleted,omitempty"`
+	Value       *string        `json:"value,omitempty"`
+	ValueBase64 []byte         `json:"value_base64,omitempty"`
+	Deleted     bool           `json:"deleted,omitempty"`
+	Removal     ledger.Removal `json:"removal,omitempty"`
 	versionFields
 }
 
 func newEntryFields(entry ledger.Entry) entryFields {
-	fields := entryFields{keyFields: newKeyFields(entry.Key), Deleted: !entry.Exists, versionFields: newVersionFields(entry.Timestamp, entry.TransactionID)}
+	fields := entryFields{keyFields: newKeyFields(entry.Key), Deleted: !entry.Exists, Removal: entry.Removal, versionFields: newVersionFields(entry.Timestamp, entry.TransactionID)}
 	if entry.Exists {
 		fields.Value, fields.ValueBase64 = jsonl.EncodeBytes(string(entry.Value))
 	}
@@ -125,14 +127,14 @@ func writeValue(output io.Writer, value string, omitsNewline bool) error {
 	return err
 }
 
-const (
-	deletedMarker = "(deleted)"
-	versionHeader = "TIMESTAMP\tTIME\tTRANSACTION"
-)
+const versionHeader = "TIMESTAMP\tTIME\tTRANSACTION"
 
-func formatValue(value []byte, exists bool) string {
+// absenceMarkers are the results of formatValue for entries without a value.
+var absenceMarkers = []string{"(deleted)", "(erased)", "(expired)", "(gap)"}
+
+func formatValue(value []byte, exists bool, removal ledger.Removal) string {
 	if !exists {
-		return deletedMarker
+		return "(" + string(cmp.Or(removal, "deleted")) + ")"
 	}
 	return formatBytes(string(value))
 }

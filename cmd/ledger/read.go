@@ -81,7 +81,7 @@ func newListCommand() *cobra.Command {
 					err = writeJSONLines(command.OutOrStdout(), entries, newEntryFields)
 				} else {
 					err = writeRows(command.OutOrStdout(), entries, "KEY\tVALUE", func(entry ledger.Entry) string {
-						return formatBytes(entry.Key) + "\t" + formatValue(entry.Value, entry.Exists)
+						return formatBytes(entry.Key) + "\t" + formatValue(entry.Value, entry.Exists, entry.Removal)
 					})
 				}
 				if err != nil || entryCount > 0 {
@@ -151,7 +151,7 @@ func newHistoryCommand() *cobra.Command {
 					return writeJSONLines(command.OutOrStdout(), versions, newEntryFields)
 				}
 				return writeRows(command.OutOrStdout(), versions, versionHeader+"\tVALUE", func(entry ledger.Entry) string {
-					return formatVersion(entry.Timestamp, entry.TransactionID) + "\t" + formatValue(entry.Value, entry.Exists)
+					return formatVersion(entry.Timestamp, entry.TransactionID) + "\t" + formatValue(entry.Value, entry.Exists, entry.Removal)
 				})
 			})
 		},

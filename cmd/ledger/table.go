@@ -19,7 +19,7 @@ func newTableCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "table",
 		GroupID: dataGroupID,
-		Short:   "Read tables, logs and counters from their stored schema",
+		Short:   "Read and erase tables, logs and counters from their stored schema",
 		Long: `Read the tables, logs and counters of package table, without their Go types.
 
 A key or an index value is one argument for each element. Bytes are hexadecimal, and a
@@ -30,6 +30,7 @@ time is in RFC 3339. A string that starts with a double quote is a Go string lit
 	}
 	command.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Commands:"})
 	command.AddCommand(newTableListCommand(), newTableGetCommand(), newTableScanCommand(), newTableLookupCommand(), newTableHistoryCommand(), newTableExportCommand())
+	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand())
 	return command
 }
 
@@ -228,7 +229,7 @@ func newTableHistoryCommand() *cobra.Command {
 			return writeJSONLines(command.OutOrStdout(), versions, newRecordFields)
 		}
 		return writeRows(command.OutOrStdout(), versions, versionHeader+"\tVALUE", func(record table.UntypedRecord) string {
-			return formatVersion(record.Timestamp, record.TransactionID) + "\t" + formatValue(record.Value, record.Exists)
+			return formatVersion(record.Timestamp, record.TransactionID) + "\t" + formatValue(record.Value, record.Exists, record.Removal)
 		})
 	})
 	addHistoryFlags(command, &query)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -23,13 +24,14 @@ type recordFields struct {
 	ValueText   *string         `json:"value_text,omitempty"`
 	ValueBase64 []byte          `json:"value_base64,omitempty"`
 	Deleted     bool            `json:"deleted,omitempty"`
+	Removal     ledger.Removal  `json:"removal,omitempty"`
 	versionFields
 	Position table.Position `json:"position,omitempty"`
 }
 
 func newRecordFields(record table.UntypedRecord) recordFields {
 	fields := recordFields{
-		Key: convertKeyToJSON(record.Key), Deleted: !record.Exists,
+		Key: convertKeyToJSON(record.Key), Deleted: !record.Exists, Removal: record.Removal,
 		versionFields: newVersionFields(record.Timestamp, record.TransactionID), Position: record.Position,
 	}
 	var compact bytes.Buffer
@@ -47,11 +49,11 @@ func writeRecords(output io.Writer, records iter.Seq2[table.UntypedRecord, error
 		return writeJSONLines(output, records, newRecordFields)
 	case kind == table.KindLog:
 		return writeRows(output, records, "STREAM\tTIME\tVALUE", func(event table.UntypedRecord) string {
-			return formatKey(event.Key) + "\t" + newVersionFields(event.Timestamp, event.TransactionID).Time + "\t" + formatValue(event.Value, true)
+			return formatKey(event.Key) + "\t" + newVersionFields(event.Timestamp, event.TransactionID).Time + "\t" + formatValue(event.Value, true, "")
 		})
 	}
 	return writeRows(output, records, "KEY\tVALUE", func(record table.UntypedRecord) string {
-		return formatKey(record.Key) + "\t" + formatValue(record.Value, true)
+		return formatKey(record.Key) + "\t" + formatBytes(string(record.Value))
 	})
 }
 

@@ -51,7 +51,7 @@ func NewResolver(manager *partition.Manager) *Resolver {
 
 // RememberStatus caches status if it is final, and returns it.
 func (r *Resolver) RememberStatus(status head.Status) head.Status {
-	if status.State != head.StatePending {
+	if status.State != head.StatePending && !status.IsPresumed {
 		cached := head.Status{Attempt: status.Attempt, State: status.State, Timestamp: status.Timestamp}
 		cached.PrimaryKey = strings.Clone(cached.PrimaryKey) // Not a part of a head's payload.
 		r.finalStatuses.Add(cached.Attempt, cached)
@@ -98,6 +98,9 @@ func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner 
 		}
 		return err
 	})
+	if err == nil && status.IsPresumed {
+		return r.ConfirmAbort(ctx, holder, status)
+	}
 	if err != nil || isValid || status.State != head.StatePending {
 		return status, err
 	}
@@ -134,8 +137,16 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 }
 
 // PushAttempt returns the status of attempt. If that is pending, the attempt
-// can only commit above timestamp.
+// can only commit above timestamp. A presumed abort comes with an error, which ConfirmAbort may overrule.
 func (r *Resolver) PushAttempt(ctx context.Context, attempt head.Attempt, timestamp uint64) (head.Status, error) {
+	status, err := r.pushStatusObject(ctx, attempt, timestamp)
+	if status.IsPresumed {
+		err = errIntentOutdated
+	}
+	return status, err
+}
+
+func (r *Resolver) pushStatusObject(ctx context.Context, attempt head.Attempt, timestamp uint64) (head.Status, error) {
 	status, view, err := r.loadStatus(ctx, attempt, partition.Freshness{})
 	if err != nil || status.State != head.StatePending || view.Clock >= timestamp {
 		return status, err

@@ -53,7 +53,8 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 		return nil, err
 	}
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
-	resolver.Partitions.SweepObjects = sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount).SweepEpochs
+	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
+	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetSaturation)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil

@@ -22,13 +22,16 @@ const (
 func (m *Manager) startMaintenance(view *View) {
 	m.startLoggedTask("maintenance", view, func(ctx context.Context) error {
 		if len(view.GetUncreatedLinks()) > 0 {
-			return m.finishSplit(ctx, view)
+			return m.FinishSplit(ctx, view)
 		}
 		if view.HasFrozenNeighbor {
 			return m.absorbFrozenNeighbor(ctx, view)
 		}
 		if separators := view.PlanSplit(m.Settings, view.Load.ClaimedAt); len(separators) > 0 {
 			return m.SplitHead(ctx, view, separators)
+		}
+		if view.NeedsCompaction() {
+			return m.compactHead(ctx, view)
 		}
 		return m.FlushHead(ctx, view, view.PlanFlush(m.Settings))
 	})
@@ -118,7 +121,7 @@ func (m *Manager) SplitHead(ctx context.Context, view *View, separators []string
 // earlier edits left, if their instances have not.
 func (m *Manager) installEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor) (*View, error) {
 	nodes := editor.GetNewNodes()
-	edit.Replaced = editor.GetReplacedNodes()
+	edit.Replaced = append(edit.Replaced, editor.GetReplacedNodes()...)
 	wallTime := m.Store.GetHintMicros()
 	for _, garbage := range view.Garbage {
 		if head.GetDistance(wallTime, garbage.WallTime) > uint64((m.Settings.ReclaimDelay*5/4).Microseconds()) && len(edit.Reclaimed) < maxReclaimCount {
@@ -143,13 +146,16 @@ func (m *Manager) installEdit(ctx context.Context, view *View, kind head.Request
 		return result.View, nil
 	}
 	m.Telemetry.CountEvent(telemetry.MaintenanceLost)
+	ids := make([]tree.ObjectID, len(nodes))
+	for index, node := range nodes {
+		ids[index] = node.ID
+	}
 	if result.Code == head.CodeDone || result.View.TreeVersion == view.TreeVersion {
-		// The edit has not applied and never will. Otherwise a sweep decides about its nodes.
-		ids := make([]tree.ObjectID, len(nodes))
-		for index, node := range nodes {
-			ids[index] = node.ID
-		}
+		// The edit has not applied and never will.
 		err = m.Objects.ReclaimObjects(ctx, ids)
+	} else if m.SweepListedObjects != nil {
+		// After a pause, the nodes may hold erased values, and their epoch may have been swept.
+		err = m.SweepListedObjects(ctx, view.Keys.Start, ids)
 	}
 	return nil, err
 }
@@ -167,9 +173,9 @@ func (m *Manager) reclaimLater(view *View, ids []tree.ObjectID) {
 	})
 }
 
-// finishSplit creates the heads whose initial states view holds, lists them in
+// FinishSplit creates the heads whose initial states view holds, lists them in
 // the directory and drops those states.
-func (m *Manager) finishSplit(ctx context.Context, view *View) error {
+func (m *Manager) FinishSplit(ctx context.Context, view *View) error {
 	links := view.GetUncreatedLinks()
 	starts := make([]string, len(links))
 	err := background.RunParallel(ctx, len(links), func(ctx context.Context, index int) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -49,6 +50,8 @@ type Manager struct {
 	// SweepObjects, if set, runs after a flush or a merge. It reclaims objects that were
 	// written for view's head and never installed, and returns the new SweptRevision.
 	SweepObjects func(ctx context.Context, view *View) (uint64, error)
+	// SweepListedObjects, if set, reclaims those of ids, which were written for the head at start, that are not installed.
+	SweepListedObjects func(ctx context.Context, start string, ids []tree.ObjectID) error
 
 	// starvedHeads has the tree.HeadID of each head whose next revision turns combining on.
 	starvedHeads sync.Map

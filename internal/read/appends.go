@@ -64,7 +64,7 @@ func (s *Session) sealTail(ctx context.Context, p *pin, keys keyrange.Range) err
 	return background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
 		status, err := r.Resolver.PushAttempt(ctx, in.Attempt, last.Timestamp)
-		if status.State == head.StateCommitted && len(in.GetEntries(keys, status.Timestamp)) > 0 {
+		if status.State == head.StateCommitted && in.ChangesRange(keys, status.Timestamp) {
 			return &changeError{in.PrimaryKey}
 		}
 		return err

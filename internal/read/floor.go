@@ -11,15 +11,15 @@ import (
 )
 
 // checkHistoryFloor returns ErrHistoryUnavailable if the session's snapshot is below a floor of keys.
-func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range) error {
+func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, includesRecords bool) error {
 	if s.snapshot == nil {
 		return nil
 	}
-	return checkTimestampIsAvailable(p, keys, s.snapshot.Timestamp)
+	return checkTimestampIsAvailable(p, keys, includesRecords, s.snapshot.StableTimestamp)
 }
 
-func checkTimestampIsAvailable(p *pin, keys keyrange.Range, timestamp uint64) error {
-	if floor := p.view.HistoryFloors.GetMinTimestamp(keys); timestamp < floor {
+func checkTimestampIsAvailable(p *pin, keys keyrange.Range, includesRecords bool, timestamp uint64) error {
+	if floor := p.view.HistoryFloors.GetMinTimestamp(keys, includesRecords); timestamp < floor {
 		return fmt.Errorf("%w: timestamp %d is below %d (%s), where the history of the keys starts",
 			failure.ErrHistoryUnavailable, timestamp, floor, time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339Nano))
 	}
@@ -28,12 +28,13 @@ func checkTimestampIsAvailable(p *pin, keys keyrange.Range, timestamp uint64) er
 
 // checkHistoryPosition returns ErrHistoryUnavailable if versions next to scan.After may be
 // missing. A key's history is complete from its oldest stored version, which may be below the floor.
+// The timestamp just before that version is that of the entry that marks the gap.
 func (s *Session) checkHistoryPosition(ctx context.Context, p *pin, scan HistoryScan) error {
-	floorErr := checkTimestampIsAvailable(p, keyrange.ForKey(scan.Key), scan.After)
+	floorErr := checkTimestampIsAvailable(p, keyrange.ForKey(scan.Key), true, scan.After)
 	if scan.After == 0 || floorErr == nil {
 		return nil
 	}
-	err := s.visitHistory(ctx, p, HistoryScan{Key: scan.Key, Reverse: true, After: scan.After + 1, Limit: 1}, func(tree.Entry) bool {
+	err := s.visitHistory(ctx, p, HistoryScan{Key: scan.Key, Reverse: true, After: scan.After + 2, Limit: 1}, func(tree.Entry) bool {
 		floorErr = nil
 		return false
 	})

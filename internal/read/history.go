@@ -17,6 +17,8 @@ type HistoryScan struct {
 	Reverse bool
 	After   uint64
 	Limit   int
+	// gap is the result of findHistoryGap.
+	gap []tree.Entry
 }
 
 func compareTimestamps(first, second tree.Entry) int {
@@ -30,10 +32,13 @@ func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Optio
 	}
 	s := r.NewSnapshotSession(options.AsOf, options.Fences)
 	s.freshness = r.getFreshness(options)
-	values := &batcher{reader: r, yield: yield}
+	values := &batcher{reader: r, yield: yield, isHistory: true}
 	extent := head.Extent{Keys: keyrange.ForKey(scan.Key), Count: scan.Limit, Reverse: scan.Reverse, HasHistory: scan.After == 0}
-	err := s.usePin(ctx, extent, func(p *pin) error {
+	err := s.usePin(ctx, extent, func(p *pin) (err error) {
 		if err := s.checkHistoryPosition(ctx, p, scan); err != nil {
+			return err
+		}
+		if scan.gap, err = s.findHistoryGap(ctx, p, scan.Key); err != nil {
 			return err
 		}
 		return s.visitHistory(ctx, p, scan, func(entry tree.Entry) bool {
@@ -74,7 +79,10 @@ func (s *Session) visitHistory(ctx context.Context, p *pin, scan HistoryScan, vi
 		// Other versions may have been added between this revision and that commit.
 		return errStalePin
 	}
-	recent = slices.Concat(recent, tree.SelectEntries(p.view.Live, keys), tree.SelectEntries(p.view.History, historyKeys))
+	if recent, err = s.addRangeTombstones(ctx, p, scan.Key, recent); err != nil {
+		return err
+	}
+	recent = slices.Concat(recent, scan.gap, tree.SelectEntries(p.view.Live, keys), tree.SelectEntries(p.view.History, historyKeys))
 	for entry, err := live.GetNextEntry(); entry != nil || err != nil; entry, err = live.GetNextEntry() {
 		if err != nil {
 			return err

@@ -50,11 +50,13 @@ type merger struct {
 	streams  []*stream
 	reverse  bool
 	snapshot *Snapshot // nil: every version is visible.
+	// deletions are the visible range deletions.
+	deletions head.RangeDeletions
 }
 
 // newMerger starts fetching nodes. The caller must call close.
 func newMerger(ctx context.Context, source tree.Source, view *partition.View, options tree.ScanOptions, snapshot *Snapshot) *merger {
-	m := &merger{reverse: options.Reverse, snapshot: snapshot}
+	m := &merger{reverse: options.Reverse, snapshot: snapshot, deletions: selectVisibleDeletions(view.RangeDeletions, snapshot)}
 	if snapshot != nil {
 		options.Window.EndTimestamp = snapshot.MaxTimestamp + 1
 	}
@@ -133,8 +135,10 @@ func (m *merger) takeNewestVersion(key string) (newest tree.Entry, found bool, e
 			}
 		}
 	}
-	newest.Key = key
-	return newest, found, nil
+	if newest.Key = key; len(m.deletions) > 0 {
+		newest = m.deletions.ApplyDeletions(newest)
+	}
+	return newest, found, checkNotErased(&newest)
 }
 
 func (m *merger) isVisible(s *stream) bool {

@@ -51,6 +51,7 @@ func (r Reader) ScanEntries(ctx context.Context, scan Scan, options Options, yie
 	if err != nil {
 		return err
 	}
+	s.includesRecords = scan.IncludesRecords
 	values := &batcher{reader: r, yield: yield}
 	err = s.visitRange(ctx, scan, func(entry tree.Entry) bool { return values.addEntry(ctx, entry) })
 	return values.finishStream(ctx, err)

@@ -131,7 +131,11 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	if err != nil {
 		return err
 	}
+	if err := s.checkFeedPosition(ctx, p, keys, committed); err != nil {
+		return err
+	}
 	entries.addEntries(committed)
+	entries.deletions = s.getDeletions(p)
 	var lastKey string
 	var skipped keyrange.Range
 	for skippedCount := 0; !w.isDone && skippedCount < maxSkippedRecordCount; {
@@ -223,6 +227,7 @@ type batcher struct {
 	yield         func(tree.Entry) bool
 	entries       []tree.Entry
 	externalCount int
+	isHistory     bool
 	err           error
 }
 
@@ -239,8 +244,12 @@ func (b *batcher) addEntry(ctx context.Context, entry tree.Entry) bool {
 }
 
 func (b *batcher) flushEntries(ctx context.Context) {
+	loadValues := b.reader.loadValues
+	if b.isHistory {
+		loadValues = b.reader.loadValuesOrStubs
+	}
 	if b.externalCount > 0 && b.err == nil {
-		b.err = b.reader.loadValues(ctx, b.entries)
+		b.err = loadValues(ctx, b.entries)
 	}
 	for _, entry := range b.entries {
 		if b.err == nil && !b.yield(entry) {

@@ -4,6 +4,7 @@ package read
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Session struct {
 	// own is the attempt whose intents the session ignores.
 	own        tree.TransactionID
 	isReadOnly bool
+	// includesRecords means that the session returns idempotency records.
+	includesRecords bool
 	// isWaiting makes validation ignore idempotency records, so that they end no wait.
 	isWaiting bool
 	snapshot  *Snapshot
@@ -94,6 +97,9 @@ func (s *Session) GetFailure() error {
 }
 
 func (s *Session) recordFailure(err error) error {
+	if s.snapshot == nil && errors.Is(err, errVersionErased) {
+		err = fmt.Errorf("%w: a value was replaced and erased during the read", failure.ErrRetryable)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.failure == nil {
@@ -227,7 +233,7 @@ func (s *Session) recordRead(p *pin, keys keyrange.Range) {
 // getCommittedEntries returns the visible versions that p's intents hold in keys.
 // Every read of p calls it with the keys that it covers, so it also checks their history floor.
 func (s *Session) getCommittedEntries(ctx context.Context, p *pin, keys keyrange.Range) ([]tree.Entry, error) {
-	if err := s.checkHistoryFloor(p, keys); err != nil {
+	if err := s.checkHistoryFloor(p, keys, s.includesRecords); err != nil {
 		return nil, err
 	}
 	intents := selectIntents(p.view, keys)
@@ -263,6 +269,9 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 		status, err = s.reader.Resolver.GetStatus(storeio.MarkUrgent(ctx), holder, &in.Owner)
 	case in.MinTimestamp <= s.snapshot.Timestamp && !slices.Contains(s.snapshot.Excluded, in.ID):
 		status, err = s.reader.Resolver.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
+		if status.IsPresumed {
+			status, err = s.reader.Resolver.ConfirmAbort(ctx, p.view, status)
+		}
 	}
 	if err != nil {
 		return head.Status{}, err
@@ -335,6 +344,9 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 	if err == nil {
 		s.recordRead(p, keys)
 	}
+	if len(p.view.Intents) > 0 {
+		entry = s.getDeletions(p).ApplyDeletions(entry)
+	}
 	return entry, err
 }
 
@@ -357,6 +369,15 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 
 // loadValues replaces the references in entries with the values.
 func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
+	err := r.loadValuesOrStubs(ctx, entries)
+	for index := 0; index < len(entries) && err == nil; index++ {
+		err = checkNotErased(&entries[index])
+	}
+	return err
+}
+
+// loadValuesOrStubs is loadValues that makes a stub of a version whose value has been erased since it was read.
+func (r Reader) loadValuesOrStubs(ctx context.Context, entries []tree.Entry) error {
 	var external []*tree.Entry
 	for index := range entries {
 		if entries[index].Flags&tree.FlagExternal != 0 {
@@ -367,6 +388,6 @@ func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
 		entry := external[index]
 		entry.Value, err = r.Partitions.Objects.GetValue(ctx, entry)
 		entry.Flags &^= tree.FlagExternal
-		return err
+		return r.explainValueError(ctx, entry, err)
 	})
 }

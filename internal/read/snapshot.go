@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -29,6 +30,7 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 // each commit in the snapshot is a version or an intent in it.
 func (s *Session) loadSnapshotView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
 	r, timestamp, position := s.reader, s.snapshot.Timestamp, partition.GetFirstPosition(extent)
+	freshness.MaxAge = cmp.Or(freshness.MaxAge, r.Settings.ReclaimDelay) // An erasure waits that long for cached versions to age.
 	view, err := r.loadExtent(ctx, extent, freshness)
 	for err == nil && view.Clock < timestamp {
 		if view, err = r.Partitions.AdvanceClock(ctx, view, view.Keys.Start, timestamp); err == nil && !position.IsIn(view.Keys) {
@@ -128,6 +130,9 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 				committed = in.GetEntries(keyrange.ForKey(reference.Key), reference.Timestamp)
 			}
 			entries[index], err = r.findVisibleVersion(ctx, view, reference.Key, committed, NewSnapshot(reference.Timestamp))
+			if err == nil && entries[index].IsTombstone() && reference.Timestamp < view.HistoryFloors.GetRemovalTimestamp(reference.Key, head.RemovalTrimmed) {
+				return newErasedError(&tree.Entry{Timestamp: reference.Timestamp})
+			}
 			return err
 		})
 	})

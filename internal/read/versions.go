@@ -14,7 +14,7 @@ import (
 // included, by key and then oldest first. Its memory is bounded. It returns the floors
 // below which versions may be missing.
 func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, err error) {
-	values := &batcher{reader: r, yield: yield}
+	values := &batcher{reader: r, yield: yield, isHistory: true}
 	walk := &versionWalk{rangeWalk: rangeWalk{
 		rest: Scan{Keys: keys}, isDone: keys.IsEmpty(),
 		visit: func(entry tree.Entry) bool { return values.addEntry(ctx, entry) },
@@ -22,6 +22,7 @@ func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp
 	for !walk.isDone && err == nil {
 		// A session per head keeps no head after the walk has left it.
 		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
+		walk.session.includesRecords = true
 		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitVersions(ctx, p) })
 	}
 	return walk.floors, values.finishStream(ctx, err)
@@ -33,6 +34,9 @@ type versionWalk struct {
 	// lastTimestamp is that of the last version passed of the key rest.Keys.Start, or 0.
 	lastTimestamp uint64
 	floors        head.HistoryFloors
+	deletions     head.RangeDeletions
+	// rangeTombstone, unless its timestamp is 0, follows the last version passed if no stored one precedes it.
+	rangeTombstone tree.Entry
 }
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
@@ -47,6 +51,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 		return err
 	}
 	sources.addEntries(committed)
+	w.deletions = s.getDeletions(p)
 	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
 	for !w.isDone {
 		var first *stream
@@ -100,6 +105,7 @@ func (w *versionWalk) visitKey(sources []*stream, key string) error {
 			w.visitVersion(key, *oldest.current)
 			oldest.isLoaded = false
 		default:
+			w.visitRangeTombstone(head.MaxTimestamp + 1)
 			return nil
 		}
 	}
@@ -118,7 +124,19 @@ func (s *stream) loadNextVersion() error {
 
 func (w *versionWalk) visitVersion(key string, entry tree.Entry) {
 	if entry.Timestamp <= w.session.snapshot.Timestamp && (key != w.rest.Keys.Start || entry.Timestamp > w.lastTimestamp) {
+		if w.visitRangeTombstone(entry.Timestamp); w.isDone {
+			return
+		}
 		entry.Key, w.rest.Keys.Start, w.lastTimestamp = key, key, entry.Timestamp
+		w.rangeTombstone, _ = w.deletions.FindTombstone(&entry)
 		w.isDone = !w.visit(entry)
+	}
+}
+
+// visitRangeTombstone passes rangeTombstone if it precedes the key's next stored version, which has nextTimestamp.
+func (w *versionWalk) visitRangeTombstone(nextTimestamp uint64) {
+	tombstone := w.rangeTombstone
+	if w.rangeTombstone = (tree.Entry{}); tombstone.Timestamp != 0 && tombstone.Timestamp < nextTimestamp {
+		w.visitVersion(tombstone.Key, tombstone)
 	}
 }

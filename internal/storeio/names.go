@@ -67,7 +67,15 @@ func (n Names) ParseObjectName(headID tree.HeadID, name string) (id tree.ObjectI
 
 // GetOutboxPrefix returns the prefix of a combiner group's outboxes.
 func (n Names) GetOutboxPrefix(group uint64) string {
-	return fmt.Sprintf("%soutboxes/%d/", n.prefix, group)
+	return fmt.Sprintf("%s%d/", n.GetAllOutboxesPrefix(), group)
+}
+
+// GetAllOutboxesPrefix returns the prefix of the outboxes of all groups.
+func (n Names) GetAllOutboxesPrefix() string { return n.prefix + "outboxes/" }
+
+// GetScheduleName returns the name of the schedule of the retention policy whose digest is id.
+func (n Names) GetScheduleName(id [8]byte) string {
+	return n.prefix + "retention/" + hex.EncodeToString(id[:])
 }
 
 // GetLeaseName returns the name of the object that names a group's combiner.

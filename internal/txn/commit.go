@@ -94,7 +94,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 // settleOutcome aborts the attempt if it is in doubt. It returns nil if the attempt has committed, and otherwise cause.
 func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
 	if a.isInDoubt {
-		status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt)
+		status, err := a.resolver.DecideAttempt(ctx, a.owner.Attempt)
 		if err != nil {
 			return err
 		}

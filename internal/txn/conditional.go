@@ -27,6 +27,7 @@ const maxIndirectViewAge = 5 * time.Second
 // head and, by the directory, one other. It sends no GET of a head.
 func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.IndirectHead, primary, other *part) {
 	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.call.ordersAppends || len(all.writes) > maxSmallCount ||
+		slices.ContainsFunc(all.writes, func(write head.Write) bool { return write.IsRangeDeletion() }) ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return nil, nil, nil
 	}

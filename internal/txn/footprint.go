@@ -5,7 +5,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 // footprint is what the previous attempt touched.
@@ -54,7 +53,7 @@ func (f *footprint) getLocks(hasBlindWrites bool) []head.Lock {
 	locks := slices.Clip(f.locks)
 	if hasBlindWrites {
 		for _, write := range f.getBlindWrites() {
-			locks = append(locks, head.Lock{Keys: keyrange.ForKey(write.GetRoutingKey()), IsExclusive: true})
+			locks = append(locks, head.Lock{Keys: write.GetRoutingRange(), IsExclusive: true})
 		}
 	}
 	return locks

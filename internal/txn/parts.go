@@ -31,7 +31,7 @@ func (all items) getRanges() []keyrange.Range {
 		ranges = append(ranges, lock.Keys)
 	}
 	for index := range all.writes {
-		ranges = append(ranges, keyrange.ForKey(all.writes[index].GetRoutingKey()))
+		ranges = append(ranges, all.writes[index].GetRoutingRange())
 	}
 	return ranges
 }
@@ -127,6 +127,10 @@ func (p *part) addItem(all items, index int, keys keyrange.Range) {
 	} else if index -= len(all.reads); index < len(all.locks) {
 		p.locks = append(p.locks, head.Lock{Keys: keys, IsExclusive: all.locks[index].IsExclusive, IsAdvisory: true})
 	} else {
-		p.writes = append(p.writes, all.writes[index-len(all.locks)])
+		write := all.writes[index-len(all.locks)]
+		if write.IsRangeDeletion() {
+			write.Key, write.End = keys.Start, keys.End
+		}
+		p.writes = append(p.writes, write)
 	}
 }

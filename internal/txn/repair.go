@@ -83,7 +83,7 @@ func (r *repair) selectRemainingItems(all items) (rest items, isRepairable bool)
 		}
 	}
 	for _, write := range all.writes {
-		if isRejected(keyrange.ForKey(write.GetRoutingKey())) {
+		if isRejected(write.GetRoutingRange()) {
 			rest.writes = append(rest.writes, write)
 		} else {
 			repeatedWrites = append(repeatedWrites, write)

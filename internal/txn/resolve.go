@@ -16,7 +16,7 @@ func (a *attempt) resolveAttempt() {
 	}
 	if a.isInDoubt {
 		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
-			status, _, err := a.resolver.AbortAttempt(ctx, a.owner.Attempt)
+			status, err := a.resolver.DecideAttempt(ctx, a.owner.Attempt)
 			if a.Telemetry.ReportFailure(ctx, "abort attempt", err); err == nil {
 				a.resolveParts(status)
 			}

@@ -174,7 +174,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	if err == nil {
 		err = t.err
 	}
-	if err != nil || len(t.writes)+len(t.appends) == 0 {
+	if err != nil || len(t.writes)+len(t.appends)+len(t.deletedRanges) == 0 {
 		commit, err = c.confirmOutcome(ctx, t, err, false)
 		return commit, runDuration, err
 	}

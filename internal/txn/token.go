@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -52,7 +53,10 @@ func (r *Runner) ResolveToken(ctx context.Context, token string) (commit Commit,
 		return commit, false, fmt.Errorf("%w: token names revision %d of a partition that is at revision %d",
 			failure.ErrInvalidArgument, attempt.BaseRevision, view.Revision)
 	}
-	status, _, err := r.resolver.AbortAttempt(ctx, attempt)
+	status, err := r.resolver.DecideAttempt(ctx, attempt)
+	if errors.Is(err, failure.ErrHistoryUnavailable) {
+		return commit, false, err
+	}
 	if err != nil {
 		return commit, false, &UnknownOutcomeError{Token: token, Err: err}
 	}

@@ -38,6 +38,8 @@ type Transaction struct {
 	appends []head.Write
 	size    int
 	result  string
+	// deletedRanges precede all of writes.
+	deletedRanges []head.DeletedRange
 	// auxiliaryKeyCount is the count of written keys that MaxKeyCount does not limit.
 	auxiliaryKeyCount int
 	// minTimestamp is the lowest commit timestamp that RequireCommitAfter allows.
@@ -88,6 +90,9 @@ func (t *Transaction) AddWrite(write head.Write) {
 		t.appends = append(t.appends, write)
 	} else {
 		earlier := t.writes[write.Key]
+		if !write.IsUnconditional() {
+			earlier = t.getEarlierWrites(write.Key)
+		}
 		// A write that only earlier unconditional writes precede replaces them.
 		if write.IsUnconditional() && !slices.ContainsFunc(earlier, func(w head.Write) bool { return !w.IsUnconditional() }) {
 			for _, replaced := range earlier {
@@ -139,6 +144,9 @@ func (t *Transaction) checkWrite(write *head.Write) error {
 // getWrites returns all writes, ordered by key and then by program order.
 func (t *Transaction) getWrites() []head.Write {
 	writes := slices.Clone(t.appends)
+	for _, deleted := range t.deletedRanges {
+		writes = append(writes, head.NewRangeDeletionWrite(deleted))
+	}
 	for _, operations := range t.writes {
 		writes = append(writes, operations...)
 	}
@@ -224,7 +232,7 @@ func (t *Transaction) getEntries(ctx context.Context, keys []string, mayChain bo
 	var storedKeys []string
 	var storedIndexes []int
 	for index, key := range keys {
-		if writes := t.writes[key]; len(writes) > 0 && writes[0].IsUnconditional() {
+		if writes := t.getEarlierWrites(key); len(writes) > 0 && writes[0].IsUnconditional() {
 			entries[index] = tree.Entry{Key: key, Flags: tree.FlagTombstone}
 		} else if mayChain && t.readFromChain(ctx, key) || t.readGrantedEntry(key, false) {
 			entries[index] = t.chainedEntry
@@ -259,7 +267,7 @@ func (t *Transaction) GetRange(ctx context.Context, scan read.Scan) ([]tree.Entr
 	if limit > 0 {
 		scan.Limit += len(writtenKeys) // Each own write can remove one entry.
 	}
-	entries, err := t.session.GetRange(ctx, scan)
+	entries, err := t.getStoredRange(ctx, scan)
 	if err != nil || len(writtenKeys) == 0 {
 		return entries, err
 	}

@@ -95,6 +95,8 @@ type Config struct {
 	LayoutWindow time.Duration
 	// MaxResolveDelay is how long an owner waits for a PUT that can carry a Resolve.
 	MaxResolveDelay time.Duration
+	// CompactionLeafCount is how many leaves of each tree one step of a range deletion or purge reads.
+	CompactionLeafCount int
 	// DirectoryPageSize is the count of partitions at which a directory page splits.
 	DirectoryPageSize int
 
@@ -160,6 +162,8 @@ func NewConfig() *Config {
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
+
+		CompactionLeafCount: 128,
 
 		SplitRate:         0.25,
 		SplitRequestCount: 48,

@@ -53,6 +53,7 @@ const (
 	MaintenanceFlush
 	MaintenanceSplit
 	MaintenanceMerge
+	MaintenanceCompaction
 	MaintenanceRenamed
 	MaintenanceLost
 	MaintenanceNodeWritten
@@ -100,7 +101,7 @@ var counterNames = [counterCount]string{
 	CommitLocked: "attempts:locked", CommitRepaired: "attempts:repaired", CommitWaiting: "attempts:waiting", CommitChained: "attempts:chained",
 	CommitUnlockedRead: "attempts:unlocked_read", CommitOverloaded: "attempts:overloaded",
 	MaintenanceFlush: "maintenance:flush", MaintenanceSplit: "maintenance:split", MaintenanceLost: "maintenance:lost",
-	MaintenanceMerge: "maintenance:merge", MaintenanceRenamed: "maintenance:renamed",
+	MaintenanceMerge: "maintenance:merge", MaintenanceCompaction: "maintenance:compaction", MaintenanceRenamed: "maintenance:renamed",
 	MaintenanceNodeWritten: "maintenance:node_written", MaintenanceReclaimed: "maintenance:reclaimed",
 	MaintenanceStaleRoute: "maintenance:stale_route",
 	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",

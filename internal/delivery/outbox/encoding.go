@@ -3,6 +3,7 @@ package outbox
 import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // content is an outbox or, without entries, a lease.
@@ -21,10 +22,14 @@ type entry struct {
 }
 
 func (s *Service) encodeContent(kind codec.Kind, owner uint64, entries []entry) []byte {
+	return encodeContent(s.store, kind, owner, entries)
+}
+
+func encodeContent(store *storeio.Client, kind codec.Kind, owner uint64, entries []entry) []byte {
 	var e codec.Encoder
 	e.PutUint(owner)
-	e.PutUint(s.Settings.GetRandom())
-	e.PutUint(s.store.GetHintMicros())
+	e.PutUint(store.Settings.GetRandom())
+	e.PutUint(store.GetHintMicros())
 	codec.PutList(&e, entries, func(e *codec.Encoder, posted entry) {
 		e.PutUint(posted.serial)
 		head.PutRequest(e, posted.request)

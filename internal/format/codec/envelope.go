@@ -26,6 +26,7 @@ const (
 	KindContention    Kind = 'W'
 	KindRoster        Kind = 'M'
 	KindJoinRecord    Kind = 'J'
+	KindSchedule      Kind = 'S'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'

@@ -33,7 +33,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		if status == nil && r.Owner.BaseRevision < h.LowWatermark {
 			return Outcome{Code: CodeBelowWatermark}
 		}
-	case KindPrewrite, KindInstallFlush, KindSplit, KindAbsorb:
+	case KindPrewrite, KindInstallFlush, KindSplit, KindAbsorb, KindPurge:
 		if result := h.FindResult(r.ID); result != nil {
 			return Outcome{Code: CodeDone, MinTimestamp: result.MinTimestamp, Rejection: result.Rejection}
 		}
@@ -69,6 +69,8 @@ func (h *Head) isSatisfied(r *Request) bool {
 		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence.Prefix) < fence.Version })
 	case KindFreeze:
 		return !h.acceptsFreeze(r)
+	case KindForget:
+		return h.LowWatermark > r.BaseRevision
 	default:
 		return !h.needsCleanUp(r.Edit)
 	}
@@ -105,6 +107,10 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		h.Phase, h.Clock = PhaseFrozen, max(h.Clock, r.Timestamp)
 	case KindInstallFlush, KindSplit, KindAbsorb:
 		outcome.Rejection = h.applyEdit(r, environment)
+	case KindPurge:
+		h.applyPurge(r)
+	case KindForget:
+		h.forgetRequests(r, environment.WallTime)
 	case KindCleanUp, kindCount:
 		h.cleanUp(r.Edit)
 		h.Load.releaseClaim()
@@ -268,7 +274,8 @@ func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, envi
 	return TentativeWrite{
 		Key: first.Key, Value: value.Bytes, Flags: value.Flags, Sequence: first.Sequence,
 		IsAppend:    first.Operation == OperationAppend,
-		IsStackable: r.IsStackable && first.IsUnconditional(),
+		IsStackable: r.IsStackable && first.IsUnconditional() && !first.IsRangeDeletion(),
+		End:         first.End, IncludesRecords: first.Operation == OperationDeleteRangeAndRecords,
 	}, Rejection{}, nil
 }
 

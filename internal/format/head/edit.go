@@ -25,6 +25,7 @@ func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Reject
 	h.TreeVersion++
 	h.Load.releaseClaim()
 	h.cleanUp(edit)
+	h.recordCompaction(&edit.Compaction)
 	h.dropFlushedEntries(edit.Flushed)
 	h.addHistoryEntries(slices.Clone(edit.Displaced))
 	if r.Kind == KindSplit {
@@ -43,7 +44,7 @@ func (h *Head) dropFlushedEntries(historyKeys []string) {
 	flushed := make(map[string]bool, len(historyKeys))
 	for _, key := range historyKeys {
 		flushed[key] = true
-		if baseRevision, isCommitRecord := parseCommitRecordKey(key); isCommitRecord {
+		if baseRevision, isCommitRecord := ParseCommitRecordKey(key); isCommitRecord {
 			h.FlushedStatusBound = max(h.FlushedStatusBound, baseRevision+1)
 		}
 	}
@@ -76,6 +77,7 @@ func (h *Head) restrictKeys(keys keyrange.Range) {
 	h.Live = tree.SelectEntries(h.Live, keys)
 	h.History = tree.SelectEntries(h.History, GetHistoryRange(keys))
 	h.HistoryFloors = h.HistoryFloors.SelectFloors(keys)
+	h.RangeDeletions, h.Purges = h.RangeDeletions.restrictDeletions(keys), restrictPurges(h.Purges, keys)
 	h.Statuses = slices.DeleteFunc(slices.Clone(h.Statuses), func(status Status) bool { return !keys.ContainsKey(status.PrimaryKey) })
 	h.Fences = slices.DeleteFunc(slices.Clone(h.Fences), func(fence Fence) bool { return !keys.OverlapsRange(keyrange.ForPrefix(fence.Prefix)) })
 }

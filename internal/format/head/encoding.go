@@ -66,7 +66,7 @@ func PutHead(e *codec.Encoder, h *Head) {
 	tree.PutRoot(e, h.HistoryRoot)
 	tree.PutEntries(e, h.Live)
 	tree.PutEntries(e, h.History)
-	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
+	h.putRemovals(e)
 }
 
 // DecodeHead reads what EncodeHead wrote for the head that starts at start. It
@@ -112,7 +112,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if d.GetVersion() >= 2 {
-		h.HistoryFloors = codec.GetList(d, getHistoryFloor)
+		h.getRemovals(d)
 	}
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")
@@ -241,6 +241,9 @@ func putIntent(e *codec.Encoder, in Intent) {
 		e.PutBool(write.IsAppend)
 		e.PutUint(write.Sequence)
 		e.PutBool(write.IsStackable)
+		if e.PutString(write.End); write.End != "" {
+			e.PutBool(write.IncludesRecords)
+		}
 	})
 	codec.PutList(e, in.Locks, putLock)
 }
@@ -248,7 +251,12 @@ func putIntent(e *codec.Encoder, in Intent) {
 func getIntent(d *codec.Decoder) Intent {
 	in := Intent{Owner: getOwner(d), MinTimestamp: d.GetUint()}
 	in.Writes = codec.GetList(d, func(d *codec.Decoder) TentativeWrite {
-		return TentativeWrite{d.GetString(), d.GetString(), tree.GetFlags(d), d.GetBool(), d.GetUint(), d.GetBool()}
+		write := TentativeWrite{Key: d.GetString(), Value: d.GetString(), Flags: tree.GetFlags(d), IsAppend: d.GetBool(), Sequence: d.GetUint(), IsStackable: d.GetBool()}
+		if d.GetVersion() >= 2 {
+			write.End = d.GetString()
+			write.IncludesRecords = write.End != "" && d.GetBool()
+		}
+		return write
 	})
 	in.Locks = codec.GetList(d, getLock)
 	return in

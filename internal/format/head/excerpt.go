@@ -50,6 +50,7 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part.Excerpt = &Excerpt{Attempt: extent.Attempt}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
 	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Samples = nil, nil, nil, nil, nil, nil
+	part.Purges = nil
 	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.
 	if h.Keys.ContainsRange(extent.Keys) {
 		part.Links = nil
@@ -84,6 +85,8 @@ func (e *Excerpt) omitIntent(in *Intent, keys keyrange.Range) {
 		switch write := &in.Writes[index]; {
 		case write.getRoutingKey() > keys.Start:
 			e.IntentKeys = e.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
+		case write.End != "":
+			e.IntentKeys.Start = max(e.IntentKeys.Start, write.End)
 		case write.IsAppend:
 			e.IntentKeys.Start = max(e.IntentKeys.Start, getAppendRange(write.Key, 0).End)
 		case write.Key >= e.IntentKeys.Start:

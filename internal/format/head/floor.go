@@ -15,7 +15,37 @@ import (
 // MaxCommitTimestamp at or above it, so that no new snapshot is below it.
 type HistoryFloor struct {
 	Keys      keyrange.Range
+	Pattern   keyrange.Pattern
 	Timestamp uint64
+	Removal   Removal
+	// Revision is the highest of a removed version. StatusBound is above the base revision of every removed commit record.
+	Revision, StatusBound uint64
+}
+
+// Removal is why the versions below a floor may be missing.
+type Removal byte
+
+// Causes of a floor.
+const (
+	// RemovalNone means that the database never had them, as after a restore without history.
+	RemovalNone Removal = iota
+	// RemovalTrimmed means that a retention policy has removed them, or that the floor replaces several.
+	RemovalTrimmed
+	RemovalErased
+)
+
+// maxFloorCount is the count of floors above which a head replaces two by one.
+const maxFloorCount = 256
+
+// OverlapsRange reports whether f may apply to one of keys.
+func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
+	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys)
+}
+
+// RaiseFloor returns f with bounds that are at least those of other.
+func (f HistoryFloor) RaiseFloor(other HistoryFloor) HistoryFloor {
+	f.Timestamp, f.Revision, f.StatusBound = max(f.Timestamp, other.Timestamp), max(f.Revision, other.Revision), max(f.StatusBound, other.StatusBound)
+	return f
 }
 
 // HistoryFloors is an immutable, sorted set in which no floor implies another. The
@@ -23,13 +53,18 @@ type HistoryFloor struct {
 type HistoryFloors []HistoryFloor
 
 func (f HistoryFloor) impliesFloor(other HistoryFloor) bool {
-	return f.Timestamp >= other.Timestamp && f.Keys.ContainsRange(other.Keys)
+	return f.RaiseFloor(other) == f && f.Removal >= other.Removal && f.Keys.ContainsRange(other.Keys) && (f.Pattern == other.Pattern || f.Pattern == keyrange.Pattern{})
 }
 
 // AddFloors returns the union of floors and added.
 func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 	for _, floor := range added {
-		if floor.Timestamp == 0 || slices.ContainsFunc(floors, func(other HistoryFloor) bool { return other.impliesFloor(floor) }) {
+		for _, other := range floors {
+			if other.Keys == floor.Keys && other.Pattern == floor.Pattern && other.Removal == floor.Removal {
+				floor = floor.RaiseFloor(other)
+			}
+		}
+		if floor.Timestamp+floor.StatusBound == 0 || slices.ContainsFunc(floors, func(other HistoryFloor) bool { return other.impliesFloor(floor) }) {
 			continue
 		}
 		floors = append(slices.DeleteFunc(slices.Clone(floors), floor.impliesFloor), floor)
@@ -40,14 +75,53 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 	return floors
 }
 
-// GetMinTimestamp returns the lowest timestamp at which all of keys can be read.
-func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range) (timestamp uint64) {
+// GetMinTimestamp returns the lowest timestamp at which all of keys can be read. It
+// ignores the floors of idempotency records, unless the read includes those.
+func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range, includesRecords bool) (timestamp uint64) {
 	for _, floor := range floors {
-		if floor.Keys.OverlapsRange(keys) {
+		if floor.OverlapsRange(keys) && (includesRecords || floor.Pattern.Records != keyrange.OnlyRecords) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}
 	return timestamp
+}
+
+// GetRemovalTimestamp is GetMinTimestamp for the floors whose Removal is at least minRemoval.
+func (floors HistoryFloors) GetRemovalTimestamp(key string, minRemoval Removal) (timestamp uint64) {
+	for index := range floors {
+		if floor := &floors[index]; floor.Removal >= minRemoval && floor.OverlapsRange(keyrange.ForKey(key)) {
+			timestamp = max(timestamp, floor.Timestamp)
+		}
+	}
+	return timestamp
+}
+
+// hidesChange reports whether a version that read has missed may have been removed.
+func (floors HistoryFloors) hidesChange(read *Read) bool {
+	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool { return floor.Revision > read.Revision && floor.OverlapsRange(read.Keys) })
+}
+
+// hidesStatus reports whether a commit record of attempt may have been removed.
+func (floors HistoryFloors) hidesStatus(attempt Attempt) bool {
+	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool {
+		return floor.StatusBound > attempt.BaseRevision && floor.OverlapsRange(keyrange.ForKey(attempt.PrimaryKey))
+	})
+}
+
+// limitFloors replaces the oldest neighbors by one floor, which also covers the keys between them, until maxFloorCount remain.
+func (floors HistoryFloors) limitFloors() HistoryFloors {
+	for len(floors) > maxFloorCount {
+		oldest := 0
+		for index := range len(floors) - 1 {
+			if max(floors[index].Timestamp, floors[index+1].Timestamp) < max(floors[oldest].Timestamp, floors[oldest+1].Timestamp) {
+				oldest = index
+			}
+		}
+		first, second := floors[oldest], floors[oldest+1]
+		both := HistoryFloor{Keys: first.Keys.ExtendRange(second.Keys), Removal: RemovalTrimmed}.RaiseFloor(first).RaiseFloor(second)
+		floors = slices.Concat(floors[:oldest], floors[oldest+2:]).AddFloors(both)
+	}
+	return floors
 }
 
 // SelectFloors returns the floors that overlap keys.
@@ -58,13 +132,19 @@ func (floors HistoryFloors) SelectFloors(keys keyrange.Range) HistoryFloors {
 // RaiseHistoryFloors adds the floors that overlap h, which must be modifiable.
 func (h *Head) RaiseHistoryFloors(floors HistoryFloors) {
 	h.HistoryFloors = h.HistoryFloors.AddFloors(floors.SelectFloors(h.Keys)...)
-	h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, h.HistoryFloors.GetMinTimestamp(h.Keys))
+	h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, h.HistoryFloors.GetMinTimestamp(h.Keys, true))
 	h.Clock = max(h.Clock, h.MaxCommitTimestamp)
 }
 
 func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
 	e.PutRange(floor.Keys)
+	putPattern(e, floor.Pattern)
 	e.PutUint(floor.Timestamp)
+	e.PutByte(byte(floor.Removal))
+	e.PutUint(floor.Revision)
+	e.PutUint(floor.StatusBound)
 }
 
-func getHistoryFloor(d *codec.Decoder) HistoryFloor { return HistoryFloor{d.GetRange(), d.GetUint()} }
+func getHistoryFloor(d *codec.Decoder) HistoryFloor {
+	return HistoryFloor{d.GetRange(), getPattern(d), d.GetUint(), Removal(d.GetByte()), d.GetUint(), d.GetUint()}
+}

@@ -60,6 +60,12 @@ type Head struct {
 	LiveRoot, HistoryRoot tree.Root
 	// HistoryFloors bound the timestamps at which keys can be read.
 	HistoryFloors HistoryFloors
+	// RangeDeletions and Purges are what compaction has to do. Neither is modified in place.
+	RangeDeletions RangeDeletions
+	Purges         []Purge
+	// MaxPurgedTimestamp is the highest timestamp of a value that a purge has removed,
+	// and MaxExpiredTimestamp that of an append that has expired.
+	MaxPurgedTimestamp, MaxExpiredTimestamp uint64
 	// TreeVersion grows whenever either root changes.
 	TreeVersion uint64
 	// FlushedStatusBound is above the base revision of every commit record in HistoryRoot.
@@ -87,7 +93,7 @@ type Link struct {
 // Checkpoint records the wall time at which a revision was written.
 type Checkpoint struct{ Revision, WallTime uint64 }
 
-// Garbage is a node that an InstallFlush or Split replaced at WallTime.
+// Garbage is a node or external value that an edit released at WallTime.
 type Garbage struct {
 	ID       tree.ObjectID
 	WallTime uint64
@@ -157,7 +163,7 @@ func (h *Head) GetWriteSize() int {
 	size := GetEntriesSize(h.Live) + GetEntriesSize(h.History)
 	for index := range h.Intents {
 		for _, write := range h.Intents[index].Writes {
-			size += len(write.Key) + len(write.Value)
+			size += len(write.Key) + len(write.Value) + len(write.End)
 		}
 	}
 	return size

@@ -75,6 +75,9 @@ type TentativeWrite struct {
 	// IsStackable marks an unconditional write that only a Commit on this same
 	// head can apply. That head's clock orders several of them on one key.
 	IsStackable bool
+	// End, if set, makes the write the deletion of a DeletedRange from Key.
+	End             string
+	IncludesRecords bool
 }
 
 // Lock keeps other attempts from writing Keys and, if it is exclusive, from
@@ -97,6 +100,9 @@ func (w *TentativeWrite) getRoutingKey() string {
 func (w *TentativeWrite) overlapsRange(keys keyrange.Range, minTimestamp uint64) bool {
 	if w.IsAppend {
 		return keys.EndsAfter(w.Key) && getAppendRange(w.Key, minTimestamp).OverlapsRange(keys)
+	}
+	if w.End != "" {
+		return keys.OverlapsRange(w.getDeletedKeys())
 	}
 	return keys.ContainsKey(w.Key)
 }
@@ -140,7 +146,7 @@ func (in *Intent) IsStackable() bool {
 // GetEntries returns the versions in keys that the intent creates when it commits at timestamp.
 func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []tree.Entry) {
 	for index := range in.Writes {
-		if entry := in.Writes[index].makeEntry(in.ID, timestamp); keys.ContainsKey(entry.Key) {
+		if entry := in.Writes[index].makeEntry(in.ID, timestamp); keys.ContainsKey(entry.Key) && in.Writes[index].End == "" {
 			entries = append(entries, entry)
 		}
 	}
@@ -154,6 +160,8 @@ func (in *Intent) GetWriteSpan() (span keyrange.Range) {
 		keys := keyrange.ForKey(write.Key)
 		if write.IsAppend {
 			keys = getAppendRange(write.Key, 0)
+		} else if write.End != "" {
+			keys = write.getDeletedKeys()
 		}
 		if index == 0 {
 			span = keys
@@ -166,7 +174,7 @@ func (in *Intent) GetWriteSpan() (span keyrange.Range) {
 // InvalidatesRead reports whether read can never be validated again, given that in is
 // an intent at revision and its attempt has committed at timestamp.
 func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
-	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && len(in.GetEntries(read.Keys, timestamp)) > 0
+	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && in.ChangesRange(read.Keys, timestamp)
 }
 
 // FindIntent returns the intent of an attempt, or nil.
@@ -227,9 +235,13 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	}
 	canStack := r.IsStackable && slices.EqualFunc(in.UnlockedReads, r.Owner.UnlockedReads,
 		func(first, second Read) bool { return first.Keys == second.Keys })
+	hasRangeDeletion := slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.End != "" })
 	for index := range r.Writes {
 		write := &r.Writes[index]
-		target := TentativeWrite{Key: write.Key, IsAppend: write.Operation == OperationAppend}
+		target := TentativeWrite{Key: write.Key, End: write.End, IsAppend: write.Operation == OperationAppend}
+		if (hasRangeDeletion || target.End != "") && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool { return target.conflictsByRange(&other) }) {
+			return true
+		}
 		if hasLock(func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
 			return true
 		}
@@ -271,7 +283,14 @@ func (h *Head) resolveIntent(status Status) {
 // restrictIntents returns the parts of intents that are in keys.
 func restrictIntents(intents []Intent, keys keyrange.Range) (restricted []Intent) {
 	for _, in := range intents {
-		in.Writes = slices.DeleteFunc(slices.Clone(in.Writes), func(w TentativeWrite) bool { return !keys.ContainsKey(w.getRoutingKey()) })
+		in.Writes = slices.Clone(in.Writes)
+		for index := range in.Writes {
+			if w := &in.Writes[index]; w.End != "" && w.overlapsRange(keys, 0) {
+				shared := w.getDeletedKeys().IntersectRange(keys)
+				w.Key, w.End = shared.Start, shared.End
+			}
+		}
+		in.Writes = slices.DeleteFunc(in.Writes, func(w TentativeWrite) bool { return !keys.ContainsKey(w.getRoutingKey()) })
 		in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !keys.OverlapsRange(lock.Keys) })
 		if len(in.Writes)+len(in.Locks) > 0 {
 			restricted = append(restricted, in)

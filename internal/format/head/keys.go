@@ -39,7 +39,8 @@ func getCommitRecordKey(attempt Attempt) string {
 	return string(append(binary.BigEndian.AppendUint64(key, attempt.BaseRevision), attempt.ID[:]...))
 }
 
-func parseCommitRecordKey(historyKey string) (baseRevision uint64, isCommitRecord bool) {
+// ParseCommitRecordKey returns the base revision in the history key of a commit record.
+func ParseCommitRecordKey(historyKey string) (baseRevision uint64, isCommitRecord bool) {
 	_, rest, _ := strings.Cut(historyKey, historyTerminator)
 	if rest, isCommitRecord = strings.CutPrefix(rest, commitRecordType); !isCommitRecord || len(rest) < 8 {
 		return 0, false
@@ -113,10 +114,16 @@ func DecodeReference(value string) (reference Reference, err error) {
 	return reference, d.FinishDecoding()
 }
 
+// ErrValueReclaimed is corruption, unless a purge has removed the version since it was read.
+var ErrValueReclaimed = fmt.Errorf("%w: the object of a committed value is marked as reclaimed", failure.ErrCorrupt)
+
 // DecodeValue returns the value in body, which must be the object that r names.
 func (r Reference) DecodeValue(body []byte) (string, error) {
 	value, err := DecodeExternalValue(body)
-	if errors.Is(err, failure.ErrReclaimed) || err == nil && sha256.Sum256([]byte(value.Bytes)) != r.Digest {
+	if errors.Is(err, failure.ErrReclaimed) {
+		return "", ErrValueReclaimed
+	}
+	if err == nil && sha256.Sum256([]byte(value.Bytes)) != r.Digest {
 		return "", fmt.Errorf("%w: the object does not hold the committed value", failure.ErrCorrupt)
 	}
 	return value.Bytes, err

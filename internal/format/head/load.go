@@ -165,7 +165,7 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 	if h.Load.isClaimed(wallTime) {
 		return false
 	}
-	if !needsSplit && !h.HasFrozenNeighbor && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
+	if !needsSplit && !h.HasFrozenNeighbor && !h.NeedsCompaction() && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
 		h.Load.releaseClaim()
 		return false
 	}

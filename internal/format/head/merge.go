@@ -77,6 +77,8 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	}
 	h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)
 	h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)
+	h.RangeDeletions, h.Purges = slices.Concat(h.RangeDeletions, upper.RangeDeletions), slices.Concat(h.Purges, upper.Purges)
+	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
 	h.Load.Sampling = Sampling{}

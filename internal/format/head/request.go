@@ -36,6 +36,10 @@ const (
 	KindFreeze
 	// KindAbsorb takes over the keys of the frozen upper neighbor.
 	KindAbsorb
+	// KindPurge adds Edit.Purge to the head's tasks.
+	KindPurge
+	// KindForget raises the watermark above BaseRevision.
+	KindForget
 	kindCount
 )
 
@@ -99,10 +103,13 @@ type Edit struct {
 	Flushed []string
 	// Displaced has history entries that left the live tree and are not in the history tree.
 	Displaced []tree.Entry
-	// Replaced has the nodes that the new trees no longer reference.
+	// Replaced has the nodes and external values that the new trees no longer reference.
 	Replaced []tree.ObjectID
 	// Absorbed is the frozen head of an Absorb, without its buffers.
 	Absorbed *Head
+	// Compaction belongs to an InstallFlush, and Purge to a KindPurge.
+	Compaction Compaction
+	Purge      Purge
 
 	// Reclaimed, CreatedLinks and SweptRevision report complete work, in any request but a Freeze.
 	Reclaimed     []tree.ObjectID

@@ -82,6 +82,8 @@ func putWrite(e *codec.Encoder, write Write) {
 		e.PutUint(write.Merge.Version)
 	case OperationAppend:
 		e.PutUint(write.Sequence)
+	case OperationDeleteRange, OperationDeleteRangeAndRecords:
+		e.PutString(write.End)
 	default:
 	}
 }
@@ -97,6 +99,10 @@ func getWrite(d *codec.Decoder) Write {
 		write.Merge.Name, write.Merge.Version = d.GetString(), d.GetUint()
 	case OperationAppend:
 		write.Sequence = d.GetUint()
+	case OperationDeleteRange, OperationDeleteRangeAndRecords:
+		if write.End = d.GetString(); write.End <= write.Key {
+			d.RecordError("the range of a deletion is empty")
+		}
 	default:
 		if write.Operation >= operationCount {
 			d.RecordError("unknown operation")
@@ -120,6 +126,8 @@ func putEdit(e *codec.Encoder, edit *Edit) {
 	codec.PutList(e, edit.CreatedLinks, (*codec.Encoder).PutString)
 	e.PutUint(edit.SweptRevision)
 	e.PutString(edit.FrozenStart)
+	putCompaction(e, &edit.Compaction)
+	putPurge(e, edit.Purge)
 }
 
 func getEdit(d *codec.Decoder) *Edit {
@@ -132,5 +140,6 @@ func getEdit(d *codec.Decoder) *Edit {
 	edit.Replaced, edit.Reclaimed = codec.GetList(d, tree.GetNodeID), codec.GetList(d, tree.GetNodeID)
 	edit.CreatedLinks = codec.GetList(d, (*codec.Decoder).GetString)
 	edit.SweptRevision, edit.FrozenStart = d.GetUint(), d.GetString()
+	edit.Compaction, edit.Purge = getCompaction(d), getPurge(d)
 	return edit
 }

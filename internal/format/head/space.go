@@ -7,7 +7,7 @@ const maxIntentSize = 1 << 20
 
 // IsOverloaded reports whether h must be flushed before it takes the writes of r.
 func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
-	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > h.GetShape(settings).MaxHeadSize
+	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > h.GetShape(settings).MaxHeadSize || h.hasTooManyDeletions(r)
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions

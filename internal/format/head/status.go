@@ -29,6 +29,9 @@ type Status struct {
 	Timestamp uint64
 	// Rejection is set if the attempt's own Commit aborted it.
 	Rejection Rejection
+	// IsPresumed marks an abort that follows only from the lack of a commit record, where a purge may
+	// have removed that. It is certain if an intent of the attempt still exists afterwards. It is never stored.
+	IsPresumed bool
 }
 
 // IsHold reports whether s is pending and stored.
@@ -128,7 +131,7 @@ func (h *Head) GetStatus(ctx context.Context, source tree.Source, attempt Attemp
 	if found {
 		return Status{Attempt: attempt, State: StateCommitted, Timestamp: record.Timestamp}, nil
 	}
-	return Status{Attempt: attempt, State: StateAborted}, nil
+	return Status{Attempt: attempt, State: StateAborted, IsPresumed: h.HistoryFloors.hidesStatus(attempt)}, nil
 }
 
 // AdvanceWatermark raises the watermark to the newest checkpoint that is old

@@ -44,7 +44,8 @@ func SortEntries(entries []tree.Entry) {
 
 // FindBufferedVersion returns the newest version of key if it is in the head itself.
 func (h *Head) FindBufferedVersion(key string) (tree.Entry, bool) {
-	return findBufferedEntry(h.Live, key)
+	entry, found := findBufferedEntry(h.Live, key)
+	return h.RangeDeletions.ApplyDeletions(entry), found
 }
 
 // FindVersion returns the newest version of key, without intents. A deleted key
@@ -53,7 +54,8 @@ func (h *Head) FindVersion(ctx context.Context, source tree.Source, key string) 
 	if entry, found := h.FindBufferedVersion(key); found {
 		return entry, true, nil
 	}
-	return tree.FindEntry(ctx, source, h.LiveRoot, key)
+	entry, found, err := tree.FindEntry(ctx, source, h.LiveRoot, key)
+	return h.RangeDeletions.ApplyDeletions(entry), found, err
 }
 
 // HasChanged reports whether h has a version in read.Keys that the read did not
@@ -75,6 +77,9 @@ func (h *Head) HasVisibleChange(ctx context.Context, source tree.Source, read Re
 }
 
 func (h *Head) hasNewEntry(ctx context.Context, source tree.Source, read Read, isObserved func(*tree.Entry) bool) (bool, error) {
+	if h.RangeDeletions.hasUnseenDeletion(&read) || h.HistoryFloors.hidesChange(&read) {
+		return true, nil
+	}
 	isNew := func(entry tree.Entry) bool { return entry.Revision > read.Revision && !isObserved(&entry) }
 	historyKeys := GetHistoryRange(read.Keys)
 	if slices.ContainsFunc(tree.SelectEntries(h.Live, read.Keys), isNew) || slices.ContainsFunc(tree.SelectEntries(h.History, historyKeys), isNew) {
@@ -93,9 +98,14 @@ func (h *Head) hasNewEntry(ctx context.Context, source tree.Source, read Read, i
 // if there are none, so that a later writer follows the attempt's reads.
 func (h *Head) addVersions(writes []TentativeWrite, status Status) {
 	var added, superseded []tree.Entry
+	h.RangeDeletions = h.RangeDeletions.AppendDeletions(writes, status, h.Revision)
 	for index := range writes {
+		if writes[index].End != "" {
+			continue
+		}
 		entry := writes[index].makeEntry(status.ID, status.Timestamp)
 		entry.Revision = h.Revision
+		h.RecordExpiry(&entry)
 		position, found := searchEntries(h.Live, entry.Key)
 		if !found {
 			added = append(added, entry)

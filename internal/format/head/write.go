@@ -25,6 +25,12 @@ const (
 	// OperationCheckLegacy creates no version. It fails if the key has a value from format 1,
 	// which may be an idempotency record, unless that is a put whose digest is Expected.
 	OperationCheckLegacy
+	// OperationDeleteRange deletes the values in [Key, End) that other transactions have written.
+	// OperationDeleteRangeAndRecords deletes the idempotency records among them too.
+	OperationDeleteRange
+	OperationDeleteRangeAndRecords
+	// OperationExpire is OperationDelete by a retention policy.
+	OperationExpire
 	operationCount
 )
 
@@ -46,6 +52,7 @@ type Write struct {
 	Delta, Minimum, Maximum int64  // OperationAdd
 	Merge                   config.MergeID
 	Sequence                uint64 // OperationAppend
+	End                     string // Range deletions
 }
 
 // GetRoutingKey returns a key of the partition that w writes.
@@ -58,7 +65,7 @@ func (w *Write) GetRoutingKey() string {
 
 // IsUnconditional reports whether w does not depend on the current value.
 func (w *Write) IsUnconditional() bool {
-	return w.Operation == OperationPut || w.Operation == OperationDelete || w.Operation == OperationAppend
+	return w.Operation == OperationPut || w.Operation == OperationDelete || w.Operation == OperationAppend || w.Operation == OperationExpire || w.IsRangeDeletion()
 }
 
 // IsAbsenceCheck reports whether w can fail only on an existing value, and computes nothing from it.
@@ -68,7 +75,7 @@ func (w *Write) IsAbsenceCheck() bool {
 
 // isIndependent reports whether w is evaluated apart from the other writes with its Key.
 func (w *Write) isIndependent() bool {
-	return w.Operation == OperationAppend || w.Operation == OperationCheckLegacy
+	return w.Operation == OperationAppend || w.Operation == OperationCheckLegacy || w.IsRangeDeletion()
 }
 
 // Value is the state of a key. It is absent if Flags has tree.FlagTombstone.
@@ -111,8 +118,10 @@ func EvaluateWrite(w *Write, current Value, functions map[config.MergeID]config.
 			return current, Rejection{Reason: ReasonKeyExists, Key: w.Key + keyrange.RecordMarker}
 		}
 		next = current
-	case OperationDelete:
+	case OperationDelete, OperationDeleteRange, OperationDeleteRangeAndRecords:
 		next = AbsentValue
+	case OperationExpire:
+		next = Value{Flags: tree.FlagTombstone | FlagExpired}
 	case OperationInsert, OperationAppend:
 		if w.Operation == OperationInsert && current.Exists() {
 			return current, Rejection{Reason: ReasonKeyExists, Key: w.Key}

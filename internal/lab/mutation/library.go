@@ -139,7 +139,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/status.go", `h.Statuses[index].Attempt == attempt`, `h.Statuses[index].ID == attempt.ID`},
 	}},
 	{"token-is-resolved-without-abort", scenarios, "TestResolvedTokenKeepsLateFlipFromCommitting", []Edit{
-		{"internal/txn/token.go", `status, _, err := r.resolver.AbortAttempt(ctx, attempt)`, `status, err := r.resolver.PushAttempt(ctx, attempt, 0)`},
+		{"internal/txn/token.go", `status, err := r.resolver.DecideAttempt(ctx, attempt)`, `status, err := r.resolver.PushAttempt(ctx, attempt, 0)`},
 	}},
 	{"retry-skips-idempotency-record", scenarios, "TestIdempotentRetryReturnsFirstResultMuchLater", []Edit{
 		{"internal/txn/run.go", `err != nil || replay.IsReplay {`, `err != nil {`},
@@ -157,7 +157,7 @@ var libraryMutations = []Mutation{
 		{"internal/txn/repair.go", `!isLocked || read.Revision < revision`, `isLocked && read.Revision < revision`},
 	}},
 	{"blocked-prewrite-is-given-up", scenarios, "TestPrewriteBehindCommittedReadIsNotRepaired", []Edit{
-		{"internal/format/head/intent.go", `len(in.GetEntries(read.Keys, timestamp)) > 0`, `true`},
+		{"internal/format/head/intent.go", `in.ChangesRange(read.Keys, timestamp)`, `true`},
 	}},
 	{"observed-blocker-invalidates-read", scenarios, "TestPrewriteBehindObservedWriteIsNotRepaired", []Edit{
 		{"internal/format/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},

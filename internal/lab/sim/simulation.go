@@ -104,14 +104,17 @@ func RunSeed(t *testing.T, seed uint64, fleet workload.Fleet, trace io.Writer) R
 		s.logger = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	var history []*checker.Operation
-	synctest.Test(t, func(*testing.T) { history = s.runPhases() })
+	synctest.Test(t, func(*testing.T) {
+		history = s.runPhases(func() { s.driver.RunProfile(context.Background(), s.profile) }, func(*process) { s.driver.ReadFinalState(s.instanceCount) })
+	})
 
 	report := checker.CheckHistory(history, 1)
 	maps.Copy(s.counters, report.Counters)
 	return Result{Violations: append(report.Violations, s.violations...), Counters: s.counters, History: history}
 }
 
-func (s *simulation) runPhases() []*checker.Operation {
+// runPhases calls runClients under faults, and readFinalState once only its reader is open.
+func (s *simulation) runPhases(runClients func(), readFinalState func(reader *process)) []*checker.Operation {
 	r := workload.NewRandom(s.seed, streamSetup)
 	s.startTime, s.store, s.faults = time.Now(), memstore.NewStore(), drawFaultProfile(r)
 	instanceCount := r.DrawInt(2, 6)
@@ -148,7 +151,7 @@ func (s *simulation) runPhases() []*checker.Operation {
 		s.waitUntilJoined()
 	}
 	s.startFaults()
-	driver.RunProfile(context.Background(), s.profile)
+	runClients()
 
 	s.stopFaults()
 	if r.DrawBool(0.3) {
@@ -169,7 +172,7 @@ func (s *simulation) runPhases() []*checker.Operation {
 	s.mutex.Lock()
 	reader := s.startProcessLocked(instanceCount, ledger.WithoutCreate(), ledger.WithoutCombinerRole())
 	s.mutex.Unlock()
-	driver.ReadFinalState(instanceCount)
+	readFinalState(reader)
 	reader.closeDatabase(context.Background())
 	time.Sleep(replyTimeout)
 	s.goroutines.Wait()

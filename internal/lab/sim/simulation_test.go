@@ -88,6 +88,8 @@ type seedReport struct {
 // batch collects the reports of all workers.
 type batch struct {
 	nextSeedOffset, failureCount atomic.Uint64
+	// baseSeed selects the workload.
+	baseSeed uint64
 
 	mutex                          sync.Mutex
 	counters                       map[string]uint64
@@ -152,7 +154,7 @@ func (b *batch) runSeeds(t *testing.T) {
 		if offset >= *seedCount {
 			return
 		}
-		seed := *firstSeed + offset
+		seed := b.baseSeed + *firstSeed + offset
 		report, isIdentical := w.runSeed(t.Context(), seed), true
 		for runCount := 1; runCount < *repeatCount && report.Failure == ""; runCount++ {
 			previousDigest := report.HistoryDigest
@@ -261,7 +263,11 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 	if *isTracing {
 		traceWriter = &trace
 	}
-	result := RunSeed(t, seed, workload.Fleet(*fleetName), traceWriter)
+	runSeed := RunSeed
+	if seed >= baseRemovalSeed {
+		runSeed = RunRemovalSeed
+	}
+	result := runSeed(t, seed, workload.Fleet(*fleetName), traceWriter)
 	if err := checker.WriteHistory(&history, result.History); err != nil {
 		t.Fatal(err)
 	}

@@ -106,7 +106,8 @@ func (w *Writer) startPut(id tree.ObjectID, encodeBody func() []byte) error {
 	return context.Cause(w.ctx)
 }
 
-// AddVersion adds the next version. Its only flag may be tree.FlagTombstone or tree.FlagLegacyInsert.
+// AddVersion adds the next version. Its flags may be tree.FlagLegacyInsert, or tree.FlagTombstone with
+// head.FlagExpired or head.FlagErased. An erased version becomes a stub if another follows, and a deletion otherwise.
 func (w *Writer) AddVersion(version tree.Entry) error {
 	isUpdate := w.hasPrevious && version.Key == w.previous.Key
 	switch {
@@ -120,7 +121,9 @@ func (w *Writer) AddVersion(version tree.Entry) error {
 		return fmt.Errorf("%w: timestamp %d follows %d", failure.ErrInvalidArgument, version.Timestamp, w.previous.Timestamp)
 	}
 	if isUpdate {
-		w.previous.EndTimestamp = version.Timestamp
+		if w.previous.EndTimestamp = version.Timestamp; w.previous.Flags&head.FlagErased != 0 {
+			w.previous.Flags = head.FlagErased
+		}
 		if !version.IsTombstone() {
 			version.Flags |= tree.FlagUpdated
 		}
@@ -147,9 +150,10 @@ const MaxTimestamp = head.MaxTimestamp / 2
 func (w *Writer) placePrevious() error {
 	entry := w.previous
 	if entry.IsTombstone() && entry.EndTimestamp == 0 {
-		entry.EndTimestamp = entry.Timestamp
+		entry.EndTimestamp, entry.Flags = entry.Timestamp, entry.Flags&^head.FlagErased
 	}
 	w.updateShape(entry.GetSize())
+	w.head.RecordExpiry(&entry)
 	switch {
 	case !w.hasPrevious:
 		return nil

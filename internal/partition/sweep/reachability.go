@@ -57,7 +57,7 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 	ownedKey := probeKey
 	if node.Section == tree.SectionHistory {
 		probeKey = node.GetProbeKey(head.EscapeKey(p.view.Keys.Start))
-		ownedKey = unescapePrefix(probeKey)
+		ownedKey = head.GetKeyOfBound(probeKey)
 	}
 	err = p.readOwner(ctx, ownedKey, freshness, func(owner *partition.View) (err error) {
 		root := owner.LiveRoot
@@ -65,7 +65,7 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 			root = owner.HistoryRoot
 		}
 		// A node in the garbage list stays readable until the head reclaims it.
-		if isInstalled = slices.ContainsFunc(owner.Garbage, func(garbage head.Garbage) bool { return garbage.ID == node.ID }); !isInstalled {
+		if isInstalled = p.endRevision == 0 && slices.ContainsFunc(owner.Garbage, func(garbage head.Garbage) bool { return garbage.ID == node.ID }); !isInstalled {
 			isInstalled, err = tree.ContainsNode(ctx, p.manager.Objects, root, node, probeKey)
 		}
 		return err
@@ -74,22 +74,6 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 		blocker = p.view
 	}
 	return isInstalled, blocker, err
-}
-
-// unescapePrefix returns the key whose partition contains a bound of the history
-// tree. A bound is a prefix of a history key, possibly with its last byte incremented.
-func unescapePrefix(bound string) string {
-	key := make([]byte, 0, len(bound))
-	for index := 0; index < len(bound); index++ {
-		octet := bound[index]
-		if octet == 0 {
-			if index++; index == len(bound) || bound[index] != 0xff {
-				break
-			}
-		}
-		key = append(key, octet)
-	}
-	return string(key)
 }
 
 // checkValue looks for a reference to an external value. The head that owns its key

@@ -22,7 +22,7 @@ func TestUnescapePrefixRoutesLikeEscapedSeparators(t *testing.T) {
 		for length := range len(historyKey) + 1 {
 			for _, bound := range []string{historyKey[:length], keyrange.ForPrefix(historyKey[:length]).End} {
 				for _, separator := range keys {
-					if ownedKey := unescapePrefix(bound); (separator <= ownedKey) != (head.EscapeKey(separator) <= bound) {
+					if ownedKey := head.GetKeyOfBound(bound); (separator <= ownedKey) != (head.EscapeKey(separator) <= bound) {
 						t.Fatalf("bound=%q gives key %q, which is on the other side of separator %q", bound, ownedKey, separator)
 					}
 				}

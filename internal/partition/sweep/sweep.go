@@ -65,6 +65,8 @@ type Report struct {
 type pass struct {
 	*Sweeper
 	view *partition.View
+	// endRevision, if set, restricts the pass to lower base revisions, and makes it reclaim replaced nodes without a delay.
+	endRevision uint64
 
 	mutex  sync.Mutex
 	report Report
@@ -117,6 +119,15 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 	return p.report, s.manager.CleanUpHead(ctx, view, edit)
 }
 
+// SweepListedObjects sweeps ids, which were written for the head at start.
+func (s *Sweeper) SweepListedObjects(ctx context.Context, start string, ids []tree.ObjectID) error {
+	view, err := s.manager.LoadHeadByStart(ctx, start)
+	if err != nil {
+		return err
+	}
+	return (&pass{Sweeper: s, view: view}).sweepObjects(ctx, ids)
+}
+
 // reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
 	settings, garbage := p.manager.Settings, p.view.Garbage
@@ -156,7 +167,8 @@ func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint6
 	var objects []tree.ObjectID
 	headID := head.GetID(p.view.Keys.Start)
 	err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
-		if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision {
+		if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision &&
+			(p.endRevision == 0 || id.BaseRevision < p.endRevision) {
 			objects = append(objects, id)
 		}
 	})
@@ -175,7 +187,7 @@ func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint6
 func (p *pass) findInstalledNodes(ctx context.Context, minRevision uint64) map[tree.ObjectID]bool {
 	installed := map[tree.ObjectID]bool{}
 	for _, garbage := range p.view.Garbage {
-		installed[garbage.ID] = true
+		installed[garbage.ID] = p.endRevision == 0
 	}
 	for pointers := slices.Concat(p.view.LiveRoot, p.view.HistoryRoot); len(pointers) > 0; {
 		var innerIDs []tree.ObjectID

@@ -95,4 +95,5 @@ func drawThresholds(r Random, c *config.Config) {
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
 	c.MinPooledTreeSize = DrawElement(r, 1, 1, 512, c.MinPooledTreeSize)
 	c.MaxResolveDelay = DrawElement(r, 100*millisecond, 2*time.Second, c.MaxResolveDelay)
+	c.CompactionLeafCount = DrawElement(r, 1, 1, c.CompactionLeafCount)
 }

@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+)
+
+// EraseKey deletes key and destroys all its values. It cannot be undone. When it returns nil, no stored
+// object holds one of them, and no read returns one. The key stays, and its history shows each
+// version with RemovalErased. A read of such a version gives ErrHistoryUnavailable.
+//
+// It blocks no other call and takes a few seconds. After any error, or a crash, call it again on any instance.
+func (db *DB) EraseKey(ctx context.Context, key string) error {
+	return db.eraseKey(ctx, key, removal.Remover.EraseKeys)
+}
+
+// EraseHistory is EraseKey that keeps the current value, as after the rotation of a leaked secret.
+func (db *DB) EraseHistory(ctx context.Context, key string) error {
+	return db.eraseKey(ctx, key, removal.Remover.EraseHistories)
+}
+
+func (db *DB) eraseKey(ctx context.Context, key string, erase func(removal.Remover, context.Context, ...string) error) error {
+	internalKey, err := importKey(key)
+	if err != nil {
+		return err
+	}
+	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+		return erase(removal.NewRemover(db.getEngine()), ctx, internalKey)
+	})
+}
+
+// EraseRange is EraseKey for all of keys and the idempotency records among them. It destroys the keys too,
+// so their histories start with RemovalGap, and every read of the range at an earlier timestamp gives
+// ErrHistoryUnavailable. The deletion is atomic up to 64 partitions. It reads the head of every partition of the database.
+func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
+	internalKeys, err := keys.importRange()
+	if err != nil {
+		return err
+	}
+	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+		return removal.NewRemover(db.getEngine()).EraseRange(ctx, internalKeys)
+	})
+}
+
+// EraseIdempotencyRecord is EraseKey for the record, with its result, of the transaction that had options.
+// A later call with that idempotency key commits again.
+func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...TransactionOption) error {
+	key, err := getIdempotencyKey(options)
+	if err == nil && key.RecordKey == "" {
+		err = fmt.Errorf("%w: options have no WithIdempotencyKey", ErrInvalidArgument)
+	}
+	if err != nil {
+		return err
+	}
+	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+		return removal.NewRemover(db.getEngine()).EraseKeys(ctx, key.RecordKey)
+	})
+}

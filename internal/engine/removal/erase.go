@@ -1,0 +1,208 @@
+package removal
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+const (
+	// maxDeletionWidth bounds the partitions of one transaction of DeleteRange.
+	maxDeletionWidth    = 64
+	maxSweptObjectCount = 64
+	minLargeKeyCount    = 64
+)
+
+// NewStubPurge returns the purge that replaces the values of keys that had ended at timestamp with stubs.
+func NewStubPurge(timestamp uint64, keys ...string) head.Purge {
+	return head.Purge{Ranges: newKeySet(keys), MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+}
+
+func newKeySet(keys []string) keyrange.Set {
+	ranges := make([]keyrange.Range, len(keys))
+	for index, key := range keys {
+		ranges[index] = keyrange.ForKey(key)
+	}
+	return keyrange.NewSet(ranges...)
+}
+
+// NewKeyPurge returns the purge that leaves nothing of the versions in ranges that had ended
+// at timestamp, not even their keys. scope contains ranges, and is all that the heads remember.
+func NewKeyPurge(timestamp uint64, scope keyrange.Range, ranges ...keyrange.Range) head.Purge {
+	return head.Purge{
+		Ranges: keyrange.NewSet(ranges...), Scope: scope, Removal: head.RemovalErased,
+		MaxTimestamp: timestamp, MaxEndTimestamp: timestamp, MaxStatusTimestamp: timestamp,
+	}
+}
+
+// RunTransaction commits the writes of run, which must be safe to repeat. After a large transaction it
+// waits for the flushes of its heads, so that a series of them leaves room for the application's writes.
+func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error) error {
+	var last *txn.Transaction
+	err := r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+		_, err := r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
+			last = tx.GetTransaction()
+			return run(tx.GetRun())
+		})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	keys := last.ListWrittenKeys()
+	if len(keys) < minLargeKeyCount {
+		return nil
+	}
+	return r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		return r.waitForMaintenance(ctx, view, part[0].Start, func(view *partition.View) bool {
+			settings := r.partitions.Settings
+			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.PlanFlush(settings).IsEmpty()
+		})
+	})
+}
+
+// GetTimestamp returns a timestamp at or above every acknowledged commit in keys.
+func (r Remover) GetTimestamp(ctx context.Context, keys keyrange.Range) (timestamp uint64, err error) {
+	err = r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+		snapshot, err := r.engine.GetReader().OpenSnapshot(ctx, keys, r.partitions.RequireFresh())
+		if err == nil {
+			timestamp = snapshot.Timestamp
+		}
+		return err
+	})
+	return timestamp, err
+}
+
+// DeleteRange deletes all values in keys, in one transaction for every maxDeletionWidth
+// partitions. check, if not nil, runs first in each of them.
+func (r Remover) DeleteRange(ctx context.Context, keys keyrange.Range, check func(*engine.Run) error) error {
+	if keys.IsEmpty() {
+		return nil
+	}
+	starts, err := r.partitions.Directory.ListStarts(ctx, keys)
+	for index := 0; index < len(starts) && err == nil; index += maxDeletionWidth {
+		part := keyrange.Range{Start: starts[index], End: keys.End}
+		if index+maxDeletionWidth < len(starts) {
+			part.End = starts[index+maxDeletionWidth]
+		}
+		err = r.RunTransaction(ctx, func(run *engine.Run) error {
+			if run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true}); check == nil {
+				return nil
+			}
+			return check(run)
+		})
+	}
+	return err
+}
+
+// EraseKeys deletes keys and erases all their values.
+func (r Remover) EraseKeys(ctx context.Context, keys ...string) error {
+	for batch := range slices.Chunk(keys, txn.MaxKeyCount) {
+		err := r.RunTransaction(ctx, func(run *engine.Run) error {
+			entries, err := run.Transaction.GetEntries(run.Context, batch...)
+			for _, entry := range entries {
+				if !entry.IsTombstone() {
+					run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
+				}
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return r.EraseHistories(ctx, keys...)
+}
+
+// EraseHistories erases all values of keys except the current ones.
+func (r Remover) EraseHistories(ctx context.Context, keys ...string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	timestamps := make([]uint64, len(keys))
+	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
+		timestamps[index], err = r.GetTimestamp(ctx, keyrange.ForKey(keys[index]))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.EraseVersions(ctx, []head.Purge{NewStubPurge(slices.Max(timestamps), keys...)})
+}
+
+// EraseRange deletes keys, and erases them with all their values.
+func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
+	if err := r.DeleteRange(ctx, keys, nil); err != nil {
+		return err
+	}
+	timestamp, err := r.GetTimestamp(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
+}
+
+// EraseVersions returns when no stored object has a version that the purges select, and no
+// read can return one. Each stage is complete before the next starts, so a repetition
+// can still derive the keys of a stage from the versions of a later one.
+func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
+	purges := slices.Concat(stages...)
+	if err := r.settleCommits(ctx, purges); err != nil {
+		return err
+	}
+	if err := r.forgetRequests(ctx, getAllRanges(purges)); err != nil {
+		return err
+	}
+	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
+	for index, stage := range stages {
+		if err := r.runPurges(ctx, stage); err != nil {
+			return err
+		}
+		var scrub sync.WaitGroup
+		var scrubErr error
+		if index == len(stages)-1 {
+			// Its delay also outlasts every cached head that a read at a timestamp accepts.
+			scrub.Go(func() {
+				scrubErr = outbox.ScrubOutboxes(ctx, r.partitions.Store, r.partitions.Directory.Names, r.partitions.Settings.ReclaimDelay)
+			})
+		}
+		err := sweeper.SweepRanges(ctx, getAllRanges(stage))
+		if scrub.Wait(); err != nil || scrubErr != nil {
+			return errors.Join(err, scrubErr)
+		}
+	}
+	return nil
+}
+
+// forgetRequests makes the heads of keys drop their present statuses and results, which hold keys. A committed
+// status becomes a commit record, which a purge can remove. Running requests get their usual time to finish.
+func (r Remover) forgetRequests(ctx context.Context, keys keyrange.Set) error {
+	return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		if err := background.SleepFor(ctx, r.partitions.Store.ScaleDelay(r.partitions.Settings.ResultRetention)); err != nil {
+			return nil, err
+		}
+		request := &head.Request{Kind: head.KindForget, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: &head.Edit{}}
+		for _, status := range view.Statuses {
+			if !part.ContainsKey(status.PrimaryKey) {
+				continue
+			}
+			if request.BaseRevision = max(request.BaseRevision, status.BaseRevision); status.State == head.StatePending {
+				if _, _, err := r.resolver.AbortAttempt(ctx, status.Attempt); err != nil {
+					return nil, err
+				}
+			}
+		}
+		result, err := r.partitions.SubmitRequest(ctx, view, request)
+		return result.View, err
+	})
+}

@@ -1,0 +1,172 @@
+// Package removal erases versions and applies retention policies. Transactions delete what is
+// current, and the heads' purges remove what has ended. This package orders the two, and
+// finds the copies that are outside the trees.
+//
+// Every function may be repeated after any failure, on any instance.
+package removal
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+const (
+	// maxPurgeSize bounds the bytes of keys that one purge adds to a head.
+	maxPurgeSize = 256 << 10
+	pollInterval = 50 * time.Millisecond
+	// After nudgeDelay without a step, a waiter writes the head, which takes over an expired claim.
+	nudgeDelay   = time.Second
+	stallTimeout = 10 * time.Minute
+)
+
+// Remover removes versions through one instance. It is safe for concurrent use.
+type Remover struct {
+	engine     *engine.Engine
+	resolver   *conflict.Resolver
+	partitions *partition.Manager
+}
+
+// NewRemover returns a Remover.
+func NewRemover(e *engine.Engine) Remover {
+	return Remover{e, e.GetResolver(), e.GetResolver().Partitions}
+}
+
+// TrimVersions returns when no tree has a version that purges select. Garbage collection reclaims the replaced objects.
+func (r Remover) TrimVersions(ctx context.Context, purges ...head.Purge) error {
+	if err := r.settleCommits(ctx, purges); err != nil {
+		return err
+	}
+	return r.runPurges(ctx, purges)
+}
+
+func getAllRanges(purges []head.Purge) keyrange.Set {
+	var ranges []keyrange.Range
+	for _, purge := range purges {
+		ranges = append(ranges, purge.Ranges...)
+	}
+	return keyrange.NewSet(ranges...)
+}
+
+// settleCommits makes every commit that purges can select a version: it keeps later commits
+// above their timestamps, and resolves the intents of earlier ones. If they remove commit
+// records, it resolves the intents that depend on those, or hold a key of theirs, in all other heads too.
+func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
+	keys, timestamp := getAllRanges(purges), uint64(0)
+	searched := keys
+	for _, purge := range purges {
+		if timestamp = max(timestamp, purge.MaxEndTimestamp); purge.MaxStatusTimestamp != 0 {
+			searched = keyrange.Set{{}}
+		}
+	}
+	err := r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		return r.partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
+	})
+	if err != nil {
+		return err
+	}
+	return r.partitions.VisitHeads(ctx, searched, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool {
+			return !keys.OverlapsRange(view.Keys) && !keys.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, keys.ContainsKey) &&
+				!slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) })
+		})
+		return r.resolveIntents(ctx, view, part[0].Start, intents)
+	})
+}
+
+// resolveIntents waits for the attempts of intents, as the youngest transaction would, and resolves them in key's head.
+func (r Remover) resolveIntents(ctx context.Context, view *partition.View, key string, intents []head.Intent) (*partition.View, error) {
+	views := make([]*partition.View, len(intents))
+	err := background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
+		blockers := conflict.AddBlockers(nil, view, intents[index].Owner)
+		if err := r.resolver.WaitForBlockers(ctx, &head.Owner{Priority: head.MaxTimestamp}, blockers); err != nil {
+			return err
+		}
+		resolution := r.resolver.NewResolution(key, blockers[0].Status)
+		resolution.SendRequest(view)
+		result, err := resolution.WaitForOutcome(ctx)
+		views[index] = result.View
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, resolved := range views {
+		if resolved.Keys.End != "" && view.Keys.EndsAfter(resolved.Keys.End) {
+			view = resolved
+		}
+	}
+	return view, nil
+}
+
+// runPurges gives each head its parts of purges, and waits for them.
+func (r Remover) runPurges(ctx context.Context, purges []head.Purge) error {
+	return background.RunParallel(ctx, len(purges), func(ctx context.Context, index int) error {
+		return r.partitions.VisitHeads(ctx, purges[index].Ranges, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+			for purge := purges[index]; len(part) > 0; {
+				count := 0
+				for size := 0; count < len(part) && size < maxPurgeSize; count++ {
+					size += len(part[count].Start)
+				}
+				purge.ID, purge.Ranges, part = r.partitions.NewRequestID(), part[:count], part[count:]
+				if err := r.runPurge(ctx, purge); err != nil {
+					return nil, err
+				}
+			}
+			return view, nil
+		})
+	})
+}
+
+func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
+	return r.partitions.VisitHeads(ctx, purge.Ranges, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		edit, key := &head.Edit{Purge: purge}, part[0].Start
+		edit.Purge.Ranges = part
+		for code := head.CodeNotApplied; code != head.CodeDone; {
+			result, err := r.partitions.SubmitRequest(ctx, view, &head.Request{Kind: head.KindPurge, BaseRevision: view.Revision, RoutingKey: key, Edit: edit})
+			if err != nil {
+				return nil, err
+			}
+			view, code = result.View, result.Code
+		}
+		last, err := r.waitForMaintenance(ctx, view, key, func(view *partition.View) bool { return !view.HasPurge(purge.ID) })
+		if err == nil && view.Keys.End != "" && last.Keys.EndsAfter(view.Keys.End) {
+			last = view // Keys that left before the request applied may have returned without the purge.
+		}
+		return last, err
+	})
+}
+
+// waitForMaintenance returns the first view of key's head for which isDone is true.
+func (r Remover) waitForMaintenance(ctx context.Context, view *partition.View, key string, isDone func(*partition.View) bool) (_ *partition.View, err error) {
+	const pollsPerNudge, maxPollCount = int(nudgeDelay / pollInterval), int(stallTimeout / pollInterval)
+	for treeVersion, pollCount := view.TreeVersion, 1; !isDone(view); pollCount++ {
+		if view.TreeVersion != treeVersion {
+			treeVersion, pollCount = view.TreeVersion, 1
+		}
+		if pollCount > maxPollCount {
+			return nil, fmt.Errorf("%w: the compaction of head %q makes no progress; the log has the cause", failure.ErrRetryable, r.partitions.GetHeadName(view.Keys.Start))
+		}
+		if err := background.SleepFor(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+		if pollCount%pollsPerNudge == 0 {
+			view, err = r.partitions.AdvanceClock(ctx, view, key, view.Clock+1)
+		} else {
+			view, err = r.partitions.LoadHead(ctx, key, r.partitions.RequireFresh())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return view, nil
+}

@@ -1,0 +1,92 @@
+package removal
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// leaseDuration is how long after the death of its instance a pass is taken over.
+const leaseDuration = time.Minute
+
+// schedule is the object that says when the next pass of a policy is due. It only keeps
+// the instances from repeating each other's work: any count of passes may run at once.
+type schedule struct {
+	store *storeio.Client
+	name  string
+	eTag  objectstore.ETag
+}
+
+// readDueTime returns the zero time if the object is missing or unreadable.
+func (s *schedule) readDueTime(ctx context.Context) (time.Time, error) {
+	object, err := s.store.GetObject(ctx, s.name, objectstore.NoETag)
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return time.Time{}, err
+	}
+	s.eTag = object.ETag
+	if d, openErr := codec.OpenEnvelope(codec.KindSchedule, object.Body); openErr == nil {
+		return time.UnixMicro(d.GetInt()), nil
+	}
+	return time.Time{}, nil
+}
+
+// postponePass reports whether it has made the next pass due after delay. It fails if another instance has done that since the last call.
+func (s *schedule) postponePass(ctx context.Context, delay time.Duration) (bool, error) {
+	var e codec.Encoder
+	e.PutInt(s.store.Settings.GetWallTime().Add(delay).UnixMicro())
+	e.PutUint(s.store.Settings.GetRandom())
+	object, isOwn, err := s.store.SwapObject(ctx, storeio.Swap{Name: s.name, Body: codec.SealEnvelope(codec.KindSchedule, e.Bytes), ExpectedETag: s.eTag})
+	if isOwn {
+		s.eTag = object.ETag
+	}
+	return isOwn, err
+}
+
+// schedulePasses runs the passes of policy that no other instance does, until ctx ends.
+func (r Remover) schedulePasses(ctx context.Context, policy *Policy) {
+	s := &schedule{store: r.partitions.Store, name: r.partitions.Directory.Names.GetScheduleName(head.GetID(policy.getIdentity()))}
+	for !r.partitions.Tasks.IsDraining() {
+		delay, err := r.runDuePass(ctx, policy, s)
+		if err != nil && !r.partitions.Tasks.IsDraining() {
+			r.partitions.Telemetry.ReportFailure(ctx, "apply retention", err)
+		}
+		if background.SleepFor(ctx, delay+s.store.Settings.AddJitter(min(policy.getPassInterval()/4, leaseDuration))) != nil {
+			return
+		}
+	}
+}
+
+// runDuePass runs a pass if one is due, and otherwise returns the time until then.
+func (r Remover) runDuePass(ctx context.Context, policy *Policy, s *schedule) (time.Duration, error) {
+	dueTime, err := s.readDueTime(ctx)
+	if err != nil {
+		return 0, err
+	}
+	// A later time is from a wrong clock, or from a policy with a longer age.
+	if delay := dueTime.Sub(s.store.Settings.GetWallTime()); delay > 0 && delay <= policy.getPassInterval()+2*leaseDuration {
+		return min(delay, policy.getPassInterval()), nil
+	}
+	if isOwn, err := s.postponePass(ctx, leaseDuration); !isOwn {
+		return 0, err
+	}
+	var renewal sync.WaitGroup
+	done, startedAt := make(chan struct{}), time.Now()
+	renewal.Go(func() {
+		for isOwn := true; isOwn && background.SleepUnless(ctx, leaseDuration/3, done) == nil && !background.IsClosed(done); {
+			isOwn, _ = s.postponePass(ctx, leaseDuration) // Without the lease, another instance may run a pass too.
+		}
+	})
+	err = r.ApplyPolicy(ctx, policy)
+	close(done)
+	if renewal.Wait(); err == nil {
+		_, err = s.postponePass(ctx, policy.getPassInterval()-time.Since(startedAt))
+	}
+	return 0, err
+}

@@ -1,0 +1,109 @@
+package compaction
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// maxReleasedValueCount bounds what one step adds to the head's garbage list besides nodes.
+const maxReleasedValueCount = 128
+
+// removeItems removes the items that the purge selects, oldest first.
+func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head.Piece, items []item) error {
+	var rewrites [2]tree.Rewrite
+	retainedKey := ""
+	for index := range items {
+		current := &items[index]
+		if current.key == retainedKey {
+			continue
+		}
+		if len(s.ReleasedValues) == maxReleasedValueCount {
+			s.Result.Cursor = current.historyKey
+			break
+		}
+		if !current.isVersion {
+			s.removeCommitRecord(current, &rewrites[current.section])
+			continue
+		}
+		successor, isKnown := s.findSuccessor(items, index)
+		switch {
+		case !isKnown:
+		case !current.IsTombstone() && (successor == nil || current.Timestamp > s.purge.MaxTimestamp), s.isLastExpiredEvent(items[index:]):
+			// Without its tombstone, a retained value would become current again.
+			if retainedKey = current.key; s.Result.Cursor != "" {
+				s.Result.Cursor = max(s.Result.Cursor, getEndOfVersions(retainedKey))
+			}
+		default:
+			if err := s.removeVersion(current, successor, &rewrites[current.section]); err != nil {
+				return err
+			}
+		}
+	}
+	if s.purge.Removal != head.RemovalNone {
+		passed := keyrange.Range{End: s.Result.Cursor}
+		rewrites[tree.SectionHistory].ErasedKeys = s.historyKeys.IntersectRange(passed)
+		if passed.End != "" {
+			passed.End = keyrange.ForKey(head.GetKeyOfBound(passed.End)).End
+		}
+		rewrites[tree.SectionLive].ErasedKeys = s.liveKeys.IntersectRange(passed)
+	}
+	roots := [2]*tree.Root{tree.SectionLive: &piece.LiveRoot, tree.SectionHistory: &piece.HistoryRoot}
+	return background.RunParallel(ctx, len(roots), func(ctx context.Context, index int) (err error) {
+		*roots[index], err = editor.RewriteEntries(ctx, *roots[index], &rewrites[index])
+		return err
+	})
+}
+
+func (s *Step) removeCommitRecord(record *item, rewrite *tree.Rewrite) {
+	if record.Timestamp <= s.purge.MaxStatusTimestamp {
+		baseRevision, _ := head.ParseCommitRecordKey(record.Key)
+		rewrite.Removed = append(rewrite.Removed, record.Entry)
+		s.raiseFloor(head.HistoryFloor{StatusBound: baseRevision + 1})
+	}
+}
+
+// removeVersion removes version or replaces it with a stub. successor is not nil unless version is a tombstone.
+func (s *Step) removeVersion(version, successor *item, rewrite *tree.Rewrite) error {
+	endTimestamp := version.Timestamp
+	if !version.IsTombstone() {
+		endTimestamp, s.Result.MaxPurgedTimestamp = successor.Timestamp, max(s.Result.MaxPurgedTimestamp, version.Timestamp)
+	}
+	if s.purge.Removal != head.RemovalNone {
+		rewrite.Removed = append(rewrite.Removed, version.Entry)
+		s.raiseFloor(head.HistoryFloor{Timestamp: endTimestamp, Revision: version.Revision})
+	} else if stub := version.Entry; !stub.IsTombstone() {
+		stub.Value, stub.Flags = "", head.FlagErased
+		rewrite.Replacements = append(rewrite.Replacements, stub)
+	}
+	if version.Flags&tree.FlagExternal == 0 {
+		return nil
+	}
+	reference, err := head.DecodeReference(version.Value)
+	s.ReleasedValues = append(s.ReleasedValues, reference.ID)
+	return err
+}
+
+func (s *Step) raiseFloor(floor head.HistoryFloor) {
+	floor.Keys, floor.Pattern, floor.Removal = s.purge.Scope, s.purge.Pattern, s.purge.Removal
+	s.Result.Floor = floor.RaiseFloor(s.Result.Floor)
+}
+
+// isLastExpiredEvent reports whether items[0] is the last of items that expires an append of its
+// prefix. Trimming keeps it, so that a consumer can tell whether it has missed any.
+func (s *Step) isLastExpiredEvent(items []item) bool {
+	if s.purge.Removal != head.RemovalTrimmed || items[0].Flags&head.FlagExpired == 0 {
+		return false
+	}
+	prefix, _, isAppend := head.ParseAppendKey(items[0].key)
+	next := slices.IndexFunc(items[1:], func(later item) bool { return later.Flags&head.FlagExpired != 0 })
+	if !isAppend || next < 0 {
+		return isAppend
+	}
+	nextPrefix, _, _ := head.ParseAppendKey(items[1+next].key)
+	return nextPrefix != prefix
+}

@@ -1,0 +1,211 @@
+package head
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+const (
+	// FlagErased marks a stub: a version whose value has been erased.
+	FlagErased tree.Flags = 1 << 4
+	// FlagExpired marks a tombstone that a retention policy has written.
+	FlagExpired tree.Flags = 1 << 5
+)
+
+// Purge is a head's task to remove versions that are no longer current. It changes no
+// current value. Whoever flushes the head does a step of it, so it never races with a flush.
+type Purge struct {
+	ID uint64
+	// Ranges and Pattern select the keys.
+	Ranges  keyrange.Set
+	Pattern keyrange.Pattern
+	// A value is removed if it was written by MaxTimestamp and replaced or deleted by MaxEndTimestamp.
+	// A tombstone is removed if it was written by MaxEndTimestamp and no earlier version remains.
+	MaxTimestamp, MaxEndTimestamp uint64
+	// The commit records up to MaxStatusTimestamp are removed. The sender has made sure that no head has an intent of those attempts.
+	MaxStatusTimestamp uint64
+	// Removal is that of the floor that the purge raises on Scope. With RemovalNone it raises no
+	// floor and leaves a stub of each version.
+	Removal Removal
+	Scope   keyrange.Range
+	// Cursor is the history key below which the purge is complete.
+	Cursor string
+}
+
+// Compaction is the progress that an InstallFlush has made on a purge or on range deletions.
+type Compaction struct {
+	// DeletionCount is the count of the head's leading range deletions that it has worked on.
+	// PurgeNumber is one more than the index of its purge, or 0.
+	DeletionCount, PurgeNumber uint64
+	// Cursor is the history key below which their work is complete. If it is empty, all is.
+	Cursor string
+	// Floor covers what was removed without a stub.
+	Floor HistoryFloor
+	// MaxPurgedTimestamp is the highest timestamp of a value that was removed.
+	MaxPurgedTimestamp uint64
+}
+
+// NeedsCompaction reports whether h has a range deletion or a purge.
+func (h *Head) NeedsCompaction() bool { return len(h.RangeDeletions)+len(h.Purges) > 0 }
+
+// HasPurge reports whether a part of the purge id is unfinished in h.
+func (h *Head) HasPurge(id uint64) bool {
+	return slices.ContainsFunc(h.Purges, func(purge Purge) bool { return purge.ID == id })
+}
+
+// applyPurge adds the task of a KindPurge and records its result.
+func (h *Head) applyPurge(r *Request) {
+	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
+	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
+	if r.Edit.Purge.Removal == RemovalErased && slices.ContainsFunc(h.Load.Samples, r.Edit.Purge.Ranges.OverlapsRange) {
+		h.Load.Sampling = Sampling{}
+	}
+}
+
+// forgetRequests applies a KindForget. Statuses and results hold copies of keys.
+func (h *Head) forgetRequests(r *Request, wallTime uint64) {
+	h.LowWatermark = min(r.BaseRevision+1, h.Revision)
+	h.pruneRecords(wallTime)
+}
+
+// recordCompaction applies c. Between two tree versions both lists only grow at their ends, so its indexes are valid.
+func (h *Head) recordCompaction(c *Compaction) {
+	if count := min(c.DeletionCount, uint64(len(h.RangeDeletions))); count > 0 {
+		var unfinished RangeDeletions
+		for _, d := range h.RangeDeletions[:count] {
+			if d.Cursor = max(d.Cursor, c.Cursor); c.Cursor != "" {
+				unfinished = append(unfinished, d)
+			}
+		}
+		h.RangeDeletions = slices.Concat(unfinished.restrictDeletions(h.Keys), h.RangeDeletions[count:])
+	}
+	if number := c.PurgeNumber; number > 0 && number <= uint64(len(h.Purges)) {
+		var unfinished []Purge
+		if purge := h.Purges[number-1]; c.Cursor != "" {
+			purge.Cursor = c.Cursor
+			unfinished = restrictPurges([]Purge{purge}, keyrange.Range{Start: GetKeyOfBound(c.Cursor)})
+		}
+		h.Purges = slices.Concat(h.Purges[:number-1], h.Purges[number:], unfinished) // The purges take turns.
+		h.HistoryFloors = h.HistoryFloors.AddFloors(c.Floor).limitFloors()
+		h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, c.MaxPurgedTimestamp)
+	}
+}
+
+// restrictPurges returns the parts of purges that are in keys.
+func restrictPurges(purges []Purge, keys keyrange.Range) (restricted []Purge) {
+	for _, purge := range purges {
+		if purge.Ranges = purge.Ranges.IntersectRange(keys); len(purge.Ranges) > 0 {
+			restricted = append(restricted, purge)
+		}
+	}
+	return restricted
+}
+
+// GetKeyOfBound returns the key whose partition contains a bound of the history
+// tree. A bound is a prefix of a history key, possibly with its last byte incremented.
+func GetKeyOfBound(bound string) string {
+	key := make([]byte, 0, len(bound))
+	for index := 0; index < len(bound); index++ {
+		octet := bound[index]
+		if octet == 0 {
+			if index++; index == len(bound) || bound[index] != 0xff {
+				break
+			}
+		}
+		key = append(key, octet)
+	}
+	return string(key)
+}
+
+// ParseAppendKey is the inverse of GetAppendKey.
+func ParseAppendKey(key string) (prefix string, timestamp uint64, isAppend bool) {
+	length := len(key) - AppendSuffixSize
+	if length < 0 || key[length:length+len(appendMarker)] != appendMarker {
+		return "", 0, false
+	}
+	timestamp, err := strconv.ParseUint(key[length+1:length+17], 16, 64)
+	return key[:length], timestamp, err == nil
+}
+
+// RecordExpiry keeps MaxExpiredTimestamp current for a new version.
+func (h *Head) RecordExpiry(version *tree.Entry) {
+	if version.Flags&FlagExpired == 0 {
+		return
+	}
+	if _, timestamp, isAppend := ParseAppendKey(version.Key); isAppend {
+		h.MaxExpiredTimestamp = max(h.MaxExpiredTimestamp, timestamp)
+	}
+}
+
+func putPattern(e *codec.Encoder, pattern keyrange.Pattern) {
+	e.PutUint(pattern.Offset)
+	e.PutUint(pattern.ElementCount)
+	e.PutString(pattern.Infix)
+	e.PutByte(byte(pattern.Records))
+}
+
+func getPattern(d *codec.Decoder) keyrange.Pattern {
+	return keyrange.Pattern{Offset: d.GetUint(), ElementCount: d.GetUint(), Infix: d.GetString(), Records: keyrange.RecordFilter(d.GetByte())}
+}
+
+// putPurgedRange omits the end of a single key, of which a purge has thousands.
+func putPurgedRange(e *codec.Encoder, keys keyrange.Range) {
+	e.PutString(keys.Start)
+	if e.PutBool(keys.IsSingleKey()); !keys.IsSingleKey() {
+		e.PutString(keys.End)
+	}
+}
+
+func getPurgedRange(d *codec.Decoder) keyrange.Range {
+	start := d.GetString()
+	if isSingleKey := d.GetBool(); isSingleKey {
+		return keyrange.ForKey(start)
+	}
+	return keyrange.Range{Start: start, End: d.GetString()}
+}
+
+func putPurge(e *codec.Encoder, purge Purge) {
+	e.PutUint(purge.ID)
+	codec.PutList(e, purge.Ranges, putPurgedRange)
+	putPattern(e, purge.Pattern)
+	e.PutUint(purge.MaxTimestamp)
+	e.PutUint(purge.MaxEndTimestamp)
+	e.PutUint(purge.MaxStatusTimestamp)
+	e.PutByte(byte(purge.Removal))
+	e.PutRange(purge.Scope)
+	e.PutString(purge.Cursor)
+}
+
+func getPurge(d *codec.Decoder) Purge {
+	return Purge{d.GetUint(), codec.GetList(d, getPurgedRange), getPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), d.GetString()}
+}
+
+func putCompaction(e *codec.Encoder, c *Compaction) {
+	e.PutUint(c.DeletionCount)
+	e.PutUint(c.PurgeNumber)
+	e.PutString(c.Cursor)
+	putHistoryFloor(e, c.Floor)
+	e.PutUint(c.MaxPurgedTimestamp)
+}
+
+func getCompaction(d *codec.Decoder) Compaction {
+	return Compaction{d.GetUint(), d.GetUint(), d.GetString(), getHistoryFloor(d), d.GetUint()}
+}
+
+// putRemovals appends the fields of h that concern removed versions.
+func (h *Head) putRemovals(e *codec.Encoder) {
+	codec.PutList(e, h.HistoryFloors, putHistoryFloor)
+	codec.PutList(e, h.RangeDeletions, putRangeDeletion)
+	codec.PutList(e, h.Purges, putPurge)
+	e.PutUint(h.MaxPurgedTimestamp)
+	e.PutUint(h.MaxExpiredTimestamp)
+}
+
+func (h *Head) getRemovals(d *codec.Decoder) {
+	h.HistoryFloors, h.RangeDeletions, h.Purges = codec.GetList(d, getHistoryFloor), codec.GetList(d, getRangeDeletion), codec.GetList(d, getPurge)
+	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = d.GetUint(), d.GetUint()
+}

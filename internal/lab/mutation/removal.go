@@ -1,0 +1,91 @@
+package mutation
+
+const removalTests = "internal/engine/removal"
+
+// removalMutations break range deletion, erasure and retention.
+var removalMutations = []Mutation{
+	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
+		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
+	}},
+	{"range-intent-blocks-no-write", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{
+		{"internal/format/head/intent.go", `return target.conflictsByRange(&other)`, `return false`},
+	}},
+	{"split-drops-range-intent", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{
+		{"internal/format/head/intent.go", `w.Key, w.End = shared.Start, shared.End`, `w.End = shared.End`},
+	}},
+	{"scan-ignores-range-intent", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{
+		{"internal/read/scan.go", `entries.deletions = s.getDeletions(p)`, ``},
+	}},
+	{"export-omits-range-tombstones", scenarios, "TestRangeDeletionReadsTheSameBeforeAndAfterCompaction", []Edit{
+		{"internal/read/versions.go", `w.deletions = s.getDeletions(p)`, ``},
+	}},
+	{"compaction-omits-superseded-tombstone", scenarios, "TestRangeDeletionReadsTheSameBeforeAndAfterCompaction", []Edit{
+		{"internal/format/compaction/compaction.go", `superseded = append(superseded, tombstone)`, ``},
+	}},
+	{"range-deletion-covers-idempotency-records", scenarios, "TestRangeDeletionKeepsIdempotencyRecordsAndReadsNoNode", []Edit{
+		{"internal/format/head/deletion.go", `r.IncludesRecords || !isRecord`, `true || isRecord`},
+	}},
+	{"stub-reads-as-empty-value", scenarios, "TestErasedVersionsAreReportedAndSurviveExport", []Edit{
+		{"internal/read/merge.go", `checkNotErased(&newest)`, `nil`},
+	}},
+	{"purge-raises-no-floor", scenarios, "TestErasedVersionsAreReportedAndSurviveExport", []Edit{
+		{"internal/format/head/purge.go", `.AddFloors(c.Floor)`, ``},
+	}},
+	{"snapshot-reads-cached-head-of-any-age", scenarios, "TestCachedHeadServesNoErasedValue", []Edit{
+		{"internal/read/snapshot.go", `cmp.Or(freshness.MaxAge, r.Settings.ReclaimDelay)`, `cmp.Or(freshness.MaxAge)`},
+	}},
+	{"erased-key-stays-in-bounds", scenarios, "TestErasureRemovesKeysFromTreeBounds", []Edit{
+		{"internal/format/tree/rewrite.go", `return bound != "" &&`, `return false &&`},
+	}},
+	{"erasure-skips-ancestors", scenarios, "TestErasureFindsObjectsOfFormerOwners", []Edit{
+		{"internal/partition/sweep/ranges.go", `isKnown || h.Parent == h.Keys.Start`, `isKnown || true`},
+	}},
+	{"erasure-skips-merged-heads", scenarios, "TestErasureFindsObjectsOfFormerOwners", []Edit{
+		{"internal/partition/sweep/ranges.go", `err == nil && hasMerges`, `false`},
+	}},
+	{"late-flush-keeps-its-nodes", scenarios, "TestFlushThatResumesAfterErasureLeavesNothing", []Edit{
+		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
+	}},
+	{"purged-tombstone-passes-validation", scenarios, "TestPausedTransactionCannotCopyErasedValue", []Edit{
+		{"internal/format/head/versions.go", ` || h.HistoryFloors.hidesChange(&read)`, ``},
+	}},
+	{"purged-commit-record-means-abort", scenarios, "TestWriterInDoubtIsNotToldThatItsErasedCommitFailed", []Edit{
+		{"internal/format/head/status.go", `h.HistoryFloors.hidesStatus(attempt)`, `false`},
+	}},
+	{"purge-leaves-intents-of-other-heads", scenarios, "TestWriterInDoubtIsNotToldThatItsErasedCommitFailed", []Edit{
+		{"internal/engine/removal/purge.go", `searched = keyrange.Set{{}}`, ``},
+	}},
+	{"reader-accepts-presumed-abort", scenarios, "TestPausedReaderDoesNotTakeErasedCommitRecordForAbort", []Edit{
+		{"internal/conflict/presumed.go", `return head.Status{}, errIntentOutdated`, ``},
+	}},
+	{"erasure-keeps-outboxes", removalTests, "TestErasureUnderLoadLeavesNothingInAnyObject", []Edit{
+		{"internal/delivery/outbox/scrub.go", `stored.owner == owner && posted.serial <= lastSerial`, `false`},
+	}},
+	{"erasure-keeps-statuses", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
+		{"internal/engine/removal/erase.go", `r.forgetRequests(ctx, getAllRanges(purges))`, `ctx.Err()`},
+	}},
+	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
+		{"table/range_erase.go", `collector.takePurges(), []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, collector.takePurges()`},
+	}},
+	{"erasure-trusts-missing-manifest", "admin", "TestStoredFormatsAreReadable", []Edit{
+		{"table/range_erase.go", `c.unlistedIndexes[index.stored.ID] = index`, ``},
+	}},
+	{"paused-drop-deletes-new-table", removalTests, "TestPausedDropKeepsRecreatedTable", []Edit{
+		{"table/drop.go", `return errDropFinished`, ``},
+	}},
+	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
+		{"internal/engine/removal/retention.go", `r.ApplyPolicyAt(ctx, policy, now)`, `r.ApplyPolicyAt(ctx, policy, r.partitions.Settings.GetWallTime().In(now.Location()))`},
+	}},
+	{"expiry-deletes-renewed-value", "internal/lab/sim", "TestRemovals", []Edit{
+		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > cutoff`, `entry.IsTombstone()`},
+	}},
+	{"trim-removes-tombstone-of-retained-value", removalTests, "TestTrimmingKeepsDeletionOfRetainedValue", []Edit{
+		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `false`},
+	}},
+	{"trim-removes-last-expired-event", removalTests, "TestFeedFailsOnlyIfItHasMissedAnExpiredEvent", []Edit{
+		{"internal/format/compaction/purge.go", `, s.isLastExpiredEvent(items[index:])`, ``},
+	}},
+	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
+		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},
+	}},
+}

@@ -1,0 +1,43 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/compaction"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// compactHead is a flush that also does one step of the head's range deletions or purges. The
+// PUT that installs it claims the next step. A closing instance leaves that to the next writer.
+func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
+	plan := view.PlanFlush(m.Settings)
+	if m.Tasks.IsDraining() && plan.IsEmpty() {
+		return nil
+	}
+	shape := view.GetShape(m.Settings)
+	editor, edit, step := m.newEditor(view, shape), newEdit(view), compaction.NewStep(view.Head)
+	piece := head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}
+	if err := edit.FlushEntries(ctx, editor, shape, piece, step.ExtendFlush(view.Head, plan)); err != nil {
+		return err
+	}
+	piece = edit.Pieces[0]
+	if piece.HistoryRoot, _, err = editor.InsertEntries(ctx, tree.SectionHistory, piece.HistoryRoot, edit.Displaced); err != nil {
+		return err
+	}
+	// A step that outlasts its claim is repeated by others, with half as many leaves each time.
+	if err := step.EditTrees(ctx, editor, &piece, m.Settings.CompactionLeafCount>>(max(view.Load.ClaimCount, 1)-1)); err != nil {
+		return err
+	}
+	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues
+	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
+	if installed == nil {
+		return err
+	}
+	m.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
+	if installed.NeedsCompaction() && plan.IsEmpty() {
+		return nil
+	}
+	return m.sweepHead(ctx, installed)
+}

@@ -1,0 +1,139 @@
+package sweep
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// SweepRanges returns when every object that was written for a head while that owned one of keys, and
+// before the call, is either referenced or reclaimed, and no head holds a copy of such a head's state.
+func (s *Sweeper) SweepRanges(ctx context.Context, keys keyrange.Set) error {
+	starts, err := s.listFormerOwners(ctx, keys)
+	if err != nil {
+		return err
+	}
+	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error { return s.sweepCompletely(ctx, starts[index]) })
+}
+
+// listFormerOwners returns the start keys of the heads that own one of keys, or ever did. Each of the
+// latter either was merged while it owned the key, or is the parent of a head that has owned it.
+func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]string, error) {
+	var mutex sync.Mutex
+	found, hasMerges := map[string]bool{}, false
+	addAncestors := func(ctx context.Context, h *head.Head) error {
+		for {
+			mutex.Lock()
+			isKnown := found[h.Keys.Start]
+			found[strings.Clone(h.Keys.Start)], hasMerges = true, hasMerges || h.HasAbsorbed
+			mutex.Unlock()
+			if isKnown || h.Parent == h.Keys.Start {
+				return nil
+			}
+			parent, err := s.manager.LoadHeadByStart(ctx, h.Parent)
+			if err != nil {
+				return err
+			}
+			h = parent.Head
+		}
+	}
+	err := s.manager.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
+		return view, addAncestors(ctx, view.Head)
+	})
+	if err == nil && hasMerges {
+		err = s.VisitStoredHeads(ctx, func(string) bool { return true }, func(ctx context.Context, stored *head.Head) error {
+			if !keys.OverlapsRange(stored.Keys) {
+				return nil
+			}
+			return addAncestors(ctx, stored)
+		})
+	}
+	return slices.Sorted(maps.Keys(found)), err
+}
+
+// VisitStoredHeads calls visit, in parallel, for the heads in any phase whose object names include accepts.
+func (s *Sweeper) VisitStoredHeads(ctx context.Context, include func(name string) bool, visit func(context.Context, *head.Head) error) error {
+	var names []string
+	err := s.manager.Store.VisitObjects(ctx, s.manager.Directory.Names.GetHeadPrefix(), func(info objectstore.ObjectInfo) {
+		if include(info.Name) {
+			names = append(names, info.Name)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
+		object, err := s.manager.Store.GetRequiredObject(ctx, names[index])
+		if err != nil {
+			return err
+		}
+		stored, err := head.DecodeAnyHead(object.Body)
+		if err != nil {
+			return &failure.ObjectError{Name: names[index], Err: err}
+		}
+		return visit(ctx, stored)
+	})
+}
+
+// sweepCompletely finishes the merge or split of the head at start, and sweeps its objects until none is deferred.
+func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
+	view, err := s.manager.RetireHead(ctx, start)
+	if err != nil {
+		return err
+	}
+	if len(view.GetUncreatedLinks()) > 0 {
+		if err := s.manager.FinishSplit(ctx, view); err != nil {
+			return err
+		}
+	}
+	garbage := make([]tree.ObjectID, len(view.Garbage))
+	for index := range garbage {
+		garbage[index] = view.Garbage[index].ID
+	}
+	if err := s.manager.Objects.ReclaimObjects(ctx, garbage); err != nil {
+		return err
+	}
+	for endRevision, round := view.Revision+1, 1; ; round++ {
+		p := &pass{Sweeper: s, view: view, endRevision: endRevision}
+		err := p.sweepPrefix(ctx, s.manager.Directory.Names.GetObjectPrefix(head.GetID(start)), 0)
+		if err = errors.Join(append(p.report.Faults, err)...); err != nil || p.report.DeferredCount == 0 {
+			return err
+		}
+		if err := background.SleepFor(ctx, s.manager.Settings.IntentExpiry); err != nil {
+			return err
+		}
+		if round >= maxWaitedRoundCount {
+			if err := s.abortHolds(ctx, view, endRevision); err != nil {
+				return err
+			}
+		}
+		if view, err = s.manager.LoadHeadByStart(ctx, start); err != nil {
+			return err
+		}
+	}
+}
+
+// maxWaitedRoundCount is the count of sweeps after which slow attempts no longer defer an erasure.
+const maxWaitedRoundCount = 10
+
+// abortHolds aborts the attempts that keep the reclaim horizon of view below endRevision.
+func (s *Sweeper) abortHolds(ctx context.Context, view *partition.View, endRevision uint64) error {
+	return background.RunParallel(ctx, len(view.Statuses), func(ctx context.Context, index int) (err error) {
+		if status := view.Statuses[index]; status.IsHold() && status.BaseRevision < endRevision {
+			request := &head.Request{Kind: head.KindAbort, RoutingKey: status.PrimaryKey, BaseRevision: status.BaseRevision, Owner: head.Owner{Attempt: status.Attempt}}
+			_, err = s.manager.SubmitRequest(ctx, view, request)
+		}
+		return err
+	})
+}

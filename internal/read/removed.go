@@ -1,0 +1,156 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+)
+
+// gapFlags mark the entry with which a history starts if earlier versions may have been removed. No stored entry has both.
+const gapFlags = tree.FlagTombstone | head.FlagErased
+
+// HasValue reports whether entry is neither a tombstone nor a stub.
+func HasValue(entry *tree.Entry) bool { return entry.Flags&(tree.FlagTombstone|head.FlagErased) == 0 }
+
+// DescribeRemoval returns the ledger.Removal of an entry of a history.
+func DescribeRemoval(entry *tree.Entry) string {
+	switch {
+	case entry.Flags&gapFlags == gapFlags:
+		return "gap"
+	case entry.Flags&head.FlagErased != 0:
+		return "erased"
+	case entry.Flags&head.FlagExpired != 0:
+		return "expired"
+	}
+	return ""
+}
+
+// checkNotErased returns ErrHistoryUnavailable if version, which a read would return, is a stub.
+func checkNotErased(version *tree.Entry) error {
+	if version.Flags&head.FlagErased == 0 {
+		return nil
+	}
+	return newErasedError(version)
+}
+
+var errVersionErased = fmt.Errorf("%w: a version has been erased", failure.ErrHistoryUnavailable)
+
+func newErasedError(version *tree.Entry) error {
+	return fmt.Errorf("%w: its timestamp is %d", errVersionErased, version.Timestamp)
+}
+
+// explainValueError tells a purge from corruption, if the external value of version was reclaimed.
+// After a purge it makes version a stub.
+func (r Reader) explainValueError(ctx context.Context, version *tree.Entry, valueErr error) error {
+	if !errors.Is(valueErr, head.ErrValueReclaimed) {
+		return valueErr
+	}
+	view, err := r.Partitions.LoadHead(ctx, version.Key, r.Partitions.RequireFresh())
+	switch {
+	case err != nil:
+		return err
+	case view.MaxPurgedTimestamp < version.Timestamp:
+		return valueErr
+	}
+	version.Flags = head.FlagErased
+	return nil
+}
+
+// selectVisibleDeletions returns the deletions that are in snapshot, which may be nil.
+func selectVisibleDeletions(deletions head.RangeDeletions, snapshot *Snapshot) head.RangeDeletions {
+	if snapshot == nil || len(deletions) == 0 {
+		return deletions
+	}
+	return slices.DeleteFunc(slices.Clone(deletions), func(d head.RangeDeletion) bool { return !snapshot.includesCommit(d.Transaction, d.Timestamp) })
+}
+
+// getDeletions returns the visible range deletions of p. It is complete for the keys that getCommittedEntries has covered.
+func (s *Session) getDeletions(p *pin) head.RangeDeletions {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	deletions := p.view.RangeDeletions
+	for _, id := range p.observed {
+		if in := p.view.FindIntent(id); in != nil {
+			deletions = deletions.AppendDeletions(in.Writes, p.statuses[id], 0)
+		}
+	}
+	return selectVisibleDeletions(deletions, s.snapshot)
+}
+
+// addRangeTombstones adds to versions, which include those of committed intents, the tombstones of key that p's range deletions stand for.
+func (s *Session) addRangeTombstones(ctx context.Context, p *pin, key string, versions []tree.Entry) ([]tree.Entry, error) {
+	deletions := s.getDeletions(p)
+	for _, d := range deletions {
+		if !d.ContainsKey(key) || slices.ContainsFunc(versions, func(version tree.Entry) bool { return version.Timestamp == d.Timestamp }) {
+			continue
+		}
+		stored := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}, NewSnapshot(d.Timestamp))
+		stored.deletions = nil
+		value, found, err := stored.getNextEntry()
+		if stored.closeScanners(); err != nil {
+			return nil, err
+		}
+		if tombstone, isDeleted := deletions.FindTombstone(&value); found && isDeleted && tombstone.Timestamp == d.Timestamp {
+			versions = append(versions, tombstone)
+		}
+	}
+	return versions, nil
+}
+
+// findHistoryGap returns the entry that precedes the oldest version of key, if earlier ones may have been removed.
+func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tree.Entry, error) {
+	gap := tree.Entry{Key: key, Timestamp: p.view.HistoryFloors.GetRemovalTimestamp(key, head.RemovalTrimmed), Flags: gapFlags}
+	if gap.Timestamp == 0 {
+		return nil, nil
+	}
+	err := s.visitHistory(ctx, p, HistoryScan{Key: key, Limit: 1}, func(oldest tree.Entry) bool {
+		gap.Timestamp = min(gap.Timestamp, oldest.Timestamp-1)
+		return false
+	})
+	return []tree.Entry{gap}, err
+}
+
+// checkFeedPosition returns ErrHistoryUnavailable if keys start just after an append, and a later
+// append of its prefix has expired, or the append itself has been erased with its range.
+func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry) error {
+	lastKey, isContinuation := strings.CutSuffix(keys.Start, "\x00")
+	prefix, timestamp, isAppend := head.ParseAppendKey(lastKey)
+	if !isContinuation || !isAppend {
+		return nil
+	}
+	if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {
+		return fmt.Errorf("%w: the appends around timestamp %d have been erased", failure.ErrHistoryUnavailable, timestamp)
+	}
+	isMissed := func(version tree.Entry) bool {
+		return version.Flags&head.FlagExpired != 0 && (s.snapshot == nil || s.snapshot.includesVersion(&version))
+	}
+	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
+	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
+		keys = keys.IntersectRange(keyrange.Range{End: head.GetAppendKey(prefix, p.view.MaxExpiredTimestamp+1, tree.TransactionID{}, 0)})
+		versions := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, head.GetHistoryRange(keys), tree.Window{})
+		defer versions.closeScanners()
+		for _, source := range versions.streams {
+			for ; !hasMissed; source.isLoaded = false {
+				if err := source.loadNext(false); err != nil {
+					return err
+				}
+				if source.current == nil {
+					break
+				}
+				hasMissed = isMissed(*source.current)
+			}
+		}
+	}
+	if hasMissed {
+		return fmt.Errorf("%w: appends after timestamp %d have expired", failure.ErrHistoryUnavailable, timestamp)
+	}
+	return nil
+}

@@ -1,0 +1,52 @@
+package ledger
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+// Retention limits how long data is kept. An age is 0 or at least one second, and one must be set.
+//
+// Nothing is removed before both the instance's clock and the store's have passed its age. It is removed by the
+// next pass after that. Passes run every sixteenth of the shorter age, and at least daily.
+type Retention struct {
+	// MaxAge, if set, is the time after its last write at which a value is deleted.
+	MaxAge time.Duration
+	// HistoryAge, if set, is how long a version stays readable after it was replaced or deleted. Otherwise
+	// such a version is removed once it has MaxAge, and only timestamps since the previous pass are sure to be readable.
+	HistoryAge time.Duration
+}
+
+// DeclareRetention applies retention to the keys that have prefix, in the background, until Close. Declare it
+// in every instance: they share the work. It is not stored, and if instances disagree, the shorter ages prevail.
+//
+// It returns ErrInvalidArgument if prefix overlaps an earlier one, or if the store reports no time.
+func (db *DB) DeclareRetention(prefix string, retention Retention) error {
+	scan, err := Query{Prefix: prefix}.getScan()
+	if err != nil {
+		return err
+	}
+	return removal.NewRemover(db.getEngine()).DeclarePolicy(&removal.Policy{
+		Keys: scan.Keys, Pattern: keyrange.Pattern{Records: keyrange.WithoutRecords}, MaxAge: retention.MaxAge, HistoryAge: retention.HistoryAge,
+	})
+}
+
+// DeclareIdempotencyRetention expires idempotency records at maxAge, except those in groups of package table. A
+// call that is repeated after that commits again. Each pass searches all keys for the records of WithIdempotencyPrefix.
+func (db *DB) DeclareIdempotencyRetention(maxAge time.Duration) error {
+	for _, namespace := range []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace} {
+		policy := &removal.Policy{Keys: keyrange.ForPrefix(namespace), Pattern: keyrange.Pattern{Records: keyrange.OnlyRecords}, MaxAge: maxAge}
+		if err := removal.NewRemover(db.getEngine()).DeclarePolicy(policy); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ApplyRetention runs a pass of each declared retention now. Only a deployment without long-lived instances needs it.
+func (db *DB) ApplyRetention(ctx context.Context) error {
+	return db.getEngine().RunUnboundedOperation(ctx, "apply_retention", removal.NewRemover(db.getEngine()).ApplyPolicies)
+}

@@ -1,0 +1,236 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+// maxDropWidth bounds the partitions of a group in which DropTable deletes at once.
+const maxDropWidth = 32
+
+var errDropFinished = errors.New("another call has finished the drop")
+
+// DropTable removes the table with its indexes and all their versions, and reclaims their storage. It cannot be undone.
+// While it runs, writes to the table give ErrSchemaMismatch. Afterwards, one creates the table anew. After
+// any error, or a crash, call it again on any instance.
+func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB) error {
+	e := engine.UnwrapHandle(db)
+	return e.RunUnboundedOperation(ctx, "drop_table", func(ctx context.Context) error {
+		if err := dropTable(ctx, e, t.declaration.name); !errors.Is(err, errDropFinished) {
+			return err
+		}
+		return nil
+	})
+}
+
+// editCatalog is updateCatalog as a step.
+func editCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (bool, error)) (c *catalog, err error) {
+	err = runStep(ctx, e, func(ctx context.Context) (err error) {
+		c, err = updateCatalog(ctx, e, edit)
+		return err
+	})
+	return c, err
+}
+
+func dropTable(ctx context.Context, e *engine.Engine, name string) error {
+	c, err := editCatalog(ctx, e, func(c *catalog) (bool, error) {
+		stored := c.Tables[name]
+		if stored == nil || stored.DropVersion != 0 {
+			return false, nil
+		}
+		stored.DropVersion = c.Version + 1
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	if c.Tables[name] == nil {
+		return reclaimDroppedIndexes(ctx, e, c)
+	}
+	table, err := c.bindStoredTable(name)
+	if err != nil {
+		return err
+	}
+	// A paused call must not touch a table that was created after this drop.
+	checkCatalog := func(current *catalog) error {
+		if stored := current.Tables[name]; stored == nil || stored.DropVersion != c.Tables[name].DropVersion {
+			return errDropFinished
+		}
+		return nil
+	}
+	for _, index := range table.indexes {
+		if err := raiseFence(ctx, e, index.prefix, c.Version); err != nil {
+			return err
+		}
+	}
+	if err := table.stopEarlierWriters(ctx, e); err != nil {
+		return err
+	}
+	if err := table.removeRecords(ctx, e, checkCatalog); err != nil {
+		return err
+	}
+	last, err := editCatalog(ctx, e, func(current *catalog) (bool, error) {
+		err := checkCatalog(current)
+		delete(current.Tables, name)
+		return true, err
+	})
+	if err != nil {
+		return err
+	}
+	return reclaimDroppedIndexes(ctx, e, last)
+}
+
+// stopEarlierWriters returns when no write to t can commit with an earlier catalog.
+func (t *boundTable) stopEarlierWriters(ctx context.Context, e *engine.Engine) error {
+	if err := raiseFence(ctx, e, t.prefix, t.catalog.Version); err != nil {
+		return err
+	}
+	return settleIntents(ctx, e, t.getAllKeys())
+}
+
+// removeRecords deletes the records of t and trims all their versions, for as long as checkCatalog accepts the catalog.
+func (t *boundTable) removeRecords(ctx context.Context, e *engine.Engine, checkCatalog func(*catalog) error) error {
+	remover := removal.NewRemover(e)
+	check := func(run *engine.Run) error {
+		entries, err := run.Transaction.GetEntries(run.Context, catalogKey)
+		if err != nil {
+			return err
+		}
+		current, err := decodeCatalog(entries[0])
+		if err != nil {
+			return err
+		}
+		return checkCatalog(current)
+	}
+	deleteRecords := func() error { return remover.DeleteRange(ctx, t.getAllKeys(), check) }
+	if t.infix != "" {
+		deleteRecords = func() error { return t.deleteFromParents(ctx, e, check) }
+	}
+	if err := deleteRecords(); err != nil {
+		return err
+	}
+	timestamp, err := remover.GetTimestamp(ctx, t.getAllKeys())
+	if err != nil {
+		return err
+	}
+	if err := remover.RunTransaction(ctx, check); err != nil {
+		return err
+	}
+	return remover.TrimVersions(ctx, t.newDropPurge(timestamp))
+}
+
+// newDropPurge keeps the commit records, so that every token stays valid.
+func (l layout) newDropPurge(timestamp uint64) head.Purge {
+	keys := l.getAllKeys()
+	return head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Pattern: l.getPattern(), Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+}
+
+// deleteFromParents deletes the range of a grouped table in each parent.
+func (l layout) deleteFromParents(ctx context.Context, e *engine.Engine, check func(*engine.Run) error) error {
+	slots := semaphore.NewWeighted(maxDropWidth)
+	return e.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{l.getAllKeys()}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer slots.Release(1)
+		var prefixes []string
+		_, err := (&collectionSearch{engine: e}).seekPrefixes(ctx, part[0], false, func(key string) (string, error) {
+			_, prefix := parseCollectionKey(key)
+			if l.getPattern().MatchesKey(key) {
+				prefixes = append(prefixes, prefix)
+			}
+			return prefix, nil
+		})
+		for batch := range slices.Chunk(prefixes, txn.MaxDeletedRangeCount) {
+			if err != nil {
+				break
+			}
+			err = removal.NewRemover(e).RunTransaction(ctx, func(run *engine.Run) error {
+				for _, prefix := range batch {
+					run.Transaction.DeleteRange(head.DeletedRange{Keys: keyrange.ForPrefix(prefix).IntersectRange(part[0])})
+				}
+				return check(run)
+			})
+		}
+		return view, err
+	})
+}
+
+// listDroppedIndexes returns the IDs that no table has any more, except those in excluded.
+func (c *catalog) listDroppedIndexes(excluded []uint64) (ids []uint64) {
+	isStored := map[uint64]bool{}
+	for _, table := range c.Tables {
+		for _, index := range table.Indexes {
+			isStored[index.ID] = true
+		}
+	}
+	for id := uint64(1); id <= c.LastIndexID; id++ {
+		if !isStored[id] && !slices.Contains(excluded, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// reclaimDroppedIndexes removes the entries of the dropped indexes that may still have some.
+func reclaimDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
+	return removeDroppedIndexes(ctx, e, c, func(c *catalog) *[]uint64 { return &c.ReclaimedIndexIDs }, func(index layout, timestamp uint64) error {
+		return removal.NewRemover(e).TrimVersions(ctx, index.newDropPurge(timestamp))
+	})
+}
+
+// eraseDroppedIndexes also removes every other copy of their keys. Manifests may not list their entries.
+func eraseDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
+	return removeDroppedIndexes(ctx, e, c, func(c *catalog) *[]uint64 { return &c.ErasedIndexIDs }, func(index layout, timestamp uint64) error {
+		return removal.NewRemover(e).EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys())})
+	})
+}
+
+// removeDroppedIndexes deletes the entries of each dropped index that is not in the catalog's list getFinished,
+// calls removeVersions with a timestamp after that, and adds the index to the list.
+func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog, getFinished func(*catalog) *[]uint64, removeVersions func(layout, uint64) error) error {
+	ids, remover := c.listDroppedIndexes(*getFinished(c)), removal.NewRemover(e)
+	if len(ids) == 0 {
+		return nil
+	}
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		table, err := c.bindStoredTable(name)
+		if err == nil && len(c.Tables[name].Dropped) > 0 {
+			err = table.stopEarlierWriters(ctx, e)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		index := layout{prefix: getEntryPrefix(id)}
+		if err := remover.DeleteRange(ctx, index.getAllKeys(), nil); err != nil {
+			return err
+		}
+		timestamp, err := remover.GetTimestamp(ctx, index.getAllKeys())
+		if err == nil {
+			err = removeVersions(index, timestamp)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	_, err := editCatalog(ctx, e, func(current *catalog) (bool, error) {
+		finished := getFinished(current)
+		*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
+		return true, nil
+	})
+	return err
+}

@@ -1,0 +1,196 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+const (
+	// A transaction of deleteRecords reads up to maxBatchReadSize bytes. Its index entries take up to
+	// MaxHeadSize/headSizeRatio bytes, so that deletionWidth of them leave room for a head's other writers.
+	maxBatchReadSize = 8 << 20
+	headSizeRatio    = 8
+	deletionWidth    = 3
+)
+
+// recordRange removes whole records, of any collections, with their index entries. It uses only stored data.
+type recordRange struct {
+	removal.Remover
+	engine *engine.Engine
+	keys   keyrange.Range
+
+	// scanned has the keys of the entries of each record in keys, for the indexes that had to be scanned. scanLock guards it.
+	scanned  map[uint64]map[string][]string
+	scanLock *semaphore.Weighted
+}
+
+func runRemoval(ctx context.Context, db *ledger.DB, name string, keys keyrange.Range, run func(context.Context, *recordRange) error) error {
+	e := engine.UnwrapHandle(db)
+	r := &recordRange{removal.NewRemover(e), e, keys, map[uint64]map[string][]string{}, semaphore.NewWeighted(1)}
+	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error { return run(ctx, r) })
+}
+
+// bindStoredTable returns the table called name, with declarations that are derived from c and have no functions.
+func (c *catalog) bindStoredTable(name string) (*boundTable, error) {
+	stored := c.Tables[name]
+	info, err := stored.describeTable(name)
+	if err != nil {
+		return nil, err
+	}
+	table := &boundTable{tableDeclaration: newTableDeclaration(NewUntypedCollection(info).listing.records), catalog: c}
+	for position, index := range stored.Indexes {
+		d := info.Indexes[position].parseDefinition()
+		d.table = table.tableDeclaration
+		table.indexes = append(table.indexes, &boundIndex{d, layout{prefix: getEntryPrefix(index.ID)}, index, c})
+	}
+	return table, nil
+}
+
+// tableFinder finds the tables of ascending keys.
+type tableFinder struct {
+	catalog *catalog
+	prefix  string
+	table   *boundTable
+}
+
+// findTable returns nil for a key of no table, and errUnknownTable for that of a table that the catalog lacks.
+func (f *tableFinder) findTable(key string) (_ *boundTable, err error) {
+	if f.prefix != "" && strings.HasPrefix(key, f.prefix) {
+		return f.table, nil
+	}
+	info, prefix := parseCollectionKey(key)
+	switch f.prefix, f.table = prefix, nil; {
+	case info.Kind != KindTable:
+	case f.catalog.Tables[info.Name] == nil:
+		err = errUnknownTable
+	default:
+		f.table, err = f.catalog.bindStoredTable(info.Name)
+	}
+	return f.table, err
+}
+
+var errUnknownTable = fmt.Errorf("%w: a record is newer than the table catalog", ledger.ErrRetryable)
+
+// listManifestKeys returns the keys of the entries that a stored manifest of d lists, by index ID.
+func (d *tableDeclaration) listManifestKeys(stored tree.Entry) (map[uint64][]string, error) {
+	m, err := decodeManifest(stored.Value)
+	keys, recordKey := make(map[uint64][]string, len(m)), d.getTupleKey(strings.TrimSuffix(stored.Key, manifestSuffix))
+	for _, section := range m {
+		index := &boundIndex{indexDeclaration: &indexDeclaration{isUnique: section.isUnique}, layout: layout{prefix: getEntryPrefix(section.indexID)}}
+		keys[section.indexID] = listEntryKeys(index.appendEntries(nil, recordKey, section.values))
+	}
+	return keys, err
+}
+
+// deleteRecords deletes all values in r.keys. A scan cuts them into batches, and each batch reads its records again.
+func (r *recordRange) deleteRecords(ctx context.Context) error {
+	c, err := loadCatalog(ctx, r.engine)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(deletionWidth)
+	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
+	startBatch := func(end string) {
+		batch := keyrange.Range{Start: rest.Start, End: end}
+		rest.Start, readSize, entrySize = end, 0, 0
+		group.Go(func() error {
+			return r.RunTransaction(ctx, func(run *engine.Run) error { return r.deleteBatch(run, batch) })
+		})
+	}
+	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {
+		// The transaction of the batch reports errors.
+		if table, _ := finder.findTable(entry.Key); table != nil && table.isManifestKey(entry.Key) {
+			keysByIndex, _ := table.listManifestKeys(entry)
+			for _, keys := range keysByIndex {
+				for _, key := range keys {
+					entrySize += (&tree.Entry{Key: key}).GetSize()
+				}
+			}
+		} else if readSize >= maxBatchReadSize || entrySize >= r.engine.GetResolver().Settings.MaxHeadSize/headSizeRatio {
+			startBatch(strings.Clone(entry.Key))
+		}
+		readSize += entry.GetSize()
+		return true
+	})
+	if err == nil && readSize > 0 {
+		startBatch(rest.End)
+	}
+	return cmp.Or(group.Wait(), err)
+}
+
+func (r *recordRange) deleteBatch(run *engine.Run, keys keyrange.Range) error {
+	entries, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: keys})
+	if err != nil || len(entries) == 0 {
+		return err
+	}
+	run.Transaction.DeleteRange(head.DeletedRange{Keys: keys})
+	finder := tableFinder{catalog: getCatalogCache(r.engine).newest.Load()}
+	for position, entry := range entries {
+		table, err := finder.findTable(entry.Key)
+		if err != nil {
+			_, loadErr := loadCatalog(run.Context, r.engine)
+			return errors.Join(err, loadErr)
+		}
+		if table == nil || table.isManifestKey(entry.Key) {
+			continue
+		}
+		var keysByIndex map[uint64][]string
+		if position+1 < len(entries) && entries[position+1].Key == entry.Key+manifestSuffix {
+			if keysByIndex, err = table.listManifestKeys(entries[position+1]); err != nil {
+				return err
+			}
+		}
+		for _, index := range table.indexes {
+			entryKeys, isListed := keysByIndex[index.stored.ID]
+			if !isListed {
+				if entryKeys, err = r.findUnlistedEntries(run.Context, index, entry.Key); err != nil {
+					return err
+				}
+			}
+			for _, key := range entryKeys {
+				run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: key})
+			}
+		}
+		getRunState(run).requireFence(table.prefix, table.catalog.Version)
+		run.Transaction.RequireCommitAfter(table.catalog.timestamp)
+	}
+	return nil
+}
+
+// findUnlistedEntries returns the entry keys of a record whose manifest has no section for index. One
+// scan serves all records, because whatever changes the entries of a readable index adds that section.
+func (r *recordRange) findUnlistedEntries(ctx context.Context, index *boundIndex, recordKey string) ([]string, error) {
+	if err := r.scanLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.scanLock.Release(1)
+	if r.scanned[index.stored.ID] == nil {
+		found := map[string][]string{}
+		err := r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, read.Options{}, func(entry tree.Entry) bool {
+			if key := index.getRecordKey(entry); r.keys.ContainsKey(key) {
+				found[key] = append(found[key], strings.Clone(entry.Key))
+			}
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+		r.scanned[index.stored.ID] = found
+	}
+	return r.scanned[index.stored.ID][recordKey], nil
+}

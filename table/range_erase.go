@@ -1,0 +1,137 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// maxCollectedSize is the bytes of entry keys after which an erasure purges those before it collects more.
+const maxCollectedSize = 24 << 20
+
+// entryCollector collects the keys of all index entries that the records of a range have had up to timestamp.
+type entryCollector struct {
+	*recordRange
+	timestamp uint64
+	finder    tableFinder
+
+	entries map[uint64][]keyrange.Range
+	size    int
+	// oldest is the oldest value of the latest record, which is in table, until a manifest of that version is found.
+	oldest tree.Entry
+	table  *boundTable
+	// unlistedIndexes has the indexes in which a version may have entries that no manifest lists.
+	unlistedIndexes map[uint64]*boundIndex
+}
+
+// eraseVersions erases the ended index entries of r's records and then, by newPurge, their own versions.
+func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp uint64) head.Purge) error {
+	timestamp, err := r.GetTimestamp(ctx, r.keys)
+	if err != nil {
+		return err
+	}
+	c, err := loadCatalog(ctx, r.engine)
+	if err != nil {
+		return err
+	}
+	collector := &entryCollector{
+		recordRange: r, timestamp: timestamp, finder: tableFinder{catalog: c},
+		entries: map[uint64][]keyrange.Range{}, unlistedIndexes: map[uint64]*boundIndex{},
+	}
+	if err := collector.visitValues(ctx, r.keys, collector.addRecordVersion); err != nil {
+		return err
+	}
+	collector.finishRecord()
+	for _, id := range slices.Sorted(maps.Keys(collector.unlistedIndexes)) {
+		index := collector.unlistedIndexes[id]
+		err := collector.visitValues(ctx, index.getAllKeys(), func(entry tree.Entry) error {
+			if r.keys.ContainsKey(index.getRecordKey(entry)) {
+				collector.addKeys(id, entry.Key)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if err := eraseDroppedIndexes(ctx, r.engine, c); err != nil {
+		return err
+	}
+	return r.EraseVersions(ctx, collector.takePurges(), []head.Purge{newPurge(timestamp)})
+}
+
+// visitValues passes the versions in keys that have a value to visit.
+func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, visit func(tree.Entry) error) error {
+	return consumeEntries(func(visit func(tree.Entry) bool) error {
+		_, err := c.engine.GetReader().ScanVersions(ctx, keys, c.timestamp, visit)
+		return err
+	}, func(version tree.Entry) (bool, error) {
+		if c.size >= maxCollectedSize {
+			if err := c.EraseVersions(ctx, c.takePurges()); err != nil {
+				return false, err
+			}
+		}
+		if !read.HasValue(&version) {
+			return true, nil
+		}
+		return true, visit(version)
+	})
+}
+
+func (c *entryCollector) addRecordVersion(version tree.Entry) error {
+	table, err := c.finder.findTable(version.Key)
+	switch {
+	case errors.Is(err, errUnknownTable):
+		return nil // It has been dropped, with its indexes.
+	case table == nil:
+		return err
+	case !table.isManifestKey(version.Key):
+		if version.Key != c.oldest.Key {
+			c.finishRecord()
+			c.oldest, c.table = version, table
+		}
+		return nil
+	case version.Key == c.oldest.Key+manifestSuffix && version.Timestamp <= c.oldest.Timestamp:
+		c.oldest = tree.Entry{}
+	}
+	keysByIndex, err := table.listManifestKeys(version)
+	for id, keys := range keysByIndex {
+		c.addKeys(id, keys...)
+	}
+	return err
+}
+
+// finishRecord notes the indexes that must be scanned for the latest record. Format 1 had no manifests.
+func (c *entryCollector) finishRecord() {
+	if c.table == nil {
+		return
+	}
+	for _, index := range c.table.indexes {
+		if c.oldest.Key != "" || index.stored.State == IndexDropping {
+			c.unlistedIndexes[index.stored.ID] = index
+		}
+	}
+}
+
+func (c *entryCollector) addKeys(indexID uint64, keys ...string) {
+	for _, key := range keys {
+		end := keyrange.ForKey(key).End
+		c.entries[indexID], c.size = append(c.entries[indexID], keyrange.Range{Start: end[:len(key)], End: end}), c.size+len(end)
+	}
+}
+
+func (c *entryCollector) takePurges() (purges []head.Purge) {
+	for _, id := range slices.Sorted(maps.Keys(c.entries)) {
+		purges = append(purges, removal.NewKeyPurge(c.timestamp, keyrange.ForPrefix(getEntryPrefix(id)), c.entries[id]...))
+	}
+	clear(c.entries)
+	c.size = 0
+	return purges
+}
