@@ -58,7 +58,6 @@ linters:
         format:
           files: ["**/internal/format/**", "!$test"]
           deny:
-            - pkg: github.com/nuvola-fleet/ledger/internal/policy
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery
             - pkg: github.com/nuvola-fleet/ledger/internal/partition
@@ -69,6 +68,7 @@ linters:
         policy:
           files: ["**/internal/policy/**", "!$test"]
           deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/format
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery
             - pkg: github.com/nuvola-fleet/ledger/internal/partition

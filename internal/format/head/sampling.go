@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Sampling is the part of Load that decides whether and where a head splits.
@@ -23,17 +24,11 @@ type Sampling struct {
 	Generation, ParentRate uint64
 }
 
-const (
-	maxSampleCount   = 128
-	maxSampleKeySize = 128
-	// Samples enlarge every GET, so a head that does not split skips this many requests per sampled one.
-	samplingPauseRatio = 5
-	// congestedRate is the ParentRate of a head for which the store has refused requests.
-	congestedRate = math.MaxUint32
-)
+// congestedRate is the ParentRate of a head for which the store has refused requests.
+const congestedRate = math.MaxUint32
 
-// sampleRequest keeps the span of r. A busy head spreads its samples over
-// SplitWindow: within one batch, even ascending keys arrive in random order.
+// sampleRequest keeps the span of r, with whole keys: they may differ only in their last bytes.
+// A busy head spreads its samples over SplitWindow: within one batch, even ascending keys arrive in random order.
 func (s *Sampling) sampleRequest(r *Request, environment *Environment) {
 	if s.Countdown > 0 {
 		s.Countdown--
@@ -46,33 +41,29 @@ func (s *Sampling) sampleRequest(r *Request, environment *Environment) {
 		s.InsertCount++
 	}
 	window, elapsed := environment.Settings.SplitWindow, s.getElapsedTime(environment.WallTime)
-	if len(s.Samples) >= maxSampleCount || time.Duration(len(s.Samples)-maxSampleCount/8)*window > elapsed*maxSampleCount {
-		return
+	weight := 0
+	for _, span := range s.Samples {
+		weight += policy.GetSampleWeight(len(span.Start) + len(span.End))
 	}
-	span := r.Span
-	if len(span.Start) > maxSampleKeySize {
-		span.Start = span.Start[:maxSampleKeySize]
+	if weight < policy.MaxSampleCount && time.Duration(weight-policy.MaxSampleCount/8)*window <= elapsed*policy.MaxSampleCount {
+		s.Samples = append(s.Samples, r.Span)
 	}
-	if len(span.End) > maxSampleKeySize {
-		span.End = keyrange.ForPrefix(span.End[:maxSampleKeySize]).End
-	}
-	s.Samples = append(s.Samples, span)
 }
 
 func (r *Request) hasOperation(operation Operation) bool {
 	return slices.ContainsFunc(r.Writes, func(write Write) bool { return write.Operation == operation })
 }
 
-// RecordCongestion makes the next split as urgent as any, because the store has refused requests for the head.
+// RecordCongestion gives the next split the lowest thresholds, because the store has refused requests for the head.
 func (s *Sampling) RecordCongestion() {
-	s.Generation, s.ParentRate, s.Countdown = max(s.Generation, maxUrgencyGeneration), congestedRate, 0
+	s.Generation, s.ParentRate, s.Countdown = max(s.Generation, policy.MaxSplitGeneration), congestedRate, 0
 }
 
 func (s *Sampling) isCongested() bool { return s.ParentRate == congestedRate }
 
 // restartSampling drops samples that led to no split. It pauses first, unless the head became busy while they were taken.
 func (l *Load) restartSampling(settings *config.Config, wallTime uint64) {
-	next := Sampling{Countdown: samplingPauseRatio * l.RequestCount}
+	next := Sampling{Countdown: policy.SamplingPauseRatio * l.RequestCount}
 	if l.getSampledRate(wallTime) < settings.SplitRate && l.GetRate() > 2*settings.SplitRate {
 		next.Countdown = 0
 	}
@@ -80,7 +71,7 @@ func (l *Load) restartSampling(settings *config.Config, wallTime uint64) {
 }
 
 func (s *Sampling) getElapsedTime(wallTime uint64) time.Duration {
-	return time.Duration(min(GetDistance(wallTime, s.SampledAt), math.MaxInt64/1000/maxSampleCount)) * time.Microsecond
+	return time.Duration(min(GetDistance(wallTime, s.SampledAt), math.MaxInt64/1000/policy.MaxSampleCount)) * time.Microsecond
 }
 
 // hasSampled reports whether the samples cover requestCount requests and SplitWindow.
@@ -104,7 +95,7 @@ func (s *Sampling) getSampledShare(keys keyrange.Range) float64 {
 	return float64(max(count, 1)) / float64(max(len(s.Samples), 1))
 }
 
-// getGeneration returns Generation if splitting further is urgent. The last split must have
+// getGeneration returns Generation if the next split may use lower thresholds. The last split must have
 // divided the load, which fails if that moves through the key space or belongs to
 // one entity. And most requests must be adding entries, so that small pieces will not stay small.
 func (s *Sampling) getGeneration(wallTime uint64) uint64 {

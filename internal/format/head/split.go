@@ -1,7 +1,6 @@
 package head
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"strings"
@@ -9,26 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-)
-
-const (
-	maxPieceCount = 64
-	// The root of a deep tree does not show how its entries are spread over the pieces.
-	maxDeepPieceCount = 8
-	// Every piece inherits all results, and the split's PUT holds all pieces.
-	maxInheritedResultCount = 16384
-	// Each generation up to maxUrgencyGeneration divides the counts of requests and
-	// entries that a split needs by urgencyPerGeneration.
-	urgencyPerGeneration, maxUrgencyGeneration = 4, 2
-	// A split has a fixed cost, so one that comes before SplitRequestCount has at least
-	// minEarlyPieceCount pieces, from at least minEarlyRequestCount requests.
-	minEarlyPieceCount   = 4
-	minEarlyRequestCount = 12
-	// From firstSplitRate requests per second, the only head of a namespace splits even between the keys of each request.
-	firstSplitRate = 32
-	readPieceCount = 8
-	// A combined head counts as being written for maxCombinerStall, since the reads may be what stops its PUTs.
-	maxCombinerStall = uint64(120 * microsPerSecond)
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 type sample struct {
@@ -37,18 +17,19 @@ type sample struct {
 }
 
 // PlanSplit returns the ascending separators at which h should split, if any.
-// A head splits only if writers have raced for it, because one writer's
-// requests share PUTs anyway.
+// One writer's requests share PUTs, so without racing writers a head splits only if its flushes fall behind.
 func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 	if separators := h.planWideSplit(settings); len(separators) > 0 {
 		return separators
 	}
-	if h.Load.ConflictScore == 0 || !h.Load.hasSampled(min(minEarlyRequestCount, settings.SplitRequestCount), settings, wallTime) {
+	if !h.Load.hasSampled(policy.GetMinSplitRequestCount(settings), settings, wallTime) || h.Load.ConflictScore == 0 && !h.hasFlushBacklog(settings) {
 		return nil
 	}
-	generation := min(h.Load.getGeneration(wallTime), maxUrgencyGeneration)
-	urgency := math.Pow(urgencyPerGeneration, float64(generation))
-	pieceCount := h.getPieceCount(settings, wallTime, urgency)
+	load := policy.SplitLoad{
+		Rate: h.Load.getSampledRate(wallTime), RequestCount: h.Load.RequestCount, EntryCount: h.getEntryCount(), Generation: h.Load.getGeneration(wallTime),
+		SampleCount: len(h.Load.Samples), ResultCount: len(h.Results), TreeDepth: h.LiveRoot.GetDepth(), IsContended: h.Load.ConflictScore > 0,
+	}
+	pieceCount := load.CountPieces(settings)
 	if pieceCount < 2 {
 		return nil
 	}
@@ -58,11 +39,11 @@ func (h *Head) PlanSplit(settings *config.Config, wallTime uint64) []string {
 	}
 	separators := findSeparators(sortSamples(samples), pieceCount)
 	if len(separators) > 0 || !h.holdsManyEntities(samples, settings, wallTime) {
-		return h.joinSmallPieces(separators, float64(settings.SplitEntryCount)/4/urgency)
+		return h.joinSmallPieces(separators, load.GetMinPieceEntryCount(settings))
 	}
 	// Each request spans two key families, such as an org and a slug. Once those
 	// are apart, each family can split by itself. An overloaded new database cannot wait for that.
-	if !h.ownsNamespace() || generation < maxUrgencyGeneration {
+	if !h.ownsNamespace() || load.Generation < policy.MaxSplitGeneration {
 		pieceCount = 2
 	}
 	return h.separateBounds(samples, pieceCount)
@@ -77,24 +58,8 @@ func (h *Head) separateBounds(samples []sample, pieceCount int) []string {
 	return findSeparators(sortSamples(slices.DeleteFunc(bounds, func(s sample) bool { return !h.Keys.ContainsKey(s.span.Start) })), pieceCount)
 }
 
-// getPieceCount returns how many pieces the load and the entries of h justify.
-//
-// Partitions merge only once they are empty, so a burst must leave pieces of half SplitEntryCount
-// entries. But a new range under sustained load would take minutes to fill those,
-// so urgency divides that limit.
-func (h *Head) getPieceCount(settings *config.Config, wallTime uint64, urgency float64) int {
-	load, rate := &h.Load, h.Load.getSampledRate(wallTime)
-	pieceCount := int(min(
-		2*rate/settings.SplitRate, 2*urgency*float64(h.getEntryCount())/float64(settings.SplitEntryCount),
-		maxPieceCount, 2+maxInheritedResultCount/float64(len(h.Results)+1)))
-	if h.LiveRoot.GetDepth() > 1 {
-		pieceCount = min(pieceCount, maxDeepPieceCount)
-	}
-	if load.RequestCount < settings.SplitRequestCount &&
-		(pieceCount < minEarlyPieceCount || urgency*float64(load.RequestCount) < float64(settings.SplitRequestCount)) {
-		return 0
-	}
-	return min(pieceCount, max(len(load.Samples)/2, 2))
+func (h *Head) hasFlushBacklog(settings *config.Config) bool {
+	return policy.HasFlushBacklog(GetEntriesSize(h.Live)+GetEntriesSize(h.History), h.GetShape(settings).MaxHeadSize)
 }
 
 // getEntryCount estimates the keys that h holds or, in a dedicated status object, the commit records.
@@ -179,14 +144,14 @@ func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime ui
 	if 2*len(samples) < len(keys) {
 		return nil
 	}
-	return slices.DeleteFunc(findSeparators(sortSamples(samples), readPieceCount), isWritten)
+	return slices.DeleteFunc(findSeparators(sortSamples(samples), policy.ReadPieceCount), isWritten)
 }
 
 // findWrittenRange returns the range of the recent writes of h, if it is being written.
 func (h *Head) findWrittenRange(settings *config.Config, wallTime uint64) (written keyrange.Range, found bool) {
 	maxAge := maxInterval
 	if h.Load.Group != 0 {
-		maxAge = maxCombinerStall
+		maxAge = uint64(policy.MaxCombinerStall.Microseconds())
 	}
 	if len(h.Live) == 0 || h.Load.GetRate() < settings.SplitRate || GetDistance(wallTime, h.Load.UpdatedAt) >= maxAge {
 		return written, false
@@ -221,8 +186,7 @@ func sortSamples(samples []sample) []sample {
 
 // holdsManyEntities reports whether a split is worth making transactions span
 // two partitions: the sorted samples start at many keys, and the head has either
-// no room for its small updated values or most of a combiner's capacity. A head
-// that owns a whole namespace is unlikely to be one entity, and needs less load.
+// no room for its small updated values or most of a combiner's capacity.
 // If the store refuses requests for the head, a few entities are enough.
 func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wallTime uint64) bool {
 	startCount := len(slices.CompactFunc(slices.Clone(samples), func(first, second sample) bool { return first.span.Start == second.span.Start }))
@@ -232,12 +196,7 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 			residentSize += h.Live[index].GetSize()
 		}
 	}
-	minRate := settings.GroupRate
-	if h.ownsNamespace() && h.Load.isCongested() {
-		minRate = 0 // The requests that the store lets through say nothing about the load.
-	} else if h.ownsNamespace() {
-		minRate = min(minRate, firstSplitRate)
-	}
+	minRate := policy.GetSpanningSplitRate(settings, h.ownsNamespace(), h.Load.isCongested())
 	isFull := residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
 	return h.Load.RequestCount >= settings.SplitRequestCount &&
 		(4*startCount > len(samples) && isFull || h.Load.isCongested() && h.spansKeyFamilies(samples))

@@ -2,6 +2,7 @@ package head
 
 import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // PlanOwnedSplit returns the ascending separators that divide spans, the keys of recent
@@ -19,7 +20,7 @@ func (h *Head) PlanOwnedSplit(spans []keyrange.Range, pieceCount int) []string {
 			}
 		}
 	}
-	pieceCount = min(pieceCount, maxPieceCount, 2+maxInheritedResultCount/(len(h.Results)+1))
+	pieceCount = min(pieceCount, policy.GetMaxPieceCount(len(h.Results)))
 	if separators := findSeparators(sortSamples(samples), pieceCount); len(separators) > 0 || 4*len(wideStarts) <= wideCount {
 		return separators
 	}

@@ -12,19 +12,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// partitions is the contended heads of one key space, which split as soon as they plan to.
+// partitions is the heads of one key space, which split as soon as they plan to.
 type partitions struct {
-	t           *testing.T
-	heads       []*Head
-	environment Environment
-	random      *rand.Rand
-	operation   Operation
+	t             *testing.T
+	heads         []*Head
+	environment   Environment
+	random        *rand.Rand
+	operation     Operation
+	isUncontended bool
 }
 
 func newPartitions(t *testing.T) *partitions {
-	return &partitions{t, []*Head{NewHead(keyrange.Range{})}, Environment{Settings: config.NewConfig(), WallTime: 1}, rand.New(rand.NewPCG(1, 1)), OperationInsert}
+	return &partitions{t, []*Head{NewHead(keyrange.Range{})}, Environment{Settings: config.NewConfig(), WallTime: 1}, rand.New(rand.NewPCG(1, 1)), OperationInsert, false}
 }
 
 // commitAtRate commits rate times per second for duration. getKeys returns ascending keys.
@@ -41,7 +43,9 @@ func (p *partitions) commitAtRate(rate int, duration time.Duration, getKeys func
 			r.Writes, r.Span = append(r.Writes, Write{Operation: p.operation, Key: key}), r.Span.ExtendRange(keyrange.ForKey(key))
 		}
 		p.applyRequest(h, r)
-		h.Load.RecordLostRace()
+		if !p.isUncontended {
+			h.Load.RecordLostRace()
+		}
 		h.ClaimMaintenance(p.environment.Settings, p.environment.WallTime)
 		p.splitHead(h, h.PlanSplit(p.environment.Settings, p.environment.WallTime))
 	}
@@ -92,7 +96,7 @@ func TestCongestedNewDatabaseSplitsBothFamiliesAtOnce(t *testing.T) {
 	for _, test := range []struct {
 		isCongested        bool
 		minCount, maxCount int
-	}{{false, 2, 2}, {true, 32, maxPieceCount}} {
+	}{{false, 2, 2}, {true, 32, policy.MaxPieceCount}} {
 		p := newPartitions(t)
 		if test.isCongested {
 			p.heads[0].Load.RecordCongestion()
@@ -113,7 +117,7 @@ func TestCongestedNewDatabaseSplitsAtLowRate(t *testing.T) {
 	for count := 0; count < 50 && len(p.heads) == 1; count++ {
 		p.commitAtRate(20, 50*time.Millisecond, func() []string { return []string{"korg/" + p.drawKey()[0], "kslug/" + p.drawKey()[0]} })
 	}
-	p.requireCount(8, maxPieceCount)
+	p.requireCount(8, policy.MaxPieceCount)
 }
 
 func TestBurstsLeaveLargePartitions(t *testing.T) {
