@@ -37,6 +37,8 @@ const (
 	// An object is no longer congested below MinPacingInterval, or CongestionExpiry after its last GET was due.
 	MinPacingInterval = 60 * time.Millisecond
 	CongestionExpiry  = 2 * time.Second
+	// maxAnsweredInterval bounds the interval after a reply.
+	maxAnsweredInterval = 500 * time.Millisecond
 	// CongestedWriteGetCount is the count of paced GETs within which a write's outcome is almost always known.
 	CongestedWriteGetCount = 6
 )
@@ -46,11 +48,23 @@ func IncreasePacingInterval(interval time.Duration) time.Duration {
 	return min(interval+100*time.Millisecond, time.Second)
 }
 
+// IsQueuedReply reports whether a GET of a congested object has waited in the store's queue. While that queue is
+// full, the head's PUTs and flushes are slow, so the head stays large and its GETs keep the queue full. The
+// bound on sinceRefusal ends the congestion of an object that is slow for another reason.
+func IsQueuedReply(latency, minMedian, sinceRefusal time.Duration) bool {
+	return minMedian > 0 && latency > 2*minMedian && sinceRefusal < 5*time.Second
+}
+
+// ExtendPacingInterval returns the interval after a queued reply.
+func ExtendPacingInterval(interval time.Duration) time.Duration {
+	return min(interval+40*time.Millisecond, maxAnsweredInterval)
+}
+
 // DecreasePacingInterval returns the interval after replyCount consecutive replies. It falls
 // faster with each, so that the congestion ends about 2 s after the overload.
 func DecreasePacingInterval(interval time.Duration, replyCount int) time.Duration {
 	const maxReplyCount = 12
-	return min(interval, 500*time.Millisecond) * time.Duration(max(maxReplyCount-replyCount, 0)) / maxReplyCount
+	return min(interval, maxAnsweredInterval) * time.Duration(max(maxReplyCount-replyCount, 0)) / maxReplyCount
 }
 
 // MaxSpeculativeSaturation is the saturation from which no request is sent only to save time.

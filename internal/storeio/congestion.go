@@ -75,11 +75,16 @@ func (t *congestionTable) scheduleGet(state *congestion) {
 
 func (t *congestionTable) recordGet(name string) { t.updateObject(name, t.scheduleGet) }
 
-func (t *congestionTable) recordReply(name string) {
+// recordReply takes the latency of a request, and the lowest median of its type.
+func (t *congestionTable) recordReply(name string, latency, minMedian time.Duration) {
 	t.updateObject(name, func(state *congestion) {
 		previous := state.interval
-		state.replyCount++
-		state.interval = policy.DecreasePacingInterval(previous, state.replyCount)
+		if policy.IsQueuedReply(latency, minMedian, time.Since(state.slowedAt)) {
+			state.interval, state.replyCount = policy.ExtendPacingInterval(previous), 0
+		} else {
+			state.replyCount++
+			state.interval = policy.DecreasePacingInterval(previous, state.replyCount)
+		}
 		state.nextGetAt = state.nextGetAt.Add(state.interval - previous)
 	})
 }

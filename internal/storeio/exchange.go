@@ -101,7 +101,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 			tracker.addSample(time.Since(sentAt))
 			x.client.hedges.addReply()
 			x.client.unansweredSince.Store(0)
-			x.client.congestion.recordReply(x.name)
+			x.client.congestion.recordReply(x.name, time.Since(sentAt), time.Duration(tracker.minMedian.Load()))
 		} else if errors.Is(result.err, objectstore.ErrThrottled) {
 			x.client.congestion.recordOverload(x.name, sentAt)
 		}

@@ -15,11 +15,11 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 	swap := storeio.Swap{Name: r.host.GetHeadName(r.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
 	for _, p := range applied {
 		swap.IsShared = swap.IsShared || p.IsUnattended
-		swap.PollsObject = swap.PollsObject || p.IsLatencyCritical || isWide
+		swap.PollsObject = swap.PollsObject || p.IsLatencyCritical
 		switch kind := p.Request.Kind; {
 		case view.Load.Group != 0:
 			swap.DuplicatesPut = swap.DuplicatesPut || kind == head.KindCommit && r.hasTailAge(p, policy.CombinedTailAge)
-		case (kind == head.KindCommit || kind == head.KindPrewrite) && len(p.Request.Reads) == 0:
+		case (kind == head.KindCommit || kind == head.KindPrewrite) && len(p.Request.Reads) == 0 && !isWide:
 			// A request that has reads may be one of many closures on one key, which lose most races and then start over.
 			swap.DuplicatesGet = swap.DuplicatesGet || r.hasTailAge(p, 0)
 			minAge := policy.DirectTailAge
