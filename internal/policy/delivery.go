@@ -49,14 +49,14 @@ const (
 // GetResultPollInterval returns the time between the GETs of a head by a sender that has waited for
 // elapsed. It never falls as elapsed rises, so a slow combiner gets fewer polls per waiting request.
 func GetResultPollInterval(elapsed, roundTrip time.Duration) time.Duration {
-	const minInterval, maxInterval = Interval(13 * time.Millisecond), Timeout(200 * time.Millisecond)
+	const minInterval, maxInterval = Interval(13 * time.Millisecond), Timeout(60 * time.Millisecond)
 	const usualWait = Interval(200 * time.Millisecond)
 	return min(max((elapsed-usualWait.GetDuration(roundTrip))/4, minInterval.GetDuration(roundTrip)), maxInterval.GetDuration(roundTrip))
 }
 
 // GetRepostTimeout returns how long after its posting a head must still lack a request, for the request to count as lost.
 func GetRepostTimeout(repostCount int) Timeout {
-	return Timeout(600*time.Millisecond) << min(repostCount, 3)
+	return Timeout(700*time.Millisecond) << min(repostCount, 3)
 }
 
 // GetBypassTimeout returns how long a combined head must stay unchanged before senders write it themselves.
