@@ -21,6 +21,8 @@ type View struct {
 	MemorySize  int
 	// IsCongested means that the store was overloaded with the head when its GET ended.
 	IsCongested bool
+	// HasTurns means that closures are taking turns at the owner on the first key of an excerpt's extent.
+	HasTurns bool
 }
 
 // GetMemorySize estimates the bytes that v retains.

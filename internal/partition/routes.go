@@ -16,7 +16,8 @@ func (m *Manager) newRoutes(q *queue) (routes []delivery.Route) {
 	if m.Peers != nil {
 		routes = append(routes, m.Peers.NewRoute(q.start, q.wake))
 	}
-	return append(routes, m.newStarvationRoute(), settlement{q}, m.outboxes.NewRoute(q.start, q.wake), direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
+	return append(routes, m.newStarvationRoute(), settlement{q}, m.outboxes.NewRoute(q.start, q.wake), m.outboxes.NewInboxRoute(q.start, q.wake),
+		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
 }
 
 // PrepareWrite announces a request to view's head that follows in about one round
@@ -71,9 +72,9 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
 	h.protectLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {
-		next.Load.Group, next.Load.ConflictScore = 0, 0
+		next.Load.RecordOwnerPut(h.outboxes.SelectInboxCount(next))
 		next.UpdateShape(h.Settings)
-	} else if next.Load.Group != 0 {
+	} else if next.Load.RecordForeignPut(); next.Load.Group != 0 {
 		h.outboxes.AssignGroup(next)
 	}
 }

@@ -32,15 +32,28 @@ func (m *Manager) ReleaseTurn(grant turn.Grant, key string, transaction tree.Tra
 	}
 }
 
+// PreviewAtOwner returns an excerpt for key, with entryCount 0 or 1, from the cache of its owner. It returns nil without one.
+func (m *Manager) PreviewAtOwner(ctx context.Context, key string, entryCount int) *View {
+	if m.Peers == nil {
+		return nil
+	}
+	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
+	if err != nil {
+		return nil
+	}
+	view, err := m.Peers.LoadExcerpt(ctx, start, Freshness{}, &head.Extent{Keys: keyrange.ForKey(key), Count: entryCount})
+	if err != nil || !view.IsActive() || !view.Keys.ContainsKey(key) {
+		return nil
+	}
+	return view
+}
+
 // PreviewVersion returns key's version and head as its owner or else this instance's cache
 // has them, for a decision that affects only speed. The view is nil if the version is unknown.
 func (m *Manager) PreviewVersion(ctx context.Context, key string) (tree.Entry, *View) {
-	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: key}); err == nil && m.Peers != nil {
-		view, err := m.Peers.LoadExcerpt(ctx, start, Freshness{}, &head.Extent{Keys: keyrange.ForKey(key), Count: 1})
-		if err == nil && view.Keys.ContainsKey(key) {
-			if entry, found, err := view.FindVersion(ctx, m.Objects, key); err == nil && found {
-				return entry, view
-			}
+	if view := m.PreviewAtOwner(ctx, key, 1); view != nil {
+		if entry, found, err := view.FindVersion(ctx, m.Objects, key); err == nil && found {
+			return entry, view
 		}
 	}
 	if view := m.FindCachedHead(ctx, key); view != nil {

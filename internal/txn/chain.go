@@ -25,6 +25,7 @@ type hotKey struct {
 	contendedAt time.Time
 	// turnDuration is how long the last closure needed the turn.
 	turnDuration time.Duration
+	readsStored  bool
 }
 
 // membership is one call's part in a chain.
@@ -42,6 +43,8 @@ type membership struct {
 	// readsStored makes each attempt wait for the turn before its closure runs, and read no queued value.
 	readsStored bool
 	retryCount  int
+	// priority is that of the call at its first request for a turn.
+	priority uint64
 }
 
 // beginAttempt prepares the turn of a new attempt.
@@ -58,7 +61,8 @@ func (c *call) beginAttempt(ctx context.Context, transaction tree.TransactionID)
 // acquireTurn waits for the turn of the membership's key, for at most half of the time that ctx has left.
 func (c *call) acquireTurn(ctx context.Context, expectedDuration time.Duration) {
 	m := &c.membership
-	request := turn.Request{Key: m.key, Transaction: m.transaction, Priority: c.priority, HoldTimeout: policy.GetHoldTimeout(expectedDuration), ReadsStored: m.readsStored}
+	m.priority = cmp.Or(m.priority, c.priority)
+	request := turn.Request{Key: m.key, Transaction: m.transaction, Priority: m.priority, HoldTimeout: policy.GetHoldTimeout(expectedDuration), ReadsStored: m.readsStored}
 	timeout := c.Settings.OperationTimeout
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		timeout = time.Until(deadline)
@@ -72,21 +76,30 @@ func (c *call) acquireTurn(ctx context.Context, expectedDuration time.Duration) 
 	}
 }
 
-// readFromChain reports whether t.chainedEntry is the value of key. It waits for
-// the turn if key is hot, and is the run's first read.
-func (t *Transaction) readFromChain(ctx context.Context, key string) bool {
+// prepareFirstRead waits for the turn of key if that is hot, and is the run's first read.
+// It reports whether key's owner has just shown it to be without turns and intents.
+func (t *Transaction) prepareFirstRead(ctx context.Context, key string, mayChain bool) (isFree bool) {
 	c, m := t.call, &t.call.membership
-	if m.key == "" && !m.isSuspended && !t.holdsIntents && t.session.IsUnused() {
-		m.key = key
-		if hot, found := c.hotKeys.Get(key); found && time.Since(hot.contendedAt) < policy.HotKeyMemory {
-			c.acquireTurn(ctx, cmp.Or(m.turnDuration, hot.turnDuration))
+	if m.key != "" || m.isSuspended || t.holdsIntents || !t.session.IsUnused() || len(t.writes[key]) > 0 {
+		return false
+	}
+	hot, isHot := c.hotKeys.Get(key)
+	if m.key = key; !isHot || time.Since(hot.contendedAt) > policy.HotKeyMemory {
+		if view := c.partitions.PreviewAtOwner(ctx, key, 0); view == nil || !view.HasTurns {
+			return view != nil && len(view.Intents) == 0
 		}
 	}
-	return t.readGrantedEntry(key, true)
+	if !mayChain && c.partitions.Peers == nil {
+		return false
+	}
+	m.readsStored = hot.readsStored || !mayChain
+	c.acquireTurn(ctx, cmp.Or(m.turnDuration, hot.turnDuration))
+	t.session.RaiseFreshness(c.freshness)
+	return false
 }
 
-// readGrantedEntry reports whether t.chainedEntry is the value of key, because the attempt's turn came with it.
-func (t *Transaction) readGrantedEntry(key string, mayBeQueued bool) bool {
+// readFromChain reports whether t.chainedEntry is the value of key, because the attempt's turn came with it.
+func (t *Transaction) readFromChain(key string, mayBeQueued bool) bool {
 	entry := t.call.membership.grant.Entry
 	if entry == nil || entry.Key != key || t.holdsIntents || entry.Timestamp == 0 && !mayBeQueued {
 		return false
@@ -137,25 +150,24 @@ func (c *call) releaseTurn() {
 }
 
 func (c *call) rememberHotKey(key string) {
-	c.hotKeys.Add(strings.Clone(key), hotKey{time.Now(), c.membership.turnDuration})
+	c.hotKeys.Add(strings.Clone(key), hotKey{time.Now(), c.membership.turnDuration, c.membership.readsStored})
 }
 
 // joinChain makes later attempts take turns on key, which the call has read, rewritten and lost.
 // It reports whether the owner's turns order the call after its rivals, so that it needs no backoff or lock.
 func (c *call) joinChain(ctx context.Context, key string) (isOrdered bool) {
 	m := &c.membership
-	c.rememberHotKey(key)
+	defer func() { c.rememberHotKey(m.key) }()
 	readsStored := m.readsStored || m.key != key // A queued value helps only a closure that loses nothing but its first read.
-	m.readsStored = false
-	if m.retryCount >= policy.MaxTurnRetryCount || m.turnDuration >= policy.MaxTurnDuration || c.isLocking {
+	if m.readsStored = false; !c.previous.isRewritten[m.key] {
+		m.key = key
+	}
+	if m.retryCount >= policy.MaxTurnRetryCount || m.grant.IsGranted && m.turnDuration >= policy.MaxTurnDuration || c.isLocking {
 		return false
 	}
 	if _, view := c.findWinningRewrite(ctx, key); view == nil || view.Excerpt == nil {
 		return false
 	}
-	if m.readsStored = readsStored; !m.grant.IsGranted {
-		m.key = key
-	}
-	m.retryCount++
+	m.readsStored, m.retryCount = readsStored, m.retryCount+1
 	return true
 }

@@ -90,10 +90,11 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 // and winning a race takes less than one.
 func (c *call) isRacing(ctx context.Context, key string) bool {
 	entry, view := c.findWinningRewrite(ctx, key)
-	return view != nil && c.previous.isOnePart && !c.Settings.DedicatedStatus && (view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp)
+	return view != nil && view.Excerpt == nil && c.previous.isOnePart && !c.Settings.DedicatedStatus && (view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp)
 }
 
-// hasLostToRewrite reports whether a small transaction has lost key to one that read it too.
+// hasLostToRewrite reports whether a small transaction has lost key to one that read it too, on
+// equal terms. One that reaches the head through an inbox never wins against the owner's turns.
 func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
 	_, view := c.findWinningRewrite(ctx, key)
 	return view != nil
@@ -102,7 +103,7 @@ func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
 // findWinningRewrite returns the version and the head that show hasLostToRewrite, or a nil view.
 func (c *call) findWinningRewrite(ctx context.Context, key string) (tree.Entry, *partition.View) {
 	if c.previous.readCount <= maxSmallCount {
-		if entry, view := c.partitions.PreviewVersion(ctx, key); entry.Flags&head.FlagReadModifyWrite != 0 {
+		if entry, view := c.partitions.PreviewVersion(ctx, key); entry.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0) {
 			return entry, view
 		}
 	}

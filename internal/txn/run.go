@@ -188,6 +188,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	case a.isInDoubt || errors.Is(err, config.ErrNoCommitReply):
 		return commit, 0, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
 	case errors.As(err, &condition):
+		t.wasValidated = a.status.Rejection.IsCondition() && len(a.owner.UnlockedReads) == 0
 		commit, err = c.confirmOutcome(ctx, t, err, true)
 		return commit, runDuration, err
 	}
@@ -206,6 +207,8 @@ func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error
 	var isValid bool
 	var err error
 	switch {
+	case t.wasValidated && t.chainedRead != nil:
+		isValid = true
 	case t.chainedRead != nil:
 		c.membership.isSuspended = true
 	case isCondition:

@@ -52,6 +52,8 @@ type Transaction struct {
 	readDuration time.Duration
 	// runDuration is the time that the closure spent outside reads.
 	runDuration time.Duration
+	// wasValidated means that a condition failed in the Commit, whose head had found all reads valid or locked.
+	wasValidated bool
 	// holdsIntents means that the attempt placed intents before this run.
 	holdsIntents bool
 }
@@ -211,13 +213,13 @@ func (t *Transaction) GetUnversionedEntry(ctx context.Context, key string) (tree
 // GetStoredEntries returns each key's committed version, whatever the transaction has written to it.
 func (t *Transaction) GetStoredEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
-	return t.readKeys(ctx, keys)
+	return t.readKeys(ctx, keys, false)
 }
 
 // readKeys first waits for the transactions that are writing keys, since a read of the old values would fail validation.
-func (t *Transaction) readKeys(ctx context.Context, keys []string) ([]tree.Entry, error) {
+func (t *Transaction) readKeys(ctx context.Context, keys []string, areFree bool) ([]tree.Entry, error) {
 	ctx = t.call.partitions.AnnounceReads(ctx, len(keys))
-	if c := t.call; !t.holdsIntents {
+	if c := t.call; !t.holdsIntents && !areFree {
 		// The read meets the same error.
 		if c.waitForWriters(ctx, keys) == nil {
 			t.session.RaiseFreshness(c.freshness)
@@ -231,16 +233,17 @@ func (t *Transaction) getEntries(ctx context.Context, keys []string, mayChain bo
 	entries := make([]tree.Entry, len(keys))
 	var storedKeys []string
 	var storedIndexes []int
+	isFree := len(keys) == 1 && t.prepareFirstRead(ctx, keys[0], mayChain)
 	for index, key := range keys {
 		if writes := t.getEarlierWrites(key); len(writes) > 0 && writes[0].IsUnconditional() {
 			entries[index] = tree.Entry{Key: key, Flags: tree.FlagTombstone}
-		} else if mayChain && t.readFromChain(ctx, key) || t.readGrantedEntry(key, false) {
+		} else if t.readFromChain(key, mayChain) {
 			entries[index] = t.chainedEntry
 		} else {
 			storedKeys, storedIndexes = append(storedKeys, key), append(storedIndexes, index)
 		}
 	}
-	stored, err := t.readKeys(ctx, storedKeys)
+	stored, err := t.readKeys(ctx, storedKeys, isFree)
 	if err != nil {
 		return nil, err
 	}

@@ -5,27 +5,20 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // route posts the requests to a head that another instance writes, and polls the head for their results.
 type route struct {
-	*Service
-	start    string
-	wake     chan struct{}
+	headPoller
 	postings map[*delivery.Pending]*Posting
-
-	revision             uint64
-	progressAt, polledAt time.Time
 }
 
 // NewRoute returns the route to the head at start, whose queue waits on wake.
 func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
-	return &route{Service: s, start: start, wake: wake, postings: map[*delivery.Pending]*Posting{}}
+	return &route{headPoller{Service: s, start: start, wake: wake}, map[*delivery.Pending]*Posting{}}
 }
 
 func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
@@ -45,25 +38,14 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 // shouldPost reports whether requests go to a combiner, and not into a PUT of this
 // instance. A former combiner forwards too, instead of racing with its successor.
 func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bool {
-	if view.Load.Group == 0 || r.Settings.CombineRate == 0 || r.host.IsActingOwner(r.start) {
+	if view.Load.Group == 0 || r.Settings.CombineRate == 0 {
 		return false
-	}
-	if view.Revision != r.revision {
-		r.revision, r.progressAt = view.Revision, time.Now()
 	}
 	state := r.getCombinerState(view.Load.Group)
-	if state == combinerIsSelf {
-		return false
-	}
-	isWaitingMerge := func(p *delivery.Pending) bool {
-		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.MergeFunctionTimeout)
-	}
-	bypassTimeout := r.store.GetDelay(policy.GetBypassTimeout(view.IsCongested))
-	if state == combinerIsAbsent || view.RequestedAt.Sub(r.progressAt) > bypassTimeout || slices.ContainsFunc(requests, isWaitingMerge) {
+	if state == combinerIsAbsent {
 		r.Telemetry.CountEvent(telemetry.CombineBypassed)
-		return false
 	}
-	return true
+	return state == combinerIsRemote && !r.shouldBypass(view, requests, policy.GetBypassTimeout(view.IsCongested))
 }
 
 // postRequests posts the requests that are not in the outbox of view's group, and
@@ -88,27 +70,15 @@ func (r *route) postRequests(ctx context.Context, view *delivery.View, requests 
 			repostCount = posting.repostCount + 1
 		}
 		r.ReleaseRequest(p)
-		r.postings[p] = &Posting{entry: entry{request: p.Request}, hasOtherCopy: p.MayApply, repostCount: repostCount}
+		request := *p.Request
+		request.IsFromOwner = r.host.IsActingOwner(r.start)
+		r.postings[p] = &Posting{entry: entry{request: &request}, hasOtherCopy: p.MayApply, repostCount: repostCount}
 		unposted, p.MayApply, p.WasSent = append(unposted, r.postings[p]), true, true
 	}
 	if len(unposted) > 0 {
 		r.postToGroup(view.Load.Group, unposted...)
 	}
-	delay := delivery.RoundTimeout / 2
-	for _, p := range requests {
-		elapsed := time.Since(p.EnqueuedAt)
-		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
-		if p.Request.Kind == head.KindResolve { // No caller waits for it.
-			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
-		}
-		delay = min(delay, max(r.store.GetDelay(policy.FirstPollDelay)-elapsed, interval-time.Since(r.polledAt)))
-	}
-	if delay > 0 {
-		return background.SleepUnless(ctx, delay, r.wake)
-	}
-	r.polledAt = time.Now()
-	r.host.StartReload(r.start)
-	return nil
+	return r.waitForResults(ctx, requests)
 }
 
 // finishFailedPostings ends the requests whose outbox cannot be written, and reports whether there were any.

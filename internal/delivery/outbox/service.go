@@ -44,6 +44,7 @@ type Service struct {
 	instanceID    uint64
 	host          Host
 	combinedHeads *lru.Cache[string, CombinedHead]
+	readers       inboxReaders
 	hasPosted     atomic.Bool
 	// ownedSlot is the slot that the instance last wrote in any group, or nil.
 	ownedSlot atomic.Pointer[uint64]
@@ -73,6 +74,7 @@ type group struct {
 // NewService returns a Service. It sends no request until something is posted.
 func NewService(client *storeio.Client, names storeio.Names, host Host) *Service {
 	s := &Service{Services: client.Services, store: client, names: names, instanceID: client.Settings.GetRandom() | 1, host: host, groups: map[uint64]*group{}}
+	s.readers.byStart = map[string]*inboxReader{}
 	s.combinedHeads, _ = lru.New[string, CombinedHead](maxCombinedHeadCount) // Fails only for a size below 1.
 	return s
 }

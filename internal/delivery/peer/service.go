@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -73,6 +74,7 @@ type Service struct {
 	nodes     tree.Source
 	handlers  map[mesh.Method]mesh.Handler
 	revisions *revisionCache
+	turns     *turn.Table
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.

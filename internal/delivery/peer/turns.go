@@ -23,9 +23,8 @@ const (
 
 // ServeTurns offers turns to the closures of all members. It must precede Start.
 func (s *Service) ServeTurns(turns *turn.Table) {
-	s.HandleMethod(methodAcquireTurn, "peer.acquire_turn", func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-		return s.serveTurn(ctx, turns, d, e)
-	})
+	s.turns = turns
+	s.HandleMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
 	s.HandleMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 		turns.ReleaseTurn(d.GetString(), head.GetTransactionID(d))
 		e.PutBool(true)
@@ -66,7 +65,7 @@ func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID)
 	s.Tasks.StartTask(policy.MaxTurnDuration, func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }
 
-func (s *Service) serveTurn(ctx context.Context, turns *turn.Table, d *codec.Decoder, e *codec.Encoder) error {
+func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	request := turn.Request{
 		Key: d.GetString(), Transaction: head.GetTransactionID(d), Priority: d.GetUint(), WaitTimeout: min(time.Duration(d.GetInt()), policy.MaxTurnWait),
@@ -77,7 +76,7 @@ func (s *Service) serveTurn(ctx context.Context, turns *turn.Table, d *codec.Dec
 	}
 	var view *delivery.View
 	var err error
-	grant := turns.AcquireTurn(ctx, request, s.store.GetDelay(policy.TurnReadTime), func() *tree.Entry {
+	grant := s.turns.AcquireTurn(ctx, request, s.store.GetDelay(policy.TurnReadTime), func() *tree.Entry {
 		if view, err = s.host.LoadStoredView(ctx, start, delivery.Freshness{}); err != nil {
 			return nil
 		}
@@ -91,7 +90,7 @@ func (s *Service) serveTurn(ctx context.Context, turns *turn.Table, d *codec.Dec
 		view, err = s.host.LoadStoredView(ctx, start, delivery.Freshness{})
 	}
 	if err != nil || !view.IsActive() || !view.Keys.ContainsKey(request.Key) {
-		turns.ReleaseTurn(request.Key, request.Transaction)
+		s.turns.ReleaseTurn(request.Key, request.Transaction)
 		return errors.Join(ErrNoOwner, err)
 	}
 	var entries []tree.Entry

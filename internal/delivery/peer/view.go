@@ -52,6 +52,7 @@ func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delive
 	head.PutHead(e, excerpt)
 	e.PutRange(excerpt.Excerpt.IntentKeys)
 	head.PutAttempt(e, extent.Attempt)
+	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
 	codec.PutList(e, s.host.HastenResolves(view, excerpt.Intents), head.PutStatus)
 	e.PutUint(uint64(s.Mesh.GetSelf()))
 	keys := extent.Keys.IntersectRange(view.Keys)
@@ -94,7 +95,7 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 	var statuses []head.Status
 	if isExcerpt {
 		view.Excerpt = &head.Excerpt{IntentKeys: d.GetRange(), Attempt: head.GetAttempt(d)}
-		statuses = codec.GetList(d, head.GetStatus)
+		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
 		s.decodeRoots(d, view.Head)
 	} else {
 		view.ETag = objectstore.ETag(d.GetString())

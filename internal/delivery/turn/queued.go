@@ -45,15 +45,18 @@ func (c *chain) addWrites(p *delivery.Pending, writes []head.Write, view *delive
 	isStale := func(read head.Read) bool {
 		return read.Keys.ContainsKey(key) && !slices.Contains(read.Observed, current.Transaction) && (read.IsChained || isQueued || current.Revision > read.Revision)
 	}
-	if isKnown && slices.ContainsFunc(p.Request.Reads, isStale) || !isKnown && !writes[0].IsUnconditional() {
+	if isKnown && slices.ContainsFunc(p.Request.Reads, isStale) {
+		return
+	}
+	// Validation compares only the transaction, so the value must not depend on the version that it replaces.
+	// A merge function is application code, which must not run under the locks of the caller.
+	isReplacement := writes[0].Operation == head.OperationPut || writes[0].Operation == head.OperationDelete
+	if !isReplacement || slices.ContainsFunc(writes, func(w head.Write) bool { return w.Operation == head.OperationMerge }) {
+		c.queued = nil
 		return
 	}
 	value := head.Value{Bytes: current.Value, Flags: current.Flags}
 	for index := range writes {
-		if writes[index].Operation == head.OperationMerge { // Application code must not run under the locks of the caller.
-			c.queued = nil
-			return
-		}
 		var rejection head.Rejection
 		if value, rejection = head.EvaluateWrite(&writes[index], value, nil); rejection.Reason != head.ReasonNone {
 			return

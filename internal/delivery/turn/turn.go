@@ -114,6 +114,18 @@ func (t *Table) addWaiter(added *waiter) *chain {
 	return c
 }
 
+// IsBusy reports whether a closure that reads key without its turn would lose, or make a holder lose.
+func (t *Table) IsBusy(key string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	c := t.chains[key]
+	if c == nil {
+		return false
+	}
+	_, isQueued := c.findLastWrite()
+	return isQueued || c.holder != nil
+}
+
 // ReleaseTurn ends the turn of transaction, if it still has it.
 func (t *Table) ReleaseTurn(key string, transaction tree.TransactionID) {
 	t.mutex.Lock()

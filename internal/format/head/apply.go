@@ -83,6 +83,9 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		return outcome, false
 	}
 	outcome.Code, h.MaxWallTime = CodeDone, max(h.MaxWallTime, r.Timestamp)
+	if r.IsFromOwner {
+		h.Load.returnToOwner()
+	}
 	switch r.Kind {
 	case KindPrewrite:
 		outcome = h.applyPrewrite(ctx, r, environment)

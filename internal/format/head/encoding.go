@@ -40,6 +40,8 @@ func PutHead(e *codec.Encoder, h *Head) {
 	}
 	e.PutDelta(h.MaxWallTime, h.Clock)
 	e.PutBool(h.Load.IsCoarse)
+	e.PutUint(h.Load.OwnerScore)
+	e.PutUint(h.Load.InboxCount)
 	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
 		e.PutString(link.Start)
 		e.PutString(link.InitialState)
@@ -94,6 +96,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	}
 	if h.MaxWallTime = h.MaxCommitTimestamp; d.GetVersion() >= 2 {
 		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
+		h.Load.OwnerScore, h.Load.InboxCount = d.GetUint(), d.GetUint()
 	}
 	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
 	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {

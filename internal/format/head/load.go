@@ -22,6 +22,9 @@ type Load struct {
 	// Group is the combiner group that writes the head, or 0 if writers do so themselves.
 	// LastGroup is the one that it last left.
 	Group, LastGroup uint64
+	// OwnerScore is the count of PUTs by others until the head's owner is forgotten. If
+	// InboxCount is not 0, the owner applies the requests in that many inboxes.
+	OwnerScore, InboxCount uint64
 
 	// IsCoarse selects the Shape. The pieces of a split are fine until an owner writes them.
 	IsCoarse bool

@@ -67,6 +67,8 @@ type Request struct {
 	IsAppendOrdered bool
 	// AbsenceRevision, if set on a Commit, is a revision in which no key whose first write is an absence check had a value.
 	AbsenceRevision uint64
+	// IsFromOwner asks a combiner to return the head to its owner in peer mode. It changes only hints.
+	IsFromOwner bool
 
 	// Timestamp is the sender's wall time. A Commit picks the first timestamp at or after
 	// it that is above the clock and within [MinTimestamp, MaxTimestamp].

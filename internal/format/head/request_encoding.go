@@ -25,6 +25,7 @@ func PutRequest(e *codec.Encoder, r *Request) {
 	e.PutString(r.Prerequisite.RoutingKey)
 	e.PutUint(r.Prerequisite.RequestID)
 	e.PutUint(r.AbsenceRevision)
+	e.PutBool(r.IsFromOwner)
 	if r.Kind == KindResolve {
 		putStatus(e, r.Status, 0)
 	}
@@ -46,7 +47,7 @@ func GetRequest(d *codec.Decoder) *Request {
 		Prerequisite: Prerequisite{d.GetString(), d.GetUint()},
 	}
 	if d.GetVersion() >= 2 {
-		r.AbsenceRevision = d.GetUint()
+		r.AbsenceRevision, r.IsFromOwner = d.GetUint(), d.GetBool()
 	}
 	if r.Kind == KindResolve {
 		r.Status = getStatus(d, 0)

@@ -143,7 +143,7 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 
 func (d *driver) startInstance(ctx context.Context, clockOffset time.Duration) (instance, error) {
 	settings := InstanceSettings{Prefix: d.store.prefix, Dataset: d.data.Parameters, Overrides: d.options.getOverrides(), ClockOffset: clockOffset}
-	if d.options.UsesPeers {
+	if d.options.UsesPeers && !d.isNextInstanceStoreOnly() {
 		settings.PeerHost = d.options.PeerHost
 	}
 	return d.platform.startInstance(ctx, settings)

@@ -23,6 +23,8 @@ const (
 
 // driver is the clients and the load balancer of one machine's instances.
 type driver struct {
+	startedInstanceCount atomic.Int64
+
 	options  *Options
 	platform platform
 	reporter Reporter

@@ -53,6 +53,7 @@ type Options struct {
 	DatasetName                                    string
 
 	UsesPeers                   bool
+	StoreOnlyPercent            int64
 	PeerHost                    string
 	StatusPlacement, Profile    string
 	Overrides                   []string
@@ -105,6 +106,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
 	flags.BoolVar(&o.UsesPeers, "peers", o.UsesPeers, "run the instances in peer mode")
+	flags.Int64Var(&o.StoreOnlyPercent, "store-only", o.StoreOnlyPercent, "with --peers, run this `PERCENT` of the instances in store-only mode")
 	flags.StringVar(&o.PeerHost, "peer-host", o.PeerHost, "`ADDRESS` of this machine on which its instances listen for peers")
 	flags.StringVar(&o.StatusPlacement, "status", o.StatusPlacement, "status placement: colocated or dedicated (default: the library's)")
 	flags.StringVar(&o.Profile, "profile", o.Profile, "store profile: "+control.ProfileSyntax)
@@ -146,6 +148,7 @@ func (o *Options) validateFields() error {
 		{o.API == apiRaw || o.API == apiTable, "--api must be raw or table"},
 		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked", "--api table requires the workload fleet or publish-checked"},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
+		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},

@@ -65,3 +65,9 @@ func (d *driver) throttleSlot(ctx context.Context, slotIndex int, end time.Time)
 		sleepFor(ctx, runTime)
 	}
 }
+
+// isNextInstanceStoreOnly spreads StoreOnlyPercent evenly over the instances, in the order of their starts.
+func (d *driver) isNextInstanceStoreOnly() bool {
+	count, percent := d.startedInstanceCount.Add(1), d.options.StoreOnlyPercent
+	return count*percent/100 > (count-1)*percent/100
+}

@@ -36,7 +36,8 @@ var libraryMutations = []Mutation{
 		{"internal/txn/run.go", `c.membership.isSuspended = true`, `isValid = true`},
 	}},
 	{"chained-read-answers-version-read", scenarios, "TestVersionReadInChainHasItsTimestamp", []Edit{
-		{"internal/txn/transaction.go", `mayChain && t.readFromChain`, `t.readFromChain`},
+		{"internal/txn/transaction.go", `t.readFromChain(key, mayChain)`, `t.readFromChain(key, true)`},
+		{"internal/txn/transaction.go", `keys[0], mayChain)`, `keys[0], true)`},
 	}},
 	{"skip-deferred-insert-check", scenarios, "TestInsertFindsKeyInTree", []Edit{
 		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},

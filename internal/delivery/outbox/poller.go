@@ -1,0 +1,57 @@
+package outbox
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// headPoller waits for another instance to apply requests to the head at start, whose queue waits on wake.
+type headPoller struct {
+	*Service
+	start string
+	wake  chan struct{}
+
+	revision             uint64
+	progressAt, polledAt time.Time
+}
+
+// shouldBypass reports whether the head has been unchanged for timeout, or its writer seems to lack a merge function.
+func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pending, timeout policy.Timeout) bool {
+	if view.Revision != r.revision {
+		r.revision, r.progressAt = view.Revision, time.Now()
+	}
+	isWaitingMerge := func(p *delivery.Pending) bool {
+		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.MergeFunctionTimeout)
+	}
+	if view.RequestedAt.Sub(r.progressAt) <= r.store.GetDelay(timeout) && !slices.ContainsFunc(requests, isWaitingMerge) {
+		return false
+	}
+	r.Telemetry.CountEvent(telemetry.CombineBypassed)
+	return true
+}
+
+// waitForResults waits for the next poll of the head, a new revision or a new request.
+func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pending) error {
+	delay := delivery.RoundTimeout / 2
+	for _, p := range requests {
+		elapsed := time.Since(p.EnqueuedAt)
+		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
+		if p.Request.Kind == head.KindResolve { // No caller waits for it.
+			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
+		}
+		delay = min(delay, max(r.store.GetDelay(policy.FirstPollDelay)-elapsed, interval-time.Since(r.polledAt)))
+	}
+	if delay > 0 {
+		return background.SleepUnless(ctx, delay, r.wake)
+	}
+	r.polledAt = time.Now()
+	r.host.StartReload(r.start)
+	return nil
+}

@@ -1,0 +1,17 @@
+package mutation
+
+// turnMutations break the turns of hot closures, and the inboxes of owned heads.
+var turnMutations = []Mutation{
+	{"stalled-holder-skips-validation", scenarios, "TestStalledHolderLosesItsTurnWithinMilliseconds", []Edit{
+		{"internal/txn/transaction.go", `reads = append(reads, *t.chainedRead)`, `_ = reads`},
+	}},
+	{"queued-add-is-predicted", scenarios, "TestClosureNeverReadsPredictedSum", []Edit{
+		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
+	}},
+	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
+		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},
+	}},
+	{"combiner-keeps-owned-head", scenarios, "TestCombinerReturnsHeadToItsOwner", []Edit{
+		{"internal/format/head/apply.go", `if r.IsFromOwner {`, `if false {`},
+	}},
+}

@@ -1,0 +1,24 @@
+package policy
+
+import "time"
+
+const (
+	// An owner reads a busy head's inboxes at ActiveInboxInterval until InboxMemory after the last
+	// request in them, and otherwise at IdleInboxInterval. That costs 3% of the head's PUTs.
+	ActiveInboxInterval = Interval(30 * time.Millisecond)
+	IdleInboxInterval   = Interval(150 * time.Millisecond)
+	// InboxMemory is also how long a request stays in an inbox, and how long an owner reads one that the head no longer names.
+	InboxMemory = Timeout(time.Second)
+	// InboxBypassTimeout is how long a head must stay unchanged before the senders to its inboxes write it themselves.
+	InboxBypassTimeout = Timeout(400 * time.Millisecond)
+	// MaxInboxCount bounds the inboxes of one head.
+	MaxInboxCount = 64
+)
+
+// GetMinInboxRevisionRate returns the PUTs per second from which a second writer loses most races for a head.
+func GetMinInboxRevisionRate(roundTrip time.Duration) float64 { return ScaleRate(8, roundTrip) }
+
+// GetInboxCount returns how many inboxes take writeRate PUTs per second with few lost races.
+func GetInboxCount(writeRate float64, roundTrip time.Duration) uint64 {
+	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxInboxCount)
+}
