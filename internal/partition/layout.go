@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// maxSpanCount is the size of the sample from which an owner chooses separators.
-const maxSpanCount = 256
+// getSpanCount returns the size of the sample from which an owner chooses separators: half a second of the target demand.
+func (m *Manager) getSpanCount() int { return 6 + int(m.Settings.TargetDemand/2) }
 
 // layout has an owner's measurements of its heads, by start key.
 type layout struct {
@@ -66,7 +67,7 @@ func (h routeHost) RecordDemand(view *View, span keyrange.Range, demand float64)
 	defer h.layout.mutex.Unlock()
 	owned := h.getOwnedHeadLocked(view.Keys)
 	if owned.weight += demand; owned.getDemand() > h.Settings.TargetDemand && h.Settings.GetRandomFraction() < demand {
-		owned.spans = append(owned.spans[max(len(owned.spans)+1-maxSpanCount, 0):], cloneRange(span))
+		owned.spans = append(owned.spans[max(len(owned.spans)+1-h.getSpanCount(), 0):], cloneRange(span))
 	}
 	return owned.resumed
 }
@@ -94,11 +95,15 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 		demand, spans := owned.getDemand(), owned.spans
 		switch pieceCount := policy.CountOwnedPieces(demand, m.Settings.TargetDemand); {
 		case now.Before(owned.busyUntil):
-		case pieceCount > 1 && len(spans) == maxSpanCount:
+		case pieceCount > 1 && len(spans) == m.getSpanCount():
 			owned.spans = nil
 			m.startLayoutTaskLocked("split", owned, func(ctx context.Context, view *View) error {
 				separators := view.PlanOwnedSplit(spans, pieceCount)
-				m.updateLayout(func() { owned.isEditing = len(separators) > 0 })
+				if len(separators) == 0 {
+					return nil
+				}
+				m.Telemetry.CountEvent(telemetry.OwnerSplit)
+				m.updateLayout(func() { owned.isEditing = true })
 				return m.SplitHead(ctx, view, separators)
 			})
 		case owned.weight < policy.ReadDemand/100:

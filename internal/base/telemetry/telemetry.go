@@ -68,11 +68,14 @@ const (
 	CombineOutdated
 	CombineStarved
 	OwnerRead
+	OwnerRevisionRead
 	OwnerSubtreeRead
 	OwnerRequest
 	OwnerRelayed
 	OwnerBypassed
 	OwnerExcerptExpired
+	OwnerMerge
+	OwnerSplit
 	PeerCallSucceeded
 	PeerCallFailed
 	PeerCallUnavailable
@@ -108,7 +111,8 @@ var counterNames = [counterCount]string{
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
 	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
-	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired",
+	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
+	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
 	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerStarved: "peer.health:starved",

@@ -89,6 +89,7 @@ func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.
 	if err := d.FinishDecoding(); err != nil || served == nil {
 		return cmp.Or(err, failure.ErrNotInExcerpt)
 	}
+	s.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
 	f, err := s.readUpperLevels(markRead(ctx), served.view, section, options)
 	tree.PutFragment(e, f)
 	return err

@@ -96,4 +96,6 @@ func drawThresholds(r Random, c *config.Config) {
 	c.MinPooledTreeSize = DrawElement(r, 1, 1, 512, c.MinPooledTreeSize)
 	c.MaxResolveDelay = DrawElement(r, 100*millisecond, 2*time.Second, c.MaxResolveDelay)
 	c.CompactionLeafCount = DrawElement(r, 1, 1, c.CompactionLeafCount)
+	c.TargetDemand = DrawElement(r, 0.3, 2, 8, c.TargetDemand)
+	c.LayoutWindow = DrawElement(r, 300*millisecond, time.Second, c.LayoutWindow)
 }
