@@ -110,7 +110,13 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 			delete(m.layout.heads, start)
 		case paysToMerge && demand < m.Settings.TargetDemand && now.After(owned.mergeAt) && len(start) > len(keyrange.UserNamespace):
 			owned.mergeAt = now.Add(m.Settings.AddJitter(m.Settings.LayoutWindow))
-			m.startLayoutTaskLocked("merge", owned, func(ctx context.Context, view *View) error { return m.mergeOwnedHead(ctx, view, owned, demand) })
+			m.startLayoutTaskLocked("merge", owned, func(ctx context.Context, view *View) error {
+				err := m.mergeOwnedHead(ctx, view, owned, demand)
+				if last := m.getCachedView(start); last != nil && !last.IsActive() {
+					m.Telemetry.CountEvent(telemetry.OwnerMerge)
+				}
+				return err
+			})
 		}
 	}
 }

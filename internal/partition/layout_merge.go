@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -38,12 +37,8 @@ func (m *Manager) mergeOwnedHead(ctx context.Context, view *View, owned *ownedHe
 		freeze := view.NewFreeze(m.Settings.GetWallMicros())
 		freeze.MaxTimestamp = head.MaxTimestamp
 		result, err := m.SubmitRequest(ctx, view, freeze)
-		if err != nil {
+		if err != nil || result.View.Keys.Start != start {
 			return err
-		}
-		if result.View.Keys.Start != start {
-			m.Telemetry.CountEvent(telemetry.OwnerMerge)
-			return nil
 		}
 		if err := background.SleepFor(ctx, m.Store.GetRoundTrip()/policy.OwnerFetchCount); err != nil {
 			return err

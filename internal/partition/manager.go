@@ -92,7 +92,7 @@ func (m *Manager) JoinPeers() {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
 		m.startFlushingResolves()
 		m.layout.heads = map[string]*ownedHead{}
-		m.Peers.HandleMethod(peer.MethodReserveMerge, "peer.reserve_merge", m.serveReservation)
+		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
 		m.Tasks.StartGoroutine(m.adjustLayout)
 		m.Peers.ServeTurns(&m.turns)
 		m.Peers.Start()

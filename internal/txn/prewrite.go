@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -62,8 +63,8 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 		return err
 	}
 	if result.Code == head.CodeWrongRange && !p.isStackable {
-		// The request spans a split and can never apply, so new requests are safe.
-		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: result.View.Sequence})
+		// The request spans a split and can never apply, so new requests are safe. A view from a peer has no Sequence.
+		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: cmp.Or(result.View.Sequence, a.partitions.GetSequence())})
 		if err != nil {
 			return err
 		}

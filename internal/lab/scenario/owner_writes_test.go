@@ -256,19 +256,29 @@ func TestRelayedWriterNoticesSplit(t *testing.T) {
 	})
 }
 
-// The plan has the head's former range from the owner, and its new neighbor from the store.
-func TestPlanReplacesOutdatedHeadOfOwner(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		_, caller := c.openFleet(3).selectRoles("a")
-		caller.commitValues("a1=1", "a7=1")
-		c.splitAt("a5")
-		caller.requireCommitWithin(20, func(tx *ledger.Tx) error {
-			tx.PutValue("a1", []byte("2"))
-			tx.PutValue("a9", []byte("2"))
+// The splitter dies before it creates the new head. The directory then lacks that head, and the caches of the owner and the caller lack the split.
+func TestPlanReplacesOutdatedHeads(t *testing.T) {
+	for name, read := range map[string]closure{
+		"after a refused Prewrite": joinClosures(),
+		"beside a range from the store": func(tx *ledger.Tx) error {
 			_, err := tx.GetRange(ledger.Query{Prefix: "a"})
 			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInBothPlacements(t, threePartitions, func(c *cluster) {
+				owner, caller := c.openFleet(3).selectRoles("a")
+				owner.loadView(makeInternalKey("a"))
+				splitter, view := c.openInstance(), caller.loadView(makeInternalKey("a"))
+				split := splitter.HoldReplies(scenario.MatchAfter(c.matchHead(scenario.MethodPut, "a"), scenario.MatchAll))
+				go func() {
+					_ = splitter.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{makeInternalKey("a5")})
+				}() // It ends with the test.
+				c.waitForMatch(split)
+				caller.requireCommitWithin(20, joinClosures(read, putValues("a1=2", "a9=2")))
+			})
 		})
-	})
+	}
 }
 
 func TestRetryCommitsOverRefusalThatOwnerHasNotSeen(t *testing.T) {

@@ -15,6 +15,9 @@ import (
 // counterTwoOwners counts the PUTs of a head for which several processes accept forwarded requests.
 const counterTwoOwners = "peers/two_owners"
 
+// counterCoarseTree counts the PUTs of a head that has the coarse shape and inner nodes.
+const counterCoarseTree = "peers/coarse_tree"
+
 // peerFaults is the faults of one seed's network.
 type peerFaults struct {
 	conditions memnet.Conditions
@@ -88,10 +91,13 @@ func (p *process) injectNetworkFaultLocked(r workload.Random) {
 	time.AfterFunc(duration, func() { setCut(false, false) })
 }
 
-// countOwners records whether the head that was just written has several owners.
-func (s *simulation) countOwners(h *head.Head) {
+// countOwnedStates records the states of peer mode that a stored head is in.
+func (s *simulation) countOwnedStates(h *head.Head) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if h.Load.IsCoarse && h.LiveRoot.GetDepth() > 1 {
+		s.counters[counterCoarseTree]++
+	}
 	ownerCount := 0
 	for _, p := range s.processes {
 		if service := p.getPeerService(); service != nil && service.IsActingOwner(h.Keys.Start) {

@@ -52,7 +52,7 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 		if err == nil && h != nil {
 			p.simulation.traceHead(h)
 			p.simulation.inspectStoredHead(h)
-			p.simulation.countOwners(h)
+			p.simulation.countOwnedStates(h)
 			p.injectMergerKill(h)
 		}
 		return eTag, err
