@@ -41,7 +41,7 @@ Each row is one run with `--load-factor`, for 30 s (40 s at 0.05), without viola
 | 0.25 | 148 | 191 | 796 | 2,314 | $30.84 | 377 |
 
 It holds all three `publish` latency targets at 0.05 and the p99 at 0.1. It misses the bill and the `lookup` target at every
-tested load. Commit `9f4e544` held every target at 1.4 ([Performance](../docs/performance.md#highest-load)).
+tested load. Commit `9f4e544` held every target at 1.4 ([first-release-runs.md](first-release-runs.md#highest-load)).
 
 ## What the comparison does not isolate
 

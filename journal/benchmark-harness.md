@@ -15,7 +15,7 @@ run both on many machines and in virtual time.
 - **A warm-up can start at the full rate.** With 60 idle instances and a step to `--scale 0.1`, no publish succeeded in
   25 s. Slow replies caused hedges, each hedge opened a connection, and 56% of the instances' CPU went into `connect`. The
   warm-up now ramps up, and the same build then answered about 6,400 polls/s. The collapse was a fault of the library,
-  which has since got a hedge budget; `--restart-all-at` still produces a cold step.
+  which has since got a hedge budget; a phase with `restart` still produces a cold step.
 - **The smallest dataset needs one version per pointer.** A record that was never rewritten is not kept in its head, so a
   poll took 1.8 GETs. I blamed cold directory caches. With two versions it takes 1.1, the tenth being the config read.
 - **`hot-index` should use a table.** A new table has its records and its index in one partition, so each commit is one

@@ -63,7 +63,7 @@ No step reads a clock, except to choose when to act.
 
 - I missed one case of item 6, and the simulation found it in seed 900144 of the first 1,500. An early Commit's hint said that two keys were in
   different heads. After their merge the flip took the wrong part, so an append was both prewritten and committed. It is now dropped.
-- My first answer to item 6 was the rejection alone, and it was pushed after 19,000 clean seeds. A second engineer's review showed that a split
+- My first answer to item 6 was the rejection alone, and it was pushed after 19,000 clean seeds. A separate review by a model showed that a split
   after the merge sends the other Prewrite to a head without the intent: a read transaction returned half of a commit. The limit on what a
   read has observed is the real fix. Its first version covered only the final key of an append, and not the range that the intent reserves, so
   `WaitForChange` returned without a change in seed 901301.

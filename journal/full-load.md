@@ -79,7 +79,7 @@ An empty database made no progress at all in that series (`empty-start.md`).
 Sizing, at a tenth of the scale: 6 clients of 4 cores and 10 storage nodes of 2 ran at 70-80% CPU and gave 219-225 / 475 ms. With 5 of 6 cores
 and 7 of 4 it was 204 / 390 ms. So the latency on these machines follows their idle time, far below saturation.
 
-[Performance](../docs/performance.md#full-scale-on-140-machines) has the results. The p99 of 491 ms divides as follows.
+[first-release-runs.md](first-release-runs.md#full-scale-on-140-machines) has the results. The p99 of 491 ms divides as follows.
 
 | p99, ms | Setting |
 | --- | --- |
@@ -124,7 +124,7 @@ ordinary errors on S3. I did not build it.
 
 A first load reached about 7.4 GB on a storage node, of an estimated 8, and stopped when four nodes ran out of 16 GB of memory. With
 the queues bounded, 200 million records loaded on 7 nodes, at 13 GB each and under 3 GB of memory. The full load needs 5 minutes or more of the whole
-cluster, because the largest org writes 7 GB into one shard. I spent that machine time on larger machines for the 10-minute run instead.
+cluster, because the largest org writes 7 GB into one shard. It has not been run.
 
 Virtual time at the same density, 50,000 records per org, found one cost that grew: a slug partition needed a second tree
 level, which put a round trip on every publish.
@@ -139,7 +139,7 @@ and scale 0.01, the PUTs per commit levelled off at 7% above those of the first 
 
 ## After the second run
 
-The machine time was spent, so I needed a model of the machines. Virtual time with `-network-delay=6ms` reproduces their medians, and the misses
+To compare changes without 140 machines, I needed a model of them. Virtual time with `-network-delay=6ms` reproduces their medians, and the misses
 that came from the tree's depth. It does not reproduce the part of the `publish` tail that came from CPU scheduling.
 
 | The old code; p99 in ms unless stated | Machines | Model |
@@ -157,7 +157,7 @@ that came from the tree's depth. It does not reproduce the part of the `publish`
 | The `publish` tail | The same filters, and quicker recovery from a lost race | `key-filters.md`, `lost-races.md` |
 | A first head that stayed full | It splits at any rate while the store refuses requests | `empty-start.md` |
 
-[Performance](../docs/performance.md#virtual-time) has the model's figures. Its p99 is now set by the combined commits, and by the 1.5% of the
+[first-release-runs.md](first-release-runs.md#virtual-time) has the model's figures. Its p99 is now set by the combined commits, and by the 1.5% of the
 publishes that lose a request or its reply and so wait about 140 ms more. The machines were 31 to 106 ms above the model, so **I do not expect
 these changes alone to meet 400 ms on hosts that withhold CPU**. The median stays above 190 ms with such a network: three round trips of 56 ms, of which the
 first waits for the slower of two GETs, are 178 ms for the uncontended commits alone.

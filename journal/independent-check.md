@@ -12,7 +12,7 @@ line, and nothing of `internal/lab/checker`.
 
 At 6fabe8f there was no violation in 136,556 calls and 561 faults. That check found one fault in the stand-in, which
 [put availability at risk](#a-healthy-node-could-give-up-its-membership), and one guard in the library that no test covered.
-The library's author repeated two runs at 7840205, without a violation in 66,925 calls and 233 faults.
+Two runs were repeated at 7840205, without a violation in 66,925 calls and 233 faults.
 
 An earlier check, at d66aa76, had no violation in 91,299 calls and 361 faults. It led to one fault in the library, the order of
 appends. The model that found it wrote the fix. Another model extended the client and made the runs below.

@@ -4,7 +4,7 @@
 
 The promises must hold for any pause, crash, late write and clock offset. The protocol model checks the design, but not the
 code, and the code has paths that the model lacks: combining, chained closures, reads without locks, early commits and
-online indexes. The budget was about 3 core-hours per 100,000 seeds.
+online indexes.
 
 ## The checker
 
@@ -98,7 +98,7 @@ In three of the last four, injected pauses exceeded the simulation's 10-minute t
 In seed 1087761, the checker counted a later delete that changed nothing, with a timestamp below a snapshot's, as part of that
 snapshot. The library's answer was right. The history is kept in `internal/lab/checker/testdata`.
 
-The first three runs took 3.7 core-hours per 100,000 seeds on a busy machine, above the budget. The profile is flat: the library's
+The first three runs took 3.7 core-hours per 100,000 seeds on a busy machine. The profile is flat: the library's
 goroutines, allocations and timers for about 3,000 store calls per seed.
 
 ## Chaos
