@@ -48,10 +48,16 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 	if len(other.writes) == 0 || other.span.OverlapsRange(target.GetKeys()) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return nil, nil, nil
 	}
-	if view := a.partitions.FindCachedHead(ctx, other.span.Start); view != nil && a.partitions.IsIndirect(view) || slices.ContainsFunc(other.writes, isAppend) {
+	if a.mayPreferOther(ctx, *primary, *other) || slices.ContainsFunc(other.writes, isAppend) {
 		return nil, nil, nil
 	}
 	return target, primary, other
+}
+
+// mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
+func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
+	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
+	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary}) >= minPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the

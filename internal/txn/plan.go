@@ -120,6 +120,7 @@ func (a *attempt) selectPrimary(parts []*part) *part {
 		func(p *part) bool { return len(p.writes) > 0 },
 		func(p *part) bool { return a.call.writesTurnKey(p.writes) },
 		a.hasContendedAdd,
+		func(p *part) bool { return countPrecedents(p, parts) >= minPrecedentCount },
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
 		func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) },
 	} {
@@ -128,8 +129,35 @@ func (a *attempt) selectPrimary(parts []*part) *part {
 		}
 	}
 	return slices.MaxFunc(parts, func(first, second *part) int {
-		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)), partition.CompareRates(first.view, second.view))
+		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)),
+cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), partition.CompareRates(first.view, second.view))
 	})
+}
+
+// minPrecedentCount exceeds 1, so that a sequential writer does not follow its own unresolved intent forever.
+const minPrecedentCount = 2
+
+// countPrecedents returns by how much the intents in the heads of parts favor p as the status object, over parts with
+// no more writes. Commits on one status object are ordered by its revisions. Those on two make readers take locks.
+func countPrecedents(p *part, parts []*part) (count int) {
+	if len(parts) >= head.WideParticipantCount {
+		return 0 // Such attempts seldom have the same heads.
+	}
+	for _, other := range parts {
+		if other != p && len(other.writes) <= len(p.writes) {
+			count += countIntentsWithStatusIn(other.view, p.view.Keys) - countIntentsWithStatusIn(p.view, other.view.Keys)
+		}
+	}
+	return count
+}
+
+func countIntentsWithStatusIn(view *partition.View, keys keyrange.Range) (count int) {
+	for index := range view.Intents {
+		if keys.ContainsKey(view.Intents[index].PrimaryKey) {
+			count++
+		}
+	}
+	return count
 }
 
 func isAddOrMerge(write head.Write) bool {
