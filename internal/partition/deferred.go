@@ -32,8 +32,9 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	d, p := &h.deferred, delivery.NewPending(request)
 	p.IsForwarded, p.MinRevision = true, view.Revision
 	h.OnFinalStatus(request.Status)
+	start := strings.Clone(view.Keys.Start)
 	d.mutex.Lock()
-	d.byStart[strings.Clone(view.Keys.Start)] = append(d.byStart[view.Keys.Start], p)
+	d.byStart[start] = append(d.byStart[start], p)
 	d.count++
 	isDue := d.count > maxDeferredCount || d.isDraining
 	d.mutex.Unlock()

@@ -25,7 +25,7 @@ type servedTree struct {
 func (s *servedTree) GetCachedFragment() *Fragment { return s.cached }
 
 func (s *servedTree) GetFragment(ctx context.Context, options ScanOptions) (*Fragment, error) {
-	f, err := ReadFragment(ctx, s.source, s.buffer, s.root, options, func(pointer *Pointer) bool { return int(pointer.Height) <= s.maxExcludedHeight })
+	f, err := ReadFragment(ctx, s.source, s.buffer, s.root, options, func(pointer *Pointer) bool { return pointer.Height <= s.maxExcludedHeight })
 	var e codec.Encoder
 	PutFragment(&e, f)
 	d := codec.TakeBytes(e.Bytes)

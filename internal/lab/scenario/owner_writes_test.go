@@ -128,8 +128,9 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			owner.loadView(key)
 			caller.loadView(key)
 			c.commitWithoutResolving(putValues("a=1"), withDedicatedStatus, withLongExpiry)
-			view, err := c.loadHead("a"), error(nil)
+			view := c.loadHead("a")
 			if !isOwnerReachable {
+				var err error
 				view, err = resolver.Partitions.LoadExcerpt(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
 				requireNoError(c.t, err)
 				owner.killMember()
