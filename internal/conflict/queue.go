@@ -4,31 +4,58 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// MeasureQueue returns how many of blockers have advisory locks, and how long the first of those has waited. The
-// length is 0 if the lease of that one has expired, so that the caller goes on to abort it. It seldom needs a lookup.
-func (r *Resolver) MeasureQueue(ctx context.Context, blockers []Blocker) (length int, delay time.Duration, err error) {
-	queue := slices.DeleteFunc(slices.Clone(blockers), func(b Blocker) bool {
-		return !b.Holder.FindIntent(b.ID).IsQueued() || r.finalStatuses.Contains(b.Attempt)
-	})
+// MeasureQueue describes the queued attempts among blockers. It omits the leading ones
+// whose leases have expired, so that the caller goes on to abort those. It seldom needs a lookup.
+func (r *Resolver) MeasureQueue(ctx context.Context, blockers []Blocker) (_ policy.Queue, err error) {
+	queue := r.selectQueued(blockers)
 	slices.SortFunc(queue, func(first, second Blocker) int { return cmp.Compare(first.Priority, second.Priority) })
 	for ; len(queue) > 0; queue = queue[1:] {
 		first := queue[0]
 		if !r.hasLease(&first.Owner, first.Status) {
 			if first.Status, _, err = r.loadStatus(ctx, first.Attempt, partition.Freshness{MaxAge: toDuration(first.Expiry) / 4}); err != nil {
-				return 0, 0, err
+				return policy.Queue{}, err
 			}
 		}
 		if r.hasLease(&first.Owner, first.Status) {
-			return len(queue), r.getAge(first.CreatedAt), nil
-		}
-		if first.IsPending() {
-			break
+			return policy.Queue{AttemptCount: len(queue), TurnCount: countTurns(queue), Delay: r.getAge(first.CreatedAt)}, nil
 		}
 	}
-	return 0, 0, nil
+	return policy.Queue{}, nil
+}
+
+// countTurns returns the length of the longest chain in queue in which each attempt shares a key
+// with the previous one. A locked range counts as sharing a key with every attempt.
+func countTurns(queue []Blocker) (turnCount int) {
+	lastTurns, lastRangeTurn := map[string]int{}, 0
+	for _, b := range queue {
+		turn := lastRangeTurn + 1
+		for _, lock := range b.locks {
+			turn = max(turn, lastTurns[lock.Keys.Start]+1)
+		}
+		if slices.ContainsFunc(b.locks, func(lock head.Lock) bool { return !lock.Keys.IsSingleKey() }) {
+			turn, lastRangeTurn = turnCount+1, turnCount+1
+		}
+		for _, lock := range b.locks {
+			lastTurns[lock.Keys.Start] = turn
+		}
+		turnCount = max(turnCount, turn)
+	}
+	return turnCount
+}
+
+// HasQueue reports whether attempts among blockers are waiting for their turn. A single one with advisory locks is no
+// reason for others to queue too: turns take longer than races, so a queue would outlast the contention that started it.
+func (r *Resolver) HasQueue(blockers []Blocker) bool { return len(r.selectQueued(blockers)) > 1 }
+
+// selectQueued returns those of blockers that have advisory locks, and are not known to have ended.
+func (r *Resolver) selectQueued(blockers []Blocker) []Blocker {
+	return slices.DeleteFunc(slices.Clone(blockers), func(b Blocker) bool {
+		return !slices.ContainsFunc(b.locks, func(lock head.Lock) bool { return lock.IsAdvisory }) || r.finalStatuses.Contains(b.Attempt)
+	})
 }

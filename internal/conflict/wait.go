@@ -20,6 +20,9 @@ type Blocker struct {
 	Holder *partition.View
 	// Status is the latest one that is known.
 	Status head.Status
+	// holders has the start keys of all heads in which it blocks, and locks its locks there.
+	holders []string
+	locks   []head.Lock
 }
 
 // blockerWait is the state of one wait for a blocker.
@@ -36,8 +39,15 @@ func (b Blocker) IsPending() bool { return b.Status.State == head.StatePending }
 // AddBlockers appends the owners of intents in holder to blockers, unless that has them.
 func AddBlockers(blockers []Blocker, holder *partition.View, owners ...head.Owner) []Blocker {
 	for _, owner := range owners {
-		if !slices.ContainsFunc(blockers, func(b Blocker) bool { return b.ID == owner.ID }) {
-			blockers = append(blockers, Blocker{Owner: owner, Holder: holder})
+		index := slices.IndexFunc(blockers, func(b Blocker) bool { return b.ID == owner.ID })
+		if index < 0 {
+			index, blockers = len(blockers), append(blockers, Blocker{Owner: owner})
+		}
+		if b := &blockers[index]; !slices.Contains(b.holders, holder.Keys.Start) {
+			b.Holder, b.holders = holder, append(b.holders, holder.Keys.Start)
+			if in := holder.FindIntent(owner.ID); in != nil { // An excerpt may lack it.
+				b.locks = append(b.locks, in.Locks...)
+			}
 		}
 	}
 	return blockers

@@ -1,6 +1,7 @@
 package conflict
 
 import (
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -31,7 +32,7 @@ func queueAttempt(t *testing.T, manager *partition.Manager, number byte) Blocker
 	t.Helper()
 	attempt := head.Attempt{ID: tree.TransactionID{number}, PrimaryKey: testKey, BaseRevision: partitiontest.LoadHead(t, manager, "key").Revision}
 	owner := head.Owner{Attempt: attempt, Priority: manager.Store.GetHintMicros(), CreatedAt: manager.Store.GetHintMicros(), Expiry: 1e6}
-	return Blocker{Owner: owner, Holder: submitRequest(t, manager, head.KindPrewrite, owner, head.Lock{Keys: keyrange.ForKey(testKey), IsAdvisory: true})}
+	return AddBlockers(nil, submitRequest(t, manager, head.KindPrewrite, owner, head.Lock{Keys: keyrange.ForKey(testKey), IsAdvisory: true}), owner)[0]
 }
 
 func TestWaiterAbortsOnlyExpiredOrYoungerBlockers(t *testing.T) {
@@ -84,10 +85,29 @@ func TestQueueOfDeadAttemptsCountsAsEmpty(t *testing.T) {
 		manager, resolver := partitiontest.OpenManager(t, store), NewResolver(partitiontest.OpenManager(t, store))
 		blockers := []Blocker{queueAttempt(t, manager, 1), queueAttempt(t, manager, 2)}
 		for _, expectedLength := range []int{2, 0} {
-			if length, _, err := resolver.MeasureQueue(t.Context(), blockers); err != nil || length != expectedLength {
-				t.Errorf("length=%d err=%v, expected %d", length, err, expectedLength)
+			if queue, err := resolver.MeasureQueue(t.Context(), blockers); err != nil || queue.TurnCount != expectedLength {
+				t.Errorf("queue=%+v err=%v, expected %d turns", queue, err, expectedLength)
 			}
 			time.Sleep(time.Second)
 		}
 	})
+}
+
+func TestAttemptsOnDisjointKeysShareATurn(t *testing.T) {
+	for attempts, expected := range map[string]int{"a b c": 1, "a ab c bc": 3, "a b * c": 3} {
+		var queue []Blocker
+		for keys := range strings.FieldsSeq(attempts) {
+			var b Blocker
+			for key := range strings.SplitSeq(keys, "") {
+				b.locks = append(b.locks, head.Lock{Keys: keyrange.ForKey(key)})
+			}
+			if keys == "*" {
+				b.locks = []head.Lock{{}}
+			}
+			queue = append(queue, b)
+		}
+		if turnCount := countTurns(queue); turnCount != expected {
+			t.Errorf("attempts=%q: turnCount=%d, expected %d", attempts, turnCount, expected)
+		}
+	}
 }

@@ -19,11 +19,12 @@ const (
 	// maxLeaseFactor times an attempt's expiry bounds how long it blocks others after its death.
 	maxLeaseFactor = 4
 
-	// Before it reads, a transaction waits up to MaxYieldCount times for the writers of its keys. It
-	// does not wait for more than MaxYieldWriterCount at once, because others would have started by then.
-	MaxYieldCount, MaxYieldWriterCount = 2, 3
+	// MaxYieldCount is how often a transaction waits for the writers of some keys before it reads them.
+	MaxYieldCount = 2
 	// minQueueLength keeps the keys busy: one transaction runs, one is next, and one is placing its locks.
 	minQueueLength = 3
+	// MaxRequeueCount is how often a transaction goes last in a queue. After that it keeps its priority.
+	MaxRequeueCount = 8
 	// turnRoundTrips is the time from the end of one queued transaction to that of the next.
 	turnRoundTrips = 8
 )
@@ -44,10 +45,20 @@ func GetStatusPollInterval(waited, roundTrip time.Duration, isWide bool) time.Du
 	return max(interval.GetDuration(roundTrip), waited/pollDivisor)
 }
 
-// MayJoinQueue reports whether a transaction of age, with remaining until its deadline, queues behind queueLength
-// others. The limit rises with age, so no queue stays too long for the oldest transaction.
-func MayJoinQueue(queueLength int, age, remaining, expiry, roundTrip time.Duration) bool {
-	return queueLength < minQueueLength+int(age/(2*expiry)) && remaining > time.Duration((queueLength+1)*turnRoundTrips)*roundTrip
+// Queue describes the attempts that have advisory locks on the keys of a transaction.
+type Queue struct {
+	// Attempts on disjoint keys share a turn.
+	AttemptCount, TurnCount int
+	// Delay is how long the first has been queued.
+	Delay time.Duration
+}
+
+// MayJoinQueue reports whether a transaction of age, with remaining until its deadline, joins queue. The limit
+// rises with age, so no queue stays too long for the oldest transaction. It is also higher for one that spans
+// the queues of several keys, which are seldom all short at once.
+func MayJoinQueue(queue Queue, age, remaining, expiry, roundTrip time.Duration) bool {
+	limit := minQueueLength + int(age/(2*expiry)) + min(queue.AttemptCount-queue.TurnCount, minQueueLength-1)
+	return queue.TurnCount < limit && remaining > queue.Delay/2+time.Duration((queue.TurnCount+1)*turnRoundTrips)*roundTrip
 }
 
 // GetQueueBackoff returns the mean time until a transaction of age checks a full queue again, whose first member has waited for queueDelay.

@@ -14,7 +14,7 @@ import (
 // Three rules let the oldest transaction commit in a bounded count of round trips:
 //
 //   - An attempt that has intents records a hold when it waits for a younger one, and aborts itself when an
-//     older blocker has a hold. That breaks every cycle at its oldest member, and keeps chains of waits short.
+//     older blocker has recorded one since its start. That breaks every cycle, and keeps chains of waits short.
 //   - An attempt waits for all blockers of a request at once, and aborts the younger ones after policy.WoundDelay.
 //   - A request that a younger one has overtaken places advisory locks, so that no other does.
 
@@ -50,32 +50,40 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	}
 	isOlder := func(b conflict.Blocker) bool { return b.IsPending() && b.HasPriorityOver(&a.owner) }
 	hasIntents := a.repair != nil || slices.ContainsFunc(a.plan.prewrites, func(other *part) bool { return other.span != p.span })
-	if hasIntents && slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.IsPending() && !isOlder(b) }) {
-		a.requireHold()
+	if hasIntents {
+		a.announceWait(blockers)
 	}
 	if wasBlocked && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
 		if err := a.lockPart(ctx, p); err != nil {
 			return err
 		}
 	}
+	if p.isCommit && len(a.prewritten) > 0 {
+		defer a.startRenewing(a.getRenewalAge())()
+	}
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)
-	err := a.resolver.WaitForBlockersUnless(ctx, &a.owner, blockers, func(b conflict.Blocker) bool { return hasIntents && isOlder(b) && b.Status.IsHold() })
+	err := a.resolver.WaitForBlockersUnless(ctx, &a.owner, blockers, func(b conflict.Blocker) bool {
+		return hasIntents && isOlder(b) && b.Status.Timestamp >= a.owner.CreatedAt
+	})
 	if err == nil && slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 		return &retryError{cause: telemetry.CommitWaiting, blockers: blockers}
 	}
 	return err
 }
 
-// checkForBlockers ends an attempt before its first prewrite if the heads of its plan show that it would have to wait.
-// A repairable attempt has so many keys that it would seldom start, and keeps its intents meanwhile.
+// checkForBlockers ends an attempt before its first request if the heads of its plan show that it would have to wait.
 func (a *attempt) checkForBlockers(ctx context.Context) error {
-	if len(a.plan.prewrites) == 0 || a.call.isLocking || a.repair != nil {
+	if a.call.isLocking {
 		return nil
 	}
 	// A Commit can wait for its turn to write, but a writer would invalidate its reads.
 	commit := &part{view: a.statusView, items: items{reads: a.plan.commit.reads}}
 	blockers := findBlockers(a.owner, append(slices.Clip(a.plan.prewrites), commit)...)
+	// A lone Commit loses nothing by waiting, and a repairable attempt has so many keys that it would seldom start.
+	if (len(a.plan.prewrites) == 0 || a.repair != nil) && !a.call.isContended && !a.resolver.HasQueue(blockers) {
+		return nil
+	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 		return err
 	}
@@ -83,16 +91,15 @@ func (a *attempt) checkForBlockers(ctx context.Context) error {
 }
 
 // findBlockers returns the attempts in the views of parts that block the items of waiter.
-// An advisory lock counts as the read or the write that it announces.
+// An advisory lock counts as the read and the write that it announces.
 func findBlockers(waiter head.Owner, parts ...*part) (blockers []conflict.Blocker) {
 	for _, p := range parts {
 		request := head.Request{Owner: waiter, Reads: slices.Clip(p.reads), Writes: slices.Clip(p.writes), IsStackable: p.isStackable}
 		for _, lock := range p.locks {
 			if lock.IsExclusive {
 				request.Writes = append(request.Writes, head.Write{Key: lock.Keys.Start})
-			} else {
-				request.Reads = append(request.Reads, head.Read{Keys: lock.Keys})
 			}
+			request.Reads = append(request.Reads, head.Read{Keys: lock.Keys})
 		}
 		blockers = conflict.AddBlockers(blockers, p.view, p.view.FindBlockers(&request)...)
 	}

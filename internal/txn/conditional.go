@@ -51,6 +51,9 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 	if a.mayPreferOther(ctx, *primary, *other) || slices.ContainsFunc(other.writes, isAppend) {
 		return nil, nil, nil
 	}
+	if slices.ContainsFunc(other.writes, isAddOrMerge) && !slices.ContainsFunc(primary.writes, isAddOrMerge) {
+		return nil, nil, nil // selectPrimary may prefer that head.
+	}
 	return target, primary, other
 }
 

@@ -2,6 +2,7 @@ package txn
 
 import (
 	"slices"
+	"sort"
 
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -21,15 +22,13 @@ type footprint struct {
 
 func newFootprint(all items, primaryKey string, parts []*part) footprint {
 	f := footprint{isRewritten: map[string]bool{}, primaryKey: primaryKey, readCount: len(all.reads), isOnePart: len(parts) == 1}
-	isWritten := make(map[string]bool, len(all.writes))
-	for _, write := range all.writes {
-		isWritten[write.Key] = true
-	}
 	for _, read := range all.reads {
-		isRewritten := read.Keys.IsSingleKey() && isWritten[read.Keys.Start]
-		if f.locks = append(f.locks, head.Lock{Keys: read.Keys, IsExclusive: isRewritten}); isRewritten {
-			f.isRewritten[read.Keys.Start] = true
+		lock := head.Lock{Keys: read.Keys}
+		index := sort.Search(len(all.writes), func(index int) bool { return all.writes[index].Key >= read.Keys.Start })
+		for ; index < len(all.writes) && read.Keys.ContainsKey(all.writes[index].Key); index++ {
+			lock.IsExclusive, f.isRewritten[all.writes[index].Key] = true, true
 		}
+		f.locks = append(f.locks, lock)
 	}
 	// A lock on a record that every transaction reads would block its rare writer, and load its head.
 	f.locks = slices.DeleteFunc(f.locks, func(lock head.Lock) bool {

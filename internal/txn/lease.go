@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -17,8 +19,8 @@ type lease struct {
 
 	mutex     sync.Mutex
 	renewedAt time.Time
-	// hasHold means that a Hold has been sent.
-	hasHold bool
+	// holdTime is the hint time of the last Hold, or 0.
+	holdTime uint64
 }
 
 // startLease completes the attempt's Owner before it places intents in parts.
@@ -38,19 +40,26 @@ func (a *attempt) startLease(parts []*part) {
 	}
 }
 
-// requireHold records a hold, unless the attempt has one.
-func (a *attempt) requireHold() {
+// announceWait records a hold if one of blockers is younger, and has not been told by an earlier hold.
+func (a *attempt) announceWait(blockers []conflict.Blocker) {
 	a.lease.mutex.Lock()
 	defer a.lease.mutex.Unlock()
-	if !a.lease.hasHold {
+	if slices.ContainsFunc(blockers, func(b conflict.Blocker) bool {
+		return b.IsPending() && a.owner.HasPriorityOver(&b.Owner) && b.CreatedAt > a.lease.holdTime
+	}) {
 		a.renewLeaseLocked()
 	}
 }
 
 func (a *attempt) renewLeaseLocked() {
-	a.lease.hasHold, a.lease.renewedAt = true, time.Now()
+	a.lease.holdTime, a.lease.renewedAt = a.store.GetHintMicros(), time.Now()
 	a.lease.hasProgress.Store(false)
 	a.startStatusRequest(head.KindHold, a.owner.Attempt, a.statusView)
+}
+
+// getRenewalAge leaves a Hold time to arrive before the first lease expires, or the watermark passes.
+func (a *attempt) getRenewalAge() time.Duration {
+	return a.store.GetDelay(policy.Timeout(min(a.Settings.IntentExpiry, a.Settings.ResultRetention) / 2))
 }
 
 // startRenewing renews the lease, first when that is maxAge old, until stop is called. The hold also exempts the attempt from the
@@ -65,7 +74,7 @@ func (a *attempt) startRenewing(maxAge time.Duration) (stop func()) {
 		if timer == nil {
 			return
 		}
-		if !a.lease.hasHold || a.lease.hasProgress.Load() || a.lease.waitCount.Load() > 0 {
+		if a.lease.holdTime == 0 || a.lease.hasProgress.Load() || a.lease.waitCount.Load() > 0 {
 			a.renewLeaseLocked()
 		}
 		age := time.Duration(a.store.GetHintMicros()-a.owner.CreatedAt) * time.Microsecond

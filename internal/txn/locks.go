@@ -45,6 +45,7 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
 		return err
 	}
+	a.announceWait(blockers)
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)
 	err = a.resolver.WaitForBlockers(ctx, &a.owner, blockers)
@@ -58,42 +59,43 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 func (c *call) planLocks(ctx context.Context) ([]*part, error) {
 	for {
 		parts, err := c.planParts(ctx, items{locks: c.previous.getLocks(c.locksBlindWrites)}, c.getPlanFreshness())
-		if err == nil && !c.isAdmitted {
-			c.isAdmitted, err = c.passOrBackOff(ctx, findBlockers(youngest, parts...))
+		blockers, isAdmitted := findBlockers(youngest, parts...), c.queueCount > 0
+		if err == nil && !isAdmitted {
+			isAdmitted, err = c.passOrBackOff(ctx, blockers)
 		}
-		if err != nil || c.isAdmitted {
-			return parts, err
+		if err != nil {
+			return nil, err
+		}
+		if isAdmitted {
+			// It goes last. Overtaking would waste the run of the first member, which would then overtake the next.
+			if c.queueCount++; c.queueCount <= policy.MaxRequeueCount && c.resolver.HasQueue(blockers) {
+				c.priority = c.store.GetHintMicros()
+			}
+			return parts, nil
 		}
 	}
 }
 
 // passOrBackOff reports whether the queue among blockers is short enough to join. If it is not, it sleeps first.
 func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (isShort bool, err error) {
-	length, delay, err := c.resolver.MeasureQueue(ctx, blockers)
-	if err != nil || length == 0 {
+	queue, err := c.resolver.MeasureQueue(ctx, blockers)
+	if err != nil || queue.TurnCount == 0 {
 		return true, err
 	}
-	age, remaining, expiry := time.Since(c.startedAt), time.Duration(math.MaxInt64), c.store.GetDelay(policy.Timeout(c.Settings.IntentExpiry))
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		remaining = time.Until(deadline)
-	}
-	if policy.MayJoinQueue(length, age, remaining, expiry, c.estimateWriteTime(blockers[0].Holder)) {
+	age, expiry := time.Since(c.startedAt), c.store.GetDelay(policy.Timeout(c.Settings.IntentExpiry))
+	if policy.MayJoinQueue(queue, age, getRemainingTime(ctx), expiry, c.estimateWriteTime(blockers[0].Holder)) {
 		return true, nil
 	}
-	defer c.restartAfterWait()
-	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(age, delay, expiry)))
-}
-
-// restartAfterWait makes a call that is in no queue count as a new one, so that it overtakes no member of a queue.
-func (c *call) restartAfterWait() {
-	c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetHintMicros()
+	// It then counts as a new call, so that it overtakes no member of the queue.
+	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetHintMicros() }()
+	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(age, queue.Delay, expiry)))
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
 // The call must hold no intent.
 func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 	parts := make([]*part, len(keys))
-	for {
+	for yieldCount := 0; ; {
 		err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
 			view, err := c.partitions.PreviewKey(ctx, keys[index], c.freshness)
 			parts[index] = &part{view: view, items: items{reads: []head.Read{{Keys: keyrange.ForKey(keys[index])}}}}
@@ -103,23 +105,28 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 			return err
 		}
 		blockers := findBlockers(youngest, parts...)
-		if isShort, err := c.passOrBackOff(ctx, blockers); err != nil || isShort && c.yieldCount >= policy.MaxYieldCount {
+		if isShort, err := c.passOrBackOff(ctx, blockers); err != nil {
 			return err
 		} else if !isShort {
 			continue
 		}
+		// A wait for a queue is better spent in it.
+		if yieldCount >= policy.MaxYieldCount || c.resolver.HasQueue(blockers) {
+			return nil
+		}
 		if err := c.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 			return err
 		}
-		if blockers = slices.DeleteFunc(blockers, func(b conflict.Blocker) bool { return !b.IsPending() }); len(blockers) > policy.MaxYieldWriterCount {
-			c.yieldCount = policy.MaxYieldCount
+		// If several small transactions are writing some of many keys, others will have started by their end.
+		small := slices.DeleteFunc(slices.Clone(blockers), func(b conflict.Blocker) bool { return !b.IsPending() || b.IsWide() })
+		if c.isContended = len(small) > 1 && len(keys) >= policy.LockingReadCount; c.isContended {
 			return nil
 		}
-		c.yieldCount++
+		yieldCount++
 		if err := c.resolver.WaitForBlockers(ctx, &youngest, blockers); err != nil {
 			return err
 		}
-		c.restartAfterWait()
+		c.freshness = c.partitions.RequireFresh()
 	}
 }
 

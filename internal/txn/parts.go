@@ -43,6 +43,8 @@ type part struct {
 	span keyrange.Range
 	// isStackable marks the Prewrite to the status object of an attempt with unlocked reads.
 	isStackable bool
+	// isCommit marks the items of the Commit.
+	isCommit bool
 	// isRejected means that the Prewrite has placed no intent, and never will.
 	isRejected bool
 }

@@ -70,7 +70,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 // assignParts puts the status object's items in the Commit, unless unlocked reads must be
 // validated after them, or a stale read there would waste the intents of a repairable attempt.
 func (a *attempt) assignParts(parts []*part) plan {
-	commit := &part{view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey)}
+	commit := &part{view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey), isCommit: true}
 	index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.statusView.Keys.Start })
 	if index < 0 || a.Settings.DedicatedStatus || a.repair != nil {
 		return plan{parts, commit}
@@ -130,7 +130,7 @@ func (a *attempt) selectPrimary(parts []*part) *part {
 	}
 	return slices.MaxFunc(parts, func(first, second *part) int {
 		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)),
-cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), partition.CompareRates(first.view, second.view))
+			cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), partition.CompareRates(first.view, second.view))
 	})
 }
 

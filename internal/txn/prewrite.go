@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // prewritePlan places the intents of the plan, and returns its Commit. It stores the large
@@ -25,7 +24,7 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}
-	defer a.startRenewing(a.store.GetDelay(policy.Timeout(min(a.Settings.IntentExpiry, a.Settings.ResultRetention) / 2)))()
+	defer a.startRenewing(a.getRenewalAge())()
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:

@@ -26,7 +26,7 @@ func (a *attempt) resolveAttempt() {
 	status := a.status
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
-		if a.lease.hasHold || slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
+		if a.lease.holdTime != 0 || slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
 			a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
 		}
 	}

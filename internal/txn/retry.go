@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -15,24 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-)
-
-const (
-	// The expiry of an attempt doubles after each abort, up to maxExpiry.
-	maxExpiry = 16 * time.Second
-	// A transaction with lockingReadCount reads takes locks after one failure, others after two.
-	lockingReadCount    = 64
-	rewriteFailureCount = 6
-	// A repairable attempt survives stale reads, and so gains less from locks.
-	repairableFailureCount = 3
-
-	// Closures that rewrite one key commit fastest if about ten race for it. The
-	// others back off, for less the longer they have waited, so that none starves.
-	minRaceBackoff  = 20 * time.Millisecond
-	maxRaceBackoff  = 4500 * time.Millisecond
-	raceAgingStart  = 12 * time.Second
-	maxRaceCount    = 200
-	maxRaceDuration = 20 * time.Millisecond
 )
 
 // prepareRetry decides how the next attempt runs, and waits until it may start.
@@ -48,38 +31,36 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 		c.releaseUploads()
 		return ctx.Err()
 	case retry.cause == telemetry.RetryAborted:
-		c.expiry = min(2*c.expiry, max(maxExpiry, c.Settings.IntentExpiry))
+		c.expiry = min(2*c.expiry, max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	}
 	isRewrite := c.previous.isRewritten[retry.staleKey]
 	if isRewrite && c.joinChain(ctx, retry.staleKey) {
 		return ctx.Err()
 	}
-	if isRewrite && runDuration < maxRaceDuration && c.raceCount < maxRaceCount && c.isRacing(ctx, retry.staleKey) {
+	if isRewrite && runDuration < policy.MaxRaceDuration && c.raceCount < policy.MaxRaceCount && c.isRacing(ctx, retry.staleKey) {
 		return c.backOffFromRace(ctx)
 	}
 	maxFailureCount := 2
 	switch {
-	case isRewrite && runDuration < maxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey):
-		// Each retry has the same chance as the winner had, and a lock would delay all of them.
-		maxFailureCount = rewriteFailureCount
+	case isRewrite && runDuration < policy.MaxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey):
+		maxFailureCount = policy.RewriteFailureCount
 	case wasRepairable:
-		maxFailureCount = repairableFailureCount
-	case c.previous.readCount >= lockingReadCount:
+		maxFailureCount = policy.RepairableFailureCount
+	case c.previous.readCount >= policy.LockingReadCount:
 		maxFailureCount = 1
 	}
 	c.failureCount++
 	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)
 	canLock := len(c.previous.getLocks(c.locksBlindWrites)) > 0
-	// One that has already waited for the writers of its keys, and is blocked again, will not find them free.
-	isExhausted := c.failureCount >= maxFailureCount || len(retry.blockers) > 0 && c.yieldCount >= policy.MaxYieldCount && !wasRepairable
-	if c.isLocking = canLock && (c.isLocking || isExhausted); c.isLocking && !c.isAdmitted {
+	needsLocks := c.failureCount >= maxFailureCount || c.isContended || c.resolver.HasQueue(retry.blockers)
+	if c.isLocking = canLock && (c.isLocking || needsLocks); c.isLocking && c.queueCount == 0 {
 		return ctx.Err()
 	}
 	err := c.resolver.WaitForBlockers(ctx, &head.Owner{Priority: c.priority}, retry.blockers)
 	if wasRepairable || len(retry.blockers) > 0 {
 		c.freshness = c.partitions.RequireFresh()
 	}
-	if canLock && !c.isLocking {
+	if canLock && !c.isLocking && !wasRepairable {
 		c.priority = c.store.GetHintMicros() // Its turn comes through the queue, whose members it must not overtake.
 	}
 	return cmp.Or(err, ctx.Err())
@@ -115,15 +96,8 @@ func (c *call) backOffFromRace(ctx context.Context) error {
 	if c.raceCount++; c.raceCount == 1 {
 		return ctx.Err()
 	}
-	limit := float64(maxRaceBackoff)
-	if aging := float64(raceAgingStart) / float64(time.Since(c.startedAt)); aging < 1 {
-		limit *= aging * aging * aging
-	}
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		limit = min(limit, float64(max(time.Until(deadline)/3, minRaceBackoff)))
-	}
-	backoff := c.Settings.AddJitter(min(minRaceBackoff<<min(2*(c.raceCount-2), 16), time.Duration(limit)))
-	err := background.SleepFor(ctx, backoff)
+	backoff := policy.GetRaceBackoff(c.raceCount-2, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
+	err := background.SleepFor(ctx, c.Settings.AddJitter(backoff))
 	c.freshness = c.partitions.RequireFresh()
 	return err
 }
@@ -134,4 +108,12 @@ func classifyError(err error) error {
 		return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 	}
 	return err
+}
+
+// getRemainingTime returns the time until the deadline of ctx, if that has one.
+func getRemainingTime(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return time.Until(deadline)
+	}
+	return math.MaxInt64
 }

@@ -77,10 +77,13 @@ type call struct {
 
 	uploads heldUploads
 
-	previous                            footprint
-	failureCount, raceCount, yieldCount int
-	// isLocking makes each attempt queue for its keys first. isAdmitted means that one has.
-	isLocking, isAdmitted bool
+	previous                footprint
+	failureCount, raceCount int
+	// isContended means that the call does not expect to find all its keys free at once.
+	isContended bool
+	// isLocking makes each attempt queue for its keys first. queueCount counts those attempts.
+	isLocking  bool
+	queueCount int
 	// locksBlindWrites is set once a write without a read has been blocked.
 	locksBlindWrites bool
 	// ordersAppends is set after head.ReasonAppendOrder. The flip's appends are then always ordered first.

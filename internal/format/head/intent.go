@@ -133,11 +133,6 @@ func (in *Intent) HasLockIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
 }
 
-// IsQueued reports whether the intent has advisory locks.
-func (in *Intent) IsQueued() bool {
-	return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.IsAdvisory })
-}
-
 // IsStackable reports whether other attempts may write the intent's keys before it commits.
 func (in *Intent) IsStackable() bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsStackable })

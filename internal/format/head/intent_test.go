@@ -48,7 +48,7 @@ func TestLateAdvisoryLockKeepsMinTimestampOfIntent(t *testing.T) {
 	lock := w.makeAdvisoryLock("key", 0)
 	lock.Owner = prewrite.Owner
 	w.storeRequest(lock)
-	if in := w.FindIntent(lock.Owner.ID); in.MinTimestamp != expected || !in.IsQueued() {
+	if in := w.FindIntent(lock.Owner.ID); in.MinTimestamp != expected || len(in.Locks) == 0 {
 		t.Errorf("intent=%+v, expected MinTimestamp=%d and a lock", in, expected)
 	}
 }
