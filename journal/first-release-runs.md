@@ -123,7 +123,7 @@ reads of large orgs and the overload, which [one machine](#one-machine) and [vir
 
 The machines are AMD EPYC virtual machines on shared hosts: 60 clients of 6 cores and 80 storage nodes of 4. Their network adds
 about 4 ms to every request, on top of the store's profile. The database is preloaded with 80 million records, not the target's 2
-billion. The figures are from one run at commit `52947d3`, with [the command for several machines](benchmarks.md#several-machines):
+billion. The figures are from one run at commit `52947d3`, with [the command for several machines](../docs/benchmarks.md#several-machines):
 
 ```sh not-run
 ledger --store "$URL" bench fleet --scale 1 --instance-cpus 1 --combiner-cpus 3 --warm-up 24s \
@@ -207,7 +207,7 @@ took 4 minutes and about 13 GB on each of 7 storage nodes. **2 billion records h
 
 ## Virtual time
 
-[Virtual time](benchmarks.md#virtual-time) runs the real library with the store's latency profile and with no CPU
+[Virtual time](../docs/benchmarks.md#virtual-time) runs the real library with the store's latency profile and with no CPU
 cost. It shows what the protocol can reach; **it is not a measurement of machines**. With `-network-delay=6ms` it matches the medians of the 140
 machines within 5 ms, and their `publish` p99 was 31 to 106 ms higher. All runs use `-workload=fleet -tick=1ms`, and none had a violation.
 
@@ -243,3 +243,30 @@ The `publish` p99 stays below 400 ms from 21 s on, and the p50 below 190 ms from
 | 10 to 30 | **206** / **421** | **28.66** |
 | 30 to 50 | 189 / 366 | **25.67** |
 | 50 to 70 | 184 / 348 | **23.43** |
+
+## Earlier runs, during the work on the stand-in
+
+`fleet --scale 0.1 --records 1 --duration 30s`, with 6 storage and 5 client machines of 8 cores, once per profile:
+
+| Profile | `publish` p50 / p99 / p99.9 | `poll` p50 / p99 | $ per million commits | Failures and violations |
+| --- | --- | --- | --- | --- |
+| `standard` | 200 / 448 / 569 ms | 82 / 196 ms | 21.05 | 0 |
+| `realistic` | 205 / 495 / 663 ms | 84 / 213 ms | 22.37 | 0 |
+
+### Overload and node loss
+
+```sh
+ledger bench fleet --scale 0.03 --records 1 --instances 54 --nodes 32 --node-bandwidth 7e6 --warm-up 6s --json \
+  --phase 5s,name=base --phase 10s,name=over,load=2 --phase 10s,name=after --phase 15s,name=loss,node-loss --phase 10s,name=replaced
+```
+
+All processes share 16 cores of one AMD EPYC virtual machine, and the data is on tmpfs. Twice the load saturates the links of
+the nodes that hold the busiest orgs. Ranges cover three runs, with 0 violations.
+
+| Phase | Publishes answered | Polls answered | `publish` p50 / p99, ms |
+| --- | --- | --- | --- |
+| `base` | 100% | 100% | 178-181 / 383-428 |
+| `over` | 98.2-99.97% | 99.6-100% | 240-272 / 2,373 to none |
+| `after` | 99.95-100% | 100% | 183-188 / 462-931 |
+| `loss` | 100% | 100% | 183-188 / 429-1,576 |
+| `replaced` | 99.5-100% | 99.9-100% | 187-191 / 727-3,569 |
