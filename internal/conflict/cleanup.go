@@ -29,23 +29,29 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 		if _, isDeferred := r.Partitions.FindDeferredStatus(view, owner.Attempt); isDeferred {
 			continue
 		}
-		expiry := toDuration(owner.Expiry)
-		overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(checkRampRatio*expiry)
-		needsCheck := isCombiner && r.getAge(owner.CreatedAt).Abs() > expiry/2 ||
-			overdue > 0 && r.Settings.GetRandomFraction() <= overdue*overdue/max(1, view.Load.GetRate())
-		if !needsCheck || !r.beginExpiryCheck(&owner) {
-			continue
+		if isCombiner || !r.mayAwaitBatch(view, &view.Intents[index]) {
+			r.noticeExpiredIntent(view, owner, isCombiner)
 		}
-		r.Tasks.StartGoroutine(func(ctx context.Context) {
-			ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-			defer cancel()
-			err := r.cleanUpIntent(ctx, view.Keys.Start, &owner)
-			r.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err, slog.String("head", r.Partitions.GetHeadName(view.Keys.Start)))
-			r.mutex.Lock()
-			defer r.mutex.Unlock()
-			delete(r.expiryChecks, owner.ID)
-		})
 	}
+}
+
+func (r *Resolver) noticeExpiredIntent(view *partition.View, owner head.Owner, isCombiner bool) {
+	expiry := toDuration(owner.Expiry)
+	overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(checkRampRatio*expiry)
+	needsCheck := isCombiner && r.getAge(owner.CreatedAt).Abs() > expiry/2 ||
+		overdue > 0 && r.Settings.GetRandomFraction() <= overdue*overdue/max(1, view.Load.GetRate())
+	if !needsCheck || !r.beginExpiryCheck(&owner) {
+		return
+	}
+	r.Tasks.StartGoroutine(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+		defer cancel()
+		err := r.cleanUpIntent(ctx, view.Keys.Start, &owner)
+		r.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err, slog.String("head", r.Partitions.GetHeadName(view.Keys.Start)))
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		delete(r.expiryChecks, owner.ID)
+	})
 }
 
 func (r *Resolver) beginExpiryCheck(owner *head.Owner) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -33,6 +34,8 @@ type Resolver struct {
 	finalStatuses *lru.Cache[head.Attempt, head.Status]
 	// waitStarts has the time of the first wait for each lease, so that the waits of short calls add up.
 	waitStarts *lru.Cache[leaseID, time.Time]
+	// batchableCount counts the committed intents of this instance that isBatchable has accepted.
+	batchableCount atomic.Uint64
 
 	mutex sync.Mutex
 	// expiryChecks has the attempts whose intents are being checked for abandonment.
@@ -85,6 +88,9 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 // GetStatus returns the status of the owner of an intent in holder. A pending
 // attempt was not serialized before the time at which holder was current.
 func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner *head.Owner) (status head.Status, err error) {
+	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && holder.Excerpt == nil {
+		r.noticeExpiredIntent(holder, *owner, false)
+	}
 	freshness := r.Partitions.RequireFresh()
 	isValid := true
 	err = background.RunParallel(ctx, 1+min(len(owner.UnlockedReads), 1), func(ctx context.Context, index int) (err error) {

@@ -55,6 +55,9 @@ func (a *attempt) resolveParts(status head.Status) {
 		a.resolver.RememberStatus(status)
 	}
 	for _, p := range a.prewritten {
+		if status.State == head.StateCommitted && len(selectAbsenceChecks(p.writes)) == 1 && a.resolver.ResolveInBatch(p.view, status) {
+			continue
+		}
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
 		if a.repair != nil && status.State == head.StateCommitted {

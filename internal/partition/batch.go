@@ -1,0 +1,30 @@
+package partition
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// SubmitBatch queues requests for one PUT of view's head, and waits for them. It drops those whose keys have left that head.
+func (m *Manager) SubmitBatch(ctx context.Context, view *View, requests []*head.Request) error {
+	batch := make([]*delivery.Pending, len(requests))
+	for index, request := range requests {
+		batch[index] = delivery.NewPending(request)
+		batch[index].MinRevision = view.Revision
+		defer close(batch[index].Cancelled)
+	}
+	m.enqueueRequests(view.Keys.Start, view, batch...)
+	for _, p := range batch {
+		select {
+		case <-p.Done:
+			if p.Err != nil {
+				return p.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
