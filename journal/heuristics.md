@@ -23,7 +23,7 @@ Two runs with everything on had a `publish` p99 / p99.9 of 316 / 385 and 314 / 3
 | --- | --- | --- | --- |
 | Post the Commit before the Prewrite | 347 / 428 | | Kept |
 | The combiner sends a PUT twice for a slow commit | 326 / 386 | `hot-counter` p99 434 ms against 389 | Kept. It takes a hedge token, so it cannot multiply |
-| A slow commit polls four times as often | 325 / 387 | The three busiest orgs at full load: p99 411 ms against 386 | **Replaced** by an interval that only grows, from 13 ms |
+| A slow commit polls four times as often | 325 / 387 | The three busiest orgs at full load: p99 411 ms against 386 | **Replaced** by an interval that only grows, from 13 ms. Without prewrites it starts at 25 ms: 13 raised the bill of `hot-counter` by 13% |
 | The combiner reads an outbox twice | 320 / 391 | | Kept, see below |
 | A commit to a busy head sends its GETs twice | 318 / 383 | | **Deleted** |
 | A GET beside every PUT of a contended head, or of one with wide locks | 318 / 389 | | **Deleted**. The second case was not measured alone |
