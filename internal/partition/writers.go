@@ -3,7 +3,6 @@ package partition
 import (
 	"cmp"
 	"context"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -13,27 +12,11 @@ import (
 // This file has what the write path needs to know of routes and speculative requests.
 
 const (
-	// maxDuplicatingWriteCount keeps large transactions from duplicating their GETs.
-	maxDuplicatingWriteCount = 8
 	// reloadRate is the request rate from which a status object is reloaded during the prewrites.
 	reloadRate = 0.25
 	// combinedRateError is the factor by which batches can distort the rate of a combined head.
 	combinedRateError = 8
 )
-
-// AnnounceWrites returns the context for committing writes. It duplicates the GETs of
-// a small transaction that writes a head that was busy when last read.
-func (m *Manager) AnnounceWrites(ctx context.Context, writes []head.Write) context.Context {
-	isBusy := func(write head.Write) bool {
-		view := m.FindCachedHead(ctx, write.GetRoutingKey())
-		return m.Settings.UrgentRate == 0 || view != nil && (m.IsIndirect(view) || view.Load.GetRate() >= m.Settings.UrgentRate) ||
-			m.FindIndirectHead(ctx, write.GetRoutingKey()) != nil
-	}
-	if len(writes) <= maxDuplicatingWriteCount && slices.ContainsFunc(writes, isBusy) {
-		return storeio.MarkUrgent(ctx)
-	}
-	return ctx
-}
 
 // AnnounceReads returns the context for a transaction's read of keyCount keys. It duplicates
 // the GETs of many keys, since the first heads go stale while the slowest GET is outstanding.

@@ -32,7 +32,6 @@ import (
 //  5. Resolve: intents become versions, or are dropped. That is resolveAttempt, which follows every outcome.
 func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	all := items{reads: t.getReads(), writes: t.getWrites()}
-	ctx = a.partitions.AnnounceWrites(ctx, all.writes)
 	defer a.withdrawConditionalCommit()
 
 	if err := a.choosePlan(ctx, t, all); err != nil {

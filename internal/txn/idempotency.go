@@ -87,7 +87,6 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 	state := c.idempotency
 	c.Tasks.StartGoroutine(func(context.Context) {
 		defer close(state.hasFirstView)
-		ctx := c.partitions.AnnounceWrites(ctx, []head.Write{{Key: state.RecordKey}})
 		state.firstView, state.firstViewErr = c.partitions.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
 	})
 }

@@ -87,7 +87,6 @@ func drawThresholds(r Random, c *config.Config) {
 	c.CombineRate = DrawElement(r, 0, 0.1, 1, c.CombineRate, c.CombineRate)
 	c.GroupRate = DrawElement(r, 1, c.GroupRate)
 	c.EarlyCommit = r.DrawBool(0.85)
-	c.UrgentRate = DrawElement(r, 0.1, c.UrgentRate)
 	c.MaxOutboxAge = DrawElement(r, 100*millisecond, time.Hour, c.MaxOutboxAge)
 	c.DuplicateDelay = DrawElement(r, 0, 20*millisecond, c.DuplicateDelay)
 	c.SwapPollInterval = DrawElement(r, 0, 20*millisecond, c.SwapPollInterval)
