@@ -31,8 +31,9 @@ type ownedHead struct {
 	// weight is the sum of the operations' demands over seconds. Both decay.
 	weight, seconds float64
 	// spans has the keys of recent operations, sampled in proportion to their demand.
-	spans   []keyrange.Range
-	mergeAt time.Time
+	spans []keyrange.Range
+	// mergeProgress is the elapsed share of the wait for the next attempt to merge.
+	mergeProgress float64
 	// busyUntil keeps the head out of other splits and merges.
 	busyUntil time.Time
 	// isEditing means that the roots must not change until busyUntil.
@@ -48,7 +49,7 @@ func (o *ownedHead) getDemand() float64 {
 func (m *Manager) getOwnedHeadLocked(keys keyrange.Range) *ownedHead {
 	owned := m.layout.heads[keys.Start]
 	if owned == nil || owned.keys != keys {
-		owned = &ownedHead{keys: cloneRange(keys), mergeAt: time.Now().Add(m.Settings.AddJitter(m.Settings.LayoutWindow))}
+		owned = &ownedHead{keys: cloneRange(keys), mergeProgress: m.Settings.GetRandomFraction() - 0.5}
 		m.layout.heads[owned.keys.Start] = owned
 	}
 	return owned
@@ -93,6 +94,7 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 	for _, start := range starts {
 		owned := m.layout.heads[start]
 		demand, spans := owned.getDemand(), owned.spans
+		owned.mergeProgress += elapsedSeconds / policy.GetMergeInterval(m.Settings.LayoutWindow, demand, m.Store.GetRoundTrip()).Seconds()
 		switch pieceCount := policy.CountOwnedPieces(demand, m.Settings.TargetDemand); {
 		case now.Before(owned.busyUntil):
 		case pieceCount > 1 && len(spans) == m.getSpanCount():
@@ -108,8 +110,8 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 			})
 		case owned.weight < policy.ReadDemand/100:
 			delete(m.layout.heads, start)
-		case paysToMerge && demand < m.Settings.TargetDemand && now.After(owned.mergeAt) && len(start) > len(keyrange.UserNamespace):
-			owned.mergeAt = now.Add(m.Settings.AddJitter(m.Settings.LayoutWindow))
+		case paysToMerge && demand < m.Settings.TargetDemand && owned.mergeProgress >= 1 && len(start) > len(keyrange.UserNamespace):
+			owned.mergeProgress = m.Settings.GetRandomFraction() - 0.5
 			m.startLayoutTaskLocked("merge", owned, func(ctx context.Context, view *View) error {
 				err := m.mergeOwnedHead(ctx, view, owned, demand)
 				if last := m.getCachedView(start); last != nil && !last.IsActive() {

@@ -75,3 +75,33 @@ func (m *Manager) serveReservation(_ context.Context, d *codec.Decoder, e *codec
 	e.PutBool(isAccepted)
 	return nil
 }
+
+// delegateMerge reports whether the owner of the frozen head at start has finished its merge.
+// If every waiting instance took over a slow merge, their copies of it would overload the store.
+func (m *Manager) delegateMerge(ctx context.Context, start string) bool {
+	if m.Peers == nil {
+		return false
+	}
+	var e codec.Encoder
+	e.PutString(start)
+	_, err := m.Peers.CallOwner(ctx, peer.HashHead(start), methodFinishMerge, e.Bytes)
+	return err == nil
+}
+
+const methodFinishMerge = 12
+
+func (m *Manager) serveMerge(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start := d.GetString()
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	e.PutBool(true)
+	view, err := m.loadStoredView(ctx, start, Freshness{})
+	if err == nil && view.IsActive() {
+		view, err = m.LoadHeadByStart(ctx, start)
+	}
+	if err != nil || view.Phase != head.PhaseFrozen {
+		return err
+	}
+	return m.finishMerge(ctx, view, true)
+}

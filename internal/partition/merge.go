@@ -86,6 +86,9 @@ func (m *Manager) MergeHead(ctx context.Context, view *View) error {
 // callers with short deadlines make progress too. If it times out, the caller tries again.
 func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) error {
 	start := frozen.Keys.Start
+	if !isOwn && m.delegateMerge(ctx, start) {
+		return nil
+	}
 	m.merges.mutex.Lock()
 	task := m.merges.absorbing[start]
 	if task == nil {

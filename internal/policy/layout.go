@@ -34,3 +34,9 @@ func CountOwnedPieces(demand, targetDemand float64) int {
 	}
 	return int(demand / targetDemand)
 }
+
+// GetMergeInterval returns the mean time between the attempts to merge a head with demand. A head that
+// always has intents holds its writes back longest, so it merges least often: about 1% of them wait.
+func GetMergeInterval(layoutWindow time.Duration, demand float64, roundTrip time.Duration) time.Duration {
+	return time.Duration(float64(layoutWindow) * (2 + 6*min(1, 4*demand*roundTrip.Seconds())))
+}

@@ -158,7 +158,7 @@ func NewConfig() *Config {
 		MaxFanout:          256,
 		MaxRootFanout:      32,
 		MinPooledTreeSize:  32 << 20,
-		TargetDemand:       500,
+		TargetDemand:       250,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
