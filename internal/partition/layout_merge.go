@@ -84,11 +84,9 @@ func (m *Manager) delegateMerge(ctx context.Context, start string) bool {
 	}
 	var e codec.Encoder
 	e.PutString(start)
-	_, err := m.Peers.CallOwner(ctx, peer.HashHead(start), methodFinishMerge, e.Bytes)
+	_, err := m.Peers.CallOwner(ctx, peer.HashHead(start), peer.MethodFinishMerge, e.Bytes)
 	return err == nil
 }
-
-const methodFinishMerge = 12
 
 func (m *Manager) serveMerge(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()

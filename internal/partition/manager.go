@@ -93,7 +93,7 @@ func (m *Manager) JoinPeers() {
 		m.startFlushingResolves()
 		m.layout.heads = map[string]*ownedHead{}
 		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
-		m.Peers.HandleMethod(methodFinishMerge, "finish_merge", m.serveMerge)
+		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
 		m.Tasks.StartGoroutine(m.adjustLayout)
 		m.Peers.ServeTurns(&m.turns)
 		m.Peers.Start()

@@ -2,20 +2,14 @@ package peer
 
 import (
 	"context"
-	"errors"
 	"slices"
-	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
-
-// overloadBackoff is the mean pause before a request is offered to an overloaded owner again.
-const overloadBackoff = 80 * time.Millisecond
 
 // route forwards the requests to a head that another member owns.
 type route struct {
@@ -80,12 +74,7 @@ func (r *route) startCall(p *delivery.Pending) *call {
 	s.Tasks.StartGoroutine(func(context.Context) {
 		defer background.NotifyChannel(r.wake)
 		defer close(c.done)
-		for {
-			c.result, c.err = s.forwardRequest(ctx, forwarded)
-			if !errors.Is(c.err, mesh.ErrOverloaded) || background.SleepFor(ctx, s.Settings.AddJitter(overloadBackoff)) != nil {
-				return
-			}
-		}
+		c.result, c.err = s.forwardRequest(ctx, forwarded)
 	})
 	return c
 }

@@ -32,8 +32,9 @@ const (
 	methodReadRevision
 	methodReadSubtree
 	methodSubmitRequest
-	// MethodReserveMerge is served by package partition.
+	// MethodReserveMerge and MethodFinishMerge are served by package partition.
 	MethodReserveMerge
+	MethodFinishMerge
 )
 
 const (
@@ -130,15 +131,21 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 	return nil, errors.Join(ErrNoOwner, err)
 }
 
-// CallOwner is CallMember for the first available owner of hash.
+// CallOwner is CallMember for the first available owner of hash. It waits for an overloaded
+// owner, because callers that used the store instead would add to the owner's work.
 func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
-	for range maxOwnerCount {
+	for failedCount := 0; failedCount < maxOwnerCount; {
 		owner, found := s.Mesh.FindOwner(hash)
 		if !found {
 			break
 		}
-		if reply, err := s.CallMember(ctx, owner, method, payload); !errors.Is(err, mesh.ErrUnavailable) {
+		switch reply, err := s.CallMember(ctx, owner, method, payload); {
+		case errors.Is(err, mesh.ErrUnavailable):
+			failedCount++
+		case !errors.Is(err, mesh.ErrOverloaded):
 			return reply, err
+		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetSlowRoundTrip())) != nil:
+			return nil, ctx.Err()
 		}
 	}
 	return nil, ErrNoOwner

@@ -68,6 +68,8 @@ func (w *fleetWorkload) getTargets(o *Options) []report.Target {
 		return []report.Target{limit("publish", report.MetricP99, 900), publishSuccess}
 	case o.Zipf >= 0.99 || o.hasKills():
 		return []report.Target{limit("publish", report.MetricP99, 500), publishSuccess}
+	case o.UsesPeers:
+		return append(getPeerTargets(o), publishSuccess, newMemoryTarget())
 	}
 	targets := []report.Target{
 		limit("publish", report.MetricP99, 400), limit("publish", report.MetricP50, 190), limit("publish", report.MetricP999, 700),
@@ -87,6 +89,22 @@ func (w *fleetWorkload) getTargets(o *Options) []report.Target {
 		targets = append(targets, limit(name, report.MetricSuccessRatio, 0.999))
 	}
 	return targets
+}
+
+func getPeerTargets(o *Options) (targets []report.Target) {
+	limit := report.NewOperationTarget
+	if o.ReadFactor > 0 {
+		targets = append(targets, report.NewMaximumTarget("usd_per_month", 100_000, func(r *report.Report) float64 { return r.USDPerMonth }))
+	}
+	if o.MachineCount > 1 {
+		return append(targets, limit("publish", report.MetricP99, 400))
+	}
+	targets = append(targets, limit("publish", report.MetricP50, 165), limit("publish", report.MetricP99, 280), limit("publish", report.MetricP999, 400))
+	if o.ReadFactor == 0 {
+		return targets
+	}
+	return append(targets,
+		limit("poll", report.MetricP99, 140), limit("lookup", report.MetricP99, 250), limit("list", report.MetricP99, 170), limit("history", report.MetricP99, 240))
 }
 
 func (w *fleetWorkload) prepareData(_ context.Context, d *driver) error {

@@ -88,6 +88,9 @@ func selectWorkload(options *Options) (workload, error) {
 	return selected, options.validateFields()
 }
 
+// The owners of the full fleet merge to about these counts of partitions. See journal/layout-by-cost.md.
+const ownedOrgPartitionCount, ownedSlugPartitionCount = 70, 30
+
 // getOrgDataset returns the dataset with orgs, slugs and the index. Without
 // --records it has recordsPerOrg records per org, or the minimum if that is 0.
 func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
@@ -96,6 +99,10 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 		Seed: o.Seed, OrgCount: orgCount, IsEmpty: o.IsEmpty, UsesTables: o.API == apiTable, OrgPartitionCount: o.OrgPartitionCount,
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
 		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
+	}
+	if o.UsesPeers && o.OrgPartitionCount == 0 {
+		parameters.OrgPartitionCount = o.scaleCount(ownedOrgPartitionCount)
+		parameters.SlugPartitionCount = cmp.Or(o.SlugPartitionCount, o.scaleCount(ownedSlugPartitionCount))
 	}
 	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {
 		parameters = parameters.SelectTopOrgs(o.TopOrgCount)

@@ -223,12 +223,24 @@ func TestCallerMergesIfOwnerLacksMergeFunction(t *testing.T) {
 func TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=1", "b1=1")
-		_, caller := c.openFleet(3).selectRoles("b")
+		f := c.openFleet(3)
+		owner, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
 		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
 		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
-		caller.commitValues("b2=1")
+		// The caller is left without an owner while that one tries to finish the merge.
+		takeover := owner.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+		write := caller.startTransaction(putValues("b2=1"))
+		c.waitForMatch(takeover)
+		caller.getMesh().Resign()
+		for _, m := range f.members {
+			if m != caller {
+				m.killMember()
+			}
+		}
+		_, err := write.waitForResult()
+		requireErrorIs(c.t, err, nil)
 		caller.requireEvent("maintenance:merge")
 		requireEqual(c.t, "entries", c.openInstance().scanDatabase(), "a=1 b1=1 b2=1")
 		c.requireIntact()
