@@ -3,8 +3,8 @@ package policy
 import "time"
 
 const (
-	// An owner reads a busy head's inboxes at ActiveInboxInterval until InboxMemory after the last
-	// request in them, and otherwise at IdleInboxInterval. That costs 3% of the head's PUTs.
+	// ActiveInboxInterval is between an owner's reads of a busy head's inboxes, until InboxMemory after
+	// the last request in them. Otherwise IdleInboxInterval applies, which costs 3% of the head's PUTs.
 	ActiveInboxInterval = Interval(30 * time.Millisecond)
 	IdleInboxInterval   = Interval(150 * time.Millisecond)
 	// InboxMemory is also how long a request stays in an inbox, and how long an owner reads one that the head no longer names.
