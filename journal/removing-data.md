@@ -1,0 +1,69 @@
+# Removing data
+
+## Problem
+
+Nothing could be removed. A leaked secret needed an export without history and an import into a new prefix, with all writes stopped.
+Deleting a tenant of 100,000 indexed records was reported to take 98 s and 136,000 PUTs and LISTs, and freed nothing.
+
+## One mechanism
+
+Transactions delete what is current. A **purge** removes only what has ended, so it changes no current value and needs no place in
+the serial order. Erasure, expiry and drops are a deletion followed by a purge.
+
+| Who rewrites the trees | Verdict |
+| --- | --- |
+| The caller, optimistically | Not built. An edit applies only to the tree version that it read, so a rewrite of a second never beats a flush every second |
+| The caller, with flushes suspended | Not built. The head fills, and a paused caller stalls it |
+| **The flush, from a task list in the head** | Chosen. A step is a flush plus about 128 leaves of work. The tasks move with splits and merges, and survive their sender |
+
+A range deletion is a task too. Reads apply it until compaction has stored one tombstone per key. Keeping it in the head for good would
+need no compaction, but a queue that deletes a range every second would fill its head.
+
+## Saying what is missing
+
+A floor per erased key would grow a head without bound, so a single key keeps a **stub** per version instead. Only a read of exactly that
+version fails. A stub keeps the key, so ranges and index entries get a floor. That of an index covers the whole index, since a narrower one
+would keep part of the value. It rises only to the end of the last removed version: erasing a record that was deleted last month breaks no cursor.
+
+A floor alone would fail every feed whose last event has expired, also one that has missed nothing. Trimming keeps the last expiry of each stream, which makes the check exact.
+
+## Copies outside the versions
+
+| Copy | Removal |
+| --- | --- |
+| Commit records, whose key is the transaction's primary key and so can be an index entry | Purged. Retention needs that too, or bytes never level off |
+| Statuses, results and samples in the head | A request raises the watermark first |
+| Intents in other heads, which name participants | Resolved by a walk of all heads |
+| Pointer bounds, which outlive the key that they were cut from | Tightened to the remaining keys |
+| Outboxes, which keep their last requests | Whatever is still there after 2 s is dropped, without a look at its keys |
+| Replaced and never installed objects, frozen heads, initial states in links | A full sweep of every head that has owned the keys |
+| Cached heads, which a read at a timestamp accepted at any age | Now 2 s at most, and an erasure outlasts that |
+
+Removing commit records was the dangerous part. A missing record meant "aborted", so a paused writer would have run its closure again and
+written the erased value back. The walk gives an invariant: a record goes only after all intents of its attempt. So the abort is right for an intent that
+still exists, and everybody else gets an error. Moving the records under harmless keys would keep every token valid, but costs a write per commit and does not level off.
+
+## Expiry
+
+Hiding expired values at read time would make results depend on the reader's clock, and a unique value would be free for one instance and
+taken for another. Expiry is an ordinary transaction instead, late by up to one pass. Policies are declared in code: a stored one would have to
+be polled by instances that have none.
+
+## Figures
+
+[The manual](../docs/removing-data.md#measured-cost) has the method and the current figures. For a parent of 100,000 records:
+
+| Variant | `DeleteParent` | `EraseParent` | Beside 8 writers |
+| --- | --- | --- | --- |
+| Three batches of 128 KiB of entries at once; purges of 128 KiB of keys | 17.8 s, 25,498 PUTs and LISTs | 56.8 s, 37,683 | 38.6 s, no refusal |
+| Batches of 256 KiB; purges of 256 KiB | Failed: overloaded | | 32.6 s, 40 commits refused |
+| **Batches of 128 KiB that wait for the flush; purges of 256 KiB** | 23.8 s, 26,205 | 53.5 s, 36,530 | 36.1 s, no refusal |
+
+I guessed that three batches of a quarter of a head would fit. But nothing tied their rate to the flushes, so the first row had only been lucky.
+
+The goal of a tenth of the time and cost is missed. The records take one range deletion per batch. The cost is the unique index: each flush of random
+tombstones rewrites most of its leaves. Deleting the entries in index order would write each leaf once, but meanwhile records would lack their entries, or entries their records.
+
+## What the checks found
+
+The simulation found that a history scan failed when a large value was erased under it. It now yields a stub.
