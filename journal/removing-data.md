@@ -67,3 +67,8 @@ tombstones rewrites most of its leaves. Deleting the entries in index order woul
 ## What the checks found
 
 The simulation found that a history scan failed when a large value was erased under it. It now yields a stub.
+The checker also rejected every `ErrHistoryUnavailable` from a history, which was wrong: a scan that a purge overtakes must get that error.
+It now requires a removal above the last version that the scan returned.
+
+One seed in 2,000 never ended. A simulated pause blocks store calls but not timers, so the retries of a removal without a deadline accumulated,
+and one of them always drew the next pause. Simulated removals now have a deadline of 10 minutes.

@@ -7,7 +7,7 @@ var removalMutations = []Mutation{
 	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
 		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
 	}},
-	{"range-intent-blocks-no-write", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{
+	{"range-intent-blocks-no-write", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/head/intent.go", `return target.conflictsByRange(&other)`, `return false`},
 	}},
 	{"split-drops-range-intent", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{
@@ -19,7 +19,7 @@ var removalMutations = []Mutation{
 	{"export-omits-range-tombstones", scenarios, "TestRangeDeletionReadsTheSameBeforeAndAfterCompaction", []Edit{
 		{"internal/read/versions.go", `w.deletions = s.getDeletions(p)`, ``},
 	}},
-	{"compaction-omits-superseded-tombstone", scenarios, "TestRangeDeletionReadsTheSameBeforeAndAfterCompaction", []Edit{
+	{"compaction-omits-superseded-tombstone", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/compaction/compaction.go", `superseded = append(superseded, tombstone)`, ``},
 	}},
 	{"range-deletion-covers-idempotency-records", scenarios, "TestRangeDeletionKeepsIdempotencyRecordsAndReadsNoNode", []Edit{
@@ -61,7 +61,7 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-outboxes", removalTests, "TestErasureUnderLoadLeavesNothingInAnyObject", []Edit{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == owner && posted.serial <= lastSerial`, `false`},
 	}},
-	{"erasure-keeps-statuses", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
+	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
 		{"internal/engine/removal/erase.go", `r.forgetRequests(ctx, getAllRanges(purges))`, `ctx.Err()`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{

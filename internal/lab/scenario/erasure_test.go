@@ -83,6 +83,8 @@ func TestErasedVersionsAreReportedAndSurviveExport(t *testing.T) {
 			for _, key := range []string{"a", "b/x"} {
 				_, err := i.GetValue(c.t.Context(), key, ledger.AsOf(second.Timestamp))
 				requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
+				_, err = collectEntries(i.ScanEntries(c.t.Context(), ledger.Query{Prefix: key}, ledger.AsOf(second.Timestamp)))
+				requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 			}
 			value, err := i.GetValue(c.t.Context(), "a2", ledger.AsOf(first.Timestamp))
 			requireNoError(c.t, err)
@@ -99,6 +101,13 @@ func TestCachedHeadServesNoErasedValue(t *testing.T) {
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
 		_, err := reader.GetValue(c.t.Context(), "a", ledger.AsOf(commit.Timestamp))
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestErasureRemovesKeyFromStatusOfIdleHead(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.operator.commitValues("a/secret=1")
+		c.requireErasure(func() error { return c.erasePrefix("a/") })
 	})
 }
 
