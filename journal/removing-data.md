@@ -67,6 +67,7 @@ tombstones rewrites most of its leaves. Deleting the entries in index order woul
 ## What the checks found
 
 The simulation found that a history scan failed when a large value was erased under it. It now yields a stub.
+In one of 1,000 seeds `VerifyIndexes` failed because a `DropIndex` reclaimed what its snapshot needed. It now starts again.
 The checker also rejected every `ErrHistoryUnavailable` from a history, which was wrong: a scan that a purge overtakes must get that error.
 It now requires a removal above the last version that the scan returned.
 

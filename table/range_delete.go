@@ -41,7 +41,20 @@ type recordRange struct {
 func runRemoval(ctx context.Context, db *ledger.DB, name string, keys keyrange.Range, run func(context.Context, *recordRange) error) error {
 	e := engine.UnwrapHandle(db)
 	r := &recordRange{removal.NewRemover(e), e, keys, map[uint64]map[string][]string{}, semaphore.NewWeighted(1)}
-	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) error { return run(ctx, r) })
+	return runScanningOperation(ctx, e, name, func(ctx context.Context) error { return run(ctx, r) })
+}
+
+// runScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.
+func runScanningOperation(ctx context.Context, e *engine.Engine, name string, run func(context.Context) error) error {
+	const maxRunCount = 5
+	return e.RunUnboundedOperation(ctx, name, func(ctx context.Context) (err error) {
+		for range maxRunCount {
+			if err = run(ctx); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+				return err
+			}
+		}
+		return fmt.Errorf("%w: %w", ledger.ErrRetryable, err)
+	})
 }
 
 // bindStoredTable returns the table called name, with declarations that are derived from c and have no functions.

@@ -67,10 +67,15 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	return r.EraseVersions(ctx, collector.takePurges(), []head.Purge{newPurge(timestamp)})
 }
 
-// visitValues passes the versions in keys that have a value to visit.
+// visitValues passes the versions in keys that have a value to visit. It reads up to the
+// present, because another erasure may have raised the history floor of an index above c.timestamp.
 func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, visit func(tree.Entry) error) error {
+	timestamp, err := c.GetTimestamp(ctx, keys)
+	if err != nil {
+		return err
+	}
 	return consumeEntries(func(visit func(tree.Entry) bool) error {
-		_, err := c.engine.GetReader().ScanVersions(ctx, keys, c.timestamp, visit)
+		_, err := c.engine.GetReader().ScanVersions(ctx, keys, timestamp, visit)
 		return err
 	}, func(version tree.Entry) (bool, error) {
 		if c.size >= maxCollectedSize {

@@ -53,8 +53,12 @@ type VerifyReport struct {
 // The usual cause of a fault is an index function that changed without WithVersion.
 // To repair an index, drop and build it.
 func (t *Table[K, V]) VerifyIndexes(ctx context.Context, db *ledger.DB) (VerifyReport, error) {
-	v := &verification{engine: engine.UnwrapHandle(db), table: t.declaration}
-	if err := v.engine.RunUnboundedOperation(ctx, "verify_indexes", v.verifyTable); err != nil {
+	var v *verification
+	err := runScanningOperation(ctx, engine.UnwrapHandle(db), "verify_indexes", func(ctx context.Context) error {
+		v = &verification{engine: engine.UnwrapHandle(db), table: t.declaration}
+		return v.verifyTable(ctx)
+	})
+	if err != nil {
 		return VerifyReport{}, err
 	}
 	return v.report, nil

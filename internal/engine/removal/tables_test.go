@@ -16,6 +16,8 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -209,6 +211,24 @@ func TestErasureKeepsValueThatAnotherRecordHasTaken(t *testing.T) {
 		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
 		d.requireSecretCount(0)
 		d.requireIntact(1)
+	})
+}
+
+// The records are older than the index, so each erasure scans it, and their partitions have different clocks.
+func TestErasureScansIndexBelowWhoseFloorItsRecordEnded(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		ctx, unindexed, manager := t.Context(), table.NewTable[memberKey, member]("members", table.InGroup(orgs)), engine.UnwrapHandle(d.db).GetResolver().Partitions
+		for _, org := range []string{"acme", "globex"} {
+			d.commitWrites(func(tx *ledger.Tx) {
+				unindexed.PutRecord(tx, memberKey{org, 1}, member{Email: "secret" + org + "@test"})
+			})
+		}
+		view, err := manager.LoadHead(ctx, keyrange.TableNamespace, manager.RequireFresh())
+		d.requireError(err, nil)
+		d.requireError(manager.SplitHead(ctx, view, []string{view.Live[len(view.Live)-1].Key}), nil)
+		d.requireError(errors.Join(membersByEmail.BuildIndex(ctx, d.db, table.BuildOptions{}), orgs.DeleteParent(ctx, d.db, "acme")), nil)
+		d.requireError(errors.Join(orgs.EraseParent(ctx, d.db, "globex"), orgs.EraseParent(ctx, d.db, "acme")), nil)
+		d.requireSecretCount(0)
 	})
 }
 

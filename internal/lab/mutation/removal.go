@@ -7,7 +7,7 @@ var removalMutations = []Mutation{
 	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
 		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
 	}},
-	{"range-intent-blocks-no-write", "internal/lab/sim", "TestRemovals", []Edit{
+	{"range-intent-blocks-no-write", scenarios, "TestAddFollowsUnresolvedRangeDeletion", []Edit{
 		{"internal/format/head/intent.go", `return target.conflictsByRange(&other)`, `return false`},
 	}},
 	{"split-drops-range-intent", scenarios, "TestRangeDeletionIsAtomicWhileItIsAnIntent", []Edit{

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -113,18 +115,17 @@ func TestErasureRemovesKeyFromStatusOfIdleHead(t *testing.T) {
 
 func TestErasureRemovesKeysFromTreeBounds(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		for index := range 12 {
-			c.operator.commitValues(fmt.Sprintf("a%02d/secret1=1", index), fmt.Sprintf("a%02d/secret2=%0200d", index, 0), fmt.Sprintf("a%02d0=1", index))
-			c.flushHead("a")
-		}
+		// The truncated bound of a kept key reaches past its erased neighbors, so the old bound would limit it.
+		c.operator.commitValues(slices.Concat(formatKeys("a%02d/member/kept="+strings.Repeat(".", 200), 12), formatKeys("a%02d/member/x/secret1=1", 12), formatKeys("a%02d/member/x/secret2=1", 12))...)
+		c.flushHead("a")
 		c.requireErasure(func() (err error) {
 			for index := range 12 {
-				err = errors.Join(err, c.erasePrefix(fmt.Sprintf("a%02d/", index)))
+				err = errors.Join(err, c.erasePrefix(fmt.Sprintf("a%02d/member/x/", index)))
 			}
 			return err
 		})
 		c.requireIntact()
-	}, withSmallNodes)
+	}, func(settings *config.Config) { settings.LeafSize = 560 })
 }
 
 func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {

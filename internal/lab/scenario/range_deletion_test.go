@@ -67,6 +67,15 @@ func TestRangeDeletionIsAtomicWhileItIsAnIntent(t *testing.T) {
 	})
 }
 
+func TestAddFollowsUnresolvedRangeDeletion(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("c1=5")
+		c.commitWithoutResolving(joinClosures(putValues("a1=1", "a2=1"), deleteRange("c", "d")), withLongExpiry)
+		c.openInstance().commitTransaction(incrementValues("c1"))
+		c.requireHistory("c1", "5", absent, "1")
+	})
+}
+
 func TestRangeDeletionInvalidatesRead(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		deleter := c.openInstance()
