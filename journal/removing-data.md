@@ -66,7 +66,10 @@ tombstones rewrites most of its leaves. Deleting the entries in index order woul
 
 ## What the checks found
 
-The simulation found that a history scan failed when a large value was erased under it. It now yields a stub.
+The simulation found an erased value in a node of a head that had never owned its key. That head had begun to absorb the owner, and its
+instance had died. My argument for "every head that has owned the keys" had missed that, so the sweep now includes the lower neighbours of merged heads.
+
+It also found that a history scan failed when a large value was erased under it. It now yields a stub.
 In one of 1,000 seeds `VerifyIndexes` failed because a `DropIndex` reclaimed what its snapshot needed. It now starts again.
 The checker also rejected every `ErrHistoryUnavailable` from a history, which was wrong: a scan that a purge overtakes must get that error.
 It now requires a removal above the last version that the scan returned.

@@ -43,6 +43,9 @@ var removalMutations = []Mutation{
 	{"erasure-skips-merged-heads", scenarios, "TestErasureFindsObjectsOfFormerOwners", []Edit{
 		{"internal/partition/sweep/ranges.go", `err == nil && hasMerges`, `false`},
 	}},
+	{"erasure-skips-lower-neighbors", scenarios, "TestErasureFindsNodesOfAbandonedAbsorb", []Edit{
+		{"internal/partition/sweep/ranges.go", `frozenStarts = append(frozenStarts, h.Keys.Start)`, ``},
+	}},
 	{"late-flush-keeps-its-nodes", scenarios, "TestFlushThatResumesAfterErasureLeavesNothing", []Edit{
 		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
 	}},

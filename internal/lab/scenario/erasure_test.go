@@ -147,6 +147,22 @@ func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {
 	})
 }
 
+// The head of b writes the nodes, and is merged before it ever owns c.
+func TestErasureFindsNodesOfAbandonedAbsorb(t *testing.T) {
+	runScenario(t, []string{"c", "b"}, func(c *cluster) {
+		c.operator.commitValues("c=secret")
+		merger, upper := c.openInstance(), c.loadHead("c")
+		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }() // It is killed.
+		c.waitForMatch(absorb)
+		merger.killProcess()
+		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("b")))
+		c.operator.killProcess()
+		c.operator = c.openInstance()
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c") })
+	})
+}
+
 func TestFlushThatResumesAfterErasureLeavesNothing(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		flusher, flushed := c.openInstance(), make(chan error, 1)

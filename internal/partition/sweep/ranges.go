@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -29,6 +30,7 @@ func (s *Sweeper) SweepRanges(ctx context.Context, keys keyrange.Set) error {
 
 // listFormerOwners returns the start keys of the heads that own one of keys, or ever did. Each of the
 // latter either was merged while it owned the key, or is the parent of a head that has owned it.
+// The result includes the heads that may have tried to absorb one of them.
 func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]string, error) {
 	var mutex sync.Mutex
 	found, hasMerges := map[string]bool{}, false
@@ -36,7 +38,7 @@ func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]st
 		for {
 			mutex.Lock()
 			isKnown := found[h.Keys.Start]
-			found[strings.Clone(h.Keys.Start)], hasMerges = true, hasMerges || h.HasAbsorbed
+			found[strings.Clone(h.Keys.Start)], hasMerges = true, hasMerges || h.HasAbsorbed || !h.IsActive()
 			mutex.Unlock()
 			if isKnown || h.Parent == h.Keys.Start {
 				return nil
@@ -52,14 +54,35 @@ func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]st
 		return view, addAncestors(ctx, view.Head)
 	})
 	if err == nil && hasMerges {
-		err = s.VisitStoredHeads(ctx, func(string) bool { return true }, func(ctx context.Context, stored *head.Head) error {
-			if !keys.OverlapsRange(stored.Keys) {
-				return nil
-			}
-			return addAncestors(ctx, stored)
-		})
+		err = s.visitMergeParticipants(ctx, keys, addAncestors)
 	}
 	return slices.Sorted(maps.Keys(found)), err
+}
+
+// visitMergeParticipants calls visit for the heads that were frozen with one of keys, and for the last owners of the
+// keys just below those. An Absorb that was never installed has left its nodes under the name of a lower neighbor.
+func (s *Sweeper) visitMergeParticipants(ctx context.Context, keys keyrange.Set, visit func(context.Context, *head.Head) error) error {
+	var mutex sync.Mutex
+	var heads []*head.Head
+	var frozenStarts []string
+	err := s.VisitStoredHeads(ctx, func(string) bool { return true }, func(_ context.Context, stored *head.Head) error {
+		// The clones keep the list from retaining every head's payload.
+		h := &head.Head{Keys: keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)}, Parent: strings.Clone(stored.Parent)}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if heads = append(heads, h); !stored.IsActive() && keys.OverlapsRange(h.Keys) {
+			frozenStarts = append(frozenStarts, h.Keys.Start)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	heads = slices.DeleteFunc(heads, func(h *head.Head) bool {
+		isNeighbor := slices.ContainsFunc(frozenStarts, func(start string) bool { return directory.Position{Key: start, IsBefore: true}.IsIn(h.Keys) })
+		return !isNeighbor && !keys.OverlapsRange(h.Keys)
+	})
+	return background.RunParallel(ctx, len(heads), func(ctx context.Context, index int) error { return visit(ctx, heads[index]) })
 }
 
 // VisitStoredHeads calls visit, in parallel, for the heads in any phase whose object names include accepts.
