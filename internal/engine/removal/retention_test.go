@@ -4,6 +4,8 @@ import (
 	"crypto/sha512"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -157,18 +159,20 @@ func TestStoredBytesLevelOff(t *testing.T) {
 			db := d.openInstance().DB
 			d.requireError(errors.Join(members.DeclareRetention(db, ledger.Retention{MaxAge: maxAge}), events.DeclareRetention(db, ledger.Retention{MaxAge: maxAge})), nil)
 		}
-		var sizes []int
+		// Each size is the least of several samples, because a sample just after a pass counts the replaced nodes too.
+		const sampleCount = 5
+		sizes := slices.Repeat([]int{math.MaxInt}, 6)
 		for id := range 6 * commitsPerAge {
 			digest := fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, id)))
 			d.commitWrites(func(tx *ledger.Tx) {
 				members.InsertRecord(tx, memberKey{"acme", id}, member{Email: digest})
 				events.AppendRecord(tx, "acme", digest)
 			})
-			if time.Sleep(maxAge / commitsPerAge); id%commitsPerAge == commitsPerAge-1 {
-				sizes = append(sizes, d.searchStore().StoredSize)
+			if time.Sleep(maxAge / commitsPerAge); id%commitsPerAge >= commitsPerAge-sampleCount {
+				sizes[id/commitsPerAge] = min(sizes[id/commitsPerAge], d.searchStore().StoredSize)
 			}
 		}
-		if growth := sizes[5] - sizes[1]; growth > sizes[0]/2 {
+		if growth := slices.Max(sizes) - sizes[1]; growth > sizes[0]/2 {
 			t.Fatalf("storedSizes=%v, expected no growth after the second", sizes)
 		}
 	})
