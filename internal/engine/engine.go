@@ -97,7 +97,10 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
 		}
 		startedAt := time.Now()
-		err := e.explainTimeout(e.runAdmitted(ctx, name, run), startedAt)
+		e.resolver.Store.CountCall()
+		callContext, obligations := partition.TrackObligations(ctx)
+		err := e.explainTimeout(e.runAdmitted(callContext, name, run), startedAt)
+		e.meetObligations(ctx, obligations)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}

@@ -36,8 +36,8 @@ func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
 		return err
 	}
 	m.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
-	if installed.NeedsCompaction() && plan.IsEmpty() {
-		return nil
+	if !installed.NeedsCompaction() || !plan.IsEmpty() {
+		m.startSweep(installed)
 	}
-	return m.sweepHead(ctx, installed)
+	return nil
 }

@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"time"
@@ -12,15 +13,13 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-const (
-	maintenanceTimeout = 2 * time.Minute
-	// maxReclaimCount bounds the garbage that one flush reclaims for others.
-	maxReclaimCount = 256
-)
+const maintenanceTimeout = 2 * time.Minute
 
 // startMaintenance does the work that view claims for this instance.
 func (m *Manager) startMaintenance(view *View) {
+	endTask := m.Objects.edits.beginTask(view.Keys.Start)
 	m.startLoggedTask("maintenance", view, func(ctx context.Context) error {
+		defer endTask()
 		if len(view.GetUncreatedLinks()) > 0 {
 			return m.FinishSplit(ctx, view)
 		}
@@ -53,34 +52,63 @@ func (m *Manager) newEditor(view *View, shape head.Shape) *tree.Editor {
 	return tree.NewEditor(m.Objects, shape.Limits, func() tree.ObjectID { return m.Objects.NewID(view, view.Revision) })
 }
 
+// newReusingEditor returns an Editor whose nodes replace spares while there are any. It adds those to spares.
+func (m *Manager) newReusingEditor(view *View, shape head.Shape, spares map[tree.Slot]spare) *tree.Editor {
+	return tree.NewEditor(m.Objects, shape.Limits, func() tree.ObjectID {
+		id := m.Objects.NewID(view, view.Revision)
+		if s, found := m.Objects.spares.takeSpare(view); found {
+			id.ReusedSlot = s.id.GetSlot()
+			spares[id.ReusedSlot] = s
+		}
+		return id
+	})
+}
+
 func newEdit(view *View) *head.Edit {
 	return &head.Edit{Head: head.GetID(view.Keys.Start), TreeVersion: view.TreeVersion}
 }
 
 // FlushHead moves the entries of plan from view's buffers into its trees.
 func (m *Manager) FlushHead(ctx context.Context, view *View, plan head.FlushPlan) error {
-	editor, edit := m.newEditor(view, view.GetShape(m.Settings)), newEdit(view)
-	if err := edit.FlushEntries(ctx, editor, view.GetShape(m.Settings), head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
-		return err
+	shape, spares := view.GetShape(m.Settings), map[tree.Slot]spare{}
+	flush := func(editor *tree.Editor) (*View, error) {
+		edit := newEdit(view)
+		if err := edit.FlushEntries(ctx, editor, shape, head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}, plan); err != nil {
+			return nil, err
+		}
+		return m.installReusingEdit(ctx, view, head.KindInstallFlush, edit, editor, spares)
 	}
-	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
-	if installed == nil {
-		return err
+	installed, err := flush(m.newReusingEditor(view, shape, spares))
+	if errors.Is(err, errSpareLost) {
+		installed, err = flush(m.newEditor(view, shape))
 	}
-	m.Telemetry.CountEvent(telemetry.MaintenanceFlush)
-	return m.sweepHead(ctx, installed)
+	if installed != nil {
+		m.Telemetry.CountEvent(telemetry.MaintenanceFlush)
+		m.startSweep(installed)
+	}
+	return err
 }
 
-// sweepHead reclaims the objects of view's head that were never installed, and records how far it came.
+// startSweep runs sweepHead in a task of its own, for which no call waits.
+func (m *Manager) startSweep(view *View) {
+	m.startLoggedTask("sweep", view, func(ctx context.Context) error { return m.sweepHead(ctx, view) })
+}
+
+// sweepHead reclaims the objects of view's head that were never installed, and records
+// how far it came. It does nothing while this instance is already sweeping the head.
 func (m *Manager) sweepHead(ctx context.Context, view *View) error {
+	if _, isRunning := m.Objects.sweeps.LoadOrStore(view.Keys.Start, struct{}{}); isRunning {
+		return nil
+	}
+	defer m.Objects.sweeps.Delete(view.Keys.Start)
 	if m.SweepObjects == nil {
 		return nil
 	}
 	sweptRevision, err := m.SweepObjects(ctx, view)
-	if err != nil {
+	if sweptRevision <= view.SweptRevision {
 		return err
 	}
-	return m.CleanUpHead(ctx, view, head.Edit{SweptRevision: sweptRevision})
+	return errors.Join(err, m.CleanUpHead(ctx, view, head.Edit{SweptRevision: sweptRevision}))
 }
 
 // SplitHead divides view's partition at ascending separators inside its range.
@@ -120,36 +148,39 @@ func (m *Manager) SplitHead(ctx context.Context, view *View, separators []string
 // unless the edit is known to be installed. It also reclaims the garbage that
 // earlier edits left, if their instances have not.
 func (m *Manager) installEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor) (*View, error) {
+	return m.installReusingEdit(ctx, view, kind, edit, editor, nil)
+}
+
+// installReusingEdit is installEdit for the result of newReusingEditor. The error may be errSpareLost.
+func (m *Manager) installReusingEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare) (*View, error) {
 	nodes := editor.GetNewNodes()
 	edit.Replaced = append(edit.Replaced, editor.GetReplacedNodes()...)
-	wallTime := m.Store.GetHintMicros()
-	for _, garbage := range view.Garbage {
-		if head.GetDistance(wallTime, garbage.WallTime) > uint64((m.Settings.ReclaimDelay*5/4).Microseconds()) && len(edit.Reclaimed) < maxReclaimCount {
-			edit.Reclaimed = append(edit.Reclaimed, garbage.ID)
-		}
-	}
-	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) error {
+	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			return m.Objects.putNodes(ctx, nodes)
+			return m.Objects.putNodes(ctx, nodes, spares)
 		}
-		return m.Objects.ReclaimObjects(ctx, edit.Reclaimed)
+		edit.Reclaimed, err = m.reclaimOldGarbage(ctx, view, spares)
+		return err
 	})
 	if err != nil {
 		return nil, err
+	}
+	ids := make([]tree.ObjectID, len(nodes))
+	for index, node := range nodes {
+		if ids[index] = node.ID; node.ID.IsReusing() {
+			edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)
+		}
 	}
 	result, err := m.SubmitRequest(ctx, view, &head.Request{Kind: kind, BaseRevision: view.Revision, RoutingKey: view.Keys.Start, Edit: edit})
 	if err != nil {
 		return nil, err
 	}
 	if result.Code == head.CodeDone && result.Rejection.Reason == head.ReasonNone {
+		m.Objects.rememberInstalled(ids)
 		m.reclaimLater(view, edit.Replaced)
 		return result.View, nil
 	}
 	m.Telemetry.CountEvent(telemetry.MaintenanceLost)
-	ids := make([]tree.ObjectID, len(nodes))
-	for index, node := range nodes {
-		ids[index] = node.ID
-	}
 	if result.Code == head.CodeDone || result.View.TreeVersion == view.TreeVersion {
 		// The edit has not applied and never will.
 		err = m.Objects.ReclaimObjects(ctx, ids)
@@ -158,19 +189,6 @@ func (m *Manager) installEdit(ctx context.Context, view *View, kind head.Request
 		err = m.SweepListedObjects(ctx, view.Keys.Start, ids)
 	}
 	return nil, err
-}
-
-// reclaimLater reclaims replaced nodes once readers are unlikely to need them.
-func (m *Manager) reclaimLater(view *View, ids []tree.ObjectID) {
-	if len(ids) == 0 {
-		return
-	}
-	m.startLoggedTask("reclaim", view, func(ctx context.Context) error {
-		if err := background.SleepUnless(ctx, m.Settings.ReclaimDelay, m.Tasks.GetDraining()); err != nil {
-			return err
-		}
-		return m.Objects.ReclaimObjects(ctx, ids)
-	})
 }
 
 // FinishSplit creates the heads whose initial states view holds, lists them in

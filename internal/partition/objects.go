@@ -1,25 +1,35 @@
 package partition
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"sync"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// Objects reads, writes and reclaims write-once objects. It is the tree.Source of an instance.
+const rememberedObjectCount = 4096
+
+// Objects reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
 type Objects struct {
 	client *storeio.Client
 	names  storeio.Names
+	// installed and marked have the objects that this instance has recently installed, and overwritten with the marker.
+	installed, marked *lru.Cache[tree.ObjectID, struct{}]
+	spares            sparePool
+	// edits and sweeps have the tasks that are writing and reclaiming the objects of a head, by its start key.
+	edits  runningTasks
+	sweeps sync.Map
 
 	mutex   sync.Mutex
 	nodes   *cache[tree.ObjectID, cachedNode]
@@ -33,7 +43,11 @@ type cachedNode struct {
 }
 
 func newObjects(client *storeio.Client, names storeio.Names, budget int) *Objects {
-	return &Objects{client: client, names: names, nodes: newCache[tree.ObjectID, cachedNode](budget)}
+	o := &Objects{client: client, names: names, nodes: newCache[tree.ObjectID, cachedNode](budget)}
+	// New fails only for a size below 1.
+	o.installed, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
+	o.marked, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
+	return o
 }
 
 func (o *Objects) getCacheSize() int {
@@ -89,19 +103,56 @@ func (o *Objects) storeNode(node *tree.Node, eTag objectstore.ETag) {
 	o.nodes.setValue(node.ID, cachedNode{node, eTag})
 }
 
-// putNodes stores new nodes in parallel.
-func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node) error {
+// evictNode removes a node from the cache, and returns its ETag or NoETag.
+func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	cached, _ := o.nodes.getValue(id)
+	o.nodes.removeValue(id)
+	return cached.eTag
+}
+
+// putNodes stores new nodes in parallel. spares has the slots that they reuse.
+func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]spare) error {
 	return background.RunParallel(ctx, len(nodes), func(ctx context.Context, index int) error {
 		node := nodes[index]
-		eTag, err := o.client.PutIdempotently(ctx, o.names.GetObjectName(node.ID), tree.EncodeNode(node), objectstore.NoETag)
-		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return err
+		eTag, err := o.putNode(ctx, node, spares[node.ID.ReusedSlot].eTag)
+		if err == nil {
+			o.client.Telemetry.CountEvent(telemetry.MaintenanceNodeWritten)
+			o.storeNode(node, eTag)
 		}
-		o.client.Telemetry.CountEvent(telemetry.MaintenanceNodeWritten)
-		o.storeNode(node, eTag)
-		return nil
+		return err
 	})
 }
+
+func (o *Objects) putNode(ctx context.Context, node *tree.Node, spareETag objectstore.ETag) (objectstore.ETag, error) {
+	name, body := o.names.GetObjectName(node.ID), tree.EncodeNode(node)
+	if !node.ID.IsReusing() {
+		eTag, err := o.client.PutIdempotently(ctx, name, body, objectstore.NoETag)
+		if errors.Is(err, objectstore.ErrPreconditionFailed) {
+			err = nil // Only another copy of this PUT can have created the object.
+		}
+		return eTag, err
+	}
+	object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: name, Body: body, ExpectedETag: spareETag})
+	if err != nil || !isOwn {
+		return objectstore.NoETag, cmp.Or(err, errSpareLost)
+	}
+	o.client.Telemetry.CountEvent(telemetry.MaintenanceReused)
+	return object.ETag, nil
+}
+
+func (o *Objects) rememberInstalled(ids []tree.ObjectID) {
+	for _, id := range ids {
+		if !id.IsReusing() {
+			o.installed.Add(id, struct{}{})
+		}
+	}
+}
+
+// HasInstalled reports whether a recent edit of this instance installed id. Its
+// object is then referenced, in a head's Garbage or reclaimed, and needs no sweep.
+func (o *Objects) HasInstalled(id tree.ObjectID) bool { return o.installed.Contains(id) }
 
 // PutValue stores the large value of a write to view's head, and returns the reference to it.
 func (o *Objects) PutValue(ctx context.Context, id tree.ObjectID, view *View, write *head.Write) (string, error) {
@@ -132,44 +183,6 @@ func (o *Objects) GetValue(ctx context.Context, entry *tree.Entry) (string, erro
 		return "", &failure.ObjectError{Name: name, Err: err}
 	}
 	return value, nil
-}
-
-// ReclaimObject overwrites an object with a marker. The caller has established
-// that no head references it, now or ever again.
-func (o *Objects) ReclaimObject(ctx context.Context, id tree.ObjectID) error {
-	o.mutex.Lock()
-	cached, _ := o.nodes.getValue(id)
-	o.nodes.removeValue(id)
-	o.mutex.Unlock()
-	name, eTag := o.names.GetObjectName(id), cached.eTag
-	if eTag == objectstore.NoETag {
-		object, err := o.client.GetObject(ctx, name, objectstore.NoETag)
-		if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-			return err
-		}
-		if _, openErr := codec.OpenEnvelope(codec.KindReclaimed, object.Body); openErr == nil || err != nil {
-			return nil
-		}
-		eTag = object.ETag
-	}
-	return o.OverwriteObject(ctx, id, eTag)
-}
-
-// OverwriteObject is ReclaimObject for an object whose ETag is known.
-func (o *Objects) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag objectstore.ETag) error {
-	_, err := o.client.PutIdempotently(ctx, o.names.GetObjectName(id), codec.SealEnvelope(codec.KindReclaimed, nil), eTag)
-	if errors.Is(err, objectstore.ErrPreconditionFailed) {
-		return nil // The only other content that the object can have is the marker.
-	}
-	if err == nil {
-		o.client.Telemetry.CountEvent(telemetry.MaintenanceReclaimed)
-	}
-	return err
-}
-
-// ReclaimObjects reclaims objects in parallel.
-func (o *Objects) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error {
-	return background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error { return o.ReclaimObject(ctx, ids[index]) })
 }
 
 // ReplaceStaleView handles err from reading view's trees. If a node was

@@ -11,13 +11,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
 	// maxQueuedCount bounds the requests that wait in one instance.
 	maxQueuedCount = 16384
-	// overloadTimeout is how long a write waits for a full head to be flushed.
-	overloadTimeout = time.Second
 	// unattendedTimeout is how long a combiner keeps a request that it cannot apply.
 	unattendedTimeout = 3 * time.Second
 )
@@ -153,7 +152,7 @@ func (q *queue) settleRequests(view *View, requests []*delivery.Pending) []*deli
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
 			p.SetOutcome(outcome, view)
-		case time.Since(p.EnqueuedAt) > q.manager.Store.ScaleDelay(overloadTimeout) && view.IsOverloaded(p.Request, q.manager.Settings):
+		case time.Since(p.EnqueuedAt) > q.manager.Store.GetDelay(policy.OverloadTimeout) && view.IsOverloaded(p.Request, q.manager.Settings):
 			p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 		case p.Request.Kind == head.KindResolve:
 			resolves = append(resolves, p)

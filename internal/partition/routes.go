@@ -16,7 +16,8 @@ func (m *Manager) newRoutes(q *queue) (routes []delivery.Route) {
 	if m.Peers != nil {
 		routes = append(routes, m.Peers.NewRoute(q.start, q.wake))
 	}
-	return append(routes, m.newStarvationRoute(), settlement{q}, m.outboxes.NewRoute(q.start, q.wake), m.outboxes.NewInboxRoute(q.start, q.wake),
+	return append(routes, m.newStarvationRoute(), settlement{q}, isolation{q, map[*delivery.Pending]chan struct{}{}},
+		m.outboxes.NewRoute(q.start, q.wake), m.outboxes.NewInboxRoute(q.start, q.wake),
 		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
 }
 

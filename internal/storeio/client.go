@@ -23,6 +23,7 @@ import (
 // Client is one instance's access to the store, with the services that every layer above needs.
 type Client struct {
 	instance.Services
+	callCount atomic.Int64
 
 	store                               objectstore.Store
 	startedAt                           time.Time

@@ -58,6 +58,7 @@ const (
 	MaintenanceLost
 	MaintenanceNodeWritten
 	MaintenanceReclaimed
+	MaintenanceReused
 	MaintenanceStaleRoute
 	CombinePosted
 	CombineReceived
@@ -106,8 +107,8 @@ var counterNames = [counterCount]string{
 	MaintenanceFlush: "maintenance:flush", MaintenanceSplit: "maintenance:split", MaintenanceLost: "maintenance:lost",
 	MaintenanceMerge: "maintenance:merge", MaintenanceCompaction: "maintenance:compaction", MaintenanceRenamed: "maintenance:renamed",
 	MaintenanceNodeWritten: "maintenance:node_written", MaintenanceReclaimed: "maintenance:reclaimed",
-	MaintenanceStaleRoute: "maintenance:stale_route",
-	CombinePosted:         "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
+	MaintenanceReused: "maintenance:reused", MaintenanceStaleRoute: "maintenance:stale_route",
+	CombinePosted: "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
 	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",

@@ -101,6 +101,9 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	if r.store.IsCongested(r.host.GetHeadName(r.start)) {
 		next.Load.RecordCongestion()
 	}
+	if !r.store.IsLongLived() {
+		conflictCount = 0 // Only an instance that would become the combiner starts combining.
+	}
 	next.Load.RecordPut(r.Settings, r.host.GetCombineRate(next), wallTime, conflictCount)
 	r.host.PrepareRevision(next)
 	next.AdvanceWatermark(r.Settings, wallTime)

@@ -54,7 +54,7 @@ func (g *group) continueWatching(err error) (isWatching bool) {
 }
 
 func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
-	if g.Settings.DeclineCombinerRole || g.Tasks.IsDraining() {
+	if g.Settings.DeclineCombinerRole || !g.store.IsLongLived() || g.Tasks.IsDraining() {
 		g.updateState(func() { g.unservedAt = time.Now() })
 		g.host.WakeQueues()
 		return nil

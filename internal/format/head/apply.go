@@ -115,8 +115,9 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 	case KindForget:
 		h.forgetRequests(r, environment.WallTime)
 	case KindCleanUp, kindCount:
-		h.cleanUp(r.Edit)
-		h.Load.releaseClaim()
+		if h.cleanUp(r.Edit); len(r.Edit.CreatedLinks) > 0 || r.Edit.FrozenStart != "" {
+			h.Load.releaseClaim() // A sweep has no claim, and runs beside the next flush.
+		}
 	}
 	return outcome, outcome.Code == CodeDone
 }

@@ -5,9 +5,14 @@ import "github.com/nuvola-fleet/ledger/internal/base/config"
 // maxIntentSize bounds the bytes of the intents in a head, apart from the largest one.
 const maxIntentSize = 1 << 20
 
-// IsOverloaded reports whether h must be flushed before it takes the writes of r.
+// IsOverloaded reports whether h must be flushed before it takes the writes of r. The
+// additional space of a coarse head is only for requests that are smaller than a flush.
 func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
-	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > h.GetShape(settings).MaxHeadSize || h.hasTooManyDeletions(r)
+	shape := h.GetShape(settings)
+	if h.Load.IsCoarse && r.GetSize() >= shape.FlushSize {
+		shape.MaxHeadSize = max(settings.MaxHeadSize, 3*shape.FlushSize) // PlanFlush leaves less.
+	}
+	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > shape.MaxHeadSize || h.hasTooManyDeletions(r)
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
@@ -17,7 +22,7 @@ func (h *Head) findSpaceBlockers(r *Request) []Owner {
 	totalSize, largestSize := 0, 0
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID != r.Owner.ID {
-			size := in.getSize()
+			size := in.GetSize()
 			if totalSize += size; size > largestSize {
 				largest, largestSize = in, size
 			}
@@ -29,7 +34,8 @@ func (h *Head) findSpaceBlockers(r *Request) []Owner {
 	return []Owner{largest.Owner}
 }
 
-func (in *Intent) getSize() int {
+// GetSize returns the bytes of the keys and values in the intent.
+func (in *Intent) GetSize() int {
 	size := getLocksSize(in.Locks)
 	for index := range in.Writes {
 		size += len(in.Writes[index].Key) + len(in.Writes[index].Value)

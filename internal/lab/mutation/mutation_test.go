@@ -53,7 +53,7 @@ func runMutated(t *testing.T, m Mutation, directory string, arguments ...string)
 }
 
 func TestMutations(t *testing.T) {
-	for _, m := range slices.Concat(modelMutations, removalMutations, conflictMutations, meshMutations, ownerMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations) {
+	for _, m := range slices.Concat(modelMutations, removalMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations) {
 		t.Run(m.Name, func(t *testing.T) {
 			t.Parallel()
 			if _, err := m.ApplyEdits(getModuleRoot(t)); err != nil {

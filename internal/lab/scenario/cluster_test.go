@@ -98,7 +98,17 @@ type instance struct {
 	beforeFlip chan func()
 }
 
+// openInstance returns an instance that counts as long-lived.
 func (c *cluster) openInstance(options ...ledger.Option) *instance {
+	c.t.Helper()
+	i := c.openShortLivedInstance(options...)
+	for store := i.getResolver().Store; !store.IsLongLived(); {
+		store.CountCall()
+	}
+	return i
+}
+
+func (c *cluster) openShortLivedInstance(options ...ledger.Option) *instance {
 	c.t.Helper()
 	i, err := c.tryOpenInstance(options...)
 	requireNoError(c.t, err)

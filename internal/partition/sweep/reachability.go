@@ -14,21 +14,25 @@ import (
 )
 
 // checkObject reclaims an object if it is garbage. If that is not decided yet, it
-// returns the head that may still install the object.
-func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness partition.Freshness) (blocker *partition.View, err error) {
+// returns the node or value in it, with the head that may still install that.
+func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness partition.Freshness) (*blockedObject, error) {
 	name := p.manager.Directory.Names.GetObjectName(id)
 	object, err := p.manager.Store.GetRequiredObject(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	var isInstalled bool
+	var blocker *partition.View
 	node, value, err := decodeObject(id, object)
 	switch {
 	case errors.Is(err, failure.ErrReclaimed):
 		return nil, nil
 	case err != nil:
 		return nil, &failure.ObjectError{Name: name, Err: err}
+	case node != nil && p.endRevision != 0 && node.ID.BaseRevision >= p.endRevision:
+		return nil, nil
 	case node != nil:
+		id = node.ID
 		isInstalled, blocker, err = p.checkNode(ctx, node, freshness)
 	default:
 		isInstalled, blocker, err = p.checkValue(ctx, id, value, freshness)
@@ -37,7 +41,7 @@ func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness part
 		return nil, err
 	}
 	if blocker != nil {
-		return blocker, nil
+		return &blockedObject{id, blocker}, nil
 	}
 	return nil, p.reclaimObject(ctx, id, object)
 }
@@ -46,7 +50,7 @@ func decodeObject(id tree.ObjectID, object objectstore.Object) (*tree.Node, head
 	if value, err := head.DecodeExternalValue(object.Body); err == nil {
 		return nil, value, nil
 	}
-	node, err := tree.DecodeNode(id, object.Body)
+	node, err := tree.DecodeSlot(id, object.Body)
 	return node, head.ExternalValue{}, err
 }
 

@@ -1,4 +1,4 @@
-// Package sweep reclaims the write-once objects that no head ever referenced:
+// Package sweep reclaims the nodes and values that no head ever referenced:
 // those of crashed flushes, of aborted attempts and of late PUTs.
 //
 // An object is reclaimed only if, in this order:
@@ -16,6 +16,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -35,9 +37,13 @@ const (
 	// A sweep of more than maxListedEpochCount epochs lists all of the head's objects instead.
 	// Most such epochs are empty, because a merge has skipped their revisions.
 	maxListedEpochCount = 64
+	// batchSize is the count of objects between two records of progress.
+	batchSize = 256
 	// InstanceCheckCount is the maxCheckCount of sweeps that run beside an application.
 	InstanceCheckCount = 8
 )
+
+var errOutOfTime = errors.New("the sweep has passed its deadline")
 
 var markerSize = int64(len(codec.SealEnvelope(codec.KindReclaimed, nil)))
 
@@ -67,6 +73,9 @@ type pass struct {
 	view *partition.View
 	// endRevision, if set, restricts the pass to lower base revisions, and makes it reclaim replaced nodes without a delay.
 	endRevision uint64
+	// deadline, if set, is when to stop, so that the progress up to checkedRevision is recorded.
+	deadline        time.Time
+	checkedRevision uint64
 
 	mutex  sync.Mutex
 	report Report
@@ -74,9 +83,11 @@ type pass struct {
 	sweptRevision uint64
 }
 
+func (p *pass) isInBackground() bool { return !p.deadline.IsZero() }
+
 // SweepEpochs sweeps the epochs that are entirely below view's reclaim horizon,
 // and returns the new SweptRevision. It sends no request until an epoch has ended,
-// which the last one of a frozen head has.
+// which the last one of a frozen head has. The result is valid after an error too.
 func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64, error) {
 	end := min(view.GetReclaimHorizon()/storeio.EpochSize, view.SweptRevision/storeio.EpochSize+maxEpochCount) * storeio.EpochSize
 	if !view.IsActive() {
@@ -85,8 +96,17 @@ func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64
 	if end <= view.SweptRevision {
 		return view.SweptRevision, nil
 	}
-	p := &pass{Sweeper: s, view: view, sweptRevision: end}
+	p := &pass{Sweeper: s, view: view, sweptRevision: end, checkedRevision: view.SweptRevision}
+	if view.IsActive() {
+		p.deadline = time.Now().Add(s.manager.Store.GetDelay(policy.SweepDuration))
+	}
 	err := p.sweepRevisions(ctx, view.SweptRevision, end)
+	if err != nil {
+		p.sweptRevision = min(p.sweptRevision, p.checkedRevision)
+	}
+	if errors.Is(err, errOutOfTime) {
+		err = nil
+	}
 	for _, fault := range p.report.Faults {
 		s.manager.Settings.Logger.ErrorContext(ctx, "ledger: sweep found a corrupt object", "error", fault)
 	}
@@ -136,18 +156,19 @@ func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error
 			return nil, err
 		}
 	}
-	ids := make([]tree.ObjectID, len(garbage))
-	return ids, background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-		ids[index] = garbage[index].ID
-		object, err := p.manager.Store.GetObject(ctx, p.manager.Directory.Names.GetObjectName(ids[index]), objectstore.NoETag)
-		if errors.Is(err, objectstore.ErrNotFound) || err == nil && int64(len(object.Body)) == markerSize {
-			return nil
+	var ids []tree.ObjectID
+	err := background.RunParallel(ctx, len(garbage), func(ctx context.Context, index int) error {
+		isMarked, size, err := p.manager.Objects.ReclaimGarbage(ctx, p.view, garbage[index].ID)
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if isMarked {
+			ids = append(ids, garbage[index].ID)
+			p.report.ReclaimedCount += int64(min(size, 1))
+			p.report.ReclaimedSize += int64(size)
 		}
-		if err != nil {
-			return err
-		}
-		return p.reclaimObject(ctx, ids[index], object)
+		return err
 	})
+	return ids, err
 }
 
 // sweepRevisions sweeps the epochs that overlap the base revisions [start, end).
@@ -156,6 +177,9 @@ func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
 		return p.sweepPrefix(ctx, p.manager.Directory.Names.GetObjectPrefix(head.GetID(p.view.Keys.Start)), start)
 	}
 	for ; start < end; start += storeio.EpochSize - start%storeio.EpochSize {
+		if err := p.recordProgress(start); err != nil {
+			return err
+		}
 		if err := p.sweepPrefix(ctx, p.manager.Directory.Names.GetEpochPrefix(head.GetID(p.view.Keys.Start), start), start); err != nil {
 			return err
 		}
@@ -176,38 +200,29 @@ func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint6
 		return err
 	}
 	p.report.ListedCount += int64(len(objects))
-	installed := p.findInstalledNodes(ctx, minRevision)
-	objects = slices.DeleteFunc(objects, func(id tree.ObjectID) bool { return installed[id] })
-	return p.sweepObjects(ctx, objects)
+	if p.isInBackground() {
+		objects = slices.DeleteFunc(objects, p.manager.Objects.HasInstalled)
+	}
+	objects = p.excludeReferencedObjects(ctx, objects, minRevision)
+	slices.SortStableFunc(objects, func(first, second tree.ObjectID) int { return cmp.Compare(first.BaseRevision, second.BaseRevision) })
+	for batch := range slices.Chunk(objects, batchSize) {
+		if err := p.recordProgress(batch[0].BaseRevision); err != nil {
+			return err
+		}
+		if err := p.sweepObjects(ctx, batch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// findInstalledNodes returns nodes that the head is known to have installed, which
-// saves a GET for each. A node is never older than its children, so it reads only
-// the inner nodes from minRevision on. One that is unreadable only shortens the result.
-func (p *pass) findInstalledNodes(ctx context.Context, minRevision uint64) map[tree.ObjectID]bool {
-	installed := map[tree.ObjectID]bool{}
-	for _, garbage := range p.view.Garbage {
-		installed[garbage.ID] = p.endRevision == 0
+// recordProgress records that the objects below revision are checked. It returns errOutOfTime after the deadline, once the pass has gained a revision.
+func (p *pass) recordProgress(revision uint64) error {
+	hasAdvanced := revision > p.checkedRevision
+	if p.checkedRevision = revision; hasAdvanced && p.isInBackground() && time.Now().After(p.deadline) {
+		return errOutOfTime
 	}
-	for pointers := slices.Concat(p.view.LiveRoot, p.view.HistoryRoot); len(pointers) > 0; {
-		var innerIDs []tree.ObjectID
-		for _, pointer := range pointers {
-			if pointer.ID.BaseRevision >= minRevision && !installed[pointer.ID] {
-				if installed[pointer.ID] = true; pointer.Height > 0 {
-					innerIDs = append(innerIDs, pointer.ID)
-				}
-			}
-		}
-		children := make([]tree.Root, len(innerIDs))
-		_ = background.RunParallel(ctx, len(innerIDs), func(ctx context.Context, index int) error {
-			if node, err := p.manager.Objects.GetNode(ctx, innerIDs[index]); err == nil {
-				children[index] = node.Children
-			}
-			return nil
-		})
-		pointers = slices.Concat(children...)
-	}
-	return installed
+	return nil
 }
 
 // sweepObjects checks objects. If the horizon of an idle head keeps one from being
@@ -248,13 +263,13 @@ func (p *pass) checkObjects(ctx context.Context, objects []tree.ObjectID) (block
 			return err
 		}
 		defer p.checkSlots.Release(1)
-		blocker, err := p.checkObject(ctx, objects[index], freshness)
+		object, err := p.checkObject(ctx, objects[index], freshness)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if errors.Is(err, failure.ErrCorrupt) {
 			p.report.Faults, err = append(p.report.Faults, err), nil
-		} else if blocker != nil {
-			blocked = append(blocked, blockedObject{objects[index], blocker})
+		} else if object != nil {
+			blocked = append(blocked, *object)
 		}
 		return err
 	})
@@ -262,7 +277,7 @@ func (p *pass) checkObjects(ctx context.Context, objects []tree.ObjectID) (block
 }
 
 func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objectstore.Object) error {
-	if err := p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
+	if _, err := p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
 		return err
 	}
 	p.mutex.Lock()

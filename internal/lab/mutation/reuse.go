@@ -1,0 +1,25 @@
+package mutation
+
+const (
+	reclaimFile = "internal/partition/reclaim.go"
+	installFile = "internal/partition/maintenance.go"
+)
+
+// reuseMutations break the rules for writing a node over a replaced one.
+var reuseMutations = []Mutation{
+	{"reuse-reads-any-node-in-slot", scenarios, "TestStaleViewDoesNotReadNodeInReusedObject", []Edit{
+		{"internal/format/tree/node.go", `if err == nil && n.ID != id {`, `if false {`},
+	}},
+	{"reuse-reclaims-any-node-in-slot", scenarios, "TestGarbageCollectionKeepsReusedObjectOfFlushInProgress", []Edit{
+		{reclaimFile, `node.ID.BaseRevision >= horizon:`, `false:`},
+	}},
+	{"reuse-leaves-garbage-entry", scenarios, "TestLateReclamationKeepsNodeInReusedObject", []Edit{
+		{installFile, `edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)`, ``},
+	}},
+	{"reuse-ignores-lost-spare", scenarios, "TestFlushSucceedsAfterItsSpareWasReclaimed", []Edit{
+		{"internal/partition/objects.go", `if err != nil || !isOwn {`, `if err != nil && !isOwn {`},
+	}},
+	{"reuse-forgets-undecided-node", scenarios, "TestNodeOfKilledFlushInReusedObjectIsReclaimed", []Edit{
+		{reclaimFile, `return false, 0, nil // An unreadable`, `return true, 0, nil // An unreadable`},
+	}},
+}

@@ -1,0 +1,66 @@
+package partition
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// isolation precedes the routes that write a head. It holds a large request back while it splits the
+// request's keys off, so that other tenants' PUTs do not carry it. It declines all other requests.
+type isolation struct {
+	queue *queue
+	// splits has a channel for each request that has caused a split, which is closed at the end of that.
+	splits map[*delivery.Pending]chan struct{}
+}
+
+func (i isolation) ReleaseRequest(p *delivery.Pending) { delete(i.splits, p) }
+
+func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
+	m := i.queue.manager
+	requests = slices.DeleteFunc(requests, func(p *delivery.Pending) bool {
+		if done := i.splits[p]; done != nil {
+			return !background.IsClosed(done)
+		}
+		separators := view.PlanIsolation(p.Request, m.Settings)
+		if len(separators) == 0 {
+			return false
+		}
+		done := make(chan struct{})
+		i.splits[p] = done
+		m.startLoggedTask("split", view, func(ctx context.Context) error {
+			defer background.NotifyChannel(i.queue.wake)
+			defer close(done)
+			return m.splitBetweenFlushes(ctx, view, separators)
+		})
+		return true
+	})
+	if len(requests) == 0 {
+		return nil, background.SleepUnless(ctx, m.Store.GetDelay(policy.OverloadTimeout), i.queue.wake)
+	}
+	return requests, nil
+}
+
+// splitBetweenFlushes is SplitHead for a head that this instance flushes constantly.
+func (m *Manager) splitBetweenFlushes(ctx context.Context, view *View, separators []string) error {
+	if m.Peers != nil {
+		var owned *ownedHead
+		m.updateLayout(func() {
+			owned = m.getOwnedHeadLocked(view.Keys)
+			owned.busyUntil, owned.isEditing = time.Now().Add(m.Store.GetDelay(policy.IsolationTimeout)), true
+		})
+		defer m.updateLayout(func() { owned.busyUntil, owned.isEditing = time.Time{}, false })
+	}
+	if err := m.WaitForMaintenance(ctx, view.Keys.Start); err != nil {
+		return err
+	}
+	current, err := m.loadStoredView(ctx, view.Keys.Start, Freshness{})
+	if err != nil || !current.IsActive() || current.Keys != view.Keys {
+		return err
+	}
+	return m.SplitHead(ctx, current, separators)
+}

@@ -1,0 +1,72 @@
+package partition
+
+import (
+	"context"
+	"slices"
+	"sync"
+)
+
+// A process may exit or be frozen as soon as a call returns, so its background work may never run. A call
+// therefore waits for the maintenance that its instance has claimed, if the instance is not known to be
+// long-lived, or if an earlier claim has lapsed. See journal/short-lived-processes.md.
+
+// runningTasks has a channel for the latest maintenance of each head, which is closed at its end.
+type runningTasks struct {
+	mutex sync.Mutex
+	done  map[string]chan struct{}
+}
+
+func (r *runningTasks) beginTask(start string) (endTask func()) {
+	done := make(chan struct{})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.done == nil {
+		r.done = map[string]chan struct{}{}
+	}
+	r.done[start] = done
+	return func() {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		if close(done); r.done[start] == done {
+			delete(r.done, start)
+		}
+	}
+}
+
+func (r *runningTasks) findTask(start string) <-chan struct{} {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.done[start]
+}
+
+// Obligations lists the heads that one call has written, and whose maintenance it cannot leave to the background.
+type Obligations struct {
+	mutex sync.Mutex
+	views []*View
+}
+
+type obligationsKey struct{}
+
+// TrackObligations returns the context for the requests of one call.
+func TrackObligations(ctx context.Context) (context.Context, *Obligations) {
+	o := &Obligations{}
+	return context.WithValue(ctx, obligationsKey{}, o), o
+}
+
+// GetViews returns the last known revision of each head.
+func (o *Obligations) GetViews() []*View {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return slices.Clone(o.views)
+}
+
+// WaitForMaintenance waits until this instance has finished its current work on the head at start.
+func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
+	if done := m.Objects.edits.findTask(start); done != nil {
+		select {
+		case <-done:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
