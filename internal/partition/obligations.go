@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
 // A process may exit or be frozen as soon as a call returns, so its background work may never run. A call
@@ -60,6 +62,20 @@ func (o *Obligations) GetViews() []*View {
 	return slices.Clone(o.views)
 }
 
+// recordObligation is called with the revision that shows the outcome of the request.
+func (s *Submission) recordObligation(ctx context.Context, view *View) {
+	m := s.manager
+	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.Objects.edits.findTask(view.Keys.Start) != nil
+	if view.Excerpt != nil || !hasTakenOver && m.Store.IsLongLived() {
+		return
+	}
+	if o, isTracked := ctx.Value(obligationsKey{}).(*Obligations); isTracked {
+		o.mutex.Lock()
+		defer o.mutex.Unlock()
+		o.views = append(slices.DeleteFunc(o.views, func(other *View) bool { return other.Keys.Start == view.Keys.Start }), view)
+	}
+}
+
 // WaitForMaintenance waits until this instance has finished its current work on the head at start.
 func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
 	if done := m.Objects.edits.findTask(start); done != nil {
@@ -69,4 +85,21 @@ func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// finishBlockingFlush reports whether the request is worth sending again, because this instance has flushed the
+// head that refused it. A short-lived process cannot wait for another's claim to lapse, so it ignores that claim.
+func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) bool {
+	m, view := s.manager, result.View
+	if result.Code != head.CodeOverloaded || s.hasFlushed || view.Excerpt != nil || !view.IsOverloaded(s.request, m.Settings) {
+		return false
+	}
+	if m.Objects.edits.findTask(view.Keys.Start) == nil {
+		if s.wasLongLived {
+			return false
+		}
+		m.startMaintenance(view)
+	}
+	s.hasFlushed = true
+	return m.WaitForMaintenance(ctx, view.Keys.Start) == nil
 }

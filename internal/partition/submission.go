@@ -22,6 +22,7 @@ type Submission struct {
 	pending                         *delivery.Pending
 	mayApply                        bool
 	isLatencyCritical, isDeferrable bool
+	wasLongLived, hasFlushed        bool
 	extent                          *head.Extent
 	span                            trace.Span
 }
@@ -34,7 +35,7 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 	if request.ID == 0 {
 		request.ID = m.NewRequestID()
 	}
-	return &Submission{manager: m, request: request, freshness: freshness}
+	return &Submission{manager: m, request: request, freshness: freshness, wasLongLived: m.Store.IsLongLived()}
 }
 
 // MarkLatencyCritical spends a GET on each PUT, so that a lost race costs one round trip instead of two.
@@ -84,7 +85,12 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 			return Result{}, p.Err
 		}
 		last := p.Result.View
+		if s.finishBlockingFlush(ctx, p.Result) {
+			s.SendRequest(last)
+			continue
+		}
 		if last.Keys.ContainsKey(s.request.RoutingKey) && (last.IsActive() || p.Result.Code == head.CodeDone) {
+			s.recordObligation(ctx, last)
 			return p.Result, nil
 		}
 		// The head was split or frozen, possibly after it applied the request.
