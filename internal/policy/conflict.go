@@ -32,7 +32,7 @@ const (
 // GetLeaseDuration returns the duration of a lease that an attempt renews at age. It
 // grows with age, so that an attempt renews less often the later it is.
 func GetLeaseDuration(expiry, age time.Duration) time.Duration {
-	return min(max(expiry, age), maxLeaseFactor*expiry)
+	return min(max(expiry, age), maxLeaseFactor*expiry, max(expiry, MaxIntentExpiry))
 }
 
 // GetStatusPollInterval returns the time between two polls of a blocker, if none has ended for waited. The
