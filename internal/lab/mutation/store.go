@@ -1,6 +1,6 @@
 package mutation
 
-// storeMutations break the handling of stores that reject requests or ignore conditions.
+// storeMutations break the handling of stores that reject or refuse requests, or ignore conditions, and the batches that save PUTs.
 var storeMutations = []Mutation{
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},
@@ -16,5 +16,14 @@ var storeMutations = []Mutation{
 	}},
 	{"put-has-no-checksum", "objectstore/s3store", "TestOnlyPutHasSignedChecksumAndEncryptionHeaders", []Edit{
 		{"objectstore/s3store/client.go", `httpRequest.Header["Content-Md5"] =`, `_ =`},
+	}},
+	{"batch-resolves-pending-insert", scenarios, "TestBatchKeepsIntentOfRunningInsert", []Edit{
+		{"internal/conflict/batch.go", `if status.State == head.StatePending {`, `if status.State != head.StateCommitted { status.State = head.StateAborted }; if false {`},
+	}},
+	{"slow-poll-causes-repost", scenarios, "TestSlowPollsCauseNoRepost", []Edit{
+		{"internal/delivery/outbox/route.go", `view.RequestedAt.Sub(posting.PostedAt)`, `time.Since(posting.PostedAt)`},
+	}},
+	{"senders-bypass-congested-combiner", scenarios, "TestSendersLeaveCongestedHeadToItsCombiner", []Edit{
+		{"internal/policy/delivery.go", `if isCongested {`, `if false {`},
 	}},
 }

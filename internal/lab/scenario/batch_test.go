@@ -80,3 +80,18 @@ func TestBatchRollsBackAbandonedInsert(t *testing.T) {
 		c.requireValues("b/999=" + absent)
 	})
 }
+
+func TestBatchKeepsIntentOfRunningInsert(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance()
+		last := c.leaveCommittedInsert(writer)
+		running := c.openInstance(withLongExpiry).pauseBeforeFlip(joinClosures(insertValue("b/999", "taken"), putValues("c/config=1", "c/pointer=1")))
+		for index := range policy.GetResolveBatchSize(config.NewConfig()) - 2 {
+			writer.commitTransaction(claimSlug(last + 1 + index))
+		}
+		time.Sleep(time.Second)
+		requireEqual(c.t, "intentCount", c.countIntents(), 1)
+		running.resumeFlip().requireCommit()
+		c.requireValues("b/999=taken", "c/config=1")
+	})
+}

@@ -74,16 +74,16 @@ func TestKilledCombinerIsReplaced(t *testing.T) {
 
 func TestCombinerThatIsShortOfCPUHandsOver(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		starved := c.openInstance(withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })
+		limited := c.openInstance(withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })
 		c.markHot("a")
-		starved.commitValues("a/election=1")
-		requireEqual(c.t, "IsCombiner at the start", starved.GetStats().IsCombiner, true)
-		writers := append(c.openInstances(3, withCombining), starved)
+		limited.commitValues("a/election=1")
+		requireEqual(c.t, "IsCombiner at the start", limited.GetStats().IsCombiner, true)
+		writers := append(c.openInstances(3, withCombining), limited)
 		if longest := runIncrements(c, writers, 17*time.Second, func() {}); longest > time.Second {
 			c.t.Errorf("a commit took %v, expected at most 1s", longest)
 		}
-		starved.requireEvent("combining:starved")
-		requireEqual(c.t, "IsCombiner at the end", starved.GetStats().IsCombiner, false)
+		limited.requireEvent("combining:starved")
+		requireEqual(c.t, "IsCombiner at the end", limited.GetStats().IsCombiner, false)
 	})
 }
 
