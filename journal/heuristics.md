@@ -38,7 +38,7 @@ Also deleted: the slower polls of a large head, which only softened the fast pol
 
 **My wrong guess was that these gains are independent.** I deleted all six that gained under 3%, and the p99 rose to 332 ms, or 340 with a plain poll interval of 18 ms.
 The three that shorten a lost race cover for each other: without all of them it is 329. I first blamed the poll interval, but 11 ms gave 337-340.
-With three restored, the p99 is 323 ms, against 312 at `ea88b77`.
+With three restored, the p99 is 323 and 327 ms in two runs, against 312 at `ea88b77`.
 
 ## A quiet group
 
