@@ -60,7 +60,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 // mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
 func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
 	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
-	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary}) >= minPrecedentCount)
+	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= minPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the

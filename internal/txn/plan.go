@@ -137,18 +137,20 @@ func (a *attempt) selectPrimary(parts []*part) *part {
 // minPrecedentCount exceeds 1, so that a sequential writer does not follow its own unresolved intent forever.
 const minPrecedentCount = 2
 
-// countPrecedents returns by how much the intents in the heads of parts favor p as the status object, over parts with
-// no more writes. Commits on one status object are ordered by its revisions. Those on two make readers take locks.
-func countPrecedents(p *part, parts []*part) (count int) {
-	if len(parts) >= head.WideParticipantCount {
-		return 0 // Such attempts seldom have the same heads.
+// countPrecedents returns by how much the intents in two heads favor p as the status object. Commits on one status
+// object are ordered by its revisions, and those on two make readers take locks. An intent whose status is in a third
+// head counts against p: the other head is then shared more widely, and gains more from being the status object.
+func countPrecedents(p *part, parts []*part) int {
+	if len(parts) != 2 {
+		return 0
 	}
-	for _, other := range parts {
-		if other != p && len(other.writes) <= len(p.writes) {
-			count += countIntentsWithStatusIn(other.view, p.view.Keys) - countIntentsWithStatusIn(p.view, other.view.Keys)
-		}
+	other := parts[1-slices.Index(parts, p)]
+	if len(other.writes) > len(p.writes) {
+		return 0
 	}
-	return count
+	favoringCount := countIntentsWithStatusIn(other.view, p.view.Keys)
+	opposingCount := len(other.view.Intents) - favoringCount + countIntentsWithStatusIn(p.view, other.view.Keys)
+	return max(favoringCount-opposingCount, 0)
 }
 
 func countIntentsWithStatusIn(view *partition.View, keys keyrange.Range) (count int) {
