@@ -21,6 +21,8 @@ things that callers had always been able to assume, and no longer could:
 | A plan's lookup started the PUT of deferred Resolves | Its Prewrite would wait for that PUT | Reading | The PUT starts half a round trip later |
 | An owner without write access kept accepting Resolves | 1 s per commit | A scenario | It resigns |
 | A fragment without the first requested key | The same request again, without end | Reading | It is refused |
+| A deferred Resolve lost the mark of a presumed abort | After a purge, an owner could report a commit as aborted | Reading, then a scenario | Such a Resolve is not deferred |
+| A combiner forwarded posted requests to the owner, which posted them again | 6,000 copies in flight | 1 of 1,500 seeds of mixed fleets | A combiner applies them itself |
 | A store-only writer on a head that its owner wrote without a pause | No commit for 9 s, the length of the load | A scenario | The owner combines for it |
 
 The simulation checks progress only after the faults and the load have ended, so it cannot see the last one.

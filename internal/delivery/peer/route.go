@@ -39,6 +39,8 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable })
 	for _, p := range requests {
 		switch c := r.calls[p]; {
+		case p.IsUnattended: // The owner would post it to this instance again.
+			declined = append(declined, p)
 		case c == nil && (p.IsForwarded || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
@@ -69,6 +71,9 @@ func (r *route) startCall(p *delivery.Pending) *call {
 	p.MayApply = true
 	s := r.service
 	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
+	if p.Request.Status.IsPresumed {
+		forwarded.isDeferrable = false // An owner reports a deferred status as certain.
+	}
 	ctx, cancel := context.WithCancel(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span))
 	c := &call{cancel: cancel, done: make(chan struct{})}
 	s.Tasks.StartGoroutine(func(context.Context) {

@@ -36,11 +36,13 @@ func drawBusyHead(random *rand.Rand) (h *Head, attempts []Attempt) {
 		}
 		in := Intent{Owner: Owner{Attempt: attempt}, MinTimestamp: random.Uint64N(10)}
 		for range random.IntN(3) {
-			switch key := drawExcerptKey(random); random.IntN(4) {
+			switch key := drawExcerptKey(random); random.IntN(5) {
 			case 0:
 				in.Writes = append(in.Writes, TentativeWrite{Key: key[:1], IsAppend: true})
 			case 1:
 				in.Locks = append(in.Locks, Lock{Keys: keyrange.ForKey(key)})
+			case 2:
+				in.Writes = append(in.Writes, TentativeWrite{Key: key, End: max(key+"x", drawExcerptKey(random))})
 			default:
 				in.Writes = append(in.Writes, TentativeWrite{Key: key})
 			}

@@ -51,6 +51,12 @@ var ownerMutations = []Mutation{
 	{"owner-without-merge-function-fails-commit", scenarios, "TestCallerMergesIfOwnerLacksMergeFunction", []Edit{
 		{peerPackage + "/route.go", `c.result.Code == head.CodeUnsupported`, `c.result.Code == head.CodeUnsupported && false`},
 	}},
+	{"owner-adopts-presumed-abort", scenarios, "TestOwnerDoesNotAdoptPresumedAbort", []Edit{
+		{peerPackage + "/route.go", `p.Request.Status.IsPresumed`, `false`},
+	}},
+	{"owner-and-combiner-pass-request-back-and-forth", scenarios, "TestCombinerInPeerModeAppliesPostedRequestsItself", []Edit{
+		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
+	}},
 	{"owner-excerpt-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt", []Edit{
 		{"internal/partition/merge.go", `frozen.Excerpt != nil`, `false`},
 	}},

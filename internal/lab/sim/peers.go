@@ -18,6 +18,9 @@ const counterTwoOwners = "peers/two_owners"
 // counterCoarseTree counts the PUTs of a head that has the coarse shape and inner nodes.
 const counterCoarseTree = "peers/coarse_tree"
 
+// counterInboxes counts the PUTs of a head whose owner reads inboxes for store-only instances.
+const counterInboxes = "peers/inboxes"
+
 // peerFaults is the faults of one seed's network.
 type peerFaults struct {
 	conditions memnet.Conditions
@@ -97,6 +100,9 @@ func (s *simulation) countOwnedStates(h *head.Head) {
 	defer s.mutex.Unlock()
 	if h.Load.IsCoarse && h.LiveRoot.GetDepth() > 1 {
 		s.counters[counterCoarseTree]++
+	}
+	if h.Load.InboxCount > 0 {
+		s.counters[counterInboxes]++
 	}
 	ownerCount := 0
 	for _, p := range s.processes {

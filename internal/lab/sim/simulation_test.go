@@ -65,7 +65,7 @@ var requiredCounters = map[uint64][]string{
 		"library/retries:second_pass", "library/retries:snapshot", "library/retries:stale_read",
 		"library/maintenance:merge", "library/maintenance:renamed", "fault/kill_after_freeze", "fault/remerge", "fault/reordered_reply",
 		counterFrozenWithValues, counterAbsorberWithIntents,
-		"fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, "library/peer.health:unreachable", "library/peer.health:resigned",
+		"fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, counterInboxes, "library/peer.health:unreachable", "library/peer.health:resigned",
 		"library/owner:read", "library/owner:request", "library/owner:relayed", "library/owner:bypassed",
 		"library/owner:merge", "library/owner:split", "library/owner:revision_read", "library/owner:subtree_read", "library/owner:excerpt_expired",
 	},
