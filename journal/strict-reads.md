@@ -58,7 +58,17 @@ the standard profile, in virtual time, from an empty database:
 
 Noise in the two heads' rates spread the flips over both, which defeats any anchor. The slow reads that remain began in the first 1.5 s
 of the load, in which commits still flip on both heads. The guess that splits caused them was wrong: there were none. A fixed choice in
-`selectPrimary` did not remove them either (p99 405-497 ms, 3 runs). Early commits choose their status object separately, which is the untested next guess.
+`selectPrimary` did not remove them either (p99 405-497 ms, 3 runs). Early commits choose their status object separately. With both fixed, the p99 was 122-155 ms in 12 runs, against
+211-1,073. The head that takes the prewrites has twice the PUTs, is combined first, and so attracts the flips.
+
+| Rule | Runs with a p99 under 400 ms |
+| --- | --- |
+| Unchanged | 1 of 12 |
+| Contended heads of similar rates tie, also for early commits | 2 of 8 |
+| Follow the status object of the intents in the transaction's heads | 17 of 18. Large rewrites beside small writers took up to 6.9 s instead of 3.6 |
+| **The same, only for two heads, and unless most intents point elsewhere** | 11 of 12. Those rewrites take up to 3.1 s |
+
+The first tie happens to favor the head that is read. With all flips on the other one, the p50 is 169-181 ms and the p99 241-675.
 
 ## Limits found
 
