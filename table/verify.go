@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -88,6 +89,19 @@ func (v *verification) verifyTable(ctx context.Context) error {
 				func(entries, records []tree.Entry) (bool, error) {
 					return true, v.verifyEntries(index, entries, records)
 				})
+		}
+	}
+	if errors.Is(err, ledger.ErrHistoryUnavailable) {
+		// DropIndex removes the history of its entries, so the verification starts again without that index.
+		current, catalogErr := loadCatalog(ctx, v.engine)
+		if catalogErr != nil {
+			return catalogErr
+		}
+		if slices.ContainsFunc(indexes, func(index *boundIndex) bool {
+			return !current.Tables[v.table.name].findIndex(index.name).hasStateOf(index.stored)
+		}) {
+			v.report = VerifyReport{}
+			return v.verifyTable(ctx)
 		}
 	}
 	return err
