@@ -31,7 +31,7 @@ func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error
 
 // WaitUntil calls run as a read transaction, and again whenever something that it
 // read has changed, until it returns true or an error. All waits of a DB share one
-// GET per partition and poll interval.
+// GET per partition and poll interval. In peer mode, the partitions' owners notify them.
 func (db *DB) WaitUntil(ctx context.Context, run func(tx *ReadTx) (bool, error)) error {
 	return db.getEngine().RunUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run(&ReadTx{engine.NewHandle(tx)}) })

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -137,21 +136,4 @@ func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
 		return err
 	}
 	return s.waitForChange(ctx)
-}
-
-// waitForChange polls the session's heads. All waiters wake at multiples of the
-// interval and accept each other's GETs, so a process polls each head once per interval.
-func (s *Session) waitForChange(ctx context.Context) error {
-	s.isWaiting = true
-	interval := s.reader.Settings.PollInterval
-	freshness := s.reader.Partitions.RequireFresh()
-	freshness.MaxAge = interval * 3 / 4
-	for {
-		if err := background.SleepFor(ctx, interval-s.reader.Store.GetUptime()%interval); err != nil {
-			return err
-		}
-		if isCurrent, err := s.AreReadsCurrent(ctx, freshness); err != nil || !isCurrent {
-			return err
-		}
-	}
 }

@@ -126,6 +126,10 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 	for _, p := range pins {
 		reads = append(reads, p.getReads()...)
 	}
+	return s.checkReads(ctx, reads, freshness)
+}
+
+func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness partition.Freshness) error {
 	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		for read, isDone := reads[index], false; !isDone; {
 			extent := head.Extent{Keys: read.Keys}

@@ -70,12 +70,14 @@ type Service struct {
 	instance.Services
 	Mesh *mesh.Mesh
 
-	store     *storeio.Client
-	host      Host
-	nodes     tree.Source
-	handlers  map[mesh.Method]mesh.Handler
-	revisions *revisionCache
-	turns     *turn.Table
+	store      *storeio.Client
+	host       Host
+	nodes      tree.Source
+	handlers   map[mesh.Method]mesh.Handler
+	revisions  *revisionCache
+	turns      *turn.Table
+	subscriber subscriber
+	notifier   notifier
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.
@@ -92,6 +94,9 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tre
 	s.HandleMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
 	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
 	s.HandleMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
+	s.HandleMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
+	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)
+	s.subscriber.heads, s.notifier.heads = map[string]*subscribedHead{}, map[string]*watchedHead{}
 	return s
 }
 

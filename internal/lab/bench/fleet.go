@@ -35,6 +35,7 @@ const (
 // fleetWorkload is the main job and its variants in which a publish reads.
 type fleetWorkload struct {
 	publishRead publishRead
+	omitsPolls  bool
 
 	orgs         []orgState
 	globalRecord watermark
@@ -125,9 +126,11 @@ func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
 	start(fullPublishRate, func(ctx context.Context, d *driver, a arrival, org, channel int) {
 		w.runPublish(ctx, d, a, publishOperation{Org: org, Channel: channel, Slug: w.drawSlug(d, a)})
 	})
-	start(fullPollRate*o.ReadFactor, func(ctx context.Context, d *driver, a arrival, org, channel int) {
-		w.runPointerRead(ctx, d, a.newRead("poll", pollOperation{org, channel, a.random.Float64() < configPollShare}), org, channel)
-	})
+	if !w.omitsPolls {
+		start(fullPollRate*o.ReadFactor, func(ctx context.Context, d *driver, a arrival, org, channel int) {
+			w.runPointerRead(ctx, d, a.newRead("poll", pollOperation{org, channel, a.random.Float64() < configPollShare}), org, channel)
+		})
+	}
 	start(fullLookupRate*o.ReadFactor, func(ctx context.Context, d *driver, a arrival, org, channel int) {
 		w.runPointerRead(ctx, d, a.newRead("lookup", lookupOperation{org, a.random.IntN(dataset.IdentityCount), channel}), org, channel)
 	})

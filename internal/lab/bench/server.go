@@ -52,7 +52,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, peerCutOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, peerCutOperation{}, watchOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}

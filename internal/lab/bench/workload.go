@@ -44,6 +44,7 @@ func newWorkloads() map[string]workload {
 		"fleet":             &fleetWorkload{},
 		"publish-checked":   &fleetWorkload{publishRead: readPointer},
 		"shared-read":       &fleetWorkload{publishRead: readGlobalRecord},
+		"watch":             &watchWorkload{fleetWorkload{omitsPolls: true}},
 		"abandoned":         &abandonedWorkload{},
 		"hot-counter":       &hotCounterWorkload{},
 		"hot-closure":       &hotClosureWorkload{},

@@ -1,12 +1,21 @@
 package mutation
 
-// turnMutations break the turns of hot closures, and the inboxes of owned heads.
+// turnMutations break the turns of hot closures, and the inboxes and subscriptions of owned heads.
 var turnMutations = []Mutation{
 	{"stalled-holder-skips-validation", scenarios, "TestStalledHolderLosesItsTurnWithinMilliseconds", []Edit{
 		{"internal/txn/transaction.go", `reads = append(reads, *t.chainedRead)`, `_ = reads`},
 	}},
 	{"queued-add-is-predicted", scenarios, "TestClosureNeverReadsPredictedSum", []Edit{
 		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
+	}},
+	{"renewal-omits-notifications", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
+		{"internal/delivery/peer/notify.go", `if hasFired {`, `if hasFired && false {`},
+	}},
+	{"subscription-ignores-intents", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
+		{"internal/format/head/watch.go", `in.HasVisibleWriteIn(read.Keys)`, `false`},
+	}},
+	{"subscription-ignores-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
+		{"internal/format/head/watch.go", ` || !h.Keys.ContainsRange(read.Keys)`, ``},
 	}},
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},

@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
+)
+
+const (
+	agentsPerInstance = 5000
+	// watchGracePeriod is how long the agents wait after the load, for the last publishes and their wake-ups.
+	watchGracePeriod = defaultTimeout + 3*time.Second
+)
+
+// watchOperation waits until a pointer's timestamp is at least MinTimestamp.
+type watchOperation struct {
+	Org, Channel int
+	MinTimestamp uint64
+}
+
+func (o watchOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
+	return s.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
+		pointer, err := s.data.GetEntry(tx, dataset.GetPointerKey(o.Org, o.Channel))
+		if err == nil {
+			err = s.checkPointer(pointer, o.Org, o.Channel, response)
+		}
+		return response.ReadTimestamp >= o.MinTimestamp, err
+	})
+}
+
+// watchWorkload is fleet with agents that wait for their pointers instead of polling them.
+type watchWorkload struct{ fleetWorkload }
+
+func (w *watchWorkload) getShape(o *Options) workloadShape {
+	shape := w.fleetWorkload.getShape(o)
+	shape.mainOperations = []string{"publish", "notify"}
+	shape.targets = []report.Target{
+		report.NewOperationTarget("notify", report.MetricP99, 500), report.NewOperationTarget("publish", report.MetricP99, 400), newMemoryTarget(),
+	}
+	return shape
+}
+
+func (w *watchWorkload) startLoad(ctx context.Context, d *driver) {
+	w.fleetWorkload.startLoad(ctx, d)
+	random := d.newRandom()
+	for index := range int(agentsPerInstance*d.options.ReadFactor) * len(d.pool.slots) {
+		watch := watchOperation{Org: d.popularity.DrawRank(random), Channel: random.IntN(dataset.ChannelCount)}
+		delay := time.Duration(random.Float64() * float64(d.options.WarmUp) * 3 / 4)
+		d.tasks.Go(func() {
+			if sleepFor(ctx, delay) {
+				w.runAgent(ctx, d, index%len(d.pool.slots), watch)
+			}
+		})
+	}
+}
+
+// runAgent records, for each wake-up, the time since the timestamp of the oldest commit that the agent had not seen.
+// That timestamp is chosen before the commit's PUT.
+func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, watch watchOperation) {
+	org, deadline := &w.orgs[watch.Org], d.endTime.Add(watchGracePeriod)
+	for ctx.Err() == nil && time.Now().Before(deadline) {
+		response := d.pool.sendOperation(ctx, slotIndex, watch, deadline)
+		if response.ErrorClass == classViolation {
+			d.recorder.RecordViolation("notify: %s", response.ErrorText)
+		}
+		if response.ErrorClass != "" {
+			sleepFor(ctx, min(initialRetryDelay, time.Until(deadline)))
+			continue
+		}
+		if oldest := response.ReadTimestamp; watch.MinTimestamp > 0 {
+			for _, commit := range org.commits.getCommits() {
+				if commit.channel == watch.Channel && commit.timestamp >= watch.MinTimestamp {
+					oldest = min(oldest, commit.timestamp)
+				}
+			}
+			committedAt := time.UnixMicro(int64(oldest))
+			d.recorder.RecordSample(report.Sample{
+				Name: "notify", Arrival: committedAt.Sub(d.startTime), Latency: max(time.Since(committedAt), 0), IsRead: true,
+				GetCount: response.GetCount, RoundTripCount: response.RoundTripCount,
+			})
+		}
+		watch.MinTimestamp = response.ReadTimestamp + 1
+	}
+	if newest := org.pointers[watch.Channel].Load(); ctx.Err() == nil && newest >= watch.MinTimestamp {
+		d.recorder.RecordViolation("an agent of org=%d channel=%d has missed the commit at %d", watch.Org, watch.Channel, newest)
+	}
+}
