@@ -95,11 +95,21 @@ func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness F
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 	h.observeClocks(view.Head)
 	h.learnStarts(view)
+	h.evictEarlierView(view)
 	if view.Phase == head.PhaseForwarding && view.Excerpt != nil {
 		view.Excerpt = nil // The record is final and has no other content.
 		h.storeView(new(*view))
 	}
 	for _, status := range statuses {
 		h.OnFinalStatus(status)
+	}
+}
+
+// evictEarlierView keeps a retry from reading again the cached revision that a peer's view supersedes.
+func (m *Manager) evictEarlierView(view *View) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if cached, found := m.views.getValue(view.Keys.Start); found && cached.Revision < view.Revision {
+		m.views.removeValue(view.Keys.Start)
 	}
 }

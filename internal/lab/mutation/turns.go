@@ -17,6 +17,9 @@ var turnMutations = []Mutation{
 	{"subscription-ignores-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{"internal/format/head/watch.go", ` || !h.Keys.ContainsRange(read.Keys)`, ``},
 	}},
+	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
+		{"internal/partition/excerpts.go", `h.evictEarlierView(view)`, ``},
+	}},
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},
 	}},

@@ -159,3 +159,36 @@ func TestClosureNeverReadsPredictedSum(t *testing.T) {
 		c.requireValues("a=102")
 	})
 }
+
+// No PUT of the caller replaces the revision that it has cached during the call.
+func TestRetryIgnoresCachedRevisionThatOwnerHasReplaced(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		owner, caller := c.openFleet(3).selectRoles("a")
+		interfere := sync.OnceFunc(func() {
+			caller.loadView(makeInternalKey("a"))
+			owner.commitValues("a=10")
+		})
+		rewrite := caller.startTransaction(func(tx *ledger.Tx) error {
+			interfere()
+			return rewriteCounters("a")(tx)
+		})
+		rewrite.requireCommit()
+		requireEqual(c.t, "runCount", rewrite.runCount, 1)
+		c.requireValues("a=11")
+	})
+}
+
+// One commit takes about five round trips, so a writer that waits for each other one once needs about 2 s.
+func TestClosuresOnTwoHotPartitionsCommitInOrder(t *testing.T) {
+	runInBothPlacements(t, threePartitions, func(c *cluster) {
+		members := c.openFleet(8).members
+		stopLoops := c.startClosedLoops(members, 1, rewriteCounters("a", "b"))
+		time.Sleep(4 * time.Second)
+		earlierCount, _ := stopLoops() // These have raced until each knew the key to be hot.
+		stopLoops = c.startClosedLoops(members, 1, rewriteCounters("a", "b"))
+		time.Sleep(6 * time.Second)
+		commitCount, maxLatency := stopLoops()
+		c.requireCounter("b", earlierCount+commitCount, 40)
+		requireAtMost(c.t, "maxLatency", maxLatency, 4*time.Second)
+	})
+}
