@@ -29,6 +29,9 @@ Costs are calculated for 80 busy heads. Only the last option was built.
 A wrong guess: that a sender can stay with one inbox. Two busy senders that draw the same one repeat the original problem, and commits took
 up to 1.7 s. A sender now draws again after each lost race, and polls the head between its PUTs.
 
+Another: that the combiner is a store-only instance. After a network partition it is a member, which forwarded each posted request to
+the owner, which posted it again. Commits fell from 180 to 5 per second for 2 s while the copies multiplied. A combiner now never forwards.
+
 ## Results
 
 The current figures are in [peer mode](../docs/peer-mode.md#mixed-fleets). An early version ran `hot-counter` with 150 of 300 instances

@@ -23,6 +23,9 @@ var turnMutations = []Mutation{
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},
 	}},
+	{"combiner-forwards-to-owner", scenarios, "TestMemberThatCombinesReturnsHeadAfterPartitionHeals", []Edit{
+		{"internal/delivery/outbox/receive.go", `p.IsForwarded = true`, ``},
+	}},
 	{"combiner-keeps-owned-head", scenarios, "TestCombinerReturnsHeadToItsOwner", []Edit{
 		{"internal/format/head/apply.go", `if r.IsFromOwner {`, `if false {`},
 	}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -86,5 +87,27 @@ func TestSenderRecordsRejectionOfRequestInInbox(t *testing.T) {
 		time.Sleep(time.Second)
 		owner.requireEvent("combining:received")
 		c.requireHistory("a", "1", absent)
+	}, withCombining)
+}
+
+func TestMemberThatCombinesReturnsHeadAfterPartitionHeals(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(3)
+		owner, combiner := f.selectRoles("a")
+		cut := combiner.holdCalls("")
+		combiner.commitValues("a=0")
+		c.editHead("a", func(h *head.Head) {
+			h.Load = head.Load{Group: 1, MeanInterval: 1, UpdatedAt: uint64(time.Now().UnixMicro())}
+		})
+		combiner.commitValues("a=1")
+		combiner.requireEvent("combining:takeover")
+		stopWriters := c.startBusyWriters("a")
+		cut.releaseCalls()
+		stopLoops := c.startClosedLoops(f.members, 1, incrementValues("a2"))
+		time.Sleep(5 * time.Second)
+		combiner.requireCommitWithin(2, incrementValues("a"))
+		stopLoops()
+		stopWriters()
+		requireEqual(c.t, "bypasses by the owner", owner.getCounter("combining:bypassed"), 0)
 	}, withCombining)
 }
