@@ -29,10 +29,11 @@ func (d *driver) startFaults(ctx context.Context) {
 			})
 		}
 		for slotIndex := range d.pool.slots {
-			if phase.HasPeerCut {
+			if phases := d.options.getPhases(); phase.HasPeerCut {
+				isCutExtended := index+1 < len(phases) && phases[index+1].HasPeerCut
 				for _, offset := range []time.Duration{start, end} {
 					d.startTicker(ctx, offset, 0, func(ctx context.Context, _ arrival) {
-						d.pool.sendOperation(ctx, slotIndex, peerCutOperation{offset == start}, time.Now().Add(defaultTimeout))
+						d.pool.sendOperation(ctx, slotIndex, peerCutOperation{offset == start || isCutExtended}, time.Now().Add(defaultTimeout))
 					})
 				}
 			}
