@@ -43,7 +43,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 		return err
 	}
 	if a.statusView == nil {
-		primary := a.selectPrimary(parts)
+		primary := a.selectPrimary(ctx, parts)
 		key := primary.writes[0].GetRoutingKey()
 		if !primary.view.Keys.ContainsKey(key) {
 			return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
@@ -115,14 +115,18 @@ func (a *attempt) loadPrimary(ctx context.Context, key string) error {
 
 // selectPrimary returns the part whose writes gain most from being in the Commit: one whose turn others wait for, then one with a contended add,
 // then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
-func (a *attempt) selectPrimary(parts []*part) *part {
+func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
+	hasAdd := func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) }
 	for _, isPreferred := range []func(*part) bool{
 		func(p *part) bool { return len(p.writes) > 0 },
 		func(p *part) bool { return a.call.writesTurnKey(p.writes) },
-		a.hasContendedAdd,
+		func(p *part) bool {
+			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
+			return (p.view.Excerpt == nil || hasOtherAdd) && a.hasContendedAdd(ctx, p)
+		},
 		func(p *part) bool { return countPrecedents(p, parts) >= minPrecedentCount },
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
-		func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) },
+		hasAdd,
 	} {
 		if slices.ContainsFunc(parts, isPreferred) {
 			parts = slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return !isPreferred(p) })
@@ -171,12 +175,17 @@ const contentionMemory = 10_000_000
 
 // hasContendedAdd reports whether p adds to a key that others have recently written. Any
 // count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips.
-func (a *attempt) hasContendedAdd(p *part) bool {
+func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
+	callCount := 0
 	return slices.ContainsFunc(p.writes, func(write head.Write) bool {
 		if !isAddOrMerge(write) {
 			return false
 		}
 		entry, found := p.view.FindBufferedVersion(write.Key)
+		if callCount++; p.view.Excerpt != nil && callCount <= maxSmallCount {
+			entry, _ = a.partitions.PreviewVersion(ctx, write.Key)
+			found = entry.Timestamp != 0
+		}
 		return found && entry.Timestamp+contentionMemory > a.maxWallTime ||
 			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
 	})

@@ -2,8 +2,10 @@ package scenario_test
 
 import (
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -190,5 +192,20 @@ func TestClosuresOnTwoHotPartitionsCommitInOrder(t *testing.T) {
 		commitCount, maxLatency := stopLoops()
 		c.requireCounter("b", earlierCount+commitCount, 40)
 		requireAtMost(c.t, "maxLatency", maxLatency, 4*time.Second)
+	})
+}
+
+// As an intent, the hot add would allow one commit in two round trips.
+func TestHotAddAtOwnerIsInTheCommit(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("a=0")
+		var lastID atomic.Int64
+		stopLoops := c.startClosedLoops(c.openFleet(4).members, 5, func(tx *ledger.Tx) error {
+			coldKey := fmt.Sprint("b", lastID.Add(1))
+			return incrementValues("a", coldKey, coldKey+"/2")(tx)
+		})
+		time.Sleep(3 * time.Second)
+		commitCount, _ := stopLoops()
+		c.requireCounter("a", commitCount, 200)
 	})
 }
