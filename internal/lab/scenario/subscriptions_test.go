@@ -34,13 +34,6 @@ func (c *cluster) requireWakeUps(results <-chan error, count int, timeout time.D
 	}
 }
 
-func (f *fleet) sumCounter(name string) (sum int) {
-	for _, m := range f.members {
-		sum += int(m.getCounter(name))
-	}
-	return sum
-}
-
 func TestWaitsCostInProportionToChanges(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
@@ -50,18 +43,18 @@ func TestWaitsCostInProportionToChanges(t *testing.T) {
 			keys = append(keys, "a-shared", fmt.Sprintf("a%03d", index))
 		}
 		results := caller.startWaiting(keys...)
-		callCount, getCount := f.sumCounter("peer.calls:succeeded"), f.sumCounter("store.requests:get")
+		callCount, getCount := f.sumCounters("peer.calls:succeeded"), f.sumCounters("store.requests:get")
 		for index := range 20 {
 			owner.commitValues(fmt.Sprintf("a%03d-unwatched=1", 30*index))
 		}
 		owner.commitValues("a007=done", "a699=done")
 		c.requireWakeUps(results, 2, 200*time.Millisecond)
-		if count := f.sumCounter("peer.calls:succeeded") - callCount; count > 20 {
+		if count := f.sumCounters("peer.calls:succeeded") - callCount; count > 20 {
 			c.t.Errorf("two wake-ups took %d calls, expected at most 20", count)
 		}
 		owner.commitValues("a-shared=done")
 		c.requireWakeUps(results, 700, 250*time.Millisecond)
-		if count := f.sumCounter("store.requests:get") - getCount; count > 30 {
+		if count := f.sumCounters("store.requests:get") - getCount; count > 30 {
 			c.t.Errorf("702 wake-ups took %d GETs, expected at most 30", count)
 		}
 	})
