@@ -90,6 +90,7 @@ func (r *Resolver) ClearIntent(ctx context.Context, view *partition.View, owner 
 		return err
 	}
 	resolution := r.NewResolution(view.Keys.Start, status)
+	resolution.AcceptExcerpt() // After a stall, an owner answers thousands of these at once.
 	resolution.SendRequest(view)
 	result, err := resolution.WaitForOutcome(ctx)
 	if err == nil && (wasPending || result.WasNeeded) {
