@@ -46,11 +46,23 @@ func TestOwnersSplitPartitionsAboveTargetDemandWithoutOscillation(t *testing.T) 
 		f := c.openFleet(3, func(settings *config.Config) {
 			settings.TargetDemand, settings.LayoutWindow, settings.MergeDelay = 20, 2*time.Second, time.Hour
 		})
-		stopLoops := c.startClosedLoops(f.members, 8, putSpreadKeys())
-		time.Sleep(40 * time.Second)
+		// The rate is constant. That of closed loops would rise with each split.
+		run := putSpreadKeys()
+		commitFor := func(duration time.Duration) {
+			const interval = 5 * time.Millisecond
+			calls := make([]*call, duration/interval)
+			for index := range calls {
+				calls[index] = f.members[index%len(f.members)].startTransaction(run)
+				time.Sleep(interval)
+			}
+			for _, started := range calls {
+				_, err := started.waitForResult()
+				requireErrorIs(c.t, err, nil)
+			}
+		}
+		commitFor(15 * time.Second)
 		splitCount := f.sumCounters("maintenance:split")
-		time.Sleep(30 * time.Second)
-		stopLoops()
+		commitFor(30 * time.Second)
 		if partitionCount := c.countUserPartitions(); partitionCount < 6 {
 			c.t.Fatalf("partition count = %d, expected at least 6", partitionCount)
 		}
