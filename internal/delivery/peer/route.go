@@ -41,7 +41,8 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 		switch c := r.calls[p]; {
 		case p.IsUnattended: // The owner would post it to this instance again.
 			declined = append(declined, p)
-		case c == nil && (p.IsForwarded || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+		case c == nil && (p.IsForwarded || p.IsUnattended || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+			// A combiner receives each posted request many times. Its own view settles those copies without a call.
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true
