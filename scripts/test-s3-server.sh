@@ -7,7 +7,8 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-export LEDGER_TEST_S3_SERVER="${LEDGER_TEST_S3_SERVER:-$(go -C tools tool -n versitygw)}"
+LEDGER_TEST_S3_SERVER="${LEDGER_TEST_S3_SERVER:-$(go -C tools tool -n versitygw)}"
+export LEDGER_TEST_S3_SERVER
 # shellcheck disable=SC2046 # One argument per package.
 go test -count=1 -tags s3server -run S3Server "$@" \
   $(grep -rlE --include='*_test.go' '^//go:build .*s3server' . | xargs -n1 dirname | sort -u)

@@ -60,6 +60,7 @@ func readForOneSecond(t *testing.T, m *Manager, store *faultstore.Store, timeout
 		time.Sleep(time.Millisecond)
 	}
 	reads.Wait()
+	synctest.Wait() // A fetch answers its readers before it leaves m.fetches.
 	if len(m.fetches) > 0 {
 		t.Errorf("fetches=%v after the last read, expected none", m.fetches)
 	}
