@@ -43,6 +43,16 @@ A closure that reads a version or loses a later read takes its turn before it ru
 per request, that gives about 20 commits per second for a version, 15 for two keys and 5 for two partitions. In the last case the first
 calls race for up to 5 s before all writers take turns.
 
+## A closure among adds
+
+The closure that `hot-counter` runs every 4 s lost twice and then took a lock, which blocked all 300 writers. Now Commits without reads
+wait at the owner while such a closure has its turn. With seeds 1 to 3:
+
+| | Commits per second | p99 in ms |
+| --- | --- | --- |
+| Lock | 2,775; 2,593; 2,913 | 307; 322; 259 |
+| Turn | 2,811; 2,944; 2,888 | 194; 211; 196 |
+
 ## Other faults that the comparison of both modes found
 
 | Fault | Effect | Change |

@@ -23,6 +23,11 @@ func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) turn.Gr
 	return m.turns.AcquireTurn(ctx, request, m.Store.GetDelay(policy.TurnReadTime), func() *tree.Entry { return nil })
 }
 
+// YieldToHolder is turn.Table.YieldToHolder for a Commit of this instance, which may own its keys.
+func (m *Manager) YieldToHolder(ctx context.Context, commit *head.Request) {
+	m.turns.YieldToHolder(ctx, commit, m.Store.GetDelay(2*policy.TurnReadTime))
+}
+
 // ReleaseTurn ends a turn that no Commit has ended.
 func (m *Manager) ReleaseTurn(grant turn.Grant, key string, transaction tree.TransactionID) {
 	if grant.View != nil {

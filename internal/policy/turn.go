@@ -21,3 +21,7 @@ func GetHoldTimeout(previous time.Duration) time.Duration {
 	const slack = 10 * time.Millisecond
 	return min(2*previous+slack, MaxTurnDuration)
 }
+
+// MaxBlindWriteLossCount replaces MaxTurnRetryCount for a call that loses to writers without reads.
+// Its first turn usually fails, because the owner has not tracked the key's queued Commits until then.
+const MaxBlindWriteLossCount = 3

@@ -162,11 +162,17 @@ func (c *call) joinChain(ctx context.Context, key string) (isOrdered bool) {
 	if m.readsStored = false; !c.previous.isRewritten[m.key] {
 		m.key = key
 	}
-	if m.retryCount >= policy.MaxTurnRetryCount || m.grant.IsGranted && m.turnDuration >= policy.MaxTurnDuration || c.isLocking {
+	if m.retryCount >= policy.MaxTurnRetryCount || m.grant.IsGranted && m.turnDuration >= policy.MaxTurnDuration || c.isLocking || c.previous.readCount > maxSmallCount {
 		return false
 	}
-	if _, view := c.findWinningRewrite(ctx, key); view == nil || view.Excerpt == nil {
+	winner, view := c.partitions.PreviewVersion(ctx, key)
+	if view == nil || view.Excerpt == nil {
 		return false
+	}
+	if winner.Flags&head.FlagReadModifyWrite == 0 { // Writers without reads take no turns, and yield only if they reach the owner with a Commit.
+		if readsStored = true; m.retryCount >= policy.MaxBlindWriteLossCount {
+			return false
+		}
 	}
 	m.readsStored, m.retryCount = readsStored, m.retryCount+1
 	return true

@@ -63,6 +63,7 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 
 // sendCommit returns nil if the attempt has committed.
 func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
+	a.partitions.YieldToHolder(ctx, commit)
 	if err := ctx.Err(); err != nil {
 		return a.settleOutcome(ctx, err)
 	}

@@ -122,6 +122,7 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 			}
 		}
 	}
+	s.turns.YieldToHolder(ctx, f.request, s.store.GetDelay(2*policy.TurnReadTime))
 	p := delivery.NewPending(f.request)
 	p.IsForwarded, p.MayApply = true, true
 	s.host.EnqueueRequest(view, p)

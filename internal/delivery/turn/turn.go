@@ -1,7 +1,7 @@
 // Package turn lets closures that rewrite one key share a PUT. They run one at a time, and
 // each reads the value that the Commits queued before its own will leave.
 //
-// A turn excludes nobody, and a queued value is a prediction. No result depends on either:
+// A turn only delays others, and a queued value is a prediction. No result depends on either:
 // the head accepts a chained read only if the transaction that it names wrote the current version.
 package turn
 
@@ -27,7 +27,7 @@ type Request struct {
 	Priority uint64
 	// WaitTimeout bounds the wait for the turn. HoldTimeout bounds the turn.
 	WaitTimeout, HoldTimeout time.Duration
-	// ReadsStored delays the turn until the queued Commits have outcomes.
+	// ReadsStored delays the turn until the queued Commits have outcomes. Commits without reads wait for its end.
 	ReadsStored bool
 }
 
@@ -54,6 +54,8 @@ type chain struct {
 	waiters []*waiter
 	// queued has the writes that are expected to commit, in order.
 	queued []queuedWrite
+	// lastDone is closed when the last Commit that writes the key has an outcome. It may be nil.
+	lastDone chan struct{}
 	// timer ends the holder's turn, or removes a chain without a holder.
 	timer *time.Timer
 }
@@ -63,22 +65,23 @@ const chainRetention = 2 * time.Second
 
 type waiter struct {
 	Request
-	granted chan struct{}
+	granted, released chan struct{}
 }
 
 // AcquireTurn waits for the turn. If no Commit is queued, findStored returns the current version, or nil. A holder
 // that gets no version has readTime more, to read one.
 func (t *Table) AcquireTurn(ctx context.Context, request Request, readTime time.Duration, findStored func() *tree.Entry) (grant Grant) {
-	own := &waiter{request, make(chan struct{})}
+	own := &waiter{request, make(chan struct{}), make(chan struct{})}
 	c := t.addWaiter(own)
 	grant.IsContended = !background.IsClosed(own.granted)
 	isGranted := background.SleepUnless(ctx, request.WaitTimeout, own.granted) == nil && background.IsClosed(own.granted)
 	if isGranted {
 		t.mutex.Lock()
 		last, isQueued := c.findLastWrite()
+		lastDone := c.lastDone
 		t.mutex.Unlock()
-		if isQueued && request.ReadsStored {
-			_ = background.SleepUnless(ctx, 2*readTime, last.pending.Done) // ctx is checked below.
+		if lastDone != nil && request.ReadsStored {
+			_ = background.SleepUnless(ctx, 2*readTime, lastDone) // ctx is checked below.
 		}
 		if grant.Entry, grant.IsContended = &last.entry, grant.IsContended || isQueued; !isQueued || request.ReadsStored {
 			grant.Entry = findStored()
@@ -114,6 +117,24 @@ func (t *Table) addWaiter(added *waiter) *chain {
 	return c
 }
 
+// YieldToHolder delays a Commit without reads, for at most timeout, while a holder needs the stored version of a key that it writes.
+func (t *Table) YieldToHolder(ctx context.Context, request *head.Request, timeout time.Duration) {
+	if request.Kind != head.KindCommit || len(request.Reads) > 0 {
+		return
+	}
+	var released chan struct{}
+	t.mutex.Lock()
+	for index := 0; index < len(request.Writes) && len(t.chains) > 0; index++ {
+		if c := t.chains[request.Writes[index].Key]; c != nil && c.holder != nil && c.holder.ReadsStored && c.holder.Transaction != request.Owner.ID {
+			released = c.holder.released
+		}
+	}
+	t.mutex.Unlock()
+	if released != nil {
+		_ = background.SleepUnless(ctx, timeout, released) // The caller checks ctx when it sends request.
+	}
+}
+
 // IsBusy reports whether a closure that reads key without its turn would lose, or make a holder lose.
 func (t *Table) IsBusy(key string) bool {
 	t.mutex.Lock()
@@ -146,6 +167,9 @@ func (t *Table) removeWaiterLocked(c *chain, removed *waiter) {
 }
 
 func (t *Table) passTurnLocked(key string, c *chain) {
+	if c.holder != nil {
+		close(c.holder.released)
+	}
 	if c.holder = nil; c.timer != nil {
 		c.timer.Stop()
 	}
@@ -175,6 +199,7 @@ func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
 	for rest := p.Request.Writes; len(rest) > 0 && len(t.chains) > 0; {
 		writes := rest[:head.CountWritesToKey(rest)]
 		if c := t.chains[writes[0].Key]; c != nil && writes[0].Operation != head.OperationAppend {
+			c.lastDone = p.Done
 			c.addWrites(p, writes, view)
 			t.releaseTurnLocked(writes[0].Key, p.Request.Owner.ID)
 		}

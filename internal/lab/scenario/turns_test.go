@@ -209,3 +209,16 @@ func TestHotAddAtOwnerIsInTheCommit(t *testing.T) {
 		c.requireCounter("a", commitCount, 200)
 	})
 }
+
+func TestClosureAmongAddsNeedsNoLock(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(4)
+		_, caller := f.selectRoles("a")
+		stopLoops := c.startClosedLoops(f.members, 5, incrementValues("a"))
+		time.Sleep(time.Second)
+		caller.requireCommitWithin(10, rewriteCounters("a"))
+		commitCount, _ := stopLoops()
+		c.requireCounter("a", commitCount+1, 200)
+		requireEqual(c.t, "attempts with locks", caller.getCounter("attempts:locked"), 0)
+	})
+}
