@@ -224,25 +224,26 @@ func TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=1", "b1=1")
 		f := c.openFleet(3)
-		owner, caller := f.selectRoles("b")
+		_, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
 		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
 		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
-		// The caller is left without an owner while that one tries to finish the merge.
-		takeover := owner.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
-		write := caller.startTransaction(putValues("b2=1"))
-		c.waitForMatch(takeover)
+		// The caller is left without an owner after that one has refused the request.
+		refusal := caller.holdCallReplies("written")
+		write := caller.startTransaction(putValues("b2=written"))
+		waitForChannel(c.t, "reply", refusal.matched)
 		caller.getMesh().Resign()
 		for _, m := range f.members {
 			if m != caller {
 				m.killMember()
 			}
 		}
+		refusal.releaseCalls()
 		_, err := write.waitForResult()
 		requireErrorIs(c.t, err, nil)
 		caller.requireEvent("maintenance:merge")
-		requireEqual(c.t, "entries", c.openInstance().scanDatabase(), "a=1 b1=1 b2=1")
+		requireEqual(c.t, "entries", c.openInstance().scanDatabase(), "a=1 b1=1 b2=written")
 		c.requireIntact()
 	})
 }
