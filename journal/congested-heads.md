@@ -26,7 +26,10 @@ The first four were measured only together, in the second row.
 
 The third row met the recovery target, which counts answers only, and was the worst state of the four: the normal load sustained the congestion. Refusals start only when the
 queue is full, so pacing by refusals holds it there. I had planned to publish results in the lease object, for the unknown outcomes. That would have added a
-second source of commit outcomes, and was not needed.
+second source of commit outcomes, and this run does not need it.
+
+**A harsher run misses the target for unknown outcomes.** With `-capacity=0.45`, 16 publishes fail, and the 11 unknown outcomes among them are 6.4% of all failed operations.
+Refusing a commit without the time for 8 paced GETs instead of 6 leaves 4, or 2.2%, but fails 125 publishes. I kept 6. Results in the lease object would be the next thing to try.
 
 The stall after a restart was not reproduced in virtual time. Only the operations of the killed instances fail there.
 

@@ -23,10 +23,10 @@ Two runs with everything on had a `publish` p99 / p99.9 of 316 / 385 and 314 / 3
 | --- | --- | --- | --- |
 | Post the Commit before the Prewrite | 347 / 428 | | Kept |
 | The combiner sends a PUT twice for a slow commit | 326 / 386 | `hot-counter` p99 434 ms against 389 | Kept. It takes a hedge token, so it cannot multiply |
-| A slow commit polls four times as often | 325 / 387 | The three busiest orgs at full load: p99 411 ms against 386 | **Replaced** by an interval that only grows, from 13 ms. Without prewrites it starts at 25 ms: 13 raised the bill of `hot-counter` by 13% |
+| A slow commit polls four times as often | 325 / 387 | The three busiest orgs at full load: p99 411 ms against 386 | **Replaced** by an interval that only grows, from 11 ms. Without prewrites it starts at 25 ms: 13 raised the bill of `hot-counter` by 13% |
 | The combiner reads an outbox twice | 320 / 391 | | Kept, see below |
 | A commit to a busy head sends its GETs twice | 318 / 383 | | **Deleted** |
-| A GET beside every PUT of a contended head, or of one with wide locks | 318 / 389 | | **Deleted**. The second case was not measured alone |
+| A GET beside every PUT of a contended head, or of one with wide locks | 318 / 389 | | Kept for the first case, see below. **Deleted** for the second, which was not measured alone |
 | A GET beside the Prewrite of a combined commit | 318 / 380 | | Kept, see below. It now shares the code of the row after next |
 | Two GETs after a lost race | 317 / 390 | | Kept, see below |
 | Three GETs beside the PUT after a lost race | 316 / **426** | | Kept |
@@ -38,7 +38,7 @@ Also deleted: the slower polls of a large head, which only softened the fast pol
 
 **My wrong guess was that these gains are independent.** I deleted all six that gained under 3%, and the p99 rose to 332 ms, or 340 with a plain poll interval of 18 ms.
 The three that shorten a lost race cover for each other: without all of them it is 329. I first blamed the poll interval, but 11 ms gave 337-340.
-With three restored, the p99 is 323 and 327 ms in two runs, against 312 at `ea88b77`.
+With three restored, three seeds had 327, 331 and 327 ms. With the GETs on a contended head and polls from 11 ms instead of 13, they have 326, 324 and 323, against 312, 311 and 310 at `ea88b77`.
 
 ## A quiet group
 

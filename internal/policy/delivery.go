@@ -13,6 +13,8 @@ const (
 	// IgnoredWideConflictCount lost races start neither backoff nor combining on a head of a wide
 	// attempt. One of its many heads loses that many by chance, and the slowest sets its latency.
 	IgnoredWideConflictCount = 5
+	// From ContendedRate requests per second, the first PUT of a head that has had races is polled too.
+	ContendedRate = 1
 
 	// A transaction is about to be among the slowest percent from DirectTailAge, or from
 	// CombinedTailAge if it has a combiner. From MaxTailAge it waits for something else than a PUT.
@@ -53,7 +55,7 @@ func GetResultPollInterval(elapsed, roundTrip time.Duration, hasPrewrites bool) 
 	const usualWait, maxInterval = Interval(200 * time.Millisecond), Timeout(60 * time.Millisecond)
 	minInterval := Interval(25 * time.Millisecond)
 	if hasPrewrites {
-		minInterval = Interval(13 * time.Millisecond)
+		minInterval = Interval(11 * time.Millisecond)
 	}
 	return min(max((elapsed-usualWait.GetDuration(roundTrip))/4, minInterval.GetDuration(roundTrip)), maxInterval.GetDuration(roundTrip))
 }
