@@ -129,7 +129,7 @@ func InspectDatabase(ctx context.Context, db *ledger.DB, options ...InspectOptio
 			if err != nil {
 				return nil, err
 			}
-			wallTime := manager.Store.GetHintMicros()
+			wallTime := manager.Store.GetConvergentMicros()
 			described := Inspection{Partitions: []PartitionInfo{describePartition(stored, wallTime)}}
 			described.Partitions[0].Owner = owners.findOwner(link.Start).Address
 			progress.addCount(1)

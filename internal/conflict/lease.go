@@ -24,12 +24,12 @@ func getLease(owner *head.Owner, pending head.Status) (renewedAt uint64, duratio
 	return renewedAt, policy.GetLeaseDuration(toDuration(owner.Expiry), toDuration(renewedAt-owner.CreatedAt))
 }
 
-// getAge returns the time since a hint time of another instance. It may be negative.
-func (r *Resolver) getAge(hintTime uint64) time.Duration {
-	return toDuration(r.Store.GetHintMicros() - hintTime)
+// getAge returns the time since a convergent time of another instance. It may be negative.
+func (r *Resolver) getAge(convergentTime uint64) time.Duration {
+	return toDuration(r.Store.GetConvergentMicros() - convergentTime)
 }
 
-// hasLease reports whether status is pending, and the lease of owner has not expired by this instance's hint clock.
+// hasLease reports whether status is pending, and the lease of owner has not expired by this instance's convergent clock.
 func (r *Resolver) hasLease(owner *head.Owner, status head.Status) bool {
 	renewedAt, duration := getLease(owner, status)
 	return status.State == head.StatePending && r.getAge(renewedAt).Abs() < duration

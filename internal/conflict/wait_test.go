@@ -19,7 +19,7 @@ func submitRequest(t *testing.T, manager *partition.Manager, kind head.RequestKi
 	t.Helper()
 	result, err := manager.SubmitRequest(t.Context(), partitiontest.LoadHead(t, manager, "key"), &head.Request{
 		Kind: kind, RoutingKey: testKey, Span: keyrange.ForKey(testKey), BaseRevision: owner.BaseRevision, Owner: owner, Locks: locks,
-		MinTimestamp: manager.Store.GetHintMicros(), MaxTimestamp: head.MaxTimestamp,
+		MinTimestamp: manager.Store.GetConvergentMicros(), MaxTimestamp: head.MaxTimestamp,
 	})
 	if err != nil {
 		t.Error(err)
@@ -31,7 +31,7 @@ func submitRequest(t *testing.T, manager *partition.Manager, kind head.RequestKi
 func queueAttempt(t *testing.T, manager *partition.Manager, number byte) Blocker {
 	t.Helper()
 	attempt := head.Attempt{ID: tree.TransactionID{number}, PrimaryKey: testKey, BaseRevision: partitiontest.LoadHead(t, manager, "key").Revision}
-	owner := head.Owner{Attempt: attempt, Priority: manager.Store.GetHintMicros(), CreatedAt: manager.Store.GetHintMicros(), Expiry: 1e6}
+	owner := head.Owner{Attempt: attempt, Priority: manager.Store.GetConvergentMicros(), CreatedAt: manager.Store.GetConvergentMicros(), Expiry: 1e6}
 	return AddBlockers(nil, submitRequest(t, manager, head.KindPrewrite, owner, head.Lock{Keys: keyrange.ForKey(testKey), IsAdvisory: true}), owner)[0]
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -42,7 +43,7 @@ func (m *Manager) GetMaxWallMicros() uint64 {
 func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
 	if view.Clock < timestamp {
 		// A cached revision is often behind a clock that needs no PUT.
-		freshness := Freshness{MaxAge: m.Store.ScaleDelay(delivery.MaxWriteBaseAge)}
+		freshness := Freshness{MaxAge: m.Store.GetDelay(policy.Timeout(delivery.MaxWriteBaseAge))}
 		if !m.isTimestampReached(timestamp) {
 			freshness = m.RequireFresh()
 		}

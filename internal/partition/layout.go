@@ -149,7 +149,7 @@ func (m *Manager) protectLayout(next *head.Head) {
 	m.layout.mutex.Lock()
 	defer m.layout.mutex.Unlock()
 	if owned := m.layout.heads[next.Keys.Start]; owned != nil && owned.keys == next.Keys && owned.isEditing && time.Now().Before(owned.busyUntil) {
-		next.PostponeMaintenance(m.Store.GetHintMicros())
+		next.PostponeMaintenance(m.Store.GetConvergentMicros())
 	}
 }
 

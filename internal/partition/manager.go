@@ -173,7 +173,7 @@ func (m *Manager) decodeView(start string, object objectstore.Object, earlier *V
 }
 
 func (m *Manager) observeClocks(h *head.Head) {
-	m.Store.ObserveHintMicros(h.GetLatestHintTime())
+	m.Store.ObserveConvergentMicros(h.GetLatestWriteTime())
 	m.observed.observeHead(h)
 }
 

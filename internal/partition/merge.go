@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -120,7 +121,7 @@ func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) err
 func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
 	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
-	takeoverAt := time.Now().Add(m.Store.ScaleDelay(m.Settings.AddJitter(takeoverDelay)))
+	takeoverAt := time.Now().Add(m.Store.GetDelay(policy.Timeout(m.Settings.AddJitter(takeoverDelay))))
 	for hasLost := false; ; {
 		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
 		switch {

@@ -17,8 +17,6 @@ import (
 const (
 	// maxQueuedCount bounds the requests that wait in one instance.
 	maxQueuedCount = 16384
-	// unattendedTimeout is how long a combiner keeps a request that it cannot apply.
-	unattendedTimeout = 3 * time.Second
 )
 
 // queue is an instance's requests to one head. In each round, its goroutine offers them to the routes in order.
@@ -99,7 +97,7 @@ func (q *queue) takeRequests() (*View, []*delivery.Pending) {
 	}
 	q.manager.queuedCount -= len(q.requests)
 	q.requests = slices.DeleteFunc(q.requests, func(p *delivery.Pending) bool {
-		isOver := p.IsFinished || background.IsClosed(p.Cancelled) || p.IsUnattended && time.Since(p.EnqueuedAt) > q.manager.Store.ScaleDelay(unattendedTimeout)
+		isOver := p.IsFinished || background.IsClosed(p.Cancelled) || p.IsUnattended && time.Since(p.EnqueuedAt) > q.manager.Store.GetDelay(policy.UnattendedRequestTimeout)
 		if isOver {
 			for _, route := range q.routes {
 				route.ReleaseRequest(p)

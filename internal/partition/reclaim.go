@@ -97,7 +97,7 @@ func (m *Manager) getGarbageLifetime(view *View) time.Duration {
 // those that the instance of their edit should have reclaimed by now, except those in spares.
 func (m *Manager) reclaimOldGarbage(ctx context.Context, view *View, spares map[tree.Slot]spare) ([]tree.ObjectID, error) {
 	var marked, old []tree.ObjectID
-	wallTime, minAge := m.Store.GetHintMicros(), uint64((m.getGarbageLifetime(view) * 5 / 4).Microseconds())
+	wallTime, minAge := m.Store.GetConvergentMicros(), uint64((m.getGarbageLifetime(view) * 5 / 4).Microseconds())
 	for _, garbage := range view.Garbage {
 		if _, isSpare := spares[garbage.ID.GetSlot()]; m.Objects.marked.Contains(garbage.ID) {
 			marked = append(marked, garbage.ID)

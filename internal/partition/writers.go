@@ -22,7 +22,7 @@ const (
 // the GETs of many keys, since the first heads go stale while the slowest GET is outstanding.
 func (m *Manager) AnnounceReads(ctx context.Context, keyCount int) context.Context {
 	if keyCount >= head.WideParticipantCount {
-		return storeio.MarkUrgent(ctx)
+		return storeio.WithDuplicateGets(ctx)
 	}
 	return ctx
 }

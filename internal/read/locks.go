@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -18,8 +19,6 @@ const (
 	// maxLockCount bounds what one read adds to a head. More ranges are locked as their span.
 	maxLockCount   = 64
 	releaseTimeout = 30 * time.Second
-	// deniedBackoff is the mean delay between the cuts of a reader whose PUTs the store rejects.
-	deniedBackoff = 50 * time.Millisecond
 )
 
 // readLocks keeps new writers out of some ranges, so that a cut can be valid. The locks are
@@ -46,7 +45,7 @@ type lockPart struct {
 }
 
 func (r Reader) newReadLocks() *readLocks {
-	return &readLocks{reader: r, priority: r.Store.GetHintMicros(), expiry: r.Store.ScaleDelay(r.Settings.IntentExpiry)}
+	return &readLocks{reader: r, priority: r.Store.GetConvergentMicros(), expiry: r.Store.GetDelay(policy.Timeout(r.Settings.IntentExpiry))}
 }
 
 // acquireLocks tries to lock the parts of ranges that are not locked, and reports whether
@@ -54,7 +53,7 @@ func (r Reader) newReadLocks() *readLocks {
 func (l *readLocks) acquireLocks(ctx context.Context, ranges []keyrange.Range) bool {
 	r := l.reader
 	if l.isDenied {
-		_ = background.SleepFor(ctx, r.Settings.AddJitter(r.Store.ScaleDelay(deniedBackoff)))
+		_ = background.SleepFor(ctx, r.Settings.AddJitter(r.Store.GetDelay(policy.DeniedLockBackoff)))
 		return false
 	}
 	if len(l.parts) > 0 && time.Since(l.acquiredAt) >= l.expiry {
@@ -87,7 +86,7 @@ func (l *readLocks) acquireLocks(ctx context.Context, ranges []keyrange.Range) b
 func (l *readLocks) planParts(ctx context.Context, ranges []keyrange.Range) (parts []*lockPart, err error) {
 	r := l.reader
 	// The base revisions must be well above the watermarks.
-	freshness := partition.Freshness{MaxAge: r.Store.ScaleDelay(r.Settings.ResultRetention / 4)}
+	freshness := partition.Freshness{MaxAge: r.Store.GetDelay(policy.Timeout(r.Settings.ResultRetention / 4))}
 	segments := make([][]partition.Segment, len(ranges))
 	err = background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		segments[index], err = r.Partitions.LoadRange(ctx, ranges[index], freshness)
@@ -118,7 +117,7 @@ func (l *readLocks) isLocked(segment partition.Segment) bool {
 func (l *readLocks) newPart(segment partition.Segment) *lockPart {
 	owner := head.Owner{
 		Attempt:  head.Attempt{PrimaryKey: segment.Keys.Start, BaseRevision: segment.View.Revision},
-		Priority: l.priority, CreatedAt: l.reader.Store.GetHintMicros(), Expiry: uint64(l.expiry.Microseconds()),
+		Priority: l.priority, CreatedAt: l.reader.Store.GetConvergentMicros(), Expiry: uint64(l.expiry.Microseconds()),
 	}
 	l.reader.Settings.FillRandom(owner.ID[:])
 	return &lockPart{view: segment.View, request: &head.Request{

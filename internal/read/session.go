@@ -266,7 +266,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 			holder = anchor
 		}
 		// The lookup is a round trip that most reads do not have, so it decides their tail.
-		status, err = s.reader.Resolver.GetStatus(storeio.MarkUrgent(ctx), holder, &in.Owner)
+		status, err = s.reader.Resolver.GetStatus(storeio.WithDuplicateGets(ctx), holder, &in.Owner)
 	case in.MinTimestamp <= s.snapshot.Timestamp && !slices.Contains(s.snapshot.Excluded, in.ID):
 		status, err = s.reader.Resolver.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
 		if status.IsPresumed {

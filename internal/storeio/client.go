@@ -33,7 +33,7 @@ type Client struct {
 	readRepeats, writeRepeats repeatBudget
 	refusals                  refusalShare
 	congestion                congestionTable
-	hintClock                 hintClock
+	convergentClock           convergentClock
 	// getLocalTime is the wall clock without its correction.
 	getLocalTime func() time.Time
 	lastFailure  atomic.Pointer[transientFailure]
@@ -97,9 +97,4 @@ func (c *Client) GetSlowRoundTrip() time.Duration {
 // GetDelay returns the duration of delay on this store.
 func (c *Client) GetDelay(delay policy.Delay) time.Duration {
 	return delay.GetDuration(c.GetSlowRoundTrip())
-}
-
-// ScaleDelay is GetDelay for a policy.Timeout.
-func (c *Client) ScaleDelay(delay time.Duration) time.Duration {
-	return c.GetDelay(policy.Timeout(delay))
 }

@@ -20,8 +20,8 @@ func MarkStart(ctx context.Context) context.Context {
 	return context.WithValue(ctx, startKey{}, time.Now())
 }
 
-// MarkUrgent duplicates the GETs of ctx from the start.
-func MarkUrgent(ctx context.Context) context.Context {
+// WithDuplicateGets duplicates the GETs of ctx from the start.
+func WithDuplicateGets(ctx context.Context) context.Context {
 	return context.WithValue(ctx, startKey{}, time.Time{})
 }
 

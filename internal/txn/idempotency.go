@@ -36,7 +36,7 @@ type IdempotencyKey struct {
 //   - A call commits over a refusal only if it began after that refusal.
 type Idempotency struct {
 	IdempotencyKey
-	// startedAt is the wall time, and priority the hint time, at which the call began.
+	// startedAt is the wall time, and priority the convergent time, at which the call began.
 	startedAt, priority uint64
 	// freshness is that of the next RunTransaction. The first one shares the GET of firstView.
 	freshness partition.Freshness
@@ -60,7 +60,7 @@ type Idempotency struct {
 // closure or a condition fails, it stores a refusal before it returns that error.
 func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
 	state := &Idempotency{
-		IdempotencyKey: key, startedAt: r.Settings.GetWallMicros(), priority: r.store.GetHintMicros(),
+		IdempotencyKey: key, startedAt: r.Settings.GetWallMicros(), priority: r.store.GetConvergentMicros(),
 		freshness: r.partitions.RequireFresh(), hasFirstView: make(chan struct{}),
 	}
 	loadContext, cancel := context.WithCancel(ctx)

@@ -19,7 +19,7 @@ type lease struct {
 
 	mutex     sync.Mutex
 	renewedAt time.Time
-	// holdTime is the hint time of the last Hold, or 0.
+	// holdTime is the convergent time of the last Hold, or 0.
 	holdTime uint64
 }
 
@@ -28,7 +28,7 @@ func (a *attempt) startLease(parts []*part) {
 	if a.lease.renewedAt.IsZero() {
 		a.lease.renewedAt = time.Now()
 	}
-	a.owner.Priority, a.owner.CreatedAt, a.owner.Participants = a.call.priority, a.store.GetHintMicros(), nil
+	a.owner.Priority, a.owner.CreatedAt, a.owner.Participants = a.call.priority, a.store.GetConvergentMicros(), nil
 	if a.repair != nil {
 		// Its closure may run again, which no renewal covers.
 		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))
@@ -52,7 +52,7 @@ func (a *attempt) announceWait(blockers []conflict.Blocker) {
 }
 
 func (a *attempt) renewLeaseLocked() {
-	a.lease.holdTime, a.lease.renewedAt = a.store.GetHintMicros(), time.Now()
+	a.lease.holdTime, a.lease.renewedAt = a.store.GetConvergentMicros(), time.Now()
 	a.lease.hasProgress.Store(false)
 	a.startStatusRequest(head.KindHold, a.owner.Attempt, a.statusView)
 }
@@ -77,7 +77,7 @@ func (a *attempt) startRenewing(maxAge time.Duration) (stop func()) {
 		if a.lease.holdTime == 0 || a.lease.hasProgress.Load() || a.lease.waitCount.Load() > 0 {
 			a.renewLeaseLocked()
 		}
-		age := time.Duration(a.store.GetHintMicros()-a.owner.CreatedAt) * time.Microsecond
+		age := time.Duration(a.store.GetConvergentMicros()-a.owner.CreatedAt) * time.Microsecond
 		timer.Reset(policy.GetLeaseDuration(time.Duration(a.owner.Expiry)*time.Microsecond, age) / 2)
 	})
 	return func() {

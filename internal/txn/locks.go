@@ -69,7 +69,7 @@ func (c *call) planLocks(ctx context.Context) ([]*part, error) {
 		if isAdmitted {
 			// It goes last. Overtaking would waste the run of the first member, which would then overtake the next.
 			if c.queueCount++; c.queueCount <= policy.MaxRequeueCount && c.resolver.HasQueue(blockers) {
-				c.priority = c.store.GetHintMicros()
+				c.priority = c.store.GetConvergentMicros()
 			}
 			return parts, nil
 		}
@@ -87,7 +87,7 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 		return true, nil
 	}
 	// It then counts as a new call, so that it overtakes no member of the queue.
-	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetHintMicros() }()
+	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
 	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(age, queue.Delay, expiry)))
 }
 

@@ -36,7 +36,7 @@ func (a *attempt) resolveAttempt() {
 // newStatusRequest returns a Hold or an Abort.
 func (d *dependencies) newStatusRequest(kind head.RequestKind, attempt head.Attempt) *head.Request {
 	return &head.Request{
-		Kind: kind, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}, MinTimestamp: d.store.GetHintMicros(),
+		Kind: kind, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}, MinTimestamp: d.store.GetConvergentMicros(),
 	}
 }
 

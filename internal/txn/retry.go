@@ -61,7 +61,7 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 		c.freshness = c.partitions.RequireFresh()
 	}
 	if canLock && !c.isLocking && !wasRepairable {
-		c.priority = c.store.GetHintMicros() // Its turn comes through the queue, whose members it must not overtake.
+		c.priority = c.store.GetConvergentMicros() // Its turn comes through the queue, whose members it must not overtake.
 	}
 	return cmp.Or(err, ctx.Err())
 }

@@ -124,7 +124,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 
 func (r *Runner) newCall(idempotency *Idempotency) *call {
 	c := &call{
-		dependencies: r.dependencies, idempotency: idempotency, startedAt: time.Now(), priority: r.store.GetHintMicros(),
+		dependencies: r.dependencies, idempotency: idempotency, startedAt: time.Now(), priority: r.store.GetConvergentMicros(),
 		expiry: r.Settings.IntentExpiry, freshness: r.partitions.RequireFresh(),
 	}
 	if idempotency != nil {

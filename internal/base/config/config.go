@@ -117,8 +117,6 @@ type Config struct {
 	// DuplicateDelay is the age of an operation from which it sends each GET twice
 	// and uses the first reply. Zero disables all duplicates.
 	DuplicateDelay time.Duration
-	// UrgentRate is the request rate of a head from which a commit to it duplicates its GETs from the start.
-	UrgentRate float64
 	// MaxOutboxAge is the age past which a new combiner ignores an outbox until it changes.
 	MaxOutboxAge time.Duration
 	// EarlyCommit posts a Commit to a combiner while its Prewrite is in flight.
@@ -173,7 +171,6 @@ func NewConfig() *Config {
 
 		CombineRate:      4,
 		DuplicateDelay:   140 * time.Millisecond,
-		UrgentRate:       2,
 		SwapPollInterval: 25 * time.Millisecond,
 		EarlyCommit:      true,
 		MaxOutboxAge:     5 * time.Second,

@@ -79,7 +79,7 @@ func (r *route) getState(p *delivery.Pending) *requestState {
 // the outcomes from the revision that results, whoever wrote it, so a lost reply,
 // a lost race and a success all take the same path.
 func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []*delivery.Pending) error {
-	wallTime := r.store.GetHintMicros()
+	wallTime := r.store.GetConvergentMicros()
 	next, applied, isOverloaded := r.applyRequests(ctx, view, requests, wallTime)
 	conflictCount, ignoredCount := 0, 0
 	isWide := view.Load.Group == 0 && (view.HasWideLocks() || next.HasWideLocks())

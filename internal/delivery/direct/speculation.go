@@ -34,6 +34,6 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 
 // hasTailAge reports whether the age of p's transaction is between minAge and policy.MaxTailAge.
 func (r *route) hasTailAge(p *delivery.Pending, minAge policy.Timeout) bool {
-	age := time.Duration(r.store.GetHintMicros()-p.Request.Owner.Priority) * time.Microsecond
+	age := time.Duration(r.store.GetConvergentMicros()-p.Request.Owner.Priority) * time.Microsecond
 	return age >= r.store.GetDelay(minAge) && age < r.store.GetDelay(policy.MaxTailAge)
 }

@@ -29,7 +29,7 @@ func encodeContent(store *storeio.Client, kind codec.Kind, owner uint64, entries
 	var e codec.Encoder
 	e.PutUint(owner)
 	e.PutUint(store.Settings.GetRandom())
-	e.PutUint(store.GetHintMicros())
+	e.PutUint(store.GetConvergentMicros())
 	codec.PutList(&e, entries, func(e *codec.Encoder, posted entry) {
 		e.PutUint(posted.serial)
 		head.PutRequest(e, posted.request)

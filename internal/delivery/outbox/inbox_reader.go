@@ -51,7 +51,7 @@ func (s *Service) SelectInboxCount(next *head.Head) uint64 {
 	if r := s.readers.byStart[next.Keys.Start]; r != nil {
 		writeRate = r.getWriteRateLocked()
 	}
-	if s.Settings.CombineRate == 0 || next.GetRevisionRate(s.store.GetHintMicros()) < policy.GetMinInboxRevisionRate(roundTrip) {
+	if s.Settings.CombineRate == 0 || next.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(roundTrip) {
 		return 0
 	}
 	return max(policy.GetInboxCount(writeRate, roundTrip)+1, next.Load.InboxCount) - 1
@@ -59,7 +59,7 @@ func (s *Service) SelectInboxCount(next *head.Head) uint64 {
 
 // hasBecomeIdle reports whether the inboxes that view names are left from an earlier load.
 func (s *Service) hasBecomeIdle(view *delivery.View) bool {
-	return view.GetRevisionRate(s.store.GetHintMicros()) < policy.GetMinInboxRevisionRate(s.store.GetSlowRoundTrip())/2
+	return view.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(s.store.GetSlowRoundTrip())/2
 }
 
 // noticeInboxes makes the owner of view's head read the inboxes that view names.
@@ -131,7 +131,7 @@ func (r *inboxReader) readInbox(ctx context.Context, name string, state *inboxSt
 		var serials []uint64
 		for _, posted := range decodeContent(codec.KindOutbox, object.Body).entries {
 			// An entry from before the first read is probably settled. If its sender's clock is only wrong, that posts again.
-			isOld := state.eTag == objectstore.NoETag && head.GetDistance(r.store.GetHintMicros(), posted.serial) > uint64(r.Settings.MaxOutboxAge.Microseconds())
+			isOld := state.eTag == objectstore.NoETag && head.GetDistance(r.store.GetConvergentMicros(), posted.serial) > uint64(r.Settings.MaxOutboxAge.Microseconds())
 			if serials = append(serials, posted.serial); !isOld && !slices.Contains(state.serials, posted.serial) {
 				r.Telemetry.CountEvent(telemetry.CombineReceived)
 				requests = append(requests, posted.request)

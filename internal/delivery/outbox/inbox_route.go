@@ -83,7 +83,7 @@ func (r *inboxRoute) writeInbox(ctx context.Context, inboxCount uint64, requests
 		r.hasInbox = true
 	}
 	// A serial number is the time of its posting, so that later senders can drop the entry.
-	serial, maxAge := r.store.GetHintMicros(), uint64(r.store.GetDelay(policy.InboxMemory).Microseconds())
+	serial, maxAge := r.store.GetConvergentMicros(), uint64(r.store.GetDelay(policy.InboxMemory).Microseconds())
 	entries := slices.DeleteFunc(decodeContent(codec.KindOutbox, r.stored.Body).entries, func(e entry) bool { return head.GetDistance(serial, e.serial) > maxAge })
 	for _, p := range requests {
 		if len(entries) > 0 {

@@ -229,7 +229,7 @@ func (g *group) findSlot(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		expiredAt := g.store.GetHintMicros() - min(g.store.GetHintMicros(), uint64(policy.OutboxSlotExpiry.Microseconds()))
+		expiredAt := g.store.GetConvergentMicros() - min(g.store.GetConvergentMicros(), uint64(policy.OutboxSlotExpiry.Microseconds()))
 		if index := slices.IndexFunc(slots, func(s slot) bool { return s.wallTime <= expiredAt }); index >= 0 {
 			seen = slots[index : index+1]
 			break

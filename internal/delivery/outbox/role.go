@@ -159,7 +159,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	defer cancel()
 	getContext := ctx
 	if !isFirstList { // Not for a pass over every outbox.
-		getContext = storeio.MarkUrgent(ctx)
+		getContext = storeio.WithDuplicateGets(ctx)
 	}
 	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
 	if err != nil {
@@ -171,7 +171,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	r.updateState(func() {
 		// An outbox from before the role is mostly settled requests, or those of a dead
 		// instance. If its clock is only wrong, its owner posts again.
-		if isFirstList && head.GetDistance(r.store.GetHintMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
+		if isFirstList && head.GetDistance(r.store.GetConvergentMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
 			box.entries = nil
 		}
 		if state.addETag(object.ETag); state.owner != box.owner {

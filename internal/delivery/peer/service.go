@@ -24,6 +24,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -175,7 +176,7 @@ func (s *Service) IsActingOwner(start string) bool {
 // watchStore resigns while the store does not answer. Peers cannot tell that from a slow store.
 func (s *Service) watchStore(ctx context.Context) {
 	for background.SleepFor(ctx, maxStoreSilence/4) == nil {
-		if s.store.GetSilence() > s.store.ScaleDelay(maxStoreSilence) {
+		if s.store.GetSilence() > s.store.GetDelay(policy.Timeout(maxStoreSilence)) {
 			s.Mesh.Resign()
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -188,7 +189,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 // status becomes a commit record, which a purge can remove. Running requests get their usual time to finish.
 func (r Remover) forgetRequests(ctx context.Context, keys keyrange.Set) error {
 	return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		if err := background.SleepFor(ctx, r.partitions.Store.ScaleDelay(r.partitions.Settings.ResultRetention)); err != nil {
+		if err := background.SleepFor(ctx, r.partitions.Store.GetDelay(policy.Timeout(r.partitions.Settings.ResultRetention))); err != nil {
 			return nil, err
 		}
 		request := &head.Request{Kind: head.KindForget, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: &head.Edit{}}

@@ -10,7 +10,7 @@ import (
 )
 
 // Load holds hints about a head's traffic. They decide when to combine, split
-// and flush, and never affect a result. Times are in microseconds, by the hint clocks of the writers.
+// and flush, and never affect a result. Times are in microseconds, by the convergent clocks of the writers.
 type Load struct {
 	// MeanInterval is a moving average of the time between write requests, the
 	// last of which was applied at UpdatedAt. It is 0 before the first.
@@ -61,8 +61,8 @@ func (l *Load) GetRate() float64 {
 	return microsPerSecond / float64(l.MeanInterval)
 }
 
-// GetLatestHintTime returns the latest time at which h is known to have been written.
-func (h *Head) GetLatestHintTime() uint64 {
+// GetLatestWriteTime returns the latest time at which h is known to have been written.
+func (h *Head) GetLatestWriteTime() uint64 {
 	if count := len(h.Checkpoints); count > 0 {
 		return max(h.Load.UpdatedAt, h.Checkpoints[count-1].WallTime)
 	}

@@ -25,7 +25,7 @@ const (
 type Status struct {
 	Attempt
 	State State
-	// Timestamp is the commit timestamp, or the hint time at which a hold was last renewed.
+	// Timestamp is the commit timestamp, or the convergent time at which a hold was last renewed.
 	Timestamp uint64
 	// Rejection is set if the attempt's own Commit aborted it.
 	Rejection Rejection

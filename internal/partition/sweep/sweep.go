@@ -151,7 +151,7 @@ func (s *Sweeper) SweepListedObjects(ctx context.Context, start string, ids []tr
 // reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
 	settings, garbage := p.manager.Settings, p.view.Garbage
-	if head.GetDistance(p.manager.Store.GetHintMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
+	if head.GetDistance(p.manager.Store.GetConvergentMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
 		if err := background.SleepFor(ctx, settings.ReclaimDelay); err != nil {
 			return nil, err
 		}

@@ -21,7 +21,7 @@ func newTestClient(t *testing.T, store objectstore.Store) *Client {
 	return client
 }
 
-func TestHintClockFollowsOnlyPlausibleClocksAhead(t *testing.T) {
+func TestConvergentClockFollowsOnlyPlausibleClocksAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		client := newTestClient(t, memstore.NewStore())
 		var wallOffset time.Duration
@@ -39,10 +39,10 @@ func TestHintClockFollowsOnlyPlausibleClocksAhead(t *testing.T) {
 			{0, time.Minute, time.Minute},
 		} {
 			wallOffset = step.wallOffset
-			client.ObserveHintMicros(uint64(time.Now().Add(step.observedOffset).UnixMicro()))
-			client.ObserveHintMicros(math.MaxUint64)
+			client.ObserveConvergentMicros(uint64(time.Now().Add(step.observedOffset).UnixMicro()))
+			client.ObserveConvergentMicros(math.MaxUint64)
 			time.Sleep(time.Second)
-			if offset := time.Until(time.UnixMicro(int64(client.GetHintMicros()))); offset != step.expectedOffset {
+			if offset := time.Until(time.UnixMicro(int64(client.GetConvergentMicros()))); offset != step.expectedOffset {
 				t.Fatalf("step=%+v: offset=%v, expected %v", step, offset, step.expectedOffset)
 			}
 		}
