@@ -22,4 +22,13 @@ var reuseMutations = []Mutation{
 	{"reuse-forgets-undecided-node", scenarios, "TestNodeOfKilledFlushInReusedObjectIsReclaimed", []Edit{
 		{reclaimFile, `return false, 0, nil // An unreadable`, `return true, 0, nil // An unreadable`},
 	}},
+	{"reuse-sweep-ignores-replaced-content", scenarios, "TestErasureReclaimsNodeThatReplacesSpareDuringSweep", []Edit{
+		{"internal/partition/sweep/reachability.go", `return p.checkObject(ctx, id, freshness)`, `return nil, nil`},
+	}},
+	{"reuse-reclaims-dropped-entry", scenarios, "TestGarbageCollectionKeepsReusedObjectOfFlushInProgress", []Edit{
+		{"internal/partition/sweep/sweep.go", `slices.DeleteFunc(listGarbageIDs(p.view),`, `slices.DeleteFunc(slices.Clone(undecided),`},
+	}},
+	{"reuse-sweeps-entry-of-other-head", scenarios, "TestStaleSweepOfMergedHeadKeepsObjectThatAbsorberReuses", []Edit{
+		{"internal/partition/sweep/sweep.go", `ids[index].Head == head.GetID(p.view.Keys.Start)`, `true`},
+	}},
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
@@ -15,10 +16,7 @@ import (
 // runCoarseScenario is runScenario on one partition that an owner has left in the coarse shape.
 func runCoarseScenario(t *testing.T, script func(c *cluster)) {
 	runScenario(t, nil, func(c *cluster) {
-		view := c.rewriteHead(c.loadHead("a"))
-		next := view.MakeNextRevision()
-		next.Load.IsCoarse = true
-		requireNoError(c.t, getError(c.store.PutObject(c.t.Context(), c.getHeadName("a"), head.EncodeHead(next), view.ETag)))
+		c.setCoarseShape("a")
 		script(c)
 	})
 }
@@ -110,8 +108,16 @@ func TestGarbageCollectionKeepsReusedObjectOfFlushInProgress(t *testing.T) {
 		flusher, _ := openWithSpare(c)
 		finishFlush := startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.requireEvent("maintenance:reused")
-		c.collectGarbage()
+		// The flush installs its node while the collection is about to raise the horizon above it.
+		horizonPut, collected := c.operator.HoldRequests(c.matchHead(scenario.MethodPut, "a")), make(chan error, 1)
+		go func() {
+			collected <- getError(admin.CollectGarbage(c.t.Context(), c.operator.DB, admin.GCOptions{Full: true}))
+		}()
+		c.waitForMatch(horizonPut)
 		finishFlush()
+		horizonPut.ReleaseRequests()
+		requireNoError(c.t, waitForChannel(c.t, "garbage collection", collected))
+		c.requireIntact()
 		requireEqual(c.t, "bufferedCount", len(c.loadHead("a").Live), 0)
 		c.requireValues("a=1", "b=2", "c=3")
 	})
@@ -134,8 +140,10 @@ func TestNodeOfKilledFlushInReusedObjectIsReclaimed(t *testing.T) {
 		flusher, _ := openWithSpare(c)
 		startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.killProcess()
-		c.collectGarbage()
-		requireEqual(c.t, "garbageCount", len(c.loadHead("a").Garbage), 1)
+		view := c.loadHead("a")
+		isMarked, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), view, view.Garbage[0].ID)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "isMarked", isMarked, false)
 		c.advanceWatermarks()
 		time.Sleep(time.Minute)
 		c.operator.commitAndFlush("d=4")

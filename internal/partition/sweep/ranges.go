@@ -12,7 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -120,11 +119,7 @@ func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
 			return err
 		}
 	}
-	garbage := make([]tree.ObjectID, len(view.Garbage))
-	for index := range garbage {
-		garbage[index] = view.Garbage[index].ID
-	}
-	if err := s.manager.Objects.ReclaimObjects(ctx, garbage); err != nil {
+	if err := s.manager.Objects.ReclaimObjects(ctx, listGarbageIDs(view)); err != nil {
 		return err
 	}
 	for endRevision, round := view.Revision+1, 1; ; round++ {

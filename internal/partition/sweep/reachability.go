@@ -43,7 +43,10 @@ func (p *pass) checkObject(ctx context.Context, id tree.ObjectID, freshness part
 	if blocker != nil {
 		return &blockedObject{id, blocker}, nil
 	}
-	return nil, p.reclaimObject(ctx, id, object)
+	if isMarked, err := p.reclaimObject(ctx, id, object); isMarked || err != nil {
+		return nil, err
+	}
+	return p.checkObject(ctx, id, freshness) // A flush may have written another node over the garbage.
 }
 
 func decodeObject(id tree.ObjectID, object objectstore.Object) (*tree.Node, head.ExternalValue, error) {

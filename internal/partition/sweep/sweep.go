@@ -156,19 +156,43 @@ func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error
 			return nil, err
 		}
 	}
-	var ids []tree.ObjectID
-	err := background.RunParallel(ctx, len(garbage), func(ctx context.Context, index int) error {
-		isMarked, size, err := p.manager.Objects.ReclaimGarbage(ctx, p.view, garbage[index].ID)
+	marked, undecided, err := p.reclaimGarbage(ctx, listGarbageIDs(p.view))
+	if err != nil || len(undecided) == 0 {
+		return marked, err
+	}
+	// Only sweepObjects raises the horizon of an idle head above the node of a killed flush.
+	if err := p.sweepObjects(ctx, undecided); err != nil {
+		return nil, err
+	}
+	swept, _, err := p.reclaimGarbage(ctx, slices.DeleteFunc(listGarbageIDs(p.view), func(id tree.ObjectID) bool { return !slices.Contains(undecided, id) }))
+	return append(marked, swept...), err
+}
+
+func listGarbageIDs(view *partition.View) []tree.ObjectID {
+	ids := make([]tree.ObjectID, len(view.Garbage))
+	for index, garbage := range view.Garbage {
+		ids[index] = garbage.ID
+	}
+	return ids
+}
+
+// reclaimGarbage reclaims ids, which must be in p.view.Garbage: the object of a dropped entry may hold an installed node.
+// undecided has the entries whose objects hold a node that the head of p.view may still install.
+func (p *pass) reclaimGarbage(ctx context.Context, ids []tree.ObjectID) (marked, undecided []tree.ObjectID, err error) {
+	err = background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+		isMarked, size, err := p.manager.Objects.ReclaimGarbage(ctx, p.view, ids[index])
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
 		if isMarked {
-			ids = append(ids, garbage[index].ID)
+			marked = append(marked, ids[index])
 			p.report.ReclaimedCount += int64(min(size, 1))
 			p.report.ReclaimedSize += int64(size)
+		} else if ids[index].Head == head.GetID(p.view.Keys.Start) {
+			undecided = append(undecided, ids[index])
 		}
 		return err
 	})
-	return ids, err
+	return marked, undecided, err
 }
 
 // sweepRevisions sweeps the epochs that overlap the base revisions [start, end).
@@ -276,15 +300,15 @@ func (p *pass) checkObjects(ctx context.Context, objects []tree.ObjectID) (block
 	return blocked, err
 }
 
-func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objectstore.Object) error {
-	if _, err := p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
-		return err
+func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objectstore.Object) (isMarked bool, err error) {
+	if isMarked, err = p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
+		return false, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.report.ReclaimedCount++
 	p.report.ReclaimedSize += int64(len(object.Body))
-	return nil
+	return isMarked, nil
 }
 
 // raiseHorizons writes revisions to the blocking heads until their horizons pass the
