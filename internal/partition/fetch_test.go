@@ -77,6 +77,24 @@ func TestReadersOfOneHeadShareTheNextGet(t *testing.T) {
 	})
 }
 
+// A reply can be decoded while a later request is answered.
+func TestEarlierRevisionDoesNotReplaceCachedHead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		m, _ := openTestManager(t)
+		earlier, err := m.LoadHead(t.Context(), keyrange.UserNamespace, m.RequireFresh())
+		if err != nil {
+			t.Fatal(err)
+		}
+		later := *earlier.Head
+		later.Revision++
+		m.storeView(&View{Head: &later})
+		m.storeView(earlier)
+		if revision := m.FindCachedHead(t.Context(), keyrange.UserNamespace).Revision; revision != later.Revision {
+			t.Errorf("cached revision=%d, expected %d", revision, later.Revision)
+		}
+	})
+}
+
 func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 	for name, test := range map[string]struct {
 		profile     faultstore.Profile

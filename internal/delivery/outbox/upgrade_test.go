@@ -17,12 +17,19 @@ func TestRequestsOfOlderFormatAreIgnored(t *testing.T) {
 		e.PutUint(1)
 	}
 	head.PutRequest(&e, &head.Request{Kind: head.KindCommit})
-	for version, expectedCount := range map[byte]int{1: 0, codec.FormatVersion: 1} {
-		body := codec.SealEnvelope(codec.KindOutbox, e.Bytes)
+	countEntries := func(version byte, payload []byte) int {
+		body := codec.SealEnvelope(codec.KindOutbox, payload)
 		body[versionOffset], body = version, body[:len(body)-checksumSize]
 		body = binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, crc32.MakeTable(crc32.Castagnoli)))
-		if entryCount := len(decodeContent(codec.KindOutbox, body).entries); entryCount != expectedCount {
-			t.Errorf("version=%d: entryCount=%d, expected %d", version, entryCount, expectedCount)
+		return len(decodeContent(codec.KindOutbox, body).entries)
+	}
+	if entryCount := countEntries(codec.FormatVersion, e.Bytes); entryCount != 1 {
+		t.Errorf("version=%d: entryCount=%d, expected 1", codec.FormatVersion, entryCount)
+	}
+	// Format 1 has fewer fields. They are all zero here, so one prefix is the request in that format.
+	for size := range len(e.Bytes) + 1 {
+		if entryCount := countEntries(1, e.Bytes[:size]); entryCount != 0 {
+			t.Errorf("version=1 size=%d: entryCount=%d, expected 0", size, entryCount)
 		}
 	}
 }

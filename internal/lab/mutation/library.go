@@ -163,7 +163,7 @@ var libraryMutations = []Mutation{
 	{"observed-blocker-invalidates-read", scenarios, "TestPrewriteBehindObservedWriteIsNotRepaired", []Edit{
 		{"internal/format/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},
 	}},
-	{"slow-get-replaces-cached-head", scenarios, "TestSlowGetReplyDoesNotReplaceNewerCachedHead", []Edit{
+	{"slow-get-replaces-cached-head", "internal/partition", "TestEarlierRevisionDoesNotReplaceCachedHead", []Edit{
 		{"internal/partition/manager.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
