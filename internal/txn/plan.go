@@ -128,8 +128,9 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
 		hasAdd,
 	} {
-		if slices.ContainsFunc(parts, isPreferred) {
-			parts = slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return !isPreferred(p) })
+		// A preference may ask an owner, so a second evaluation could differ.
+		if preferred := slices.DeleteFunc(slices.Clone(parts), func(p *part) bool { return !isPreferred(p) }); len(preferred) > 0 {
+			parts = preferred
 		}
 	}
 	return slices.MaxFunc(parts, func(first, second *part) int {
