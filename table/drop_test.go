@@ -1,7 +1,9 @@
 package table_test
 
 import (
-	"sync"
+	"context"
+	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,8 +34,27 @@ func (s schema) retireTag(t *testing.T, db *ledger.DB, afterRead func()) (ledger
 	})
 }
 
-func (s schema) dropIndexAndUseTag(t *testing.T, db *ledger.DB) ledger.Commit {
-	requireSuccess(t, s.agents.DropIndex(t.Context(), db, "tag"))
+// dropTagIndex drops the index, so that operator no longer maintains it. Unless isReclaimed,
+// DropIndex crashes before it deletes the entries, and only the fence affects their readers.
+func (s schema) dropTagIndex(t *testing.T, d deployment, operator *ledger.DB, isReclaimed bool) {
+	if isReclaimed {
+		requireSuccess(t, s.agents.DropIndex(t.Context(), operator, "tag"))
+		return
+	}
+	errCrashed := errors.New("simulated crash")
+	db := d.openDatabase(func(c *config.Config) {
+		c.AfterFlip = func(context.Context) error {
+			indexes, err := s.agents.ListIndexes(t.Context(), operator)
+			if err != nil || slices.ContainsFunc(indexes, func(index table.IndexInfo) bool { return index.Name == "tag" }) {
+				return err
+			}
+			return errCrashed
+		}
+	})
+	requireError(t, s.agents.DropIndex(t.Context(), db, "tag"), errCrashed)
+}
+
+func (s schema) putTaggedAgent(t *testing.T, db *ledger.DB) ledger.Commit {
 	return requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
 		s.agents.PutRecord(tx, agentKey{getOrg(0), 7}, agent{Tags: []string{"gpu"}})
 	}))(t)
@@ -43,22 +64,32 @@ func (s schema) dropIndexAndUseTag(t *testing.T, db *ledger.DB) ledger.Commit {
 // later read finds no "retired", so the reader can no longer commit in any serial order.
 func TestReaderOfDroppedIndexDoesNotCommit(t *testing.T) {
 	for name, test := range map[string]struct {
-		headEdits   []func(*head.Head)
-		isValidated bool
+		headEdits                []func(*head.Head)
+		isValidated, isReclaimed bool
 	}{
-		"before its lock":       {nil, false},
-		"with a lock":           {nil, true},
-		"before its validation": {[]func(*head.Head){markIndexShared}, false},
-		"after its validation":  {[]func(*head.Head){markIndexShared}, true},
+		"before its lock":                       {nil, false, true},
+		"with a lock":                           {nil, true, true},
+		"before its validation":                 {[]func(*head.Head){markIndexShared}, false, true},
+		"after its validation":                  {[]func(*head.Head){markIndexShared}, true, true},
+		"before its lock, entries remain":       {nil, false, false},
+		"with a lock, entries remain":           {nil, true, false},
+		"before its validation, entries remain": {[]func(*head.Head){markIndexShared}, false, false},
+		"after its validation, entries remain":  {[]func(*head.Head){markIndexShared}, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runDeployment(t, 1, func(t *testing.T, d deployment) {
 				s, operator := newSchema("tag"), d.openDatabase()
 				s.insertAgents(t, operator, 1, 1)
-				beforeFlip, afterRead := func() {}, sync.OnceFunc(func() {
-					s.dropIndexAndUseTag(t, operator)
+				isDropped := false
+				beforeFlip, afterRead := func() {}, func() {
+					if isDropped { // sync.OnceFunc would turn t.Fatal into a panic.
+						return
+					}
+					isDropped = true
+					s.dropTagIndex(t, d, operator, test.isReclaimed)
+					s.putTaggedAgent(t, operator)
 					requireError(t, getError(operator.GetValue(t.Context(), "retired")), ledger.ErrNotFound)
-				})
+				}
 				if test.isValidated {
 					beforeFlip, afterRead = afterRead, beforeFlip
 				}
@@ -70,15 +101,20 @@ func TestReaderOfDroppedIndexDoesNotCommit(t *testing.T) {
 
 // The reader has committed and its lock is unresolved, so the index's clock is below its timestamp.
 func TestWriteAfterDropFollowsCommittedReaderOfIndex(t *testing.T) {
-	runDeployment(t, 1, func(t *testing.T, d deployment) {
-		s, operator := newSchema("tag"), d.openDatabase()
-		s.insertAgents(t, operator, 1, 1)
-		slowStore := fixedLatency
-		slowStore.MinLatency, slowStore.MaxLatency = 40*roundTrip, 40*roundTrip
-		reader := d.openInstance(slowStore, withLongExpiry, withClockOffset(time.Minute))
-		retirement := requireResult(s.retireTag(t, reader.DB, func() {}))(t)
-		if use := s.dropIndexAndUseTag(t, operator); use.Timestamp <= retirement.Timestamp {
-			t.Fatalf("the tagged agent has timestamp %d, expected above %d of the commit that found none", use.Timestamp, retirement.Timestamp)
-		}
-	})
+	for name, isReclaimed := range map[string]bool{"entries are deleted": true, "entries remain": false} {
+		t.Run(name, func(t *testing.T) {
+			runDeployment(t, 1, func(t *testing.T, d deployment) {
+				s, operator := newSchema("tag"), d.openDatabase()
+				s.insertAgents(t, operator, 1, 1)
+				slowStore := fixedLatency
+				slowStore.MinLatency, slowStore.MaxLatency = 40*roundTrip, 40*roundTrip
+				reader := d.openInstance(slowStore, withLongExpiry, withClockOffset(time.Minute))
+				retirement := requireResult(s.retireTag(t, reader.DB, func() {}))(t)
+				s.dropTagIndex(t, d, operator, isReclaimed)
+				if use := s.putTaggedAgent(t, operator); use.Timestamp <= retirement.Timestamp {
+					t.Fatalf("the tagged agent has timestamp %d, expected above %d of the commit that found none", use.Timestamp, retirement.Timestamp)
+				}
+			})
+		})
+	}
 }
