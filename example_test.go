@@ -164,7 +164,7 @@ func ExampleDB_ResolveToken() {
 	// Output: true <nil>
 }
 
-// Adds do not read, so concurrent ones do not conflict.
+// Adds do not read, so concurrent ones do not conflict within one partition.
 func ExampleTx_AddBoundedValue() {
 	ctx := context.Background()
 	db := openExampleDatabase(ctx)

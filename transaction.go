@@ -159,8 +159,11 @@ func (tx *Tx) AppendValue(prefix string, value []byte) {
 }
 
 // AddValue adds delta to the decimal 64-bit integer at key, which is 0 if absent.
-// Adds do not conflict with each other. Overflow, or a value that is not such a
-// number, fails the commit with ErrConditionFailed.
+// Overflow, or a value that is not such a number, fails the commit with ErrConditionFailed.
+//
+// Adds of single-partition transactions do not conflict with each other. A transaction that spans
+// partitions may hold key until it commits, as it does in one of two partitions if it adds in both.
+// Other adds to key then wait for it.
 func (tx *Tx) AddValue(key string, delta int64) {
 	tx.AddBoundedValue(key, delta, math.MinInt64, math.MaxInt64)
 }
@@ -171,7 +174,7 @@ func (tx *Tx) AddBoundedValue(key string, delta, minimum, maximum int64) {
 }
 
 // MergeValue replaces the value of key with the result of a function that
-// WithMergeFunction registered. Merges do not conflict with each other.
+// WithMergeFunction registered. Merges conflict only where adds do: see AddValue.
 func (tx *Tx) MergeValue(key, name string, version uint64, operand []byte) {
 	tx.addWrite(key, head.Write{Operation: head.OperationMerge, Value: string(operand), Merge: config.MergeID{Name: name, Version: version}})
 }

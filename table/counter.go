@@ -21,8 +21,9 @@ func NewCounter[K any](name string, options ...Option) *Counter[K] {
 	return &Counter[K]{pointReads[K, int64]{records}, newListing(records)}
 }
 
-// AddValue adds delta to the sum of key. Adds do not conflict with each other,
-// and each is a version in the history. Overflow fails the commit with ledger.ErrConditionFailed.
+// AddValue adds delta to the sum of key. Each add is a version in the history. Overflow fails
+// the commit with ledger.ErrConditionFailed. Adds wait for each other only if a transaction
+// spans partitions: see ledger.Tx.AddValue.
 func (c *Counter[K]) AddValue(tx *ledger.Tx, key K, delta int64) {
 	c.AddBoundedValue(tx, key, delta, math.MinInt64, math.MaxInt64)
 }
