@@ -27,6 +27,5 @@ func (s *Service) receiveRequests(ctx context.Context, requests []*head.Request,
 func (s *Service) enqueueRemoteRequest(view *delivery.View, request *head.Request) {
 	p := delivery.NewPending(request)
 	p.IsUnattended, p.MayApply = true, true
-	p.IsForwarded = true // The owner of a combined head would post it to this instance again.
 	s.host.EnqueueRequest(view, p)
 }

@@ -39,10 +39,11 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable })
 	for _, p := range requests {
 		switch c := r.calls[p]; {
-		case p.IsUnattended: // The owner would post it to this instance again.
+		case p.IsUnattended:
+			// The owner would post it to this instance again. A combiner also receives each
+			// posted request many times, and its own view settles those copies without a call.
 			declined = append(declined, p)
-		case c == nil && (p.IsForwarded || p.IsUnattended || !hasOwner || isWriting), isWriting && p.IsDeferrable:
-			// A combiner receives each posted request many times. Its own view settles those copies without a call.
+		case c == nil && (p.IsForwarded || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true

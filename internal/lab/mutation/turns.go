@@ -24,7 +24,7 @@ var turnMutations = []Mutation{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},
 	}},
 	{"combiner-forwards-to-owner", scenarios, "TestMemberThatCombinesReturnsHeadAfterPartitionHeals", []Edit{
-		{"internal/delivery/outbox/receive.go", `p.IsForwarded = true`, ``},
+		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
 	{"combiner-keeps-owned-head", scenarios, "TestCombinerReturnsHeadToItsOwner", []Edit{
 		{"internal/format/head/apply.go", `if r.IsFromOwner {`, `if false {`},
