@@ -133,15 +133,24 @@ func TestRejectedCommitDoesNotApplyFromEarlyCopyLater(t *testing.T) {
 		c.operator.commitValues("a=taken")
 		var claim *call
 		var writer *instance
+		heldPuts := make(chan *scenario.Rule, 1)
 		c.postWithoutCombiner(func(i *instance) {
 			writer = i
 			writer.requireValues("a=taken")
 			writer.beforeFlip <- func() {
 				time.Sleep(2 * scenario.RoundTrip) // The writer finds that there is no combiner.
 				<-startPointRead(writer, "a")      // A rejection without a PUT needs a current head.
+				heldPuts <- writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
 			}
 			claim = writer.startTransaction(joinClosures(insertValue("a", "rejected"), putValues("b=1")))
 		}, withEarlyCommit).ReleaseRequests()
+		put := <-heldPuts
+		c.waitForMatch(put)
+		select {
+		case <-claim.done: // The PUT is the abort in the background, which a crash would lose.
+		case <-time.After(scenario.RoundTrip):
+			put.ReleaseRequests()
+		}
 		requireErrorIs(c.t, getError(claim.waitForResult()), ledger.ErrKeyExists)
 		writer.requireEvent("combining:early")
 		c.operator.commitValues("a=" + absent)

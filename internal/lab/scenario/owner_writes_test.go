@@ -126,16 +126,29 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			owner, caller := c.openFleet(2).selectRoles("a")
 			key, resolver := makeInternalKey("a"), caller.getResolver()
 			owner.loadView(key)
-			caller.loadView(key)
+			// An excerpt evicts an earlier revision from the cache, so that revision has to arrive after it.
+			staleReply, laterGets := caller.holdFirstReply(c.matchHead(scenario.MethodGet, "a"))
+			loadErrors := make(chan error, 1)
+			go func() {
+				loadErrors <- getError(resolver.Partitions.LoadHead(c.t.Context(), key, resolver.Partitions.RequireFresh()))
+			}()
+			c.waitForMatch(staleReply)
 			c.commitWithoutResolving(putValues("a=1"), withDedicatedStatus, withLongExpiry)
 			view := c.loadHead("a")
 			if !isOwnerReachable {
 				var err error
 				view, err = resolver.Partitions.LoadExcerpt(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
 				requireNoError(c.t, err)
+			}
+			staleReply.ReleaseRequests()
+			requireNoError(c.t, <-loadErrors)
+			if !isOwnerReachable {
 				owner.killMember()
 				time.Sleep(joinTime)
 			}
+			requireEqual(c.t, "isCachedHeadStale", resolver.Partitions.FindCachedHead(c.t.Context(), key).Revision < view.Revision, true)
+			requireEqual(c.t, "intentCount", c.countIntents(), 1)
+			laterGets.ReleaseRequests()
 			requireNoError(c.t, resolver.ClearIntent(c.t.Context(), view, &view.Intents[0].Owner))
 			requireEqual(c.t, "intentCount", c.countIntents(), 0)
 		})
