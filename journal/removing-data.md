@@ -75,4 +75,5 @@ The checker also rejected every `ErrHistoryUnavailable` from a history, which wa
 It now requires a removal above the last version that the scan returned.
 
 One seed in 2,000 never ended. A simulated pause blocks store calls but not timers, so the retries of a removal without a deadline accumulated,
-and one of them always drew the next pause. Simulated removals now have a deadline of 10 minutes.
+and one of them always drew the next pause. A deadline of 10 minutes for simulated removals hid that, and would have hidden a real stall too.
+A process now cannot pause again until all its goroutines have resumed, and removals have no deadline.

@@ -55,6 +55,7 @@ type process struct {
 	// simulation.mutex guards the following fields.
 	callCounts              map[uint32]uint64
 	pauseEnd, disconnectEnd time.Time
+	pausedGoroutineCount    int
 	slowObjectEnds          map[string]time.Time
 }
 

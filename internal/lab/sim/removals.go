@@ -27,9 +27,6 @@ import (
 const (
 	removalKeyCount  = 12
 	removalCallCount = 90
-	// removalTimeout ends a removal whose process is never resumed for long: its retries
-	// accumulate during an injected pause, and one of them then starts the next pause.
-	removalTimeout = 10 * time.Minute
 )
 
 var valuePattern = regexp.MustCompile(`<v[0-9.]+>`)
@@ -260,8 +257,6 @@ func readHistory(ctx context.Context, db *ledger.DB, call *checker.RemovalCall) 
 
 // removeVersions does what the public calls do after their deletion, so that the checker knows its cutoff.
 func (s *removalRun) removeVersions(ctx context.Context, db *ledger.DB, call *checker.RemovalCall) error {
-	ctx, cancel := context.WithTimeout(ctx, removalTimeout)
-	defer cancel()
 	remover, keys := removal.NewRemover(engine.UnwrapHandle(db)), makeInternalRange(call.Keys)
 	return engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "erase", func(ctx context.Context) (err error) {
 		if call.Timestamp, err = remover.GetTimestamp(ctx, keys); err != nil {

@@ -164,7 +164,8 @@ func (b *batch) runSeeds(t *testing.T) {
 		}
 		if report.Failure != "" {
 			b.failureCount.Add(1)
-			t.Errorf("seed %d failed; replay it with -args -seeds=1 -first-seed=%d -repeat=20 -trace-store\n%s", seed, seed, report.Failure)
+			t.Errorf("seed %d failed; replay it with -run '^%s$' -args -seeds=1 -first-seed=%d -fleet=%s -repeat=20 -trace-store\n%s",
+				seed, t.Name(), seed-b.baseSeed, *fleetName, report.Failure)
 		}
 		b.mutex.Lock()
 		b.completedCount++

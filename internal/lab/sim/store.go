@@ -182,7 +182,8 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 	faults, now := &s.faults, time.Now()
 	switch {
 	case !s.isInjectingFaults || p.lifetime.Err() != nil || now.Before(p.pauseEnd):
-	case s.drawFaultLocked(r, faults.pauseRate/2, "pause"):
+	// Timers fire during a pause, so retries accumulate. If one of them could pause the others again, their count could grow without bound.
+	case p.pausedGoroutineCount == 0 && s.drawFaultLocked(r, faults.pauseRate/2, "pause"):
 		p.pauseProcessLocked(faults.drawDelay(r))
 	case s.drawFaultLocked(r, faults.disconnectRate/2, "disconnect"):
 		p.disconnectEnd = now.Add(faults.drawDelay(r))
@@ -199,13 +200,14 @@ func (p *process) injectProcessFault(r workload.Random, name string) {
 
 // waitWhilePaused ignores the caller's context, as a frozen process does.
 func (p *process) waitWhilePaused() {
-	for {
-		p.simulation.mutex.Lock()
-		remaining := time.Until(p.pauseEnd)
-		p.simulation.mutex.Unlock()
-		if remaining <= 0 {
-			return
-		}
+	s := p.simulation
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for remaining := time.Until(p.pauseEnd); remaining > 0; remaining = time.Until(p.pauseEnd) {
+		p.pausedGoroutineCount++
+		s.mutex.Unlock()
 		time.Sleep(remaining + p.drawTimerOffset())
+		s.mutex.Lock()
+		p.pausedGoroutineCount--
 	}
 }
