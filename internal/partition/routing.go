@@ -124,6 +124,12 @@ func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, 
 
 // createMissingHead creates the head of link if source or one of its ancestors still holds the initial state.
 func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source *View) (err error) {
+	if source.Excerpt != nil {
+		link.InitialState = ""
+		if source, err = m.LoadHeadByStart(ctx, source.Keys.Start); err != nil {
+			return err
+		}
+	}
 	for link.InitialState == "" {
 		if index := slices.IndexFunc(source.Links, func(other head.Link) bool { return other.Start == link.Start }); index >= 0 {
 			link = source.Links[index]
@@ -144,6 +150,9 @@ func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source 
 
 // createLinkedHead creates the head of a split from the state that its parent holds.
 func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
+	if link.InitialState == head.OmittedState {
+		return failure.ErrNotInExcerpt
+	}
 	return m.Store.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
 }
 

@@ -44,6 +44,9 @@ func (h *Head) hasStatusOf(attempt Attempt) bool {
 	return in != nil && in.Attempt == attempt
 }
 
+// OmittedState replaces a Link's InitialState in an excerpt. Each reader of a splitting head would otherwise get a whole head.
+const OmittedState = "\x00"
+
 // MakeExcerpt returns the excerpt of a complete head for extent. The caller sets its roots.
 func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part := *h
@@ -52,8 +55,13 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Samples = nil, nil, nil, nil, nil, nil
 	part.Purges = nil
 	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.
-	if h.Keys.ContainsRange(extent.Keys) {
-		part.Links = nil
+	if part.Links = nil; !h.Keys.ContainsRange(extent.Keys) {
+		for _, link := range h.Links {
+			if link.InitialState != "" {
+				link.InitialState = OmittedState
+			}
+			part.Links = append(part.Links, link)
+		}
 	}
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(extent.Keys) {

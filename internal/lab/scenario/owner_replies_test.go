@@ -5,6 +5,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
 func TestCombinerForwardsNoPostedRequest(t *testing.T) {
@@ -18,5 +19,19 @@ func TestCombinerForwardsNoPostedRequest(t *testing.T) {
 		requireErrorIs(c.t, err, nil)
 		requireEqual(c.t, "count of declined requests", len(declined), 1)
 		requireEqual(c.t, "requests at the owner", owner.getCounter("owner:request"), 0)
+	})
+}
+
+func TestReaderCreatesHeadWhoseStateItsExcerptOmits(t *testing.T) {
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		c.operator.commitValues("d=1")
+		_, reader := c.openFleet(3).selectRoles("b")
+		reader.requireValues("d=1")
+		c.splitWithoutCreating()
+		excerpt := c.loadHead("b").MakeExcerpt(&head.Extent{Keys: keyrange.ForKey(makeInternalKey("d"))})
+		requireEqual(c.t, "link count", len(excerpt.Links), 2)
+		requireEqual(c.t, "initial state", excerpt.Links[1].InitialState, head.OmittedState)
+		reader.requireValues("d=1")
+		c.requireValues("d=1")
 	})
 }

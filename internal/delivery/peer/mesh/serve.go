@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize.
+	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize, for its stack and its reply.
 	maxRunningSize = 64 << 20
-	handlerSize    = 8 << 10
+	handlerSize    = 32 << 10
 )
 
 // service is the state of the instance as a callee.
