@@ -32,19 +32,24 @@ func (r Reader) ScanHistory(ctx context.Context, scan HistoryScan, options Optio
 	}
 	s := r.NewSnapshotSession(options.AsOf, options.Fences)
 	s.freshness = r.getFreshness(options)
-	values := &batcher{reader: r, yield: yield, isHistory: true}
+	values := &batcher{reader: r, isHistory: true, yield: func(entry tree.Entry) bool {
+		scan.After, scan.Limit = entry.Timestamp, max(scan.Limit-1, 0)
+		return yield(entry)
+	}}
 	extent := head.Extent{Keys: keyrange.ForKey(scan.Key), Count: scan.Limit, Reverse: scan.Reverse, HasHistory: scan.After == 0}
 	err := s.usePin(ctx, extent, func(p *pin) (err error) {
+		// A retry continues after the last version yielded. A purge may have removed those that were only buffered.
+		values.clearEntries()
 		if err := s.checkHistoryPosition(ctx, p, scan); err != nil {
 			return err
 		}
 		if scan.gap, err = s.findHistoryGap(ctx, p, scan.Key); err != nil {
 			return err
 		}
+		entryCount, limit := 0, scan.Limit
 		return s.visitHistory(ctx, p, scan, func(entry tree.Entry) bool {
-			isDone := !values.addEntry(ctx, entry) || scan.Limit == 1
-			scan.After, scan.Limit = entry.Timestamp, max(scan.Limit-1, 0)
-			return !isDone
+			entryCount++
+			return values.addEntry(ctx, entry) && entryCount != limit
 		})
 	})
 	return values.finishStream(ctx, err)

@@ -256,8 +256,10 @@ func (b *batcher) flushEntries(ctx context.Context) {
 			b.err = errStopped
 		}
 	}
-	b.entries, b.externalCount = b.entries[:0], 0
+	b.clearEntries()
 }
+
+func (b *batcher) clearEntries() { b.entries, b.externalCount = b.entries[:0], 0 }
 
 // finishStream returns the error of the stream that ended with streamErr.
 func (b *batcher) finishStream(ctx context.Context, streamErr error) error {

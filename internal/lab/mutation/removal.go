@@ -91,4 +91,7 @@ var removalMutations = []Mutation{
 	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},
 	}},
+	{"history-retry-keeps-buffered-versions", scenarios, "TestHistoryScanRestartsIfOnlyBufferedVersionsWereErased", []Edit{
+		{"internal/read/history.go", `values.clearEntries()`, ``},
+	}},
 }

@@ -1,0 +1,77 @@
+package scenario_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// erasedVersionCount fills several small leaves, and less than one batch of external values.
+const erasedVersionCount = 24
+
+// scanHistoryDuringErasure writes erasedVersionCount versions of value and pauses a scan of query after its first
+// leaves. It erases the key, commits newValues and resumes the scan. It returns each entry's value or removal.
+func (c *cluster) scanHistoryDuringErasure(query ledger.HistoryQuery, value string, newValues []string) ([]string, error) {
+	for range erasedVersionCount {
+		c.operator.commitValues("a/1=" + value)
+	}
+	c.flushHead("a/1")
+	probe := c.openInstance()
+	_, err := collectEntries(probe.ScanHistory(c.t.Context(), "a/1", ledger.HistoryQuery{Reverse: query.Reverse, Limit: 1}))
+	requireNoError(c.t, err)
+	firstRequests := probe.GetRequests(matchObjectGet)
+
+	reader, result := c.openInstance(), make(chan error, 1)
+	laterLeaves := reader.HoldRequests(func(request scenario.Request) bool {
+		return matchObjectGet(request) && !slices.ContainsFunc(firstRequests, func(first scenario.Request) bool { return first.Name == request.Name })
+	})
+	var versions []string
+	go func() {
+		entries, err := collectEntries(reader.ScanHistory(c.t.Context(), "a/1", query))
+		for _, entry := range entries {
+			versions = append(versions, string(entry.Value)+string(entry.Removal))
+		}
+		result <- err
+	}()
+	c.waitForMatch(laterLeaves)
+	requireNoError(c.t, c.erasePrefix("a/"))
+	for _, newValue := range newValues {
+		c.operator.commitValues("a/1=" + newValue)
+	}
+	laterLeaves.ReleaseRequests()
+	err = waitForChannel(c.t, "scan", result)
+	return versions, err
+}
+
+// Versions with external values are buffered, so the scan has read some and yielded none.
+func TestHistoryScanRestartsIfOnlyBufferedVersionsWereErased(t *testing.T) {
+	newValues := formatKeys("new%d", erasedVersionCount-1)
+	for _, query := range []ledger.HistoryQuery{{}, {Reverse: true}, {Limit: len(newValues)}} {
+		t.Run(fmt.Sprintf("reverse=%t,limit=%d", query.Reverse, query.Limit), func(t *testing.T) {
+			expected := append([]string{"gap"}, newValues...)
+			if query.Reverse {
+				slices.Reverse(expected)
+			}
+			if query.Limit > 0 {
+				expected = expected[:query.Limit]
+			}
+			runScenario(t, nil, func(c *cluster) {
+				versions, err := c.scanHistoryDuringErasure(query, largeSecret, newValues)
+				requireNoError(c.t, err)
+				requireEqual(c.t, "history", strings.Join(versions, ","), strings.Join(expected, ","))
+			}, withSmallNodes)
+		})
+	}
+}
+
+func TestHistoryScanFailsIfYieldedVersionWasErased(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		versions, err := c.scanHistoryDuringErasure(ledger.HistoryQuery{}, "inline", []string{"new"})
+		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
+		requireEqual(c.t, "distinct values", strings.Join(slices.Compact(versions), ","), "inline")
+	}, withSmallNodes)
+}
