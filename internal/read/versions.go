@@ -41,6 +41,10 @@ type versionWalk struct {
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
+	// A purge since the previous pin may have removed the versions that follow lastTimestamp.
+	if err := s.checkHistoryPosition(ctx, p, HistoryScan{Key: keys.Start, After: w.lastTimestamp}); err != nil {
+		return err
+	}
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
 	window := tree.Window{EndTimestamp: s.snapshot.Timestamp + 1}

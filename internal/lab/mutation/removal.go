@@ -94,4 +94,7 @@ var removalMutations = []Mutation{
 	{"history-retry-keeps-buffered-versions", scenarios, "TestHistoryScanRestartsIfOnlyBufferedVersionsWereErased", []Edit{
 		{"internal/read/history.go", `values.clearEntries()`, ``},
 	}},
+	{"export-continues-from-removed-version", scenarios, "TestExportFailsIfRetentionRemovesItsNextVersions", []Edit{
+		{"internal/read/versions.go", `After: w.lastTimestamp`, `After: 0`},
+	}},
 }

@@ -2,11 +2,17 @@ package scenario_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -73,5 +79,30 @@ func TestHistoryScanFailsIfYieldedVersionWasErased(t *testing.T) {
 		versions, err := c.scanHistoryDuringErasure(ledger.HistoryQuery{}, "inline", []string{"new"})
 		requireErrorIs(c.t, err, ledger.ErrHistoryUnavailable)
 		requireEqual(c.t, "distinct values", strings.Join(slices.Compact(versions), ","), "inline")
+	}, withSmallNodes)
+}
+
+// A gap entry marks only the start of a history, so an export must not omit versions in its middle.
+func TestExportFailsIfRetentionRemovesItsNextVersions(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		pairs := formatKeys("a/1=v%d", erasedVersionCount)
+		pairs[erasedVersionCount-4] = "a/1=secret"
+		var timestamp uint64
+		for _, pair := range pairs {
+			timestamp = uint64(c.operator.commitValues(pair).Timestamp)
+		}
+		c.flushHead("a/1")
+		exporter, result, leafName := c.openInstance(), make(chan error, 1), c.searchStore().ObjectNames["secret"]
+		laterLeaf := exporter.HoldRequests(func(request scenario.Request) bool { return request.Name == leafName })
+		go func() {
+			result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, io.Discard, admin.ExportOptions{History: true}))
+		}()
+		c.waitForMatch(laterLeaf)
+		keys := keyrange.ForPrefix(makeInternalKey("a/"))
+		purge := head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+		requireNoError(c.t, removal.NewRemover(engine.UnwrapHandle(c.operator.DB)).TrimVersions(c.t.Context(), purge))
+		c.waitForReclaim()
+		laterLeaf.ReleaseRequests()
+		requireErrorIs(c.t, waitForChannel(c.t, "export", result), ledger.ErrHistoryUnavailable)
 	}, withSmallNodes)
 }
