@@ -77,3 +77,8 @@ It now requires a removal above the last version that the scan returned.
 One seed in 2,000 never ended. A simulated pause blocks store calls but not timers, so the retries of a removal without a deadline accumulated,
 and one of them always drew the next pause. A deadline of 10 minutes for simulated removals hid that, and would have hidden a real stall too.
 A process now cannot pause again until all its goroutines have resumed, and removals have no deadline.
+
+## Stored bytes still grow
+
+A review extended the retention test from 6 to 60 retention ages. The store grew from 41 KB to 92 KB, about 10 bytes per commit.
+Reclaim markers are the probable cause: Ledger deletes no object.

@@ -7,6 +7,8 @@ import (
 	"errors"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -112,11 +114,20 @@ func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
 	return cached.eTag
 }
 
+// maxOutstandingNodeSize bounds the bytes in one edit's unanswered PUTs. They have one prefix, and so may share a server.
+const maxOutstandingNodeSize = 1 << 20
+
 // putNodes stores new nodes in parallel. spares has the slots that they reuse.
 func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]spare) error {
+	outstanding := semaphore.NewWeighted(maxOutstandingNodeSize)
 	return background.RunParallel(ctx, len(nodes), func(ctx context.Context, index int) error {
-		node := nodes[index]
-		eTag, err := o.putNode(ctx, node, spares[node.ID.ReusedSlot].eTag)
+		node, body := nodes[index], tree.EncodeNode(nodes[index])
+		size := min(int64(len(body)), maxOutstandingNodeSize)
+		if err := outstanding.Acquire(ctx, size); err != nil {
+			return err
+		}
+		defer outstanding.Release(size)
+		eTag, err := o.putNode(ctx, node, body, spares[node.ID.ReusedSlot].eTag)
 		if err == nil {
 			o.client.Telemetry.CountEvent(telemetry.MaintenanceNodeWritten)
 			o.storeNode(node, eTag)
@@ -125,8 +136,8 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 	})
 }
 
-func (o *Objects) putNode(ctx context.Context, node *tree.Node, spareETag objectstore.ETag) (objectstore.ETag, error) {
-	name, body := o.names.GetObjectName(node.ID), tree.EncodeNode(node)
+func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, spareETag objectstore.ETag) (objectstore.ETag, error) {
+	name := o.names.GetObjectName(node.ID)
 	if !node.ID.IsReusing() {
 		eTag, err := o.client.PutIdempotently(ctx, name, body, objectstore.NoETag)
 		if errors.Is(err, objectstore.ErrPreconditionFailed) {

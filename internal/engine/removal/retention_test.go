@@ -152,7 +152,7 @@ func TestIdempotencyRecordsExpireOnlyByTheirOwnRetention(t *testing.T) {
 	})
 }
 
-func TestStoredBytesLevelOff(t *testing.T) {
+func TestRetentionReclaimsExpiredBytes(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		const maxAge, commitsPerAge = 10 * time.Minute, 100
 		for range 3 {
