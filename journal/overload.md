@@ -122,3 +122,12 @@ are mostly timeouts, and at `load=6` also calls beyond the driver's limit per in
 
 One starved combiner delays 5% of all publishes at full load. It resigns when its timers are 8 ms late on average, and leaves the
 free lease to others. A handover stalls its group for about 300 ms, so a combiner stays for at least 15 s. The gain is not measured.
+
+## Failures that are not retryable
+
+`TestOverloadedStoreGivesRetryableErrorsAndRecovers` passes at its own loads, but not always at these:
+
+| Store | Load over capacity | Failed runs | Failures of about 900 or 1,800 publishes |
+| --- | --- | --- | --- |
+| Refuses requests | 3 | 4 of 16 | 5 to 10 retryable, 1 to 7 timeouts, up to 2 unknown outcomes |
+| Queues for 10 s | 6 | 3 of 24 | 499 to 974 retryable, 43 to 69 timeouts, **104 to 125 unknown outcomes** |
