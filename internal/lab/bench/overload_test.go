@@ -29,20 +29,16 @@ func TestEmptyDatabaseSplitsUnderLoadBeyondCapacity(t *testing.T) {
 }
 
 // The store has a quarter more capacity than the normal load needs, and gets three times its capacity.
-// A store that refuses requests gets six times: at three, under 3% of the publishes fail, too few for a ratio.
 func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 	const requestRate, normalPublishRate = 1150, 30
-	for name, store := range map[string]struct {
-		maxQueueDelay time.Duration
-		loadFactor    string
-	}{"refusing": {100 * time.Millisecond, "7.5"}, "queueing": {10 * time.Second, "3.75"}} {
+	for name, maxQueueDelay := range map[string]time.Duration{"refusing": 100 * time.Millisecond, "queueing": 10 * time.Second} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			options := *NewOptions()
 			options.Workload, options.Scale, options.RecordCount = "fleet", 0.005, 1
-			options.Phases, options.WarmUp = parsePhases(t, "4s,load="+store.loadFactor, "8s,load="+store.loadFactor, "12s", "3s"), 4*time.Second
+			options.Phases, options.WarmUp = parsePhases(t, "4s,load=3.75", "8s,load=3.75", "12s", "3s"), 4*time.Second
 			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) {
-				c.profiled.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, store.maxQueueDelay)
+				c.profiled.tick, c.getCapacity = time.Millisecond, newServerModel(1, requestRate, maxQueueDelay)
 			})
 			checkNoViolations(t, result)
 			publish := result.Phases[1].Operations["publish"]
