@@ -71,6 +71,8 @@ One machine, which other work overloaded for much of the time. These are all run
 | `d342fe6` | `--duration 4m --seed 4` | 34,394 | 7,542 | 89,761 | 188 | 0 |
 | `949daf3` | `--duration 3m --seed 5 --peers` | 30,225 | 7,055 | 77,140 | 142 | 0 |
 
+At `1fa8785`, on idle machines, `--duration 5m --peers --seed 71` checked 12,037 commits and `--duration 5m --seed 72` 10,238. Neither had a violation.
+
 ## Review of the corrections
 
 Reading the cuts, listings and store adapters showed no further fault. The rest:

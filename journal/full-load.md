@@ -1,5 +1,7 @@
 # The full load
 
+This entry is about store-only mode in the first release. [Peer mode](peer-full-load.md) has its own.
+
 The target is a `publish` p99 of 400 ms at 6,000 commits/s and 80,000 reads/s. It is met in virtual time and
 at a tenth of the scale. It was **missed on real machines**: 491 ms over 10 minutes, at commit `52947d3`. The changes in
 [After the second run](#after-the-second-run) have not run on those machines.

@@ -37,3 +37,4 @@ A head with intents refuses to freeze.
   5,800 PUTs per second instead of 120, and the fleet did not recover. Waiting instances now ask the frozen head's owner to finish it.
 - With one attempt per 8 s or 16 s, the last merges of a fine layout gave a `publish` p99 of 1,124 or 1,292 ms over 20 s. A longer
   interval does not shorten the wait, but it lowers the share of writes that have one. Busy heads now merge about once in 64 s.
+  The layout then converges in 6 minutes, and the highest p99 of a minute is 473 ms.

@@ -125,9 +125,9 @@ free lease to others. A handover stalls its group for about 300 ms, so a combine
 
 ## Failures that are not retryable
 
-`TestOverloadedStoreGivesRetryableErrorsAndRecovers` passes at its own loads, but not always at these:
+In the workload of `TestOverloadedStoreGivesRetryableErrorsAndRecovers`, some runs have fewer than ten retryable publishes per timeout or unknown outcome:
 
-| Store | Load over capacity | Failed runs | Failures of about 900 or 1,800 publishes |
+| Store | Load over capacity | Such runs | Failures of about 900 or 1,800 publishes |
 | --- | --- | --- | --- |
 | Refuses requests | 3 | 4 of 16 | 5 to 10 retryable, 1 to 7 timeouts, up to 2 unknown outcomes |
 | Queues for 10 s | 6 | 3 of 24 | 499 to 974 retryable, 43 to 69 timeouts, **104 to 125 unknown outcomes** |
