@@ -131,3 +131,7 @@ In the workload of `TestOverloadedStoreGivesRetryableErrorsAndRecovers`, some ru
 | --- | --- | --- | --- |
 | Refuses requests | 3 | 4 of 16 | 5 to 10 retryable, 1 to 7 timeouts, up to 2 unknown outcomes |
 | Queues for 10 s | 6 | 3 of 24 | 499 to 974 retryable, 43 to 69 timeouts, **104 to 125 unknown outcomes** |
+
+The test required that ratio, which tightened with each publish that succeeded instead of being refused. On a reviewer's terms, it now
+allows timeouts and unknown outcomes for 1% of the publishes, and requires the ratio over all operations. One run of the first row was at
+that limit, with 10 retryable errors, 7 timeouts and 2 unknown outcomes. Its cause is not known.

@@ -42,8 +42,19 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 			})
 			checkNoViolations(t, result)
 			publish := result.Phases[1].Operations["publish"]
-			if errors := publish.Errors; publish.RatePerS < normalPublishRate || errors[classRetryable] < 10*(errors[classTimeout]+errors[classUnknownOutcome]) {
-				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %d and mostly retryable errors", publish.RatePerS, errors, normalPublishRate)
+			// A ratio to the refused publishes would tighten with each publish that succeeds instead.
+			const maxLateCount = 9 // 1% of the publishes.
+			if errors := publish.Errors; publish.RatePerS < normalPublishRate || errors[classTimeout]+errors[classUnknownOutcome] > maxLateCount {
+				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %d and at most %d timeouts or unknown outcomes",
+					publish.RatePerS, errors, normalPublishRate, maxLateCount)
+			}
+			var retryableCount, lateCount int64
+			for _, operation := range result.Phases[1].Operations {
+				retryableCount += operation.Errors[classRetryable]
+				lateCount += operation.Errors[classTimeout] + operation.Errors[classUnknownOutcome]
+			}
+			if retryableCount < 10*max(lateCount, 1) {
+				t.Errorf("the overload had %d retryable errors and %d timeouts or unknown outcomes, expected a ratio of at least 10", retryableCount, lateCount)
 			}
 			if publish = result.Phases[3].Operations["publish"]; publish.SuccessRatio < 1 || publish.P50 > 250 {
 				t.Errorf("publish after the overload: successRatio=%g p50=%g ms, expected 1 and at most 250 ms", publish.SuccessRatio, publish.P50)
