@@ -135,3 +135,4 @@ In the workload of `TestOverloadedStoreGivesRetryableErrorsAndRecovers`, some ru
 The test required that ratio, which tightened with each publish that succeeded instead of being refused. On a reviewer's terms, it now
 allows timeouts and unknown outcomes for 1% of the publishes, and requires the ratio over all operations. One run of the first row was at
 that limit, with 10 retryable errors, 7 timeouts and 2 unknown outcomes. Its cause is not known.
+A second reviewer judged the new limit looser for a store that refuses requests, where the ratio allowed about two such publishes.
