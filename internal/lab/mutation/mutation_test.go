@@ -4,7 +4,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -39,20 +38,23 @@ func hasTest(t *testing.T, directory, name string) bool {
 }
 
 // runMutated returns the output of go test for a build that has m.
-func runMutated(t *testing.T, m Mutation, directory string, arguments ...string) string {
+func runMutated(t *testing.T, cache buildCache, m Mutation, directory string, arguments ...string) string {
 	t.Helper()
 	overlay, err := m.WriteOverlay(getModuleRoot(t), t.TempDir())
 	if err != nil {
 		t.Fatal(err)
 	}
-	command := exec.CommandContext(t.Context(), "go", append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "./" + directory}, arguments...)...)
-	command.Dir = getModuleRoot(t)
-	command.Env = append(os.Environ(), "GOMAXPROCS=1") // The subtests use the other cores.
-	output, _ := command.CombinedOutput()              // A failed build has the same exit status as a failed test.
+	command := cache.cloneForTest(t).newGoCommand(t, append([]string{"test", "-overlay", overlay, "-vet=off", "-count=1", "./" + directory}, arguments...)...)
+	command.Env = append(command.Env, "GOMAXPROCS=1") // The subtests use the other cores.
+	output, _ := command.CombinedOutput()             // A failed build has the same exit status as a failed test.
 	return string(output)
 }
 
 func TestMutations(t *testing.T) {
+	var cache buildCache
+	if *isMutating || *seedCount > 0 {
+		cache = createBuildCache(t)
+	}
 	for _, m := range slices.Concat(modelMutations, removalMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations) {
 		t.Run(m.Name, func(t *testing.T) {
 			t.Parallel()
@@ -63,13 +65,13 @@ func TestMutations(t *testing.T) {
 				t.Fatalf("package %s has no %s", m.Package, m.Test)
 			}
 			if *isMutating {
-				output := runMutated(t, m, m.Package, "-timeout=2m", "-run=^"+m.Test+"$")
+				output := runMutated(t, cache, m, m.Package, "-timeout=2m", "-run=^"+m.Test+"$")
 				if t.Logf("%.1500s", output); !strings.Contains(output, "--- FAIL: "+m.Test+" ") {
 					t.Errorf("%s did not fail", m.Test)
 				}
 			}
 			if *seedCount > 0 {
-				t.Log("simulation: " + runSimulation(t, m))
+				t.Log("simulation: " + runSimulation(t, cache, m))
 			}
 		})
 	}
@@ -78,9 +80,9 @@ func TestMutations(t *testing.T) {
 var failedSeedPattern = regexp.MustCompile(`seed (\d+) failed.*\s+(.*)`)
 
 // runSimulation describes the first seed that fails. A mutation may need a rarer schedule than any seed has.
-func runSimulation(t *testing.T, m Mutation) string {
+func runSimulation(t *testing.T, cache buildCache, m Mutation) string {
 	t.Helper()
-	output := runMutated(t, m, "internal/lab/sim", "-v", "-timeout=0", "-run=^TestSimulation$", "-args",
+	output := runMutated(t, cache, m, "internal/lab/sim", "-v", "-timeout=0", "-run=^TestSimulation$", "-args",
 		fmt.Sprintf("-seeds=%d", *seedCount), "-workers=1", "-max-failures=1", "-output-directory="+t.TempDir())
 	if match := failedSeedPattern.FindStringSubmatch(output); match != nil {
 		return fmt.Sprintf("seed %s failed: %.200s", match[1], match[2])
