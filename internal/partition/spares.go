@@ -61,7 +61,7 @@ func (p *sparePool) takeSpare(view *View) (spare, bool) {
 	defer p.mutex.Unlock()
 	for index := 0; index < len(view.Garbage) && len(p.eTags) > 0; index++ {
 		id := view.Garbage[index].ID
-		if eTag := p.eTags[id]; eTag != objectstore.NoETag && id.Head == headID {
+		if eTag := p.eTags[id]; eTag != objectstore.NoETag && !id.IsLegacy && id.Head == headID {
 			delete(p.eTags, id)
 			return spare{id, eTag}, true
 		}

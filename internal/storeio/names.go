@@ -3,7 +3,7 @@ package storeio
 import (
 	"encoding/hex"
 	"fmt"
-	"strings"
+	"path"
 
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
@@ -42,25 +42,36 @@ func (n Names) GetObjectPrefix(id tree.HeadID) string {
 	return n.prefix + "objects/" + hex.EncodeToString(id[:]) + "/"
 }
 
-// GetObjectName returns the name of a node or value. Names sort by base revision.
+const (
+	// EpochSize is the count of base revisions whose object names share a prefix.
+	EpochSize = 256
+	// StripeCount is the count of directories that the epochs of a head use in turn. Stores limit the
+	// request rate and the size of a directory, and one LIST still finds all objects of an epoch.
+	StripeCount = 256
+)
+
+// GetObjectName returns the name of a node or value.
 func (n Names) GetObjectName(id tree.ObjectID) string {
 	slot := id.GetSlot()
-	return fmt.Sprintf("%s%012x-%x", n.GetObjectPrefix(id.Head), slot.BaseRevision, slot.Nonce[:])
+	return fmt.Sprintf("%s%02x-%x", n.GetEpochPrefix(id.Head, slot.BaseRevision, id.IsLegacy), slot.BaseRevision%EpochSize, slot.Nonce[:])
 }
 
-// EpochSize is the count of base revisions whose object names share a prefix.
-const EpochSize = 256
-
 // GetEpochPrefix returns the prefix of a head's objects in the epoch that contains baseRevision.
-func (n Names) GetEpochPrefix(id tree.HeadID, baseRevision uint64) string {
-	return fmt.Sprintf("%s%010x", n.GetObjectPrefix(id), baseRevision/EpochSize)
+// With isLegacy, it is that of the objects that were written in format 1.
+func (n Names) GetEpochPrefix(id tree.HeadID, baseRevision uint64, isLegacy bool) string {
+	epoch := baseRevision / EpochSize
+	if isLegacy {
+		return fmt.Sprintf("%s%010x", n.GetObjectPrefix(id), epoch)
+	}
+	return fmt.Sprintf("%s%02x/%010x", n.GetObjectPrefix(id), epoch%StripeCount, epoch)
 }
 
 // ParseObjectName is the inverse of GetObjectName for an object of the head headID.
 func (n Names) ParseObjectName(headID tree.HeadID, name string) (id tree.ObjectID, isValid bool) {
 	var nonce []byte
-	_, err := fmt.Sscanf(strings.TrimPrefix(name, n.GetObjectPrefix(headID)), "%x-%x", &id.BaseRevision, &nonce)
-	id.Head = headID
+	directory, baseName := path.Split(name)
+	_, err := fmt.Sscanf(baseName, "%x-%x", &id.BaseRevision, &nonce)
+	id.Head, id.IsLegacy = headID, directory == n.GetObjectPrefix(headID)
 	copy(id.Nonce[:], nonce)
 	return id, err == nil && n.GetObjectName(id) == name
 }

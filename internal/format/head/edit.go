@@ -62,7 +62,7 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 		child.Load = h.Load.getShare(child.Keys, len(pieces), environment)
 		child.OriginalEnd, child.Parent = end, h.Keys.Start
 		child.LiveRoot, child.HistoryRoot = piece.LiveRoot, piece.HistoryRoot
-		child.Links, child.Garbage, child.SweptRevision = nil, nil, h.Revision
+		child.Links, child.Garbage, child.SweptRevision, child.LegacyRevision = nil, nil, h.Revision, 0
 		h.Links = slices.Insert(h.Links, 0, Link{piece.Start, string(EncodeHead(&child))})
 		end = piece.Start
 	}

@@ -42,6 +42,13 @@ func PutHead(e *codec.Encoder, h *Head) {
 	e.PutBool(h.Load.IsCoarse)
 	e.PutUint(h.Load.OwnerScore)
 	e.PutUint(h.Load.InboxCount)
+	e.PutUint(h.LegacyRevision)
+	e.PutUint(h.Load.PeakDemand)
+	e.PutBool(h.IsCopied)
+	codec.PutList(e, h.Seams, func(e *codec.Encoder, seam Seam) {
+		e.PutString(seam.Key)
+		e.PutDelta(seam.Revision, h.Revision)
+	})
 	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
 		e.PutString(link.Start)
 		e.PutString(link.InitialState)
@@ -94,9 +101,11 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	for _, number := range h.getNumbers() {
 		*number = d.GetUint()
 	}
-	if h.MaxWallTime = h.MaxCommitTimestamp; d.GetVersion() >= 2 {
+	if h.MaxWallTime, h.LegacyRevision = h.MaxCommitTimestamp, h.Revision; d.GetVersion() >= 2 {
 		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
-		h.Load.OwnerScore, h.Load.InboxCount = d.GetUint(), d.GetUint()
+		h.Load.OwnerScore, h.Load.InboxCount, h.LegacyRevision = d.GetUint(), d.GetUint(), d.GetUint()
+		h.Load.PeakDemand, h.IsCopied = d.GetUint(), d.GetBool()
+		h.Seams = codec.GetList(d, func(d *codec.Decoder) Seam { return Seam{d.GetString(), d.GetDelta(h.Revision)} })
 	}
 	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
 	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {
@@ -249,6 +258,7 @@ func putIntent(e *codec.Encoder, in Intent) {
 		}
 	})
 	codec.PutList(e, in.Locks, putLock)
+	codec.PutList(e, in.SeamKeys, (*codec.Encoder).PutString)
 }
 
 func getIntent(d *codec.Decoder) Intent {
@@ -261,6 +271,8 @@ func getIntent(d *codec.Decoder) Intent {
 		}
 		return write
 	})
-	in.Locks = codec.GetList(d, getLock)
+	if in.Locks = codec.GetList(d, getLock); d.GetVersion() >= 2 {
+		in.SeamKeys = codec.GetList(d, (*codec.Decoder).GetString)
+	}
 	return in
 }

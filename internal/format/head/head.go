@@ -40,6 +40,10 @@ type Head struct {
 	HasAbsorbed bool
 	// HasFrozenNeighbor makes the next maintenance an Absorb, which would otherwise lose to constant flushes.
 	HasFrozenNeighbor bool
+	// IsCopied means that nodes under the name of a lower neighbor may have entries of this head, from a merge that was prepared.
+	IsCopied bool
+	// Seams has the merges that are later than the base revision of some request that can still apply.
+	Seams []Seam
 
 	Revision, LowWatermark    uint64
 	Clock, MaxCommitTimestamp uint64
@@ -76,6 +80,8 @@ type Head struct {
 	// SweptRevision is the base revision below which the objects written for
 	// this head have been checked for ones that were never installed.
 	SweptRevision uint64
+	// LegacyRevision is the last revision that was stored in format 1, or 0.
+	LegacyRevision uint64
 
 	Load Load
 
@@ -88,6 +94,12 @@ type Link struct {
 	Start string
 	// InitialState is the encoded head, until it is known to exist in the store.
 	InitialState string
+}
+
+// Seam is the start key of an absorbed head, and the revision that absorbed it.
+type Seam struct {
+	Key      string
+	Revision uint64
 }
 
 // Checkpoint records the wall time at which a revision was written.

@@ -103,6 +103,9 @@ func EncodeReference(reference Reference) string {
 	var e codec.Encoder
 	tree.PutObjectID(&e, reference.ID)
 	e.PutFixed(reference.Digest[:])
+	if !reference.ID.IsLegacy {
+		e.PutBool(true)
+	}
 	return string(e.Bytes)
 }
 
@@ -111,6 +114,7 @@ func DecodeReference(value string) (reference Reference, err error) {
 	d := codec.NewDecoder(value)
 	reference.ID = tree.GetObjectID(d)
 	d.GetFixed(reference.Digest[:])
+	reference.ID.IsLegacy = d.GetRemainingSize() == 0 || !d.GetBool()
 	return reference, d.FinishDecoding()
 }
 

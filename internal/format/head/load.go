@@ -28,6 +28,8 @@ type Load struct {
 
 	// IsCoarse selects the Shape. The pieces of a split are fine until an owner writes them.
 	IsCoarse bool
+	// PeakDemand is the highest recent demand that an owner has measured. See package policy.
+	PeakDemand uint64
 
 	Sampling
 

@@ -93,6 +93,6 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 func (h *Head) MakeForwardingRecord(absorber string) *Head {
 	return &Head{
 		Keys: h.Keys, OriginalEnd: h.Keys.End, Parent: h.Parent, Phase: PhaseForwarding, Absorber: absorber,
-		Revision: h.Revision + 1, SweptRevision: h.SweptRevision,
+		Revision: h.Revision + 1, SweptRevision: h.SweptRevision, LegacyRevision: h.LegacyRevision,
 	}
 }

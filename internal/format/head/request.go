@@ -119,6 +119,8 @@ type Edit struct {
 	SweptRevision uint64
 	// FrozenStart, if set, is the start key of a frozen head.
 	FrozenStart string
+	// IsCopied sets Head.IsCopied.
+	IsCopied bool
 }
 
 // Piece is the trees of the keys from Start.

@@ -127,6 +127,7 @@ func putEdit(e *codec.Encoder, edit *Edit) {
 	codec.PutList(e, edit.CreatedLinks, (*codec.Encoder).PutString)
 	e.PutUint(edit.SweptRevision)
 	e.PutString(edit.FrozenStart)
+	e.PutBool(edit.IsCopied)
 	putCompaction(e, &edit.Compaction)
 	putPurge(e, edit.Purge)
 }
@@ -140,7 +141,7 @@ func getEdit(d *codec.Decoder) *Edit {
 	edit.Displaced = tree.GetEntries(d)
 	edit.Replaced, edit.Reclaimed = codec.GetList(d, tree.GetNodeID), codec.GetList(d, tree.GetNodeID)
 	edit.CreatedLinks = codec.GetList(d, (*codec.Decoder).GetString)
-	edit.SweptRevision, edit.FrozenStart = d.GetUint(), d.GetString()
+	edit.SweptRevision, edit.FrozenStart, edit.IsCopied = d.GetUint(), d.GetString(), d.GetBool()
 	edit.Compaction, edit.Purge = getCompaction(d), getPurge(d)
 	return edit
 }

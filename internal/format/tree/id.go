@@ -13,6 +13,8 @@ type ObjectID struct {
 	Nonce        [8]byte
 	// ReusedSlot is set for a node that was written over a replaced node of the same Head.
 	ReusedSlot Slot
+	// IsLegacy marks an object that was written in format 1, whose name has no stripe.
+	IsLegacy bool
 }
 
 // Slot names an object among those of one head, after the first node or value that it held.
@@ -32,7 +34,7 @@ func (id ObjectID) GetSlot() Slot {
 // IsReusing reports whether id is stored in the slot of another node.
 func (id ObjectID) IsReusing() bool { return id.ReusedSlot != Slot{} }
 
-// PutObjectID appends id without its ReusedSlot.
+// PutObjectID appends id without ReusedSlot and IsLegacy.
 func PutObjectID(e *codec.Encoder, id ObjectID) {
 	e.PutFixed(id.Head[:])
 	e.PutUint(id.BaseRevision)
@@ -47,21 +49,38 @@ func GetObjectID(d *codec.Decoder) (id ObjectID) {
 	return id
 }
 
-// PutNodeID appends all of id.
+// The kinds of name that a node can have.
+const (
+	nameOwn byte = iota
+	nameReused
+	nameLegacy
+)
+
+// PutNodeID appends all of id. No node reuses a legacy name.
 func PutNodeID(e *codec.Encoder, id ObjectID) {
-	PutObjectID(e, id)
-	if e.PutBool(id.IsReusing()); id.IsReusing() {
+	switch PutObjectID(e, id); {
+	case id.IsReusing():
+		e.PutByte(nameReused)
 		e.PutUint(id.ReusedSlot.BaseRevision)
 		e.PutFixed(id.ReusedSlot.Nonce[:])
+	case id.IsLegacy:
+		e.PutByte(nameLegacy)
+	default:
+		e.PutByte(nameOwn)
 	}
 }
 
 // GetNodeID reads what PutNodeID wrote.
 func GetNodeID(d *codec.Decoder) ObjectID {
-	id := GetObjectID(d)
-	if d.GetVersion() >= 2 && d.GetBool() {
+	id, kind := GetObjectID(d), nameLegacy
+	if d.GetVersion() >= 2 {
+		kind = d.GetByte()
+	}
+	if id.IsLegacy = kind == nameLegacy; kind == nameReused {
 		id.ReusedSlot.BaseRevision = d.GetUint()
 		d.GetFixed(id.ReusedSlot.Nonce[:])
+	} else if kind > nameLegacy {
+		d.RecordError("unknown kind of node name")
 	}
 	return id
 }

@@ -18,9 +18,9 @@ import (
 
 const (
 	maxPutCount = 128
-	// firstRevision keeps loaded objects, which have base revision 0, out of the
+	// firstRevision keeps loaded objects, which are spread over one epoch per stripe, out of the
 	// epochs that sweeps list.
-	firstRevision = storeio.EpochSize
+	firstRevision = storeio.StripeCount * storeio.EpochSize
 )
 
 // Writer builds one partition from versions that ascend by key, then timestamp.
@@ -90,6 +90,7 @@ func (w *Writer) createID(encodeContent func() []byte) tree.ObjectID {
 		digest := sha256.Sum256(encodeContent())
 		copy(id.Nonce[:], digest[:])
 	}
+	id.BaseRevision = uint64(id.Nonce[0]) * storeio.EpochSize % firstRevision
 	return id
 }
 

@@ -124,7 +124,7 @@ func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
 	}
 	for endRevision, round := view.Revision+1, 1; ; round++ {
 		p := &pass{Sweeper: s, view: view, endRevision: endRevision}
-		err := p.sweepPrefix(ctx, s.manager.Directory.Names.GetObjectPrefix(head.GetID(start)), 0)
+		err := p.sweepPrefixes(ctx, 0, s.manager.Directory.Names.GetObjectPrefix(head.GetID(start)))
 		if err = errors.Join(append(p.report.Faults, err)...); err != nil || p.report.DeferredCount == 0 {
 			return err
 		}

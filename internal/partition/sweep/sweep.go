@@ -119,7 +119,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 	p := &pass{Sweeper: s, view: view, sweptRevision: view.GetReclaimHorizon()}
 	var err error
 	if isFull {
-		err = p.sweepPrefix(ctx, s.manager.Directory.Names.GetObjectPrefix(head.GetID(view.Keys.Start)), 0)
+		err = p.sweepPrefixes(ctx, 0, s.manager.Directory.Names.GetObjectPrefix(head.GetID(view.Keys.Start)))
 	} else {
 		err = p.sweepRevisions(ctx, view.SweptRevision, view.Revision+1)
 	}
@@ -197,31 +197,42 @@ func (p *pass) reclaimGarbage(ctx context.Context, ids []tree.ObjectID) (marked,
 
 // sweepRevisions sweeps the epochs that overlap the base revisions [start, end).
 func (p *pass) sweepRevisions(ctx context.Context, start, end uint64) error {
+	names, headID := p.manager.Directory.Names, head.GetID(p.view.Keys.Start)
 	if end > start+maxListedEpochCount*storeio.EpochSize {
-		return p.sweepPrefix(ctx, p.manager.Directory.Names.GetObjectPrefix(head.GetID(p.view.Keys.Start)), start)
+		return p.sweepPrefixes(ctx, start, names.GetObjectPrefix(headID))
 	}
 	for ; start < end; start += storeio.EpochSize - start%storeio.EpochSize {
 		if err := p.recordProgress(start); err != nil {
 			return err
 		}
-		if err := p.sweepPrefix(ctx, p.manager.Directory.Names.GetEpochPrefix(head.GetID(p.view.Keys.Start), start), start); err != nil {
+		prefixes := []string{names.GetEpochPrefix(headID, start, false)}
+		// A request can have a base revision ahead of its head's.
+		if p.view.LegacyRevision != 0 && start <= p.view.LegacyRevision+storeio.EpochSize {
+			prefixes = append(prefixes, names.GetEpochPrefix(headID, start, true))
+		}
+		if err := p.sweepPrefixes(ctx, start, prefixes...); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (p *pass) sweepPrefix(ctx context.Context, prefix string, minRevision uint64) error {
+func (p *pass) sweepPrefixes(ctx context.Context, minRevision uint64, prefixes ...string) error {
 	var objects []tree.ObjectID
 	headID := head.GetID(p.view.Keys.Start)
-	err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
-		if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision &&
-			(p.endRevision == 0 || id.BaseRevision < p.endRevision) {
-			objects = append(objects, id)
+	for _, prefix := range prefixes {
+		err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
+			if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision &&
+				(p.endRevision == 0 || id.BaseRevision < p.endRevision) {
+				objects = append(objects, id)
+			}
+		})
+		if err != nil {
+			return err
 		}
-	})
-	if err != nil || len(objects) == 0 {
-		return err
+	}
+	if len(objects) == 0 {
+		return nil
 	}
 	p.report.ListedCount += int64(len(objects))
 	if p.isInBackground() {
