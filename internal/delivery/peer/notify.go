@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -42,6 +43,7 @@ type watch struct {
 	member *memberWatches
 	read   head.Read
 	fences []head.Fence
+	maxAge time.Duration
 }
 
 func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
@@ -52,6 +54,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 		if d.GetBool() {
 			w.member = member
 			w.read, w.fences = head.GetCondition(d)
+			w.maxAge = time.Duration(d.GetInt())
 		}
 		return w
 	})
@@ -95,7 +98,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	return nil
 }
 
-// watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of others by one GET per PollInterval.
+// watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of others by one GET per getMaxAge.
 func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 	// waiting is ordered by start key, and unchanged up to revision.
 	var waiting []*watch
@@ -115,7 +118,7 @@ func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 		}
 		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
 		var changed []*watch
-		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: s.Settings.PollInterval}); err != nil {
+		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: s.getMaxAge(added, waiting)}); err != nil {
 			changed = slices.Concat(waiting, added) // The subscribers meet the error themselves.
 		} else {
 			if view.Revision != revision {
@@ -134,6 +137,17 @@ func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 			s.notifyMembers(start, changed, &waiting)
 		}
 	}
+}
+
+// getMaxAge returns the lowest maxAge in lists, and at least PollInterval.
+func (s *Service) getMaxAge(lists ...[]*watch) time.Duration {
+	maxAge := time.Duration(math.MaxInt64)
+	for _, watches := range lists {
+		for index := 0; index < len(watches) && maxAge > s.Settings.PollInterval; index++ {
+			maxAge = min(maxAge, watches[index].maxAge)
+		}
+	}
+	return max(maxAge, s.Settings.PollInterval)
 }
 
 // selectChanged returns the watches that view may invalidate. They are ordered and unchanged up to

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
@@ -29,6 +30,8 @@ const maxUpdateCount = 512
 type Subscription struct {
 	Read   head.Read
 	Fences []head.Fence
+	// MaxAge, if set, replaces PollInterval as the time within which the owner notices the write of another instance.
+	MaxAge time.Duration
 	// Hints has a buffer. It receives true for a notification, and false if no owner answers.
 	Hints chan bool
 }
@@ -116,6 +119,7 @@ func (s *Service) encodeUpdate(start string, h *subscribedHead, version uint64) 
 		e.PutUint(id)
 		if e.PutBool(subscription != nil); subscription != nil {
 			head.PutCondition(e, subscription.Read, subscription.Fences)
+			e.PutInt(int64(subscription.MaxAge))
 		}
 	})
 	return e.Bytes

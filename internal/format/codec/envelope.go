@@ -30,6 +30,7 @@ const (
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'
+	KindFeedCursor    Kind = 'F'
 	KindToken         Kind = 'T'
 )
 

@@ -9,6 +9,9 @@ import (
 // maxTextSize bounds a cursor or token, and its payload. Both come from callers.
 const maxTextSize = 16 << 10
 
+// maxFeedCursorSize replaces maxTextSize for the cursor of a feed, which lists key ranges.
+const maxFeedCursorSize = 8 << 20
+
 // SealText returns the envelope of payload as URL-safe text.
 func SealText(kind Kind, payload []byte) string {
 	return base64.RawURLEncoding.EncodeToString(SealEnvelope(kind, payload))
@@ -17,14 +20,18 @@ func SealText(kind Kind, payload []byte) string {
 // OpenText verifies what SealText returned. Its error describes the text, and is of no error class.
 func OpenText(expectedKind Kind, text string) (*Decoder, error) {
 	errMalformed := errors.New("the text is malformed, truncated or from a newer release")
-	if len(text) > maxTextSize {
+	maxSize := maxTextSize
+	if expectedKind == KindFeedCursor {
+		maxSize = maxFeedCursorSize
+	}
+	if len(text) > maxSize {
 		return nil, errMalformed
 	}
 	body, err := base64.RawURLEncoding.DecodeString(text)
 	if err != nil || len(body) < headerSize {
 		return nil, errMalformed
 	}
-	if size, _ := binary.Uvarint(body[headerSize:]); size > maxTextSize {
+	if size, _ := binary.Uvarint(body[headerSize:]); size > uint64(maxSize) {
 		return nil, errMalformed
 	}
 	d, err := OpenEnvelope(expectedKind, body)

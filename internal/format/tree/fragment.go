@@ -102,14 +102,14 @@ func (f *Fragment) readLayers(s *Scanner) error {
 				f.Keys = getRemainder(f.Keys, f.Keys.GetRemainder(last.Key, options.Reverse), !options.Reverse)
 				break
 			}
-			if depth = 0; !entry.IsTombstone() {
+			if depth = 0; !entry.IsTombstone() && options.Window.selectsEntry(entry) {
 				valueCount++
 			}
 		}
 		if depth == len(f.Layers) {
 			f.Layers = append(f.Layers, nil)
 		}
-		if last = entry; entry.Revision >= options.Window.MinRevision {
+		if last = entry; options.Window.selectsEntry(entry) {
 			f.Layers[depth], size = append(f.Layers[depth], *entry), size+entry.GetSize()
 		}
 	}

@@ -22,8 +22,12 @@ type Summary struct {
 type Window struct {
 	// A subtree's timestamps must overlap [MinTimestamp, EndTimestamp). EndTimestamp 0 is unbounded.
 	MinTimestamp, EndTimestamp uint64
-	// MinRevision also allows a reader to skip single entries.
-	MinRevision uint64
+	MinRevision                uint64
+}
+
+// selectsEntry returns false for an entry that the lower bounds allow a reader to skip.
+func (w Window) selectsEntry(entry *Entry) bool {
+	return entry.Revision >= w.MinRevision && max(entry.Timestamp, entry.EndTimestamp) >= w.MinTimestamp
 }
 
 func (w Window) selectsSubtree(s Summary) bool {

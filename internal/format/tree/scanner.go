@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"sync"
@@ -25,6 +26,8 @@ type ScanOptions struct {
 	// all. The scan fetches the nodes of that many entries in parallel. Past that
 	// count its read-ahead grows exponentially.
 	ExpectedCount int
+	// ReadAheadSize, if set, replaces maxWindowSize.
+	ReadAheadSize uint64
 }
 
 // segment is a contiguous part of a scan. It starts as the children of a node with
@@ -152,16 +155,16 @@ func (s *Scanner) takeSegment() (bool, error) {
 // startFetches requests the nodes that the scan needs to reach targetCount, as far
 // as the window allows. The caller holds the mutex.
 func (s *Scanner) startFetches() {
-	entryCount := s.takenCount
+	entryCount, readAheadSize := s.takenCount, cmp.Or(s.options.ReadAheadSize, maxWindowSize)
 	var windowSize, leafCount uint64
 	for current := s.front; current != nil && entryCount < s.targetCount && current.err == nil; {
-		if windowSize >= 2*maxWindowSize || leafCount >= 2*maxWindowLeafCount {
+		if windowSize >= 2*readAheadSize || leafCount >= 2*maxWindowLeafCount {
 			return
 		}
 		s.isolateUnit(current)
 		if len(current.pointers) == 1 {
 			pointer := &current.pointers[0]
-			if current.done == nil && (pointer.Height > 0 || windowSize < maxWindowSize && leafCount < maxWindowLeafCount) {
+			if current.done == nil && (pointer.Height > 0 || windowSize < readAheadSize && leafCount < maxWindowLeafCount) {
 				if s.expandFromCache(current) {
 					continue
 				}
