@@ -41,6 +41,9 @@ func (d *driver) startFaults(ctx context.Context) {
 				d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) { d.throttleSlot(ctx, slotIndex, d.startTime.Add(end)) })
 			}
 		}
+		if phase.PausePercent > 0 {
+			d.startPauses(ctx, phase.PausePercent/100, start, end)
+		}
 		if phase.KillPercentPerMinute == 0 {
 			continue
 		}

@@ -2,8 +2,8 @@ package bench
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
@@ -50,8 +50,7 @@ func (d *driver) throttleSlot(ctx context.Context, slotIndex int, end time.Time)
 	if target == nil {
 		return
 	}
-	process, isProcess := target.instance.(*processInstance)
-	if !isProcess {
+	if _, isProcess := target.instance.(*processInstance); !isProcess {
 		d.recorder.RecordViolation("a phase with throttle needs instance processes")
 		return
 	}
@@ -59,11 +58,30 @@ func (d *driver) throttleSlot(ctx context.Context, slotIndex int, end time.Time)
 	sleepFor(ctx, time.Second)
 	share := (target.refreshStatus(ctx).CPUSeconds - cpuSeconds) / 4
 	runTime := time.Duration(share * float64(throttlePeriod) / float64(d.options.InstanceCPUCount))
-	for time.Now().Before(end) && ctx.Err() == nil && process.command.Process.Signal(syscall.SIGSTOP) == nil {
-		sleepFor(ctx, throttlePeriod-runTime)
-		_ = process.command.Process.Signal(syscall.SIGCONT) // It fails only if the process has exited.
+	for time.Now().Before(end) && ctx.Err() == nil {
+		target.pauseFor(ctx, throttlePeriod-runTime)
 		sleepFor(ctx, runTime)
 	}
+}
+
+func (m *member) pauseFor(ctx context.Context, duration time.Duration) {
+	m.setPaused(true)
+	sleepFor(ctx, duration)
+	m.setPaused(false)
+}
+
+// startPauses pauses random instances for timeShare of the time from start to end, as a busy host does to a virtual machine.
+func (d *driver) startPauses(ctx context.Context, timeShare float64, start, end time.Duration) {
+	// The durations are log-uniform.
+	const minDuration, maxFactor = 50 * time.Millisecond, 32
+	meanSeconds, random := minDuration.Seconds()*(maxFactor-1)/math.Log(maxFactor), d.newRandom()
+	d.tasks.Go(func() {
+		d.sendArrivals(random, timeShare*float64(len(d.pool.slots))/meanSeconds, start.Seconds(), end.Seconds(), func(a arrival) {
+			if target, _ := d.pool.slots[a.slotIndex].getMember(); target != nil {
+				target.pauseFor(ctx, time.Duration(float64(minDuration)*math.Pow(maxFactor, a.random.Float64())))
+			}
+		})
+	})
 }
 
 // isNextInstanceStoreOnly spreads StoreOnlyPercent evenly over the instances, in the order of their starts.

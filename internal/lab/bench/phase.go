@@ -29,6 +29,8 @@ type Phase struct {
 	HasPeerCut bool
 	// ThrottlePercent is the share of the instances that get a quarter of the CPU that they need.
 	ThrottlePercent float64
+	// PausePercent is the share of the time for which each instance is paused.
+	PausePercent float64
 }
 
 // Phases is the value of the repeatable flag --phase.
@@ -40,7 +42,7 @@ func (*Phases) Type() string { return "phase" }
 // String implements pflag.Value.
 func (*Phases) String() string { return "" }
 
-// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss][,peer-cut][,throttle=PERCENT].
+// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss][,peer-cut][,throttle=PERCENT][,pause=PERCENT].
 func (p *Phases) Set(text string) (err error) {
 	phase, fields := Phase{Name: strconv.Itoa(len(*p) + 1), LoadFactor: 1}, strings.Split(text, ",")
 	phase.Duration, err = time.ParseDuration(strings.TrimSpace(fields[0]))
@@ -60,8 +62,8 @@ func (p *Phases) Set(text string) (err error) {
 		return errors.New("load must be from 0.001 to 100")
 	case phase.KillPercentPerMinute != 0 && !isInRange(phase.KillPercentPerMinute, 0.001, maxKillPercentPerMinute):
 		return errors.New("kill must be 0, or from 0.001 to 6000")
-	case !isInRange(phase.ThrottlePercent, 0, 100):
-		return errors.New("throttle must be from 0 to 100")
+	case !isInRange(phase.ThrottlePercent, 0, 100) || !isInRange(phase.PausePercent, 0, 100):
+		return errors.New("pause and throttle must be from 0 to 100")
 	case phase.ClockSkew < 0:
 		return errors.New("skew must not be negative")
 	}
@@ -81,6 +83,8 @@ func (p *Phase) setField(field string) (err error) {
 		p.ClockSkew, err = time.ParseDuration(value)
 	case key == "throttle":
 		p.ThrottlePercent, err = strconv.ParseFloat(value, 64)
+	case key == "pause":
+		p.PausePercent, err = strconv.ParseFloat(value, 64)
 	case field == "peer-cut":
 		p.HasPeerCut = true
 	case field == "restart":
@@ -88,7 +92,7 @@ func (p *Phase) setField(field string) (err error) {
 	case field == "node-loss":
 		p.HasNodeLoss = true
 	default:
-		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D, throttle=PERCENT, peer-cut, restart or node-loss", field)
+		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D, throttle=PERCENT, pause=PERCENT, peer-cut, restart or node-loss", field)
 	}
 	return err
 }

@@ -41,8 +41,8 @@ func findResultFiles(t *testing.T, options Options) []string {
 }
 
 func TestPhaseFlagParsesEveryField(t *testing.T) {
-	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,restart,node-loss")
-	expected := Phases{{"1", time.Minute, 1, 0, 0, false, false, false, 0}, {"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, false, 0}}
+	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,pause=4,restart,node-loss")
+	expected := Phases{{"1", time.Minute, 1, 0, 0, false, false, false, 0, 0}, {"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, false, 0, 4}}
 	if !slices.Equal(phases, expected) {
 		t.Errorf("phases=%+v, expected %+v", []Phase(phases), []Phase(expected))
 	}

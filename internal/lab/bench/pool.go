@@ -32,6 +32,7 @@ type instance interface {
 	// the database finish its background work.
 	killInstance()
 	stopInstance()
+	setPaused(isPaused bool)
 }
 
 // member is one lifetime of an instance in a slot.

@@ -94,6 +94,14 @@ func (l *processLauncher) startInstance(ctx context.Context, settings InstanceSe
 
 func (p *processInstance) getExitChannel() <-chan struct{} { return p.exited }
 
+func (p *processInstance) setPaused(isPaused bool) {
+	signal := syscall.SIGCONT
+	if isPaused {
+		signal = syscall.SIGSTOP
+	}
+	_ = p.command.Process.Signal(signal) // It fails only if the process has exited.
+}
+
 func (p *processInstance) killInstance() {
 	_ = p.command.Process.Kill() // It fails only if the process has exited.
 	<-p.exited

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -28,13 +29,14 @@ import (
 var errInstanceKilled = fmt.Errorf("%w: the instance was killed", objectstore.ErrRejected)
 
 var (
-	virtualNetworkDelay = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
-	virtualPeerDelay    = flag.Duration("peer-delay", time.Millisecond, "delay of each message between peers in virtual time")
-	virtualCapacity     = flag.Float64("capacity", 0, "limit each prefix to this multiple of 5,500 requests/s and 225 MB/s, times -scale; 0 means no limit")
-	virtualExemptsPuts  = flag.Bool("exempt-puts", false, "with -capacity, delay and refuse only GETs and LISTs")
-	virtualServerCount  = flag.Int("servers", 0, "divide the prefixes among this many servers, which share -request-rate; 0 means no limit")
-	virtualRequestRate  = flag.Float64("request-rate", 0, "with -servers, the requests per second of all servers together")
-	virtualQueueDelay   = flag.Duration("queue-delay", 100*time.Millisecond, "with -servers, the queueing delay from which a server answers 503")
+	virtualNetworkDelay   = flag.Duration("network-delay", 0, "add this to every request of an instance in virtual time, half in each direction")
+	virtualPeerDelay      = flag.Duration("peer-delay", time.Millisecond, "delay of each message between peers in virtual time")
+	virtualCapacity       = flag.Float64("capacity", 0, "limit each prefix to this multiple of 5,500 requests/s and 225 MB/s, times -scale; 0 means no limit")
+	virtualExemptsPuts    = flag.Bool("exempt-puts", false, "with -capacity, delay and refuse only GETs and LISTs")
+	virtualServerCount    = flag.Int("servers", 0, "divide the prefixes among this many servers, which share -request-rate; 0 means no limit")
+	virtualRequestRate    = flag.Float64("request-rate", 0, "with -servers, the requests per second of all servers together")
+	virtualServerByteRate = flag.Float64("server-bandwidth", 0, "with -servers, the bytes per second of each server; 0 means no limit")
+	virtualQueueDelay     = flag.Duration("queue-delay", 100*time.Millisecond, "with -servers, the queueing delay from which a server answers 503")
 )
 
 // The capacity of one prefix at scale 1: the GET rate that S3 documents, and
@@ -64,7 +66,7 @@ func newServerModel(serverCount int, requestRate float64, maxQueueDelay time.Dur
 	return func(prefix string) faultstore.Capacity {
 		return faultstore.Capacity{
 			Server:      fmt.Sprint(xxhash.Sum64String(prefix) % uint64(serverCount)),
-			RequestRate: requestRate / float64(serverCount), Burst: 10 * time.Millisecond, MaxQueueDelay: maxQueueDelay,
+			RequestRate: requestRate / float64(serverCount), ByteRate: *virtualServerByteRate, Burst: 10 * time.Millisecond, MaxQueueDelay: maxQueueDelay,
 		}
 	}
 }
@@ -196,6 +198,8 @@ type virtualConnection struct {
 	// lifetime ends when the process is killed or stopped.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// resumed is not nil during a pause, and is closed at its end.
+	resumed atomic.Pointer[chan struct{}]
 }
 
 func (c *virtualCluster) newConnection(ctx context.Context, machineIndex int) *virtualConnection {
@@ -232,6 +236,8 @@ func forwardRequest[Reply any](v *virtualConnection, send func() (Reply, error))
 	if v.cluster.isCutOff != nil && v.cluster.isCutOff(v.machineIndex) {
 		return reply, faultstore.ErrNoReply
 	}
+	v.waitUntilResumed()
+	defer v.waitUntilResumed()
 	if *virtualNetworkDelay > 0 {
 		time.Sleep(*virtualNetworkDelay / 2)
 		defer time.Sleep(*virtualNetworkDelay / 2)
@@ -259,11 +265,30 @@ func (v *virtualInstance) sendRequest(_ context.Context, request Request) (Respo
 	if v.cluster.wrapOperation != nil {
 		request.Operation = v.cluster.wrapOperation(request.Operation)
 	}
+	v.waitUntilResumed()
 	response := v.server.handleRequest(v.lifetime, request)
 	if v.lifetime.Err() != nil {
 		return Response{}, errInstanceKilled
 	}
 	return response, nil
+}
+
+// setPaused holds back the instance's operations, messages and store requests. Its timers keep running.
+func (v *virtualInstance) setPaused(isPaused bool) {
+	if isPaused {
+		v.resumed.CompareAndSwap(nil, new(make(chan struct{})))
+	} else if resumed := v.resumed.Swap(nil); resumed != nil {
+		close(*resumed)
+	}
+	if v.node != nil {
+		v.node.SetPaused(isPaused)
+	}
+}
+
+func (v *virtualConnection) waitUntilResumed() {
+	if resumed := v.resumed.Load(); resumed != nil {
+		<-*resumed
+	}
 }
 
 func (v *virtualInstance) getExitChannel() <-chan struct{} { return v.lifetime.Done() }
