@@ -97,7 +97,7 @@ func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner 
 		switch {
 		case index == 1:
 			_, isValid, err = r.ValidateUnlockedReads(ctx, owner, freshness)
-		case holder.Keys.ContainsKey(owner.PrimaryKey):
+		case holder.Keys.ContainsKey(owner.PrimaryKey) && holder.HasStatusOf(owner.Attempt):
 			status, _, err = r.readStatus(ctx, holder, owner.Attempt)
 		default:
 			status, _, err = r.loadStatus(ctx, owner.Attempt, freshness)
@@ -210,7 +210,7 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 }
 
 func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, status head.Status) {
-	view, err := r.Partitions.LoadHead(ctx, keys.Start, r.Partitions.RequireFresh())
+	view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(keys.Start)}, r.Partitions.RequireFresh())
 	if err != nil {
 		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
 		return

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // demand is what a caller needs of a view.
@@ -32,6 +34,31 @@ func GetFirstPosition(extent head.Extent) directory.Position {
 // order. In peer mode that is usually an excerpt: see head.Excerpt.
 func (m *Manager) LoadExcerpt(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
 	return m.loadPosition(ctx, GetFirstPosition(extent), demand{freshness, &extent})
+}
+
+// LoadWideExcerpt is LoadHead that accepts an excerpt with all intents.
+func (m *Manager) LoadWideExcerpt(ctx context.Context, key string, freshness Freshness) (*View, error) {
+	return m.loadPosition(ctx, directory.Position{Key: key}, demand{freshness, &head.Extent{}})
+}
+
+// LoadRangeExcerpts is LoadRange that accepts excerpts with the intents in keys.
+func (m *Manager) LoadRangeExcerpts(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
+	return m.loadSegments(ctx, keys, func(ctx context.Context, rest keyrange.Range) (*View, error) {
+		return m.LoadExcerpt(ctx, head.NewExtent(rest), freshness)
+	})
+}
+
+// getWideExtent returns the extent of a view that can replace view, or nil if that is complete.
+func getWideExtent(view *View) *head.Extent {
+	if view.Excerpt == nil {
+		return nil
+	}
+	return &head.Extent{Attempt: view.Excerpt.Attempt}
+}
+
+// MayRetryExcerpt reports whether a read of view that has failed with err, after retryCount retries, continues with another excerpt.
+func MayRetryExcerpt(view *View, err error, retryCount int) bool {
+	return view.Excerpt != nil && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxExcerptRetryCount
 }
 
 func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {

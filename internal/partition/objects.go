@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -217,12 +218,17 @@ func (m *Manager) ReplaceStaleView(ctx context.Context, view *View, key string, 
 // ReadTrees calls read with view or, after each reclaimed node, with a later
 // view of the head that owns key.
 func (m *Manager) ReadTrees(ctx context.Context, view *View, key string, read func(*View) error) error {
-	for {
+	for retryCount := 0; ; retryCount++ {
 		err := read(view)
 		if err == nil {
 			return nil
 		}
-		if view, err = m.ReplaceStaleView(ctx, view, key, err); err != nil {
+		if MayRetryExcerpt(view, err, retryCount) {
+			view, err = m.loadPosition(ctx, directory.Position{Key: key}, demand{m.RequireFresh(), getWideExtent(view)})
+		} else {
+			view, err = m.ReplaceStaleView(ctx, view, key, err)
+		}
+		if err != nil {
 			return err
 		}
 	}

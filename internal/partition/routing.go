@@ -182,6 +182,13 @@ type Segment struct {
 // LoadRange loads, in parallel, the heads that overlap keys. The segments are
 // ascending and cover keys exactly. After a merge, several can have one head.
 func (m *Manager) LoadRange(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
+	return m.loadSegments(ctx, keys, func(ctx context.Context, rest keyrange.Range) (*View, error) {
+		return m.LoadHead(ctx, rest.Start, freshness)
+	})
+}
+
+// loadSegments is LoadRange with loadView, which returns the owner of the first key of its range.
+func (m *Manager) loadSegments(ctx context.Context, keys keyrange.Range, loadView func(context.Context, keyrange.Range) (*View, error)) ([]Segment, error) {
 	if keys.IsEmpty() {
 		return nil, nil
 	}
@@ -196,7 +203,7 @@ func (m *Manager) LoadRange(ctx context.Context, keys keyrange.Range, freshness 
 			rest.End = starts[index+1]
 		}
 		for {
-			view, err := m.LoadHead(ctx, rest.Start, freshness)
+			view, err := loadView(ctx, rest)
 			if err != nil {
 				return err
 			}

@@ -112,9 +112,11 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 // applied, or may be applied later.
 func (s *Submission) MayApply() bool { return s.mayApply }
 
-// SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits for its outcome.
+// SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits
+// for its outcome. If view is an excerpt, the result's view may be one with all intents.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
 	submission := m.NewSubmission(request, Freshness{})
+	submission.extent = getWideExtent(view)
 	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
 	return submission.WaitForOutcome(ctx)

@@ -36,7 +36,7 @@ func (m *Manager) AnnounceCommit(status *View) {
 // A freshness without MaxAge always applies, so that a plan can replace views that have proved to be outdated.
 func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	if freshness.MaxAge == 0 {
-		return m.LoadHead(ctx, key, freshness)
+		return m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
 	}
 	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) {
 		freshness.Sequence = 0

@@ -6,7 +6,20 @@ import "time"
 // It sets the cost of membership, so it does not depend on the store.
 const RosterPollInterval = 4 * time.Second
 
+// A caller's fallback to the store.
 const (
+	// MaxOwnerCount is how many members a caller tries.
+	MaxOwnerCount = 8
+	// An instance stops calling members once IsolationPeerCount have become unreachable over PeerSilenceTimeout, with no reply of any.
+	IsolationPeerCount = 3
+	PeerSilenceTimeout = Timeout(300 * time.Millisecond)
+	// MaxExcerptRetryCount is how often a read gets a new excerpt after its revision has expired at the owner.
+	MaxExcerptRetryCount = 3
+)
+
+const (
+	// StoreSilenceTimeout is how long the store may leave all requests unanswered, and then one for the roster, before an owner resigns.
+	StoreSilenceTimeout = Timeout(170 * time.Millisecond)
 	// PeerCallTimeout bounds a call to a member that still answers pings.
 	PeerCallTimeout = Timeout(5 * time.Second)
 	// PeerConnectTimeout bounds a ping that may include a handshake.

@@ -61,7 +61,7 @@ func (s *Session) loadCut(ctx context.Context, key string) (*cut, error) {
 	for _, p := range s.pins {
 		afterReads.Sequence = max(afterReads.Sequence, p.settledAt)
 	}
-	anchor, err := s.reader.Partitions.LoadHead(ctx, key, afterReads)
+	anchor, err := s.reader.Partitions.LoadWideExcerpt(ctx, key, afterReads)
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (s *Session) pinRanges(ctx context.Context, ranges []keyrange.Range) error 
 		if anchor := s.findAnchor(keys); anchor != nil {
 			return s.pinSegments(ctx, []partition.Segment{{Keys: keys, View: anchor}})
 		}
-		segments, err := s.reader.Partitions.LoadRange(ctx, keys, s.getFreshness())
+		segments, err := s.reader.Partitions.LoadRangeExcerpts(ctx, keys, s.getFreshness())
 		if err != nil {
 			return err
 		}

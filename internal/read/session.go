@@ -202,7 +202,7 @@ func (s *Session) usePin(ctx context.Context, extent head.Extent, read func(*pin
 // usePinAt is usePin for a read that advances. After a split, the head of its
 // first position may not own its next one.
 func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, read func(*pin) error) error {
-	for isRepeated := false; ; isRepeated = true {
+	for retryCount := 0; ; retryCount++ {
 		p, err := s.getPin(ctx, getExtent())
 		if err != nil {
 			return err
@@ -211,7 +211,7 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 			return nil
 		}
 		sequence := s.reader.Partitions.GetSequence()
-		if !errors.Is(err, errStalePin) && (!errors.Is(err, failure.ErrNotInExcerpt) || isRepeated) {
+		if !errors.Is(err, errStalePin) && !partition.MayRetryExcerpt(p.view, err, retryCount) {
 			if _, err := s.reader.Partitions.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
 				return err
 			}

@@ -132,11 +132,7 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness partition.Freshness) error {
 	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		for read, isDone := reads[index], false; !isDone; {
-			extent := head.Extent{Keys: read.Keys}
-			if read.Keys.IsSingleKey() {
-				extent.Count = 1
-			}
-			view, err := s.reader.Partitions.LoadExcerpt(ctx, extent, freshness)
+			view, err := s.reader.Partitions.LoadExcerpt(ctx, head.NewExtent(read.Keys), freshness)
 			if err != nil {
 				return err
 			}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
@@ -117,7 +118,7 @@ func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks
 	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
 		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
-			if owner, err = a.partitions.LoadHead(ctx, key, a.partitions.RequireFresh()); err != nil {
+			if owner, err = a.partitions.LoadExcerpt(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}

@@ -9,7 +9,6 @@ package peer
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +19,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -37,16 +35,6 @@ const (
 	MethodReserveMerge
 	MethodFinishMerge
 )
-
-const (
-	// maxOwnerCount is how many members a caller tries before it uses the store.
-	maxOwnerCount = 3
-	// maxStoreSilence is how long a store may leave all requests unanswered before an owner resigns.
-	maxStoreSilence = 300 * time.Millisecond
-)
-
-// ErrNoOwner means that the caller has to use the store itself.
-var ErrNoOwner = errors.New("no owner has answered")
 
 // Host is the instance that a Service reads and writes for.
 type Host interface {
@@ -91,11 +79,11 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tre
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 	}
-	s.HandleMethod(methodReadHead, "peer.read_head", s.serveHead)
-	s.HandleMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
+	s.handleHeadMethod(methodReadHead, "peer.read_head", s.serveHead)
+	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
 	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
-	s.HandleMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
-	s.HandleMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
+	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
+	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)
 	s.subscriber.heads, s.notifier.heads = map[string]*subscribedHead{}, map[string]*watchedHead{}
 	return s
@@ -105,61 +93,6 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tre
 func (s *Service) Start() {
 	s.Mesh.Start()
 	s.Tasks.StartGoroutine(s.watchStore)
-}
-
-// HandleMethod registers serve, which appends its reply to e. After an error the reply
-// is empty: the caller then uses the store, and so gets the error with all its details.
-func (s *Service) HandleMethod(method mesh.Method, spanName string, serve func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error) {
-	s.handlers[method] = func(ctx context.Context, payload []byte) ([]byte, error) {
-		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
-		if s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) }) != nil {
-			e.Bytes = nil
-		}
-		return e.Bytes, nil
-	}
-	s.Mesh.HandleMethod(method, s.handlers[method])
-}
-
-// CallMember returns the reply of member, which may be this instance.
-func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method mesh.Method, payload []byte) (_ *codec.Decoder, err error) {
-	var reply []byte
-	if member == s.Mesh.GetSelf() {
-		reply, err = s.handlers[method](ctx, payload)
-	} else if reply, err = s.Mesh.CallMember(ctx, member, method, payload); err == nil {
-		s.answeredAt.Store(int64(s.store.GetUptime()))
-	}
-	switch {
-	case err == nil && len(reply) > 0:
-		return codec.TakeBytes(reply), nil
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
-	}
-	return nil, errors.Join(ErrNoOwner, err)
-}
-
-// CallOwner is CallMember for the first available owner of hash. It waits for an overloaded
-// owner, because callers that used the store instead would add to the owner's work.
-func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
-	for failedCount := 0; failedCount < maxOwnerCount; {
-		owner, found := s.Mesh.FindOwner(hash)
-		if !found {
-			break
-		}
-		switch reply, err := s.CallMember(ctx, owner, method, payload); {
-		case errors.Is(err, mesh.ErrUnavailable):
-			failedCount++
-		case !errors.Is(err, mesh.ErrOverloaded):
-			return reply, err
-		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetSlowRoundTrip())) != nil:
-			return nil, ctx.Err()
-		}
-	}
-	return nil, ErrNoOwner
-}
-
-// GetTimeWithoutOwner returns the time since the last reply of another member, or since the start.
-func (s *Service) GetTimeWithoutOwner() time.Duration {
-	return s.store.GetUptime() - time.Duration(s.answeredAt.Load())
 }
 
 // HashHead returns the hash that selects the owner of the head that starts at start.
@@ -173,11 +106,16 @@ func (s *Service) IsActingOwner(start string) bool {
 	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && s.store.GetUptime()-forwardedAt < idleTimeout
 }
 
-// watchStore resigns while the store does not answer. Peers cannot tell that from a slow store.
+// watchStore resigns while the store does not answer. Peers cannot tell that from a slow store. If only the
+// objects of a head are slow, they are as slow for the next owner, so a GET of the roster has to fail too.
 func (s *Service) watchStore(ctx context.Context) {
-	for background.SleepFor(ctx, maxStoreSilence/4) == nil {
-		if s.store.GetSilence() > s.store.GetDelay(policy.Timeout(maxStoreSilence)) {
-			s.Mesh.Resign()
+	for background.SleepFor(ctx, time.Duration(policy.StoreSilenceTimeout)/2) == nil {
+		if timeout := s.store.GetDelay(policy.StoreSilenceTimeout); s.store.GetSilence() > timeout {
+			refreshContext, cancel := context.WithTimeout(ctx, timeout)
+			s.Mesh.RefreshRoster(refreshContext)
+			if cancel(); s.store.GetSilence() > timeout {
+				s.Mesh.Resign()
+			}
 		}
 	}
 }

@@ -20,8 +20,6 @@ type forwardedRequest struct {
 	// minRevision is a revision that the caller has seen. An outcome in an earlier one may be outdated.
 	minRevision  uint64
 	isDeferrable bool
-	// isRelayed means that the sender is not the caller, but a member that does not consider itself the owner.
-	isRelayed bool
 	// extent is that of the view in the reply, or nil for a complete one.
 	extent  *head.Extent
 	request *head.Request
@@ -32,7 +30,6 @@ func encodeForwardedRequest(f *forwardedRequest) []byte {
 	e.PutString(f.start)
 	e.PutUint(f.minRevision)
 	e.PutBool(f.isDeferrable)
-	e.PutBool(f.isRelayed)
 	if e.PutBool(f.extent != nil); f.extent != nil {
 		putExtent(e, f.extent)
 	}
@@ -41,7 +38,7 @@ func encodeForwardedRequest(f *forwardedRequest) []byte {
 }
 
 func getForwardedRequest(d *codec.Decoder) *forwardedRequest {
-	f := &forwardedRequest{start: d.GetString(), minRevision: d.GetUint(), isDeferrable: d.GetBool(), isRelayed: d.GetBool()}
+	f := &forwardedRequest{start: d.GetString(), minRevision: d.GetUint(), isDeferrable: d.GetBool()}
 	if d.GetBool() {
 		f.extent = new(getExtent(d))
 	}
@@ -67,9 +64,6 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	if s.relayRequest(ctx, *f, e) {
-		return nil
-	}
 	view, err := s.host.LoadStoredView(ctx, f.start, delivery.Freshness{})
 	if err == nil && view.Revision < f.minRevision {
 		view, err = s.host.LoadStoredView(ctx, f.start, s.host.RequireFresh())
@@ -87,21 +81,6 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)
 	return s.encodeView(ctx, e, result.View, f.extent)
-}
-
-// relayRequest passes f on if the caller cannot reach its owner, or does not know it yet. Two writers would race.
-func (s *Service) relayRequest(ctx context.Context, f forwardedRequest, e *codec.Encoder) (isAnswered bool) {
-	owner, found := s.Mesh.FindOwner(HashHead(f.start))
-	if f.isRelayed || !found || owner == s.Mesh.GetSelf() {
-		return false
-	}
-	s.Telemetry.CountEvent(telemetry.OwnerRelayed)
-	f.isRelayed = true
-	reply, err := s.Mesh.CallMember(ctx, owner, methodSubmitRequest, encodeForwardedRequest(&f))
-	if err == nil {
-		e.Bytes = reply
-	}
-	return err == nil
 }
 
 func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {

@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
@@ -57,10 +56,9 @@ func (s *Service) readUpperLevels(ctx context.Context, view *delivery.View, sect
 	})
 }
 
-// remoteTree is one tree, with its buffer, of a revision that owner retains.
+// remoteTree is one tree, with its buffer, of a revision that the head's owner retains.
 type remoteTree struct {
 	service *Service
-	owner   mesh.MemberID
 	key     revisionKey
 	section tree.Section
 	cached  *tree.Fragment
@@ -74,7 +72,7 @@ func (t *remoteTree) GetFragment(ctx context.Context, options tree.ScanOptions) 
 	e.PutUint(t.key.revision)
 	e.PutByte(byte(t.section))
 	putScanOptions(&e, options)
-	if d, err := t.service.CallMember(ctx, t.owner, methodReadRevision, e.Bytes); err == nil {
+	if d, err := t.service.CallOwner(ctx, HashHead(t.key.start), methodReadRevision, e.Bytes); err == nil {
 		if f := t.service.getFragment(d); d.FinishDecoding() == nil {
 			return f, nil
 		}

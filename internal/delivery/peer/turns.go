@@ -24,9 +24,10 @@ const (
 // ServeTurns offers turns to the closures of all members. It must precede Start.
 func (s *Service) ServeTurns(turns *turn.Table) {
 	s.turns = turns
-	s.HandleMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
-	s.HandleMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-		turns.ReleaseTurn(d.GetString(), head.GetTransactionID(d))
+	s.handleHeadMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
+	s.handleHeadMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+		_, key := d.GetString(), d.GetString()
+		turns.ReleaseTurn(key, head.GetTransactionID(d))
 		e.PutBool(true)
 		return d.FinishDecoding()
 	})
@@ -60,6 +61,7 @@ func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Re
 // ReleaseTurn ends a turn in the background. If the call is lost, the turn times out.
 func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID) {
 	var e codec.Encoder
+	e.PutString(start)
 	e.PutString(key)
 	head.PutTransactionID(&e, transaction)
 	s.Tasks.StartTask(policy.MaxTurnDuration, func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })

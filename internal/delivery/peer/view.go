@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -54,7 +53,6 @@ func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delive
 	head.PutAttempt(e, extent.Attempt)
 	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
 	codec.PutList(e, s.host.HastenResolves(view, excerpt.Intents), head.PutStatus)
-	e.PutUint(uint64(s.Mesh.GetSelf()))
 	keys := extent.Keys.IntersectRange(view.Keys)
 	options := tree.ScanOptions{Keys: keys, Reverse: extent.Reverse, ExpectedCount: extent.Count}
 	hasFragment := extent.Count > 0 && !keys.IsEmpty()
@@ -108,7 +106,7 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 }
 
 func (s *Service) decodeRoots(d *codec.Decoder, excerpt *head.Head) {
-	owner, key := mesh.MemberID(d.GetUint()), revisionKey{excerpt.Keys.Start, excerpt.Revision}
+	key := revisionKey{excerpt.Keys.Start, excerpt.Revision}
 	var summaries [2]tree.Summary
 	for index := range summaries {
 		for _, number := range listNumbers(&summaries[index]) {
@@ -117,6 +115,6 @@ func (s *Service) decodeRoots(d *codec.Decoder, excerpt *head.Head) {
 	}
 	fragments := append(codec.GetList(d, s.getFragment), nil, nil)
 	for index, root := range [...]*tree.Root{&excerpt.LiveRoot, &excerpt.HistoryRoot} {
-		*root = tree.NewRemoteRoot(summaries[index], &remoteTree{s, owner, key, tree.Section(index), fragments[index]})
+		*root = tree.NewRemoteRoot(summaries[index], &remoteTree{s, key, tree.Section(index), fragments[index]})
 	}
 }

@@ -19,6 +19,14 @@ type Extent struct {
 	Attempt Attempt
 }
 
+// NewExtent returns the Extent of the intents in keys and, for a single key, of its version.
+func NewExtent(keys keyrange.Range) Extent {
+	if keys.IsSingleKey() {
+		return Extent{Keys: keys, Count: 1}
+	}
+	return Extent{Keys: keys}
+}
+
 // Excerpt marks a Head that is a part of a revision, and says which part. No request can be applied to it.
 //
 // It has every version, but in its roots: Live and History are empty. It has the
@@ -35,8 +43,8 @@ func (h *Head) HasIntentsIn(keys keyrange.Range) bool {
 	return h.Excerpt == nil || h.Excerpt.IntentKeys.ContainsRange(keys)
 }
 
-// hasStatusOf reports whether h has the status of attempt if its revision does.
-func (h *Head) hasStatusOf(attempt Attempt) bool {
+// HasStatusOf reports whether h has the status of attempt if its revision does.
+func (h *Head) HasStatusOf(attempt Attempt) bool {
 	if h.Excerpt == nil || h.Excerpt.Attempt == attempt {
 		return true
 	}
@@ -72,7 +80,7 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	}
 	if len(part.Intents) > 0 || extent.Attempt != (Attempt{}) {
 		for index := range h.Statuses {
-			if status := &h.Statuses[index]; part.hasStatusOf(status.Attempt) {
+			if status := &h.Statuses[index]; part.HasStatusOf(status.Attempt) {
 				part.Statuses = append(part.Statuses, *status)
 			}
 		}

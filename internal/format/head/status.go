@@ -111,7 +111,7 @@ func (h *Head) setStatus(status Status) {
 
 // GetStatus returns the status of attempt at this revision. h must own attempt.PrimaryKey.
 func (h *Head) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
-	if !h.hasStatusOf(attempt) {
+	if !h.HasStatusOf(attempt) {
 		return Status{}, failure.ErrNotInExcerpt
 	}
 	if status := h.findStatus(attempt); status != nil {

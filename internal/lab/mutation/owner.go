@@ -70,7 +70,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/trees.go", `served := s.revisions.findRevision(key)`, `served := &servedRevision{}; served.view, _ = s.host.LoadStoredView(ctx, key.start, delivery.Freshness{})`},
 	}},
 	{"owner-excerpt-reports-omitted-status-as-pending", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
-		{"internal/format/head/status.go", `if !h.hasStatusOf(attempt) {`, `if false {`},
+		{"internal/format/head/status.go", `if !h.HasStatusOf(attempt) {`, `if false {`},
 	}},
 	{"owner-excerpt-hides-omitted-append", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
 		{excerptFile, `getAppendRange(write.Key, 0).End`, `write.Key`},

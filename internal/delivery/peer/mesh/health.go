@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 var errPingTimeout = errors.New("no reply to a ping")
@@ -106,6 +107,10 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	defer m.mutex.Unlock()
 	wasDown, wasStarved := p.isDown(), p.isStarved
 	p.repliedAt, p.lag = time.Now(), reply.lag
+	if m.lostCount > 0 {
+		m.lostCount = 0
+		m.isIsolated.Store(false)
+	}
 	if sentAt.Before(p.unreachableAt) {
 		m.requestProbeLocked(p) // The reply may have been sent before the failure.
 	} else {
@@ -132,7 +137,11 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 		for call := range p.calls {
 			call.cancel()
 		}
+		if m.lostCount++; m.lostCount == 1 {
+			m.firstLostAt = p.unreachableAt
+		}
 	}
+	m.isIsolated.Store(m.lostCount >= policy.IsolationPeerCount && time.Since(m.firstLostAt) > m.store.GetDelay(policy.PeerSilenceTimeout))
 	m.mutex.Unlock()
 	if wasReachable {
 		m.Telemetry.CountEvent(telemetry.PeerUnreachable)

@@ -61,9 +61,15 @@ type Mesh struct {
 	// pingTime and callTime are measured over all members.
 	pingTime, callTime durationEstimator
 
-	// mutex guards peers, their fields, and changes to view.
+	// isIsolated means that several members have become unreachable since the last reply of any.
+	isIsolated atomic.Bool
+
+	// mutex guards these fields, those of the peers, and changes to view.
 	mutex sync.Mutex
 	peers map[MemberID]*peer
+	// lostCount members have become unreachable since the last reply, the first at firstLostAt.
+	lostCount   int
+	firstLostAt time.Time
 }
 
 // NewMesh returns a Mesh on the transport Settings.Peers. If that is nil, it never joins.
@@ -88,6 +94,7 @@ func (m *Mesh) Start() {
 	}
 	m.Tasks.StartGoroutine(func(ctx context.Context) { m.Settings.Peers.ServeRequests(ctx, (*server)(m)) })
 	m.Tasks.StartGoroutine(m.followRoster)
+	m.Tasks.StartGoroutine(m.connectNewMembers)
 	m.Tasks.StartGoroutine(m.monitorMembers)
 	m.Tasks.StartGoroutine(m.monitorLag)
 	m.Tasks.BeginTask()
@@ -96,6 +103,9 @@ func (m *Mesh) Start() {
 		m.runMembership(ctx)
 	})
 }
+
+// RefreshRoster waits for a GET of the roster, or until ctx ends.
+func (m *Mesh) RefreshRoster(ctx context.Context) { m.refreshView(ctx) }
 
 // GetSelf returns the ID of this instance, or 0 in store-only mode.
 func (m *Mesh) GetSelf() MemberID { return m.self.ID }
@@ -108,8 +118,8 @@ func (m *Mesh) GetMemberCount() int {
 	return 0
 }
 
-// FindOwner returns the best healthy member, or else the best starved one, among the three that rank
-// highest for hash. An instance that reaches no peer therefore uses the store for most hashes.
+// FindOwner returns the best healthy member, or else the best starved one, among the three that rank highest for
+// hash. If those are down, it returns the best member that is not, unless this instance seems to reach none.
 func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	current := m.view.Load()
 	if !current.hasJoined {
@@ -120,17 +130,32 @@ func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 		if index < 0 {
 			break
 		}
-		id, isDown, isStarved := current.ids[index], current.isDown[index].Load(), current.isStarved[index].Load()
-		if id == m.self.ID {
-			isDown, isStarved = !m.isServing(), m.service.isStarved.Load()
-		}
-		if !isDown && !isStarved {
-			return id, true
+		if isDown, isStarved := m.getHealth(current, index); !isDown && !isStarved {
+			return current.ids[index], true
 		} else if !isDown && starvedOwner == 0 {
-			starvedOwner = id
+			starvedOwner = current.ids[index]
 		}
 	}
-	return starvedOwner, starvedOwner != 0
+	if starvedOwner != 0 || m.isIsolated.Load() {
+		return starvedOwner, starvedOwner != 0
+	}
+	var available []MemberID
+	for index, id := range current.ids {
+		if isDown, _ := m.getHealth(current, index); !isDown {
+			available = append(available, id)
+		}
+	}
+	if len(available) == 0 {
+		return 0, false
+	}
+	return FindOwnerAmong(available, hash), true
+}
+
+func (m *Mesh) getHealth(current *view, index int) (isDown, isStarved bool) {
+	if current.ids[index] == m.self.ID {
+		return !m.isServing(), m.service.isStarved.Load()
+	}
+	return current.isDown[index].Load() || m.isIsolated.Load(), current.isStarved[index].Load()
 }
 
 // rankMembers returns the indexes of the ids with the highest scores, padded with -1.

@@ -18,14 +18,12 @@ const (
 	recheckInterval = 8 * time.Second
 	// monitorInterval is the mean time between the pings of an idle instance.
 	monitorInterval = 500 * time.Millisecond
-	// connectInterval spreads the CPU time of the handshakes with new members.
-	connectInterval = 2 * time.Millisecond
 	// maxEagerMemberCount is the fleet size above which a connection is opened by its first call.
 	maxEagerMemberCount = 1024
 )
 
-// checkMember pings the member id in the background.
-func (m *Mesh) checkMember(id MemberID) {
+// CheckMember pings the member id in the background.
+func (m *Mesh) CheckMember(id MemberID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if p := m.getPeerLocked(id); p != nil {
@@ -92,17 +90,12 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	}
 }
 
-// monitorMembers connects to new members. It also pings the next healthy member in order of ID,
+// monitorMembers pings the next healthy member in order of ID,
 // which finds failures in an idle fleet, and a random one, which spreads the roster version.
 func (m *Mesh) monitorMembers(ctx context.Context) {
-	var connected *view
 	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(monitorInterval), current.replaced) == nil; {
 		if current = m.view.Load(); !current.hasJoined {
 			continue
-		}
-		if current != connected && len(current.ids) <= maxEagerMemberCount {
-			m.connectMembers(ctx, current)
-			connected = current
 		}
 		selfIndex, _ := current.findMember(m.self.ID)
 		m.checkPeersAfter(current, selfIndex, 1)
@@ -114,24 +107,43 @@ func (m *Mesh) monitorMembers(ctx context.Context) {
 func (m *Mesh) checkPeersAfter(current *view, startIndex, count int) (checked []MemberID) {
 	for offset := 1; offset <= len(current.ids) && len(checked) < count; offset++ {
 		if index := (startIndex + offset) % len(current.ids); !current.isDown[index].Load() && current.ids[index] != m.self.ID {
-			m.checkMember(current.ids[index])
+			m.CheckMember(current.ids[index])
 			checked = append(checked, current.ids[index])
 		}
 	}
 	return checked
 }
 
-// connectMembers pings the members that this instance has not contacted. Each instance begins with a different one.
+// connectNewMembers keeps handshakes out of the latency of calls.
+func (m *Mesh) connectNewMembers(ctx context.Context) {
+	for {
+		current := m.view.Load()
+		if current.hasJoined && len(current.ids) <= maxEagerMemberCount {
+			m.connectMembers(ctx, current)
+		}
+		select {
+		case <-current.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// connectMembers pings the members that this instance has not contacted. Each instance begins with a different
+// one. It pauses for as long as each handshake took, so that a fleet that is short of CPU connects more slowly.
 func (m *Mesh) connectMembers(ctx context.Context, current *view) {
 	selfIndex, _ := current.findMember(m.self.ID)
 	for _, id := range slices.Concat(current.ids[selfIndex+1:], current.ids[:selfIndex]) {
 		m.mutex.Lock()
 		isNew := m.peers[id] == nil
+		p := m.getPeerLocked(id)
 		m.mutex.Unlock()
-		if isNew {
-			if m.checkMember(id); background.SleepFor(ctx, connectInterval) != nil {
-				return
-			}
+		if !isNew || p == nil {
+			continue
+		}
+		startedAt := time.Now()
+		if m.pingPeer(ctx, p); background.SleepFor(ctx, min(time.Since(startedAt), maxPingTimeout)) != nil {
+			return
 		}
 	}
 }

@@ -64,7 +64,7 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 	case request.kind == kindPing:
 		reply.kind = kindSuccess
 	case request.kind == kindStateChange && len(request.payload) == 8:
-		m.checkMember(MemberID(binary.BigEndian.Uint64(request.payload)))
+		m.CheckMember(MemberID(binary.BigEndian.Uint64(request.payload)))
 		reply.kind = kindSuccess
 	}
 	return m.prepareMessage(reply)

@@ -1,0 +1,101 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// A head and its upper nodes are a thousand times the size of an excerpt. Callers that read them from
+// the store because an owner is slow would make it slower still. So only a member that considers itself
+// the owner reads them: others relay to it, and a caller uses the store only if it reaches no member.
+
+// ErrNoOwner means that the caller has to use the store itself.
+var ErrNoOwner = errors.New("no owner has answered")
+
+// relayedMethodFlag is added to the method of a relayed call, which is not relayed again.
+const relayedMethodFlag mesh.Method = 128
+
+// Handler appends to e the reply to the request in d.
+type Handler func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error
+
+// HandleMethod registers serve. If that fails before its context ends, the reply is
+// empty: the caller then uses the store, and so gets the error with all its details.
+func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handler) {
+	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
+		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
+		if s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) }) != nil {
+			return nil, ctx.Err()
+		}
+		return e.Bytes, nil
+	})
+}
+
+func (s *Service) registerHandler(method mesh.Method, handler mesh.Handler) {
+	s.handlers[method] = handler
+	s.Mesh.HandleMethod(method, handler)
+}
+
+// handleHeadMethod is HandleMethod for requests that begin with the start key of a head. It
+// relays those of a caller that cannot reach the owner, or does not know it yet.
+func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Handler) {
+	s.HandleMethod(method|relayedMethodFlag, spanName, serve)
+	serveLocally := s.handlers[method|relayedMethodFlag]
+	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
+		if owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString())); found && owner != s.Mesh.GetSelf() {
+			s.Telemetry.CountEvent(telemetry.OwnerRelayed)
+			s.Mesh.CheckMember(owner) // The caller may have been the first to notice a failure.
+			if reply, err := s.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload); !errors.Is(err, mesh.ErrUnavailable) {
+				return reply, err
+			}
+		}
+		return serveLocally(ctx, payload)
+	})
+}
+
+// CallMember returns the reply of member, which may be this instance.
+func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method mesh.Method, payload []byte) (_ *codec.Decoder, err error) {
+	var reply []byte
+	if member == s.Mesh.GetSelf() {
+		reply, err = s.handlers[method](ctx, payload)
+	} else if reply, err = s.Mesh.CallMember(ctx, member, method, payload); err == nil {
+		s.answeredAt.Store(int64(s.store.GetUptime()))
+	}
+	switch {
+	case err == nil && len(reply) > 0:
+		return codec.TakeBytes(reply), nil
+	case ctx.Err() != nil:
+		return nil, ctx.Err()
+	}
+	return nil, errors.Join(ErrNoOwner, err)
+}
+
+// CallOwner is CallMember for the first available owner of hash. It waits for an overloaded owner.
+func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+	for failedCount := 0; failedCount < policy.MaxOwnerCount; {
+		owner, found := s.Mesh.FindOwner(hash)
+		if !found {
+			break
+		}
+		switch reply, err := s.CallMember(ctx, owner, method, payload); {
+		case errors.Is(err, mesh.ErrUnavailable):
+			failedCount++
+		case !errors.Is(err, mesh.ErrOverloaded):
+			return reply, err
+		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetSlowRoundTrip())) != nil:
+			return nil, ctx.Err()
+		}
+	}
+	return nil, ErrNoOwner
+}
+
+// GetTimeWithoutOwner returns the time since the last reply of another member, or since the start.
+func (s *Service) GetTimeWithoutOwner() time.Duration {
+	return s.store.GetUptime() - time.Duration(s.answeredAt.Load())
+}
