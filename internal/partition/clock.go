@@ -3,7 +3,6 @@ package partition
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -21,7 +20,7 @@ const (
 	// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
 	MaxClockLead = uint64(2 * time.Second / time.Microsecond)
 	// maxClockSampleCount is the count of heads per namespace that sampleClocks reads at once.
-	maxClockSampleCount = 64
+	maxClockSampleCount = 256
 )
 
 // observedClocks has the maxima over all heads that the instance has decoded.
@@ -94,16 +93,12 @@ func (m *Manager) waitUntilReached(ctx context.Context, timestamp uint64) error 
 	return fmt.Errorf("%w: timestamp %d is in the future: the current time is %d", failure.ErrInvalidArgument, timestamp, wallTime)
 }
 
-// sampleClocks reads the heads of keys until one has reached timestamp. If the store reports its time, a wrong
-// wall clock puts no head ahead, so it reads only the first maxClockSampleCount.
+// sampleClocks reads the heads of keys until one has reached timestamp. Any of them can be
+// ahead, whatever the store: an import and format 1 keep the timestamps of wrong wall clocks.
 func (m *Manager) sampleClocks(ctx context.Context, keys keyrange.Range, timestamp uint64) error {
 	freshness := m.RequireFresh()
-	remainingCount := maxClockSampleCount
-	if _, hasStoreTime := m.Store.GetConfirmedTime(); !hasStoreTime {
-		remainingCount = math.MaxInt
-	}
-	for remainingCount > 0 && !m.isTimestampReached(timestamp) {
-		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, min(remainingCount, maxClockSampleCount)-1))
+	for !m.isTimestampReached(timestamp) {
+		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, maxClockSampleCount-1))
 		views := make([]*View, len(starts))
 		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
 			views[index], err = m.LoadHead(ctx, starts[index], freshness)
@@ -116,7 +111,7 @@ func (m *Manager) sampleClocks(ctx context.Context, keys keyrange.Range, timesta
 		if keys.Start = starts[len(starts)-1]; last.Keys.ContainsRange(keys) {
 			break
 		}
-		keys.Start, remainingCount = last.Keys.End, remainingCount-len(starts)
+		keys.Start = last.Keys.End
 	}
 	return nil
 }

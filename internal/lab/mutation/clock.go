@@ -27,12 +27,12 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)`, `return nil`},
 	}},
 	{"clock-refuses-commit-timestamp", scenarios, "TestReadAcceptsFutureTimestampOfCommitInAnotherPartition", []Edit{
-		{"internal/partition/clock.go", `for remainingCount > 0 &&`, `for remainingCount < 0 &&`},
+		{"internal/partition/clock.go", `for !m.isTimestampReached(timestamp) {`, `for false {`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
 		{"internal/storeio/wallclock.go", `if !isKnown || `, `if true || !isKnown || `},
 	}},
 	{"clock-search-stops-early", scenarios, "TestReadAcceptsFutureTimestampOfCommitInLastOfManyPartitions", []Edit{
-		{"internal/partition/clock.go", `; !hasStoreTime {`, `; !hasStoreTime && false {`},
+		{"internal/partition/clock.go", `last.Keys.ContainsRange(keys) {`, `true {`},
 	}},
 }
