@@ -151,10 +151,14 @@ type Step struct {
 	// IsFirstRunOnly omits the step when the closure runs again, which exposes
 	// a commit that includes the intents of an earlier attempt.
 	IsFirstRunOnly bool `json:",omitzero"`
+	// IsRerunOnly omits a read in the first run, as if its key depended on a value that then changed.
+	IsRerunOnly bool `json:",omitzero"`
 }
 
 // IsActive reports whether the closure performs the step in run runIndex.
-func (s *Step) IsActive(runIndex int) bool { return runIndex == 0 || !s.IsFirstRunOnly }
+func (s *Step) IsActive(runIndex int) bool {
+	return runIndex == 0 && !s.IsRerunOnly || runIndex > 0 && !s.IsFirstRunOnly
+}
 
 // Query has the meaning of ledger.Query. Limit 0 selects all entries.
 type Query struct {
@@ -246,7 +250,7 @@ type Response struct {
 	IsWideListing bool `json:",omitzero"`
 	// ClockID, if set, is equal for the calls of one process, and for those of processes whose clocks agree.
 	ClockID int `json:",omitzero"`
-	// StartDelay is the time from Operation.Start until the instance made the call, if that is known.
+	// StartDelay is the time from Operation.Start until just after the instance made the call, or 0 if that is not known.
 	StartDelay time.Duration `json:",omitzero"`
 	// WallTime, in microseconds, is when the call returned. It is set only if all clocks agree.
 	WallTime uint64 `json:",omitzero"`

@@ -17,6 +17,20 @@ var readMutations = []Mutation{
 	{"cut-accepts-unknown-head", scenarios, "TestRerunValidatesReadsOutsideItsCut", []Edit{
 		{"internal/read/cut.go", "if index < 0 {\n\t\t\treturn &changeError{keys.Start}", `if index < 0 { return nil`},
 	}},
+	// The rerun takes a head that a merge has extended for one that the first run has read, and reads
+	// the added keys at the last commit of the first run's heads.
+	{"rerun-misses-commit-in-merged-head", scenarios, "TestRerunSeesEarlierCommitAcrossMerge", []Edit{
+		{"internal/read/session.go", `entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, s.snapshot)`, `snapshot := s.snapshot
+			if s.cut != nil {
+				timestamp, isHeadKnown, isKeyKnown := uint64(0), false, false
+				for _, view := range s.cut.views {
+					timestamp = max(timestamp, view.MaxCommitTimestamp)
+					isHeadKnown, isKeyKnown = isHeadKnown || view.Keys.Start == p.view.Keys.Start, isKeyKnown || view.Keys.ContainsKey(key)
+				}
+				if isHeadKnown && !isKeyKnown { snapshot = NewSnapshot(timestamp) }
+			}
+			entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, snapshot)`},
+	}},
 	{"cut-ignores-anchor-statuses", scenarios, "TestPageBesideCommitsOfOneStatusObjectTakesNoLock", []Edit{
 		{"internal/read/session.go", `holder = anchor`, ``},
 	}},

@@ -237,6 +237,7 @@ func TestRerunValidatesReadsOutsideItsCut(t *testing.T) {
 func TestRerunSeesEarlierCommitAcrossMerge(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("c=deleted")
+		c.operator.commitValues("b=1")
 		c.openInstance(withFastClock).commitValues("c=" + absent)
 		var value string
 		runCount := 0

@@ -61,6 +61,7 @@ var readGenerators = []weighted[generateFunction]{
 	{(*generator).generateReadTransaction, 5},
 	{(*generator).generateReadTransaction, 3},
 	{(*generator).generateGroupRead, 2},
+	{(*generator).generateDependentRead, 2},
 	{(*generator).generateGetEntry, 3},
 	{(*generator).generateGetRange, 2},
 	{(*generator).generateLogPage, 2},
@@ -404,6 +405,16 @@ func (g *generator) generateSlowRead() checker.Request {
 		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(g.random)}},
 		{Action: checker.ActionSleep, Duration: g.random.DrawDuration(200*time.Millisecond, 2*time.Second)},
 		{Action: checker.ActionGetRange, Query: checker.Query{Prefix: g.prefix}},
+	}}
+}
+
+// generateDependentRead reads two keys and sleeps. Only if one of them changes meanwhile, its rerun reads two more.
+func (g *generator) generateDependentRead() checker.Request {
+	r := g.random
+	return checker.Request{Kind: checker.KindReadTransaction, Steps: []checker.Step{
+		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(r), g.DrawRegister(r)}},
+		{Action: checker.ActionSleep, Duration: r.DrawDuration(200*time.Millisecond, 2*time.Second), IsFirstRunOnly: true},
+		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(r), g.DrawRegister(r)}, IsRerunOnly: true},
 	}}
 }
 

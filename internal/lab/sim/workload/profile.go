@@ -121,7 +121,7 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	p.writeGenerators = generators{{(*generator).generateBlindTransaction, 1}, {(*generator).generateSingleWrite, 1}}
 	p.hotKeyRate, p.sharedReadRate, p.tableRate, p.idempotencyRate, p.closureFailureRate, p.adminRate = 0, 0, 0, 0, 0, 0
 	p.splitRate, suffixCount = p.splitRate/4, r.DrawInt(2, 3)
-	switch r.IntN(14) {
+	switch r.IntN(15) {
 	case 0: // Read transactions that meet intents.
 		p.writeGenerators = append(p.writeGenerators, weighted[generateFunction]{(*generator).generateReadWriteTransaction, 1})
 		p.readGenerators = generators{{(*generator).generateGroupRead, 2}, {(*generator).generateReadTransaction, 1}}
@@ -158,6 +158,9 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.01, 1, p.requestCount/2
 		p.writeGenerators, suffixCount = generators{{(*generator).generateIndexSkewRequest, 1}}, 10
 		p.AdjustSettings = func(c *config.Config) { c.IntentExpiry = 5 * time.Second }
+	case 14: // Reruns that read other keys than the first run, after a merge.
+		p.writeGenerators, p.readGenerators = generators{{(*generator).generateSingleWrite, 1}}, generators{{(*generator).generateDependentRead, 1}}
+		p.splitRate, p.mergeRate, p.writeRequestRate, p.requestCount = 0.15, 0.15, 0.6, p.requestCount*2/3
 	default: // Reads of the shared key without a lock, while its head is evicted from the cache.
 		if cacheSize := r.DrawInt(12<<10, 48<<10); r.DrawBool(0.6) {
 			p.NeedsReordering, p.clientCount, p.firstInstanceRate = true, 16, 0.8
