@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -21,8 +22,8 @@ type transactionOptions = engine.TransactionOptions
 // instances. Later calls return its Commit, with IsReplay set.
 //
 // Once a call has returned ErrConditionFailed, ErrKeyExists or its closure's error,
-// no earlier call with key can commit. A later one can: a call that fails does not
-// use up the key.
+// no call with key that began before it can commit. A later one can: a call that fails
+// does not use up the key.
 func WithIdempotencyKey(key string) TransactionOption {
 	return func(options *engine.TransactionOptions) {
 		options.IdempotencyKey, options.HasIdempotencyKey = key, true
@@ -54,7 +55,7 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 		option(&combined)
 	}
 	namespace, prefix, name := combined.IdempotencyNamespace, combined.IdempotencyPrefix, combined.IdempotencyKey
-	key.RequestDigest = combined.RequestDigest
+	key.RequestDigest, key.StartedAt = combined.RequestDigest, time.Now()
 	switch {
 	case combined == engine.TransactionOptions{}:
 	case !combined.HasIdempotencyKey:

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -212,7 +213,7 @@ func TestTelemetryContainsNoKeysValuesOrCredentials(t *testing.T) {
 		func(tx *ledger.Tx) error { tx.InsertValue(secret+"0", []byte(secret)); return nil },
 		func(tx *ledger.Tx) error { tx.MergeValue(secret, "reject", 1, []byte(secret)); return nil },
 	} {
-		if _, err := db.RunTransaction(t.Context(), run, ledger.WithIdempotencyKey(secret)); err == nil || !strings.Contains(err.Error(), secret) {
+		if _, err := db.RunTransaction(t.Context(), run, ledger.WithIdempotencyKey(secret+strconv.Itoa(index))); err == nil || !strings.Contains(err.Error(), secret) {
 			t.Errorf("closure %d: err=%v, expected an error that contains %s", index, err, secret)
 		}
 	}

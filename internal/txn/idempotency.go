@@ -5,17 +5,23 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-var errSuperseded = fmt.Errorf("%w: a concurrent call with the same idempotency key has failed", failure.ErrRetryable)
+var (
+	errSuperseded    = fmt.Errorf("%w: a concurrent call with the same idempotency key has failed", failure.ErrRetryable)
+	errSlowFirstRead = fmt.Errorf("%w: a call with the same idempotency key has failed, and may have begun after this one", failure.ErrRetryable)
+)
 
 // IdempotencyKey identifies the idempotency record of a call.
 type IdempotencyKey struct {
@@ -25,6 +31,8 @@ type IdempotencyKey struct {
 	LegacyKey string
 	// RequestDigest is "" if the caller gave none.
 	RequestDigest string
+	// StartedAt is when the application made the call, before any wait for admission.
+	StartedAt time.Time
 }
 
 // Idempotency is what one call knows about its idempotency record.
@@ -33,21 +41,26 @@ type IdempotencyKey struct {
 //   - A record goes from absent, through any count of refusals, to at most one commit.
 //   - Every write of a record is conditional on its previous state. A refusal
 //     therefore invalidates every Commit and Prewrite that was built before it.
-//   - A call commits over a refusal only if it began after that refusal.
+//   - Every call that has failed began at least the age of a refusal before that was stored.
+//   - A call commits over a refusal only if its first read of the head had that refusal, and ended within
+//     its age. The call then began after every failed one. That compares durations, so no clock offset matters.
 type Idempotency struct {
 	IdempotencyKey
-	// startedAt is the wall time, and priority the convergent time, at which the call began.
-	startedAt, priority uint64
+	// priority is the convergent time at which the call began.
+	priority uint64
 	// freshness is that of the next RunTransaction. The first one shares the GET of firstView.
 	freshness partition.Freshness
-	// firstView is the record's head when the call began. It and firstViewErr are set before hasFirstView is closed.
-	firstView    *partition.View
-	firstViewErr error
-	hasFirstView chan struct{}
+	// firstView is the record's head when the call began. It and the next two fields are set before hasFirstView is closed.
+	firstView         *partition.View
+	firstViewErr      error
+	firstReadDuration time.Duration
+	hasFirstView      chan struct{}
 
-	// refusal is the version of the record that was last read, if refusedAt is set.
-	refusal   tree.Entry
-	refusedAt uint64
+	// refusal is the version of the record that was last read, if refusalAge is set.
+	refusal    tree.Entry
+	refusalAge time.Duration
+	// latestStart is at or after the start of this call, and of every call whose refusal it has read.
+	latestStart time.Time
 	// ordinaryDigest is that of the value at LegacyKey, once that is known not to be a record.
 	ordinaryDigest head.Digest
 	// hasFailed means that the closure or a condition has failed on consistent reads.
@@ -60,14 +73,15 @@ type Idempotency struct {
 // closure or a condition fails, it stores a refusal before it returns that error.
 func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
 	state := &Idempotency{
-		IdempotencyKey: key, startedAt: r.Settings.GetWallMicros(), priority: r.store.GetConvergentMicros(),
+		IdempotencyKey: key, latestStart: key.StartedAt, priority: r.store.GetConvergentMicros(),
 		freshness: r.partitions.RequireFresh(), hasFirstView: make(chan struct{}),
 	}
 	loadContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r.newCall(state).startLoadingFirstView(loadContext)
 	commit, outcome := runCall(state)
-	if outcome == nil || !state.hasFailed {
+	// After errSlowFirstRead, a refusal with a higher age lets the next call from an equally slow process commit.
+	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
 		return commit, outcome
 	}
 	state.isRefusing = true
@@ -88,6 +102,8 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 	c.Tasks.StartGoroutine(func(context.Context) {
 		defer close(state.hasFirstView)
 		state.firstView, state.firstViewErr = c.partitions.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
+		// The monotonic clock stops while the machine is suspended, and the wall clock can step back.
+		state.firstReadDuration = max(time.Since(state.StartedAt), time.Since(state.StartedAt.Round(0)))
 	})
 }
 
@@ -96,12 +112,16 @@ func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	state := c.idempotency
 	value := record{requestDigest: state.RequestDigest, result: t.result}
 	if state.isRefusing {
-		value = record{refusedAt: c.Settings.GetWallMicros(), nonce: c.Settings.GetRandom()}
+		<-state.hasFirstView
+		if err := background.SleepFor(ctx, policy.GetRefusalAge(state.firstReadDuration)-time.Since(state.latestStart)); err != nil {
+			return err
+		}
+		value = record{refusalAge: time.Since(state.latestStart), nonce: c.Settings.GetRandom()}
 	} else if err := c.checkRefusalPrecedesCall(ctx); err != nil {
 		return err
 	}
 	write := head.Write{Operation: head.OperationInsert, Key: state.RecordKey, Value: encodeRecord(value)}
-	if state.refusedAt != 0 {
+	if state.refusalAge != 0 {
 		write.Operation, write.Expected = head.OperationCompareAndSet, sha256.Sum256([]byte(state.refusal.Value))
 	}
 	t.AddWrite(write)
@@ -112,28 +132,28 @@ func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	return nil
 }
 
-// checkRefusalPrecedesCall returns errSuperseded if the known refusal may have been stored after the call began.
+// checkRefusalPrecedesCall returns a retryable error if a call that has failed may have begun after this one.
 func (c *call) checkRefusalPrecedesCall(ctx context.Context) error {
 	state := c.idempotency
-	if state.refusedAt == 0 {
+	if state.refusalAge == 0 {
 		return nil
-	}
-	// Only clocks can order a call that was paused before its first GET. The upper
-	// bound keeps a refusal from a clock that is ahead from blocking the key.
-	if state.startedAt < state.refusedAt && state.refusedAt <= c.Settings.GetWallMicros() {
-		return errSuperseded
 	}
 	if <-state.hasFirstView; state.firstViewErr != nil {
 		return state.firstViewErr
 	}
-	if state.firstView.HasWritesOf(state.refusal.Transaction) {
-		return nil
+	if !state.firstView.HasWritesOf(state.refusal.Transaction) {
+		first, found, err := state.firstView.FindVersion(ctx, c.partitions.Objects, state.RecordKey)
+		if errors.Is(err, failure.ErrReclaimed) || err == nil && (!found || first.Transaction != state.refusal.Transaction) {
+			return errSuperseded
+		}
+		if err != nil {
+			return err
+		}
 	}
-	first, found, err := state.firstView.FindVersion(ctx, c.partitions.Objects, state.RecordKey)
-	if errors.Is(err, failure.ErrReclaimed) || err == nil && (!found || first.Transaction != state.refusal.Transaction) {
-		return errSuperseded
+	if state.firstReadDuration >= state.refusalAge {
+		return errSlowFirstRead
 	}
-	return err
+	return nil
 }
 
 // findReplay reads the record after a run that ended with outcome. It returns the
@@ -145,8 +165,11 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 	switch {
 	case err != nil:
 		return Commit{}, classifyError(err)
-	case entry.IsTombstone() || stored.refusedAt != 0:
-		state.refusal, state.refusedAt = entry, stored.refusedAt
+	case entry.IsTombstone() || stored.refusalAge != 0:
+		state.refusal, state.refusalAge = entry, stored.refusalAge
+		if start := time.Now().Add(-stored.refusalAge); stored.refusalAge != 0 && start.After(state.latestStart) {
+			state.latestStart = start
+		}
 	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
 		return Commit{}, failure.ErrIdempotencyKeyReused
 	default:
@@ -172,7 +195,7 @@ func (c *call) loadRecord(ctx context.Context) (tree.Entry, record, error) {
 	}
 	current := entries[0]
 	stored, err := decodeRecord(current.Value)
-	if isCommit := !current.IsTombstone() && stored.refusedAt == 0; err != nil || isCommit || state.LegacyKey == "" {
+	if isCommit := !current.IsTombstone() && stored.refusalAge == 0; err != nil || isCommit || state.LegacyKey == "" {
 		return current, stored, err
 	}
 	legacy := entries[1]

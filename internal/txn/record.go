@@ -2,6 +2,7 @@ package txn
 
 import (
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -11,10 +12,12 @@ import (
 // recordMagic starts the value of an idempotency record that is not a bare result.
 const recordMagic = keyrange.RecordMarker
 
-// record is the value of an idempotency record: a commit or, if refusedAt is set, a refusal.
+// record is the value of an idempotency record: a commit or, if refusalAge is set, a refusal.
 type record struct {
-	// refusedAt is a wall time. nonce makes the values of any two refusals differ.
-	refusedAt, nonce      uint64
+	// refusalAge is at most the time from the start of any failed call until the refusal was stored.
+	refusalAge time.Duration
+	// nonce makes the values of any two refusals differ.
+	nonce                 uint64
 	requestDigest, result string
 }
 
@@ -23,7 +26,7 @@ func encodeRecord(r record) string {
 		return r.result
 	}
 	e := codec.Encoder{Bytes: []byte(recordMagic)}
-	e.PutUint(r.refusedAt)
+	e.PutUint(uint64(r.refusalAge.Microseconds()))
 	e.PutUint(r.nonce)
 	e.PutString(r.requestDigest)
 	e.PutString(r.result)
@@ -36,7 +39,7 @@ func decodeRecord(value string) (record, error) {
 		return record{result: value}, nil
 	}
 	d := codec.NewDecoder(fields)
-	r := record{d.GetUint(), d.GetUint(), d.GetString(), d.GetString()}
+	r := record{time.Duration(d.GetUint()) * time.Microsecond, d.GetUint(), d.GetString(), d.GetString()}
 	return r, d.FinishDecoding()
 }
 
@@ -46,5 +49,5 @@ func IsRefusal(entry tree.Entry) bool {
 		return false
 	}
 	stored, err := decodeRecord(entry.Value)
-	return err == nil && stored.refusedAt != 0
+	return err == nil && stored.refusalAge != 0
 }

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"slices"
-	"time"
 )
 
 // idempotencyID is equal for the calls that repeat each other.
@@ -36,7 +35,7 @@ func (c *checker) checkRepetitions() {
 	}
 }
 
-// precedesCall reports whether first had ended when second began. If all clocks agree, it need only have begun.
+// precedesCall reports whether first had ended when second began. If its start is known, it need only have begun.
 func precedesCall(first, second *Operation) bool {
-	return first.End < second.Start || second.Response.WallTime != 0 && first.Start+first.Response.StartDelay+time.Microsecond < second.Start
+	return first.End < second.Start || first.Response.StartDelay != 0 && first.Start+first.Response.StartDelay < second.Start
 }

@@ -18,7 +18,7 @@ var idempotencyMutations = []Mutation{
 		{"internal/read/scan.go", `w.rest.Keys = w.rest.Keys.SkipRange(skipped, w.rest.Reverse)`, ``},
 	}},
 	{"failure-stores-no-refusal", scenarios, "TestFailedRepetitionRejectsLateFlip", []Edit{
-		{"internal/txn/idempotency.go", `outcome == nil || !state.hasFailed`, `true`},
+		{"internal/txn/idempotency.go", `outcome == nil || !state.hasFailed`, `true || !state.hasFailed`},
 	}},
 	{"commit-ignores-refusal", scenarios, "TestFailedRepetitionRejectsLateOutbox", []Edit{
 		{"internal/txn/idempotency.go", `= head.OperationCompareAndSet,`, `= head.OperationPut,`},
@@ -26,8 +26,14 @@ var idempotencyMutations = []Mutation{
 	{"paused-call-ignores-first-view", scenarios, "TestFailedRepetitionRejectsCallPausedInClosure", []Edit{
 		{"internal/txn/idempotency.go", `state.firstView.HasWritesOf(state.refusal.Transaction)`, `true`},
 	}},
-	{"paused-call-ignores-clock", scenarios, "TestFailedRepetitionRejectsCallPausedBeforeFirstRequest", []Edit{
-		{"internal/txn/idempotency.go", `state.startedAt < state.refusedAt`, `false`},
+	{"paused-call-ignores-duration", scenarios, "TestFailedRepetitionRejectsCallPausedBeforeFirstRequest", []Edit{
+		{"internal/txn/idempotency.go", `state.firstReadDuration >= state.refusalAge`, `false`},
+	}},
+	{"refusal-ignores-earlier-age", scenarios, "TestRefusalOfSlowCallKeepsLaterFailureFinal", []Edit{
+		{"internal/txn/idempotency.go", `state.latestStart = start`, ``},
+	}},
+	{"slow-call-keeps-refusal-age", scenarios, "TestSlowProcessesCommitAfterFailureInFastOne", []Edit{
+		{"internal/txn/idempotency.go", ` && !errors.Is(outcome, errSlowFirstRead)`, ``},
 	}},
 	{"record-ends-wait", scenarios, "TestIdempotencyRecordEndsNoWait", []Edit{
 		{"internal/read/validate.go", `if s.isWaiting {`, `if false {`},

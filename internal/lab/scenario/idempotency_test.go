@@ -213,18 +213,57 @@ func TestFailedRepetitionRejectsCallPausedInClosure(t *testing.T) {
 	}
 }
 
-func TestFailedRepetitionRejectsCallPausedBeforeFirstRequest(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		options, writer := withRecord("a/", "key"), c.openInstance()
-		requests := writer.HoldRequests(scenario.MatchAll)
-		first := writer.startTransaction(addCharge("late"), options...)
-		c.waitForMatch(requests)
-		c.operator.requireFailure(errDeclined, declineCharge, options...)
+// pauseBeforeFirstRequest starts a call on a new instance. resumeCall delivers its requests, and returns its error.
+func (c *cluster) pauseBeforeFirstRequest(run closure, options []ledger.TransactionOption) (resumeCall func() error) {
+	writer := c.openInstance()
+	requests := writer.HoldRequests(scenario.MatchAll)
+	paused := writer.startTransaction(run, options...)
+	c.waitForMatch(requests)
+	return func() error {
 		requests.ReleaseRequests()
-		_, err := first.waitForResult()
-		requireErrorIs(c.t, err, ledger.ErrRetryable)
+		_, err := paused.waitForResult()
+		return err
+	}
+}
+
+func TestFailedRepetitionRejectsCallPausedBeforeFirstRequest(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, -time.Second, 0, time.Second, time.Hour} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			options := withRecord("a/", "key")
+			resumeCall := c.pauseBeforeFirstRequest(addCharge("late"), options)
+			c.openInstance(withClockOffset(offset)).requireFailure(errDeclined, declineCharge, options...)
+			requireErrorIs(c.t, resumeCall(), ledger.ErrRetryable)
+			c.requireValues("a/charges=" + absent)
+			c.openInstance().requireUnusedKey(options...)
+		})
+	}
+}
+
+// The first call has run for longer than the charge, and its refusal replaces that of the last call.
+func TestRefusalOfSlowCallKeepsLaterFailureFinal(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		options := withRecord("a/", "key")
+		var resumeCharge func() error
+		pause := interleaveStep(func() {
+			time.Sleep(10 * time.Second)
+			resumeCharge = c.pauseBeforeFirstRequest(addCharge("late"), options)
+			c.operator.requireFailure(errDeclined, declineCharge, options...)
+		})
+		c.openInstance().requireFailure(errDeclined, joinClosures(pause, declineCharge), options...)
+		requireErrorIs(c.t, resumeCharge(), ledger.ErrRetryable)
 		c.requireValues("a/charges=" + absent)
-		writer.requireUnusedKey(options...)
+	})
+}
+
+func TestSlowProcessesCommitAfterFailureInFastOne(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		options, processes := withRecord("a/", "key"), c.openInstances(2)
+		c.operator.requireFailure(errDeclined, declineCharge, options...)
+		for _, process := range processes {
+			process.DelayReplies(scenario.MatchAll, 8*scenario.RoundTrip)
+		}
+		processes[0].requireFailure(ledger.ErrRetryable, addCharge("slow"), options...)
+		processes[1].requireUnusedKey(options...)
 	})
 }
 

@@ -172,7 +172,7 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 	p, startTime := s.getProcess(instanceIndex), time.Now()
 	<-p.opened
 	p.waitWhilePaused()
-	startDelay := time.Since(startTime)
+	startDelay := time.Since(startTime) + time.Microsecond
 	var response checker.Response
 	if p.openErr != nil {
 		response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + p.openErr.Error()}
