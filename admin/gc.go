@@ -40,7 +40,7 @@ type GCReport struct {
 	DeferredCount int64 `json:"deferred_count"`
 }
 
-// CollectGarbage overwrites every unreferenced node and large value with a 9-byte
+// CollectGarbage overwrites every unreferenced node and large value with an empty
 // marker. Instances do that by themselves in the partitions that they write, so it
 // is needed only for what a killed instance left in a partition that is now idle.
 //

@@ -74,7 +74,7 @@ func newPausedWriter(t *testing.T, store objectstore.Store, kind byte) *pausedWr
 	var isPaused atomic.Bool
 	resumed := make(chan struct{})
 	connection := &interceptedStore{Store: store, beforePut: func(name string, body []byte) error {
-		if isWriteOnceObject(name) && body[3] == kind {
+		if isWriteOnceObject(name) && len(body) > 0 && body[3] == kind {
 			isPaused.Store(true)
 		} else if isPaused.Load() {
 			<-resumed

@@ -146,7 +146,7 @@ func countGarbage(t testing.TB, store objectstore.Store) int64 {
 	report := verifyDatabase(t, store)
 	count := -report.NodeCount - report.ValueCount
 	for _, object := range listObjects(t, store) {
-		if isWriteOnceObject(object.Name) && object.Size != int64(len(reclaimedMarker)) {
+		if isWriteOnceObject(object.Name) && object.Size > int64(len(reclaimedMarker)) {
 			count++
 		}
 	}

@@ -117,7 +117,7 @@ func newGCCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "gc",
 		Short: "Reclaim the objects that killed instances left behind",
-		Long: `Overwrite unreferenced nodes and large values with 9-byte markers. Instances do this
+		Long: `Overwrite unreferenced nodes and large values with empty markers. Instances do this
 by themselves in the partitions that they write; this command also covers idle ones.
 It is safe beside writers and open cursors, and drops no committed version.`,
 		Example: "  ledger gc\n  ledger gc --full --json",

@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -74,7 +73,7 @@ func (o *Objects) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uin
 
 // OverwriteObject replaces garbage that has eTag with the marker. isMarked is false if the object had another content, which may be the marker.
 func (o *Objects) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag objectstore.ETag) (isMarked bool, err error) {
-	_, err = o.client.PutIdempotently(ctx, o.names.GetObjectName(id), codec.SealEnvelope(codec.KindReclaimed, nil), eTag)
+	_, err = o.client.PutIdempotently(ctx, o.names.GetObjectName(id), []byte{}, eTag)
 	if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return false, nil
 	}

@@ -17,7 +17,7 @@ import (
 const MaxDeletedRangeCount = 64
 
 // DeleteRange deletes every value in deleted, whose keys must have an end. That includes the
-// transaction's earlier writes, except appends. It reads nothing.
+// transaction's earlier writes, except appends. It reads nothing. With a Filter, the transaction must not read or write the keys.
 func (t *Transaction) DeleteRange(deleted head.DeletedRange) {
 	if len(t.deletedRanges) == MaxDeletedRangeCount {
 		t.RecordError(fmt.Errorf("%w: the transaction deletes more than %d ranges", failure.ErrTooLarge, MaxDeletedRangeCount))

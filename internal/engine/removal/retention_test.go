@@ -152,17 +152,17 @@ func TestIdempotencyRecordsExpireOnlyByTheirOwnRetention(t *testing.T) {
 	})
 }
 
-func TestRetentionReclaimsExpiredBytes(t *testing.T) {
+func TestStoredBytesLevelOffUnderRetention(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		const maxAge, commitsPerAge = 10 * time.Minute, 100
+		const maxAge, commitsPerAge, ageCount = 10 * time.Minute, 40, 15
 		for range 3 {
 			db := d.openInstance().DB
 			d.requireError(errors.Join(members.DeclareRetention(db, ledger.Retention{MaxAge: maxAge}), events.DeclareRetention(db, ledger.Retention{MaxAge: maxAge})), nil)
 		}
 		// Each size is the least of several samples, because a sample just after a pass counts the replaced nodes too.
 		const sampleCount = 5
-		sizes := slices.Repeat([]int{math.MaxInt}, 6)
-		for id := range 6 * commitsPerAge {
+		sizes := slices.Repeat([]int{math.MaxInt}, ageCount)
+		for id := range ageCount * commitsPerAge {
 			digest := fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, id)))
 			d.commitWrites(func(tx *ledger.Tx) {
 				members.InsertRecord(tx, memberKey{"acme", id}, member{Email: digest})
@@ -172,8 +172,9 @@ func TestRetentionReclaimsExpiredBytes(t *testing.T) {
 				sizes[id/commitsPerAge] = min(sizes[id/commitsPerAge], d.searchStore().StoredSize)
 			}
 		}
-		if growth := slices.Max(sizes) - sizes[1]; growth > sizes[0]/2 {
-			t.Fatalf("storedSizes=%v, expected no growth after the second", sizes)
+		early, late := sizes[2:ageCount/3], sizes[2*ageCount/3:]
+		if slices.Max(sizes)-sizes[1] > sizes[0]/2 || slices.Min(late) > slices.Max(early)*21/20 {
+			t.Fatalf("earlySizes=%v lateSizes=%v, expected no growth", early, late)
 		}
 	})
 }

@@ -66,8 +66,12 @@ func sealEnvelope(kind Kind, payload []byte, expectedSize int, compress compress
 
 // OpenEnvelope verifies body and returns a Decoder for its payload. The error is
 // ErrCorrupt, ErrNewerFormat or, if a node or value was expected, ErrReclaimed.
+// The marker of a reclaimed object is an empty body or, in version 1, an envelope of KindReclaimed.
 func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
-	end := len(body) - checksumSize
+	end, isReclaimable := len(body)-checksumSize, expectedKind == KindNode || expectedKind == KindValue
+	if len(body) == 0 && isReclaimable {
+		return nil, failure.ErrReclaimed
+	}
 	if end < headerSize || string(body[:len(magic)]) != magic {
 		return nil, fmt.Errorf("%w: %d bytes without an envelope header", failure.ErrCorrupt, len(body))
 	}
@@ -77,7 +81,7 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	switch version, kind := body[2], Kind(body[3]); {
 	case version > FormatVersion:
 		return nil, fmt.Errorf("%w: version %d, this release reads up to %d", failure.ErrNewerFormat, version, FormatVersion)
-	case kind == KindReclaimed && (expectedKind == KindNode || expectedKind == KindValue):
+	case kind == KindReclaimed && isReclaimable:
 		return nil, failure.ErrReclaimed
 	case kind != expectedKind || version == 0:
 		return nil, fmt.Errorf("%w: kind %q version %d, expected kind %q", failure.ErrCorrupt, kind, version, expectedKind)

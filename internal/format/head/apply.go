@@ -279,7 +279,7 @@ func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, envi
 		Key: first.Key, Value: value.Bytes, Flags: value.Flags, Sequence: first.Sequence,
 		IsAppend:    first.Operation == OperationAppend,
 		IsStackable: r.IsStackable && first.IsUnconditional() && !first.IsRangeDeletion(),
-		End:         first.End, IncludesRecords: first.Operation == OperationDeleteRangeAndRecords,
+		End:         first.End, IncludesRecords: first.Operation == OperationDeleteRangeAndRecords, Filter: first.Filter,
 	}, Rejection{}, nil
 }
 

@@ -20,9 +20,11 @@ type DeletedRange struct {
 	Keys keyrange.Range
 	// IncludesRecords extends it to the idempotency records among the keys of package ledger.
 	IncludesRecords bool
+	// Filter restricts it to some of the values. It conflicts with the writes of all Keys even so.
+	Filter EntryFilter
 }
 
-// ContainsKey reports whether r covers key.
+// ContainsKey reports whether r covers key, apart from Filter.
 func (r DeletedRange) ContainsKey(key string) bool {
 	if !r.Keys.ContainsKey(key) {
 		return false
@@ -48,7 +50,8 @@ type RangeDeletions []RangeDeletion
 // It ends version unless the key has another version at or below the tombstone's timestamp.
 func (deletions RangeDeletions) FindTombstone(version *tree.Entry) (tombstone tree.Entry, found bool) {
 	for index := range deletions {
-		if d := &deletions[index]; d.Timestamp > version.Timestamp && (!found || d.Timestamp < tombstone.Timestamp) && !version.IsTombstone() && d.ContainsKey(version.Key) {
+		if d := &deletions[index]; d.Timestamp > version.Timestamp && (!found || d.Timestamp < tombstone.Timestamp) && !version.IsTombstone() && d.ContainsKey(version.Key) &&
+			d.Filter.MatchesVersion(version) {
 			tombstone, found = tree.Entry{Key: version.Key, Timestamp: d.Timestamp, Revision: d.Revision, Transaction: d.Transaction, Flags: tree.FlagTombstone}, true
 		}
 	}
@@ -87,7 +90,7 @@ func (d *RangeDeletion) GetRemainingKeys() keyrange.Range {
 
 // NewRangeDeletionWrite returns the write that deletes r, whose keys must have an end.
 func NewRangeDeletionWrite(r DeletedRange) Write {
-	write := Write{Operation: OperationDeleteRange, Key: r.Keys.Start, End: r.Keys.End}
+	write := Write{Operation: OperationDeleteRange, Key: r.Keys.Start, End: r.Keys.End, Filter: r.Filter}
 	if r.IncludesRecords {
 		write.Operation = OperationDeleteRangeAndRecords
 	}
@@ -101,7 +104,7 @@ func (w *Write) IsRangeDeletion() bool {
 
 // GetDeletedRange returns the keys of a range deletion.
 func (w *Write) GetDeletedRange() DeletedRange {
-	return DeletedRange{keyrange.Range{Start: w.Key, End: w.End}, w.Operation == OperationDeleteRangeAndRecords}
+	return DeletedRange{keyrange.Range{Start: w.Key, End: w.End}, w.Operation == OperationDeleteRangeAndRecords, w.Filter}
 }
 
 // GetRoutingRange returns keys of every partition that w writes.
@@ -126,7 +129,7 @@ func (w *TentativeWrite) conflictsByRange(other *TentativeWrite) bool {
 func (deletions RangeDeletions) AppendDeletions(writes []TentativeWrite, status Status, revision uint64) RangeDeletions {
 	for index := range writes {
 		if w := &writes[index]; w.End != "" {
-			deletions = append(slices.Clip(deletions), RangeDeletion{DeletedRange{w.getDeletedKeys(), w.IncludesRecords}, status.Timestamp, revision, status.ID, ""})
+			deletions = append(slices.Clip(deletions), RangeDeletion{DeletedRange{w.getDeletedKeys(), w.IncludesRecords, w.Filter}, status.Timestamp, revision, status.ID, ""})
 		}
 	}
 	return deletions
@@ -141,6 +144,7 @@ func (in *Intent) ChangesRange(keys keyrange.Range, timestamp uint64) bool {
 func putRangeDeletion(e *codec.Encoder, d RangeDeletion) {
 	e.PutRange(d.Keys)
 	e.PutBool(d.IncludesRecords)
+	e.PutString(string(d.Filter))
 	e.PutUint(d.Timestamp)
 	e.PutUint(d.Revision)
 	PutTransactionID(e, d.Transaction)
@@ -148,5 +152,5 @@ func putRangeDeletion(e *codec.Encoder, d RangeDeletion) {
 }
 
 func getRangeDeletion(d *codec.Decoder) RangeDeletion {
-	return RangeDeletion{DeletedRange{d.GetRange(), d.GetBool()}, d.GetUint(), d.GetUint(), GetTransactionID(d), d.GetString()}
+	return RangeDeletion{DeletedRange{d.GetRange(), d.GetBool(), EntryFilter(d.GetString())}, d.GetUint(), d.GetUint(), GetTransactionID(d), d.GetString()}
 }

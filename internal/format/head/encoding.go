@@ -255,6 +255,7 @@ func putIntent(e *codec.Encoder, in Intent) {
 		e.PutBool(write.IsStackable)
 		if e.PutString(write.End); write.End != "" {
 			e.PutBool(write.IncludesRecords)
+			e.PutString(string(write.Filter))
 		}
 	})
 	codec.PutList(e, in.Locks, putLock)
@@ -266,8 +267,9 @@ func getIntent(d *codec.Decoder) Intent {
 	in.Writes = codec.GetList(d, func(d *codec.Decoder) TentativeWrite {
 		write := TentativeWrite{Key: d.GetString(), Value: d.GetString(), Flags: tree.GetFlags(d), IsAppend: d.GetBool(), Sequence: d.GetUint(), IsStackable: d.GetBool()}
 		if d.GetVersion() >= 2 {
-			write.End = d.GetString()
-			write.IncludesRecords = write.End != "" && d.GetBool()
+			if write.End = d.GetString(); write.End != "" {
+				write.IncludesRecords, write.Filter = d.GetBool(), EntryFilter(d.GetString())
+			}
 		}
 		return write
 	})

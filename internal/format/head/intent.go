@@ -80,6 +80,7 @@ type TentativeWrite struct {
 	// End, if set, makes the write the deletion of a DeletedRange from Key.
 	End             string
 	IncludesRecords bool
+	Filter          EntryFilter
 }
 
 // Lock keeps other attempts from writing Keys and, if it is exclusive, from

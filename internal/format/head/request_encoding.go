@@ -85,6 +85,7 @@ func putWrite(e *codec.Encoder, write Write) {
 		e.PutUint(write.Sequence)
 	case OperationDeleteRange, OperationDeleteRangeAndRecords:
 		e.PutString(write.End)
+		e.PutString(string(write.Filter))
 	default:
 	}
 }
@@ -101,7 +102,7 @@ func getWrite(d *codec.Decoder) Write {
 	case OperationAppend:
 		write.Sequence = d.GetUint()
 	case OperationDeleteRange, OperationDeleteRangeAndRecords:
-		if write.End = d.GetString(); write.End <= write.Key {
+		if write.End, write.Filter = d.GetString(), EntryFilter(d.GetString()); write.End <= write.Key {
 			d.RecordError("the range of a deletion is empty")
 		}
 	default:

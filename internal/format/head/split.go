@@ -215,10 +215,10 @@ func findSeparators(samples []sample, pieceCount int) []string {
 	for index := 1; index <= len(samples)-margin; index++ {
 		next := samples[index].span
 		if index >= margin && covered.End != "" && covered.End < next.Start {
-			separator := keyrange.FindSeparator(covered.End, next.Start)
+			separator, isAllowed := FindStartKey(covered.End, next.Start)
 			imbalance := max(2*index-len(samples), len(samples)-2*index)
 			cost := len(separator)*len(samples) + 2*imbalance
-			if (best == "" || cost < bestCost) && IsValidSeparator(separator) && areConcurrent(samples[:index], samples[index:]) {
+			if (best == "" || cost < bestCost) && isAllowed && areConcurrent(samples[:index], samples[index:]) {
 				best, bestIndex, bestCost = separator, index, cost
 			}
 		}

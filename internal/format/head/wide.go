@@ -4,7 +4,6 @@ import (
 	"cmp"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -35,7 +34,7 @@ func (h *Head) planWideSplit(settings *config.Config) (separators []string) {
 	}
 	for piece := 1; piece < widePieceCount; piece++ {
 		index := piece * len(rewritten) / widePieceCount
-		if separator := keyrange.FindSeparator(rewritten[index-1].Key, rewritten[index].Key); IsValidSeparator(separator) {
+		if separator, isAllowed := FindStartKey(rewritten[index-1].Key, rewritten[index].Key); isAllowed {
 			separators = append(separators, separator)
 		}
 	}

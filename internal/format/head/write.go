@@ -51,8 +51,9 @@ type Write struct {
 	Expected                Digest // OperationCompareAndSet, OperationCheckLegacy
 	Delta, Minimum, Maximum int64  // OperationAdd
 	Merge                   config.MergeID
-	Sequence                uint64 // OperationAppend
-	End                     string // Range deletions
+	Sequence                uint64      // OperationAppend
+	End                     string      // Range deletions
+	Filter                  EntryFilter // Range deletions
 }
 
 // GetRoutingKey returns a key of the partition that w writes.

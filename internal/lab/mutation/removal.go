@@ -4,6 +4,12 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"start-key-holds-index-value", removalTests, "TestSplitsLeaveNoIndexValueInStartKeys", []Edit{
+		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
+	}},
+	{"marker-has-bytes", removalTests, "TestStoredBytesLevelOffUnderRetention", []Edit{
+		{"internal/partition/reclaim.go", `[]byte{}, eTag`, `[]byte("LG\x02X\x00\xa7\xe8\x0e\xf7"), eTag`},
+	}},
 	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
 		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
 	}},

@@ -51,6 +51,9 @@ func SearchStore(ctx context.Context, store objectstore.Store, pattern *regexp.R
 // decodePayload returns the payload of an envelope, followed by those of the heads that it holds.
 func decodePayload(body []byte) ([]byte, error) {
 	const kindOffset = 3
+	if len(body) == 0 {
+		return nil, nil
+	}
 	var kind codec.Kind
 	if len(body) > kindOffset {
 		kind = codec.Kind(body[kindOffset])

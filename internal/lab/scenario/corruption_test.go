@@ -115,7 +115,7 @@ func makeDamagedBodies(bodies map[string][]byte, name string) map[string][]byte 
 		"newer format": setFormatVersion(body, codec.FormatVersion+1), "reclaimed": codec.SealEnvelope(codec.KindReclaimed, nil),
 	}
 	for _, other := range slices.Sorted(maps.Keys(bodies)) {
-		if other != name {
+		if other != name && len(bodies[other]) > 0 {
 			damaged[fmt.Sprintf("swapped with kind %c", bodies[other][kindOffset])] = bodies[other]
 		}
 	}

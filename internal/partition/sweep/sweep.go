@@ -45,7 +45,8 @@ const (
 
 var errOutOfTime = errors.New("the sweep has passed its deadline")
 
-var markerSize = int64(len(codec.SealEnvelope(codec.KindReclaimed, nil)))
+// maxMarkerSize is the size of a marker of format 1. Later markers are empty, and every node and value is larger.
+var maxMarkerSize = int64(len(codec.SealEnvelope(codec.KindReclaimed, nil)))
 
 // Sweeper sweeps the partitions of one database. It is safe for concurrent use.
 type Sweeper struct {
@@ -222,7 +223,7 @@ func (p *pass) sweepPrefixes(ctx context.Context, minRevision uint64, prefixes .
 	headID := head.GetID(p.view.Keys.Start)
 	for _, prefix := range prefixes {
 		err := p.manager.Store.VisitObjects(ctx, prefix, func(info objectstore.ObjectInfo) {
-			if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size != markerSize && id.BaseRevision >= minRevision &&
+			if id, isValid := p.manager.Directory.Names.ParseObjectName(headID, info.Name); isValid && info.Size > maxMarkerSize && id.BaseRevision >= minRevision &&
 				(p.endRevision == 0 || id.BaseRevision < p.endRevision) {
 				objects = append(objects, id)
 			}

@@ -1,0 +1,49 @@
+package removal_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+func withEarlySplits(settings *config.Config) {
+	settings.SplitRequestCount, settings.SplitEntryCount, settings.SplitRate, settings.DirectoryPageSize = 12, 8, 0.5, 4
+}
+
+// All writers insert records with one value of the index "team", so every cut between their entries would contain that value.
+func TestSplitsLeaveNoIndexValueInStartKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		const writerCount, commitCount = 8, 60
+		var writers sync.WaitGroup
+		for writerIndex := range writerCount {
+			db := d.openInstance().DB
+			writers.Go(func() {
+				for commitIndex := range commitCount {
+					id := (commitIndex*writerCount + writerIndex) * 7919 % 10007
+					if _, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+						members.InsertRecord(tx, memberKey{"acme", id}, member{Email: fmt.Sprintf("secret%d@test", id), Team: "secretteam@test"})
+						return nil
+					}); err != nil {
+						t.Errorf("writer %d: %v", writerIndex, err)
+					}
+				}
+			})
+		}
+		writers.Wait()
+		time.Sleep(time.Minute)
+		eraser := d.openInstance().DB
+		starts, err := engine.UnwrapHandle(eraser).GetResolver().Partitions.Directory.ListStarts(t.Context(), keyrange.ForPrefix(head.IndexEntryPrefix))
+		if err != nil || len(starts) < 2 {
+			t.Fatalf("starts=%q err=%v, expected at least 2 partitions of index entries", starts, err)
+		}
+		d.requireError(orgs.EraseParent(t.Context(), eraser, "acme"), nil)
+		d.requireSecretCount(0)
+	}, withSmallNodes, withEarlySplits)
+}

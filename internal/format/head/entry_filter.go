@@ -1,0 +1,35 @@
+package head
+
+import (
+	"encoding/binary"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// IndexEntryPrefix starts the key of every index entry of package table. Tuple elements follow it.
+const IndexEntryPrefix = keyrange.TableNamespace + "x"
+
+// EntryFilter selects the index entries whose record key has a prefix. It is the count of the elements that precede
+// the record key in an entry's key, as an unsigned varint, and then that prefix. The empty filter selects everything.
+type EntryFilter string
+
+// NewEntryFilter returns an EntryFilter. If elementCount is 0, the record key is the entry's value, which must be inline.
+func NewEntryFilter(elementCount int, recordKeyPrefix string) EntryFilter {
+	return EntryFilter(binary.AppendUvarint(nil, uint64(elementCount))) + EntryFilter(recordKeyPrefix)
+}
+
+// MatchesVersion reports whether f selects version, which has a value.
+func (f EntryFilter) MatchesVersion(version *tree.Entry) bool {
+	elementCount, size := binary.Uvarint([]byte(f[:min(len(f), binary.MaxVarintLen16)]))
+	if size <= 0 {
+		return f == ""
+	}
+	if elementCount == 0 {
+		return version.Flags&tree.FlagExternal == 0 && strings.HasPrefix(version.Value, string(f[size:]))
+	}
+	_, recordKey, isEntry := tuple.CutElements(strings.TrimPrefix(version.Key, IndexEntryPrefix), int(elementCount))
+	return isEntry && strings.HasPrefix(recordKey, string(f[size:]))
+}
