@@ -4,6 +4,12 @@ Tag `baseline` is commit `b2ff0bc33415d4bcfdcadbf22821019335c3e509`, the first w
 in dedicated partitions, retried a lost conditional PUT without a combiner, and sent requests through the AWS SDK's
 middleware stack.
 
+## The corrected version
+
+`corrected` is commit `ea88b77`. It has the fixes of the wrong answers that were known in the first release, `6b456aa`, and precedes
+the speed work that followed. Later figures of store-only mode are compared with it, because the first release saved time by those faults.
+Commits `2ffe668` and `295e254` add two later fixes. They change only refused reads and failed calls with an idempotency key.
+
 ## Against `71252f5`
 
 `ledger bench fleet --scale 0.1 --duration 40s` ran three times at each commit, alternately, on an otherwise idle machine with

@@ -48,11 +48,35 @@ partitions, and a marker in transaction IDs would not survive an import by trans
 | **Store a refusal, and write the record by compare-and-set** | Chosen |
 
 A refusal invalidates what has been sent. A call that is still running would read it and retry, so it must also decide whether it began
-before the refusal. It compares with the head that it read as it began; the plan shares that GET. A call that was frozen before this GET looks to
-the store exactly like a later one, so there the wall clocks decide. They can only add an `ErrRetryable`.
+before the failed call. It compares with the head that it read as it began; the plan shares that GET.
 
 The refusal is a transaction of its own. It need not be atomic with the failed condition: records are never removed, so if there is no commit
 at the refusal, there was none at the failure. It first took a new priority, and then waited behind the late call's intents; it now keeps its call's.
+
+## A call that is delayed before its first GET
+
+The store sees the same requests from such a call as from a later one, so only the caller can tell them apart. I first concluded that this
+takes synchronized clocks. It takes only durations.
+
+| Option | Verdict |
+| --- | --- |
+| Compare the wall time of the start with that of the refusal | Built first. An offset of 1 s let the late call commit. The start was also read after the wait for admission |
+| Commit only over a refusal that the instance had read before the call | Needs no clock. Behind a load balancer, a key stays blocked until one instance gets it twice |
+| The store's `Date` header | Only some stores have one, and its resolution is 1 s |
+| **The refusal stores its age: the time since the failed call began** | Chosen |
+
+If A began before B, and A's first read has B's refusal, then that read ended more than the age after A's start. A call whose first read took
+less time therefore began after B. The converse does not hold, so a slow later call gets `ErrRetryable`.
+
+- A refusal that replaces another must not raise the age by more than the time that has passed. Otherwise a call that has been frozen for
+  longer than A would fail last, and admit A.
+- A closure's error comes after one round trip, and half of all later calls would be slower than that. The writer waits until the age
+  is 150 ms, and twice its own first read.
+- A process per call on a slow link would fail for ever, so a call that fails for this reason writes a refusal too.
+
+The rule assumes that clock rates differ by less than a PUT's duration per age. One case remains: a process that is frozen before
+`RunTransaction` reads the clock, or whose monotonic and wall clocks both stop. Every value that it can observe equals that of a call which
+begins afterwards, so a design that refuses it must refuse those too, and a failure would use up its key.
 
 ## Cost
 

@@ -47,6 +47,21 @@ that is more than 2 s outside the bounds. Contradicting replies widen the bounds
 A store without a time offers no third opinion. A lone writer cannot tell its own wrong clock from an idle year, so its timestamps
 stand. The convergent clock stays for those stores, and for offsets within the tolerance.
 
+## Timestamps that are already ahead
+
+An import keeps its timestamps, and the first release could leave a head a day ahead. Any head can therefore be ahead, on any store.
+`AsOf` such a commit was refused if the store reported its time and that head was not among the first 64. The search now covers all heads,
+so a timestamp that is really in the future costs a GET of each before it is refused.
+
+Until the real time passes them, those heads order commits as an instance with a fast clock would. Strict reads do not depend on that.
+Timestamp order across instances does, and these ways to restore it were rejected on paper:
+
+| Option | Verdict |
+| --- | --- |
+| Commit wait | The database would not be writable for hours |
+| Advance all heads to the highest clock | Each then counts its own commits, so a busy head overtakes an idle one |
+| A database-wide offset that shrinks with time | Every instance must know it before such a commit is acknowledged, which takes a read per commit or a lease. One wrong clock would also shift all timestamps |
+
 ## Result
 
 `TestVirtual`, one run each, on a store that reports no time. Each row exercises one change. Latencies are p50 / p99 / p99.9 in ms.
