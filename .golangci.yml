@@ -107,7 +107,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
         read:
-          files: ["**/internal/read/**", "!$test"]
+          files: ["**/internal/read/**", "**/internal/feed/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine

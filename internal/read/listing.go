@@ -188,7 +188,7 @@ func (r Reader) visitVersionsBetween(ctx context.Context, segment partition.Segm
 		return nil
 	}
 	window := tree.Window{MinTimestamp: lower + 1, EndTimestamp: upper + 1}
-	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, window)
+	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, tree.ScanOptions{Window: window})
 	defer sources.closeScanners()
 	for _, source := range sources.streams {
 		for {

@@ -76,13 +76,14 @@ func newMerger(ctx context.Context, source tree.Source, view *partition.View, op
 }
 
 // newVersionMerger returns the streams of all stored versions in segment. The caller must call closeScanners.
-func newVersionMerger(ctx context.Context, source tree.Source, segment partition.Segment, historyKeys keyrange.Range, window tree.Window) *merger {
-	view := segment.View
+func newVersionMerger(ctx context.Context, source tree.Source, segment partition.Segment, historyKeys keyrange.Range, options tree.ScanOptions) *merger {
+	view, historyOptions := segment.View, options
+	options.Keys, historyOptions.Keys = segment.Keys, historyKeys
 	return &merger{streams: []*stream{
 		{entries: tree.SelectEntries(view.Live, segment.Keys)},
-		{scanner: tree.NewScanner(ctx, source, view.LiveRoot, tree.ScanOptions{Keys: segment.Keys, Window: window})},
+		{scanner: tree.NewScanner(ctx, source, view.LiveRoot, options)},
 		{entries: tree.SelectEntries(view.History, historyKeys), isHistory: true},
-		{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, tree.ScanOptions{Keys: historyKeys, Window: window}), isHistory: true},
+		{scanner: tree.NewScanner(ctx, source, view.HistoryRoot, historyOptions), isHistory: true},
 	}}
 }
 

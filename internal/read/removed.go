@@ -135,7 +135,7 @@ func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.R
 	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
 	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
 		keys = keys.IntersectRange(keyrange.Range{End: head.GetAppendKey(prefix, p.view.MaxExpiredTimestamp+1, tree.TransactionID{}, 0)})
-		versions := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, head.GetHistoryRange(keys), tree.Window{})
+		versions := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, head.GetHistoryRange(keys), tree.ScanOptions{})
 		defer versions.closeScanners()
 		for _, source := range versions.streams {
 			for ; !hasMissed; source.isLoaded = false {

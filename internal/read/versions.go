@@ -48,7 +48,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
 	window := tree.Window{EndTimestamp: s.snapshot.Timestamp + 1}
-	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, window)
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, tree.ScanOptions{Window: window})
 	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
@@ -57,9 +57,18 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	sources.addEntries(committed)
 	w.deletions = s.getDeletions(p)
 	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
+	if err := w.visitKeys(sources.streams); err != nil || w.isDone {
+		return err
+	}
+	w.isDone, w.rest.Keys.Start, w.lastTimestamp = keys.End == w.rest.Keys.End, keys.End, 0
+	return nil
+}
+
+// visitKeys passes the versions of sources until they end or the walk is done.
+func (w *versionWalk) visitKeys(sources []*stream) error {
 	for !w.isDone {
 		var first *stream
-		for _, source := range sources.streams {
+		for _, source := range sources {
 			if err := source.loadNext(false); err != nil {
 				return err
 			}
@@ -68,10 +77,9 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 			}
 		}
 		if first == nil {
-			w.isDone, w.rest.Keys.Start, w.lastTimestamp = keys.End == w.rest.Keys.End, keys.End, 0
 			return nil
 		}
-		if err := w.visitKey(sources.streams, first.key); err != nil {
+		if err := w.visitKey(sources, first.key); err != nil {
 			return err
 		}
 	}

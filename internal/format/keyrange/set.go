@@ -1,6 +1,7 @@
 package keyrange
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"strings"
@@ -49,6 +50,22 @@ func (s Set) IntersectRange(keys Range) (shared Set) {
 		shared = append(shared, member)
 	}
 	return shared
+}
+
+// DivideRange cuts keys, which must have an end, at the bounds of s. It yields each piece and whether that is in s.
+func (s Set) DivideRange(keys Range) iter.Seq2[Range, bool] {
+	return func(yield func(Range, bool) bool) {
+		start := keys.Start
+		for _, member := range s.IntersectRange(keys) {
+			if start < member.Start && !yield(Range{start, member.Start}, false) || !yield(member, true) {
+				return
+			}
+			start = member.End
+		}
+		if start < keys.End {
+			yield(Range{start, keys.End}, false)
+		}
+	}
 }
 
 // GetSpan returns the smallest range that contains s, which must not be empty.

@@ -1,0 +1,164 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+const (
+	// A batch has about CacheSize/batchCacheRatio bytes. An ordered feed holds up to CacheSize/heldCacheRatio.
+	batchCacheRatio = 12
+	heldCacheRatio  = 3
+	// externalValueSize is the assumed size of a value that has not been loaded.
+	externalValueSize = 64 << 10
+	// entryOverhead is the memory of a tree.Entry without its strings.
+	entryOverhead = 72
+	// maxPositionCount is the length of a frontier from which a checkpoint shortens it.
+	maxPositionCount = 2048
+	// minSpan is the lowest span, in microseconds, after a round that has reached its ceiling.
+	minSpan = 100_000
+)
+
+func getMemorySize(change *tree.Entry) int {
+	return len(change.Key) + len(change.Value) + entryOverhead
+}
+
+// estimateLoadedSize is getMemorySize once the value is loaded.
+func estimateLoadedSize(change *tree.Entry) int {
+	if change.Flags&tree.FlagExternal != 0 {
+		return externalValueSize
+	}
+	return getMemorySize(change)
+}
+
+func (f *follower) getBatchSize() int { return max(f.reader.Settings.CacheSize/batchCacheRatio, 1) }
+
+func sortChanges(changes []tree.Entry) {
+	slices.SortFunc(changes, func(first, second tree.Entry) int {
+		if first.Timestamp != second.Timestamp {
+			return cmp.Compare(first.Timestamp, second.Timestamp)
+		}
+		return cmp.Or(bytes.Compare(first.Transaction[:], second.Transaction[:]), strings.Compare(first.Key, second.Key))
+	})
+}
+
+// acceptChunk adds a worker's result, without what is above the ceiling, and keeps the memory and the cursor bounded.
+func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
+	ceiling := f.ceiling.Load()
+	for _, p := range c.progress {
+		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
+	}
+	f.holdChanges(c.changes, ceiling)
+	f.held.Gaps = append(f.held.Gaps, c.gaps...)
+	if len(f.scanned) > maxPositionCount && f.required.GetValue() < ceiling {
+		f.ceiling.Store(min(f.scanned.getMaxTimestamp(), ceiling))
+		f.required.RaiseValue(f.ceiling.Load())
+	}
+	switch {
+	case !f.options.IsOrdered && f.heldSize >= f.getBatchSize():
+		return f.deliverChanges(ctx, false)
+	case f.options.IsOrdered && f.heldSize > f.reader.Settings.CacheSize/heldCacheRatio:
+		return f.lowerCeiling(ctx)
+	}
+	return nil
+}
+
+func (f *follower) holdChanges(changes []tree.Entry, ceiling uint64) {
+	getSize := estimateLoadedSize
+	if f.options.IsOrdered {
+		getSize = getMemorySize
+	}
+	for _, change := range changes {
+		if change.Timestamp <= ceiling {
+			f.held.Changes, f.heldSize, f.newest = append(f.held.Changes, change), f.heldSize+getSize(&change), max(f.newest, change.Timestamp)
+		}
+	}
+}
+
+// takeChanges removes the held changes, and returns them in order.
+func (f *follower) takeChanges() []tree.Entry {
+	changes := f.held.Changes
+	f.held.Changes, f.heldSize = nil, 0
+	sortChanges(changes)
+	return changes
+}
+
+// lowerCeiling drops the later half of the held changes, which a later round reads again. If the
+// changes of the next timestamp alone are too many, as those of a range deletion can be, it delivers them.
+func (f *follower) lowerCeiling(ctx context.Context) error {
+	if err := f.deliverChanges(ctx, true); err != nil || len(f.held.Changes) == 0 {
+		return err
+	}
+	changes, checkpoint := f.takeChanges(), f.scanned.getMinTimestamp()
+	ceiling := max(changes[len(changes)/2].Timestamp-1, checkpoint+1)
+	f.ceiling.Store(ceiling)
+	f.required.RaiseValue(ceiling)
+	f.holdChanges(changes, ceiling)
+	f.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
+	for _, p := range f.delivered {
+		f.scanned = f.scanned.raiseRange(p)
+	}
+	if changes[len(changes)/2].Timestamp > ceiling {
+		return nil
+	}
+	return f.deliverChanges(ctx, false)
+}
+
+// deliverChanges delivers the held changes or, if isOrdered is set, those up to the checkpoint.
+func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
+	previous, checkpoint := f.delivered.getMinTimestamp(), f.scanned.getMinTimestamp()
+	next := f.scanned
+	if isOrdered {
+		next = f.delivered.clampTimestamps(checkpoint, head.MaxTimestamp)
+	}
+	// A consumer that stores its cursor beside the feed's keys moves the frontier. That alone causes no batch.
+	isAwaited := checkpoint > previous && (previous < max(f.newest, f.required.GetValue()) || checkpoint >= f.options.Until)
+	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval)
+	if len(f.held.Changes)+len(f.held.Gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
+		return nil
+	}
+	changes, gaps := f.takeChanges(), f.held.Gaps
+	if f.held.Gaps = nil; isOrdered {
+		count := sort.Search(len(changes), func(index int) bool { return changes[index].Timestamp > checkpoint })
+		f.holdChanges(changes[count:], head.MaxTimestamp)
+		changes = changes[:count]
+		for count := f.countBatchChanges(changes); count < len(changes); count = f.countBatchChanges(changes) {
+			f.delivered = f.delivered.clampTimestamps(changes[count-1].Timestamp, head.MaxTimestamp)
+			if err := f.deliverBatch(ctx, Batch{Changes: slices.Clone(changes[:count]), Gaps: gaps}); err != nil {
+				return err
+			}
+			changes, gaps = changes[count:], nil
+		}
+	}
+	f.delivered = slices.Clone(next)
+	return f.deliverBatch(ctx, Batch{Changes: changes, Gaps: gaps})
+}
+
+// countBatchChanges returns how many of the sorted changes fill a batch that ends with the last one of a timestamp.
+func (f *follower) countBatchChanges(changes []tree.Entry) (count int) {
+	for size := 0; count < len(changes) && (size < f.getBatchSize() || changes[count].Timestamp == changes[count-1].Timestamp); count++ {
+		size += estimateLoadedSize(&changes[count])
+	}
+	return count
+}
+
+// deliverBatch completes batch, whose changes lead to f.delivered, and passes it to the consumer.
+func (f *follower) deliverBatch(ctx context.Context, batch Batch) error {
+	if err := f.reader.LoadValues(ctx, batch.Changes, f.options.AcceptsRemovals); err != nil {
+		return err
+	}
+	batch.Checkpoint, batch.Cursor, f.deliveredAt = f.delivered.getMinTimestamp(), encodeCursor(f.id, f.delivered), time.Now()
+	if !f.yield(batch) {
+		return errStopped
+	}
+	return nil
+}

@@ -1,0 +1,225 @@
+// Package feed implements change feeds. A feed has a frontier: for each of its keys, the timestamp up to which
+// it has the changes. It works in rounds, each of which reads some heads and raises their part of the frontier.
+//
+// Invariants:
+//   - The frontier of a key rises to t only from a revision whose clock is at least t, after each intent there
+//     that could commit at or below t is final or has been pushed past t. So no commit can appear behind it.
+//   - It names no head and no revision, so it outlasts splits, merges and flushes.
+//   - A cursor is the frontier of the delivered changes, and a checkpoint is its lowest timestamp.
+//
+// Subscriptions, ages and wall clocks decide only when a head is read, and up to which timestamp.
+package feed
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// Selection is the keys of a feed.
+type Selection struct {
+	// Keys are bounded.
+	Keys keyrange.Set
+	// Name distinguishes selections with the same Keys and other functions.
+	Name       string
+	SelectsKey func(key string) bool
+	// SelectsFloor returns false only if floor applies to no key that SelectsKey accepts.
+	SelectsFloor func(floor head.HistoryFloor) bool
+}
+
+// Options is convertible from ledger.FeedOptions.
+type Options[Timestamp ~uint64] struct {
+	Cursor             string
+	After              Timestamp
+	StartsNow          bool
+	Until              Timestamp
+	IsOrdered          bool
+	CheckpointInterval time.Duration
+	AcceptsRemovals    bool
+}
+
+// Batch is a ledger.FeedBatch with internal keys.
+type Batch struct {
+	Changes    []tree.Entry
+	Gaps       []Gap
+	Checkpoint uint64
+	Cursor     string
+}
+
+// Gap says that changes of Keys up to Timestamp may be missing.
+type Gap struct {
+	Keys      keyrange.Range
+	Timestamp uint64
+}
+
+// GetUserKeys returns the bounds of a gap in keyrange.UserNamespace as those of a ledger.KeyRange.
+func (g Gap) GetUserKeys() (start, end string) {
+	return strings.Clone(cmp.Or(g.Keys.Start[len(keyrange.UserNamespace):], "\x00")), strings.Clone(g.Keys.End[len(keyrange.UserNamespace):])
+}
+
+// follower is one running feed. The workers of a round use only the fields above segments.
+type follower struct {
+	reader    read.Reader
+	selection Selection
+	options   Options[uint64]
+	// The feed takes no change above ceiling, and advances the clocks of its heads to required unless that is higher.
+	ceiling  atomic.Uint64
+	required atomicmax.Uint64
+	// available is the highest timestamp up to which any head could be read.
+	available atomicmax.Uint64
+
+	segments []*segment
+	id       identity
+	yield    func(Batch) bool
+	// held has the changes between the frontiers delivered and scanned.
+	scanned, delivered frontier
+	held               Batch
+	heldSize           int
+	deliveredAt        time.Time
+	// span is the distance from the checkpoint to the ceiling of the next round.
+	span uint64
+	// newest is the highest timestamp of a change. pending has been due as the next checkpoint since pendingAt.
+	newest, pending uint64
+	pendingAt       time.Time
+}
+
+var errStopped = errors.New("the consumer has stopped the feed")
+
+// FollowChanges passes batches to yield until that returns false, or options.Until is reached.
+func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, selection Selection, options Options[Timestamp], yield func(Batch) bool) error {
+	until := min(cmp.Or(uint64(options.Until), head.MaxTimestamp), head.MaxTimestamp)
+	f := &follower{reader: reader, selection: selection, yield: yield, span: head.MaxTimestamp, options: Options[uint64]{
+		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
+	}}
+	defer func() {
+		for _, s := range f.segments {
+			s.cancelSubscription()
+		}
+	}()
+	err := f.startFeed(ctx)
+	for err == nil && f.delivered.getMinTimestamp() < until {
+		err = f.runRound(ctx)
+	}
+	if errors.Is(err, errStopped) {
+		return nil
+	}
+	return err
+}
+
+// startFeed delivers the first batch, which has only the starting position.
+func (f *follower) startFeed(ctx context.Context) (err error) {
+	var e codec.Encoder
+	e.PutString(f.selection.Name)
+	codec.PutList(&e, f.selection.Keys, (*codec.Encoder).PutRange)
+	digest := sha256.Sum256(e.Bytes)
+	f.id = identity{f.reader.Partitions.Directory.Names.ID, [8]byte(digest[:])}
+	if f.delivered, err = f.findStart(ctx); err != nil {
+		return err
+	}
+	f.scanned, f.newest = slices.Clone(f.delivered), f.delivered.getMaxTimestamp()
+	partitions, err := f.scanned.listPartitions(ctx, f.reader.Partitions.Directory)
+	if err != nil {
+		return err
+	}
+	for _, keys := range partitions {
+		f.segments = append(f.segments, &segment{keys: keys})
+	}
+	return f.deliverBatch(ctx, Batch{})
+}
+
+func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
+	switch options := &f.options; {
+	case len(f.selection.Keys) == 0:
+		return nil, fmt.Errorf("%w: the query of the feed selects no key", failure.ErrInvalidArgument)
+	case options.After > options.Until:
+		return nil, fmt.Errorf("%w: FeedOptions.After is %d, above the last timestamp %d", failure.ErrInvalidArgument, options.After, options.Until)
+	case options.StartsNow && options.After != 0:
+		return nil, fmt.Errorf("%w: FeedOptions has both StartsNow and After", failure.ErrInvalidArgument)
+	case options.CheckpointInterval < 0:
+		return nil, fmt.Errorf("%w: FeedOptions.CheckpointInterval %v is negative", failure.ErrInvalidArgument, options.CheckpointInterval)
+	case options.Cursor != "":
+		id, start, err := decodeCursor(options.Cursor)
+		if err == nil && (id != f.id || slices.ContainsFunc(start, func(p position) bool { return !slices.Contains(f.selection.Keys.IntersectRange(p.keys), p.keys) })) {
+			return nil, errForeignCursor
+		}
+		return start, err
+	case options.StartsNow:
+		snapshot, err := f.reader.OpenSnapshot(ctx, f.selection.Keys.GetSpan(), f.reader.Partitions.RequireFresh())
+		if err != nil {
+			return nil, err
+		}
+		options.After = snapshot.Timestamp
+	}
+	for _, keys := range f.selection.Keys {
+		start = append(start, position{keys, f.options.After})
+	}
+	return start, nil
+}
+
+// runRound reads the heads that are due, delivers their changes, and waits for the next round.
+func (f *follower) runRound(ctx context.Context) error {
+	startedAt, checkpoint := time.Now(), f.scanned.getMinTimestamp()
+	ceiling := min(checkpoint+f.span, f.options.Until)
+	f.ceiling.Store(ceiling)
+	if f.available.GetValue() >= ceiling || f.options.Until <= f.reader.Partitions.GetMaxWallMicros() {
+		f.required.RaiseValue(ceiling)
+	}
+	f.planCheckpoint(checkpoint)
+	if err := f.readSegments(ctx); err != nil {
+		return err
+	}
+	if err := f.deliverChanges(ctx, f.options.IsOrdered); err != nil {
+		return err
+	}
+	if f.scanned.getMinTimestamp() >= f.ceiling.Load() {
+		f.span = min(max(2*f.span, minSpan), head.MaxTimestamp)
+		return nil
+	}
+	return background.SleepFor(ctx, f.reader.Settings.PollInterval-time.Since(startedAt))
+}
+
+// planCheckpoint decides when the heads that have not passed a change by themselves get a PUT.
+func (f *follower) planCheckpoint(checkpoint uint64) {
+	interval := f.options.CheckpointInterval
+	if f.pending <= checkpoint {
+		if f.pending, f.pendingAt = f.newest, time.Now(); interval > 0 {
+			f.pending = max(f.pending, f.reader.Settings.GetWallMicros())
+		}
+		return
+	}
+	delay := f.reader.Store.GetDelay(policy.FeedSettleDelay)
+	if !f.options.IsOrdered {
+		delay += policy.GetCheckpointDelay(f.countSegmentsBelow(f.pending))
+	}
+	if time.Since(f.pendingAt) >= cmp.Or(interval, delay) {
+		f.required.RaiseValue(f.pending)
+		// The same PUTs cover the later changes too, as far as the busy heads have passed those.
+		settled := f.reader.Settings.GetWallTime().Add(-f.reader.Store.GetDelay(policy.FeedSettleDelay))
+		f.required.RaiseValue(uint64(max(settled.UnixMicro(), 0)))
+	}
+}
+
+func (f *follower) countSegmentsBelow(timestamp uint64) (segmentCount int) {
+	for _, s := range f.segments {
+		if s.timestamp < timestamp {
+			segmentCount++
+		}
+	}
+	return segmentCount
+}

@@ -1,0 +1,225 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// excerptEntryCount is the count of changes that a worker first asks an owner for.
+const excerptEntryCount = 2048
+
+// chunk is all changes between the previous positions of some keys and progress.
+type chunk struct {
+	changes  []tree.Entry
+	gaps     []Gap
+	progress []position
+}
+
+// worker reads one segment in one round.
+type worker struct {
+	feed          *follower
+	chunks        chan<- chunk
+	scans         *semaphore.Weighted
+	readAheadSize uint64
+
+	replaced *segment
+	// rest has the positions of the keys that follow those of found.
+	rest  frontier
+	found []*segment
+	// next is the chunk that has not been sent. It has size bytes, and all chunks have totalSize.
+	next            chunk
+	size, totalSize int
+}
+
+// readChanges sends the changes of w.rest, head by head.
+func (w *worker) readChanges(ctx context.Context) error {
+	partitions := w.feed.reader.Partitions
+	// A revision of any age is safe. The feeds and the other reads of an instance share recent ones.
+	freshness := partition.Freshness{MaxAge: min(partitions.Settings.PollInterval/2, partitions.Settings.ReclaimDelay)}
+	for len(w.rest) > 0 && ctx.Err() == nil {
+		view, err := w.loadView(ctx, freshness)
+		if err == nil {
+			err = w.readHead(ctx, view)
+		}
+		if errors.Is(err, failure.ErrRetryable) {
+			freshness, err = partitions.RequireFresh(), background.SleepFor(ctx, partitions.Settings.PollInterval)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	w.sendChunk()
+	return ctx.Err()
+}
+
+func (w *worker) getKeys() keyrange.Range {
+	return keyrange.Range{Start: w.rest[0].keys.Start, End: w.replaced.keys.End}
+}
+
+// hasBacklog reports whether the changes are so many that reading them should not take an owner's CPU time and cache.
+func (w *worker) hasBacklog() bool { return w.totalSize >= w.feed.getBatchSize() }
+
+func (w *worker) loadView(ctx context.Context, freshness partition.Freshness) (*partition.View, error) {
+	if w.hasBacklog() {
+		return w.feed.reader.Partitions.LoadHead(ctx, w.getKeys().Start, freshness)
+	}
+	return w.feed.reader.Partitions.LoadExcerpt(ctx, head.Extent{Keys: w.getKeys()}, freshness)
+}
+
+// readHead reads the first keys of w.rest, which view owns. It may stop before the end of view.
+func (w *worker) readHead(ctx context.Context, view *partition.View) error {
+	f, partitions := w.feed, w.feed.reader.Partitions
+	s := &segment{keys: w.getKeys().IntersectRange(view.Keys), start: strings.Clone(view.Keys.Start), revision: view.Revision}
+	available, err := w.selectTimestamp(ctx, view, s)
+	if err != nil {
+		return err
+	}
+	f.available.RaiseValue(available)
+	s.timestamp = min(max(available, f.required.GetValue()), f.ceiling.Load())
+	s.isBusy = s.isBusy || s.timestamp < available
+	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
+		return err
+	}
+	if err := w.scans.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer w.scans.Release(1)
+	for initialSize := w.totalSize; len(w.rest) > 0 && s.keys.IntersectRange(view.Keys).ContainsKey(w.getKeys().Start); {
+		if err := w.readPosition(ctx, view, s); err != nil {
+			if view, err = partitions.ReplaceStaleView(ctx, view, w.getKeys().Start, err); err != nil {
+				return err
+			}
+		}
+		s.isBusy = s.isBusy || w.totalSize > initialSize
+	}
+	if len(w.rest) > 0 {
+		s.keys.End = w.getKeys().Start
+	} else {
+		s.keys.End = w.replaced.keys.End
+	}
+	w.found = append(w.found, s)
+	return nil
+}
+
+// selectTimestamp returns the timestamp up to which s.keys should be read from view. Any result is safe.
+//
+// That is the newest version, unless a recent intent may commit below it. Most intents are
+// resolved by the next round, so only the older ones are worth a lookup and a PUT.
+func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *segment) (uint64, error) {
+	r, timestamp := w.feed.reader, view.MaxCommitTimestamp
+	now, minAge := r.Store.GetConvergentMicros(), uint64(r.Store.GetDelay(policy.FeedSettleDelay).Microseconds())
+	var older []*head.Intent
+	for index := range view.Intents {
+		switch in := &view.Intents[index]; {
+		case !in.HasWriteIn(s.keys):
+		case head.GetDistance(now, in.CreatedAt) < minAge:
+			timestamp, s.isBusy = min(timestamp, in.MinTimestamp-1), true
+		default:
+			older = append(older, in)
+		}
+	}
+	statuses := make([]head.Status, len(older))
+	err := background.RunParallel(ctx, len(older), func(ctx context.Context, index int) (err error) {
+		statuses[index], err = r.Resolver.GetStatus(ctx, view, &older[index].Owner)
+		return err
+	})
+	for _, status := range statuses {
+		if status.State == head.StatePending {
+			s.isBusy = true // Its commit changes only another head.
+		} else {
+			timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
+		}
+	}
+	return timestamp, err
+}
+
+// readPosition reads the first position of w.rest up to s.timestamp, as far as s and view have its keys.
+// After an error, w.rest starts with what remains of it.
+func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segment) error {
+	f, first := w.feed, w.rest[0]
+	scan := read.ChangeScan{Keys: first.keys.IntersectRange(s.keys).IntersectRange(view.Keys), After: first.timestamp, Until: s.timestamp, ReadAheadSize: w.readAheadSize}
+	if view.Excerpt != nil {
+		scan.ExpectedCount = excerptEntryCount
+	}
+	if scan.After < scan.Until {
+		if err := w.checkFloors(view, scan); err != nil {
+			return err
+		}
+		var stopErr error
+		err := f.reader.VisitChanges(ctx, view, scan, func(change tree.Entry) bool {
+			if f.selection.SelectsKey(change.Key) {
+				w.addChange(change, scan.Until)
+			}
+			if stopErr = ctx.Err(); stopErr == nil && view.Excerpt != nil && w.hasBacklog() {
+				stopErr = failure.ErrNotInExcerpt
+			}
+			return stopErr == nil
+		})
+		if err != nil || stopErr != nil {
+			w.passLastChange(scan.Until)
+			return errors.Join(err, stopErr)
+		}
+	}
+	w.passKeys(strings.Clone(scan.Keys.End), scan.Until)
+	return nil
+}
+
+// checkFloors reports the removals that may have taken changes of scan.
+func (w *worker) checkFloors(view *partition.View, scan read.ChangeScan) error {
+	for _, floor := range view.HistoryFloors {
+		if floor.Timestamp <= scan.After || !floor.OverlapsRange(scan.Keys) || !w.feed.selection.SelectsFloor(floor) {
+			continue
+		}
+		if !w.feed.options.AcceptsRemovals {
+			return fmt.Errorf("%w: the feed is at timestamp %d, and changes up to %d may have been removed; FeedOptions.AcceptsRemovals continues without them",
+				failure.ErrHistoryUnavailable, scan.After, floor.Timestamp)
+		}
+		w.next.gaps = append(w.next.gaps, Gap{floor.Keys.IntersectRange(scan.Keys), floor.Timestamp})
+	}
+	return nil
+}
+
+// addChange copies change, so that the feed does not retain its node.
+func (w *worker) addChange(change tree.Entry, until uint64) {
+	change.Key, change.Value = strings.Clone(change.Key), strings.Clone(change.Value)
+	w.next.changes, w.size, w.totalSize = append(w.next.changes, change), w.size+estimateLoadedSize(&change), w.totalSize+getMemorySize(&change)
+	if w.size >= w.feed.getBatchSize()/maxScanCount {
+		w.passLastChange(until)
+		w.sendChunk()
+	}
+}
+
+// passKeys records that the keys of w.rest below end are complete up to timestamp.
+func (w *worker) passKeys(end string, timestamp uint64) {
+	keys := w.getKeys()
+	w.next.progress = append(w.next.progress, position{keyrange.Range{Start: keys.Start, End: end}, timestamp})
+	w.rest = w.rest.selectRange(keyrange.Range{Start: end, End: keys.End})
+}
+
+// passLastChange records the progress of an unfinished scan up to until. The last key may have further changes.
+func (w *worker) passLastChange(until uint64) {
+	if count := len(w.next.changes); count > 0 && w.getKeys().ContainsKey(w.next.changes[count-1].Key) {
+		last := &w.next.changes[count-1]
+		w.passKeys(last.Key, until)
+		passed := position{keyrange.ForKey(last.Key), last.Timestamp}
+		w.next.progress, w.rest = append(w.next.progress, passed), w.rest.raiseRange(passed)
+	}
+}
+
+func (w *worker) sendChunk() {
+	w.chunks <- w.next
+	w.next, w.size = chunk{}, 0
+}

@@ -1,0 +1,33 @@
+package policy
+
+import "time"
+
+const (
+	// FeedSettleDelay is the time in which most intents are resolved, and the clocks of busy heads
+	// pass a commit. A feed waits that long before it spends a request on either.
+	FeedSettleDelay = Interval(400 * time.Millisecond)
+	// FeedRefreshInterval is the longest time between two reads of a head that has a subscription, and
+	// between two cursors while only other keys change. It keeps a cursor above the floors of retention policies.
+	FeedRefreshInterval = 30 * time.Second
+
+	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
+	feedPutInterval = 500 * time.Millisecond
+	// A feed reads feedPollCount idle heads per PollInterval, and without an owner each within maxFeedPollRatio intervals.
+	feedPollCount    = 8
+	maxFeedPollRatio = 8
+)
+
+// GetCheckpointDelay returns how long a feed postpones a checkpoint that takes a PUT in each of headCount heads.
+func GetCheckpointDelay(headCount int) time.Duration {
+	return time.Duration(headCount) * feedPutInterval
+}
+
+// GetIdlePollInterval returns the time between the GETs of an idle head in a feed of headCount heads.
+// An owner reports its own writes at once, so its GETs find only those of other instances.
+func GetIdlePollInterval(pollInterval time.Duration, headCount int, isSubscribed bool) time.Duration {
+	limit := maxFeedPollRatio * pollInterval
+	if isSubscribed {
+		limit = FeedRefreshInterval
+	}
+	return max(min(pollInterval*time.Duration(headCount)/feedPollCount, limit), pollInterval)
+}
