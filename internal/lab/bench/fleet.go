@@ -39,6 +39,7 @@ type fleetWorkload struct {
 
 	orgs         []orgState
 	globalRecord watermark
+	feedCursors  []string
 	// recentSlugs is a ring of the last slugs requested, some of them in flight.
 	recentSlugs [recentSlugCount]atomic.Uint64
 	slugCount   atomic.Uint64
@@ -57,6 +58,12 @@ func (w *fleetWorkload) getShape(o *Options) workloadShape {
 	}
 	if o.ReadFactor > 0 {
 		shape.mainOperations = append(shape.mainOperations, "poll")
+	}
+	if o.FeedConsumerCount > 0 {
+		shape.mainOperations = append(shape.mainOperations, "feed")
+	}
+	if o.FeedConsumerCount > 0 && o.UsesPeers {
+		shape.targets = append(shape.targets, report.NewOperationTarget("feed", report.MetricP99, 2000))
 	}
 	return shape
 }
@@ -108,9 +115,10 @@ func getPeerTargets(o *Options) (targets []report.Target) {
 		limit("poll", report.MetricP99, 140), limit("lookup", report.MetricP99, 250), limit("list", report.MetricP99, 170), limit("history", report.MetricP99, 240))
 }
 
-func (w *fleetWorkload) prepareData(_ context.Context, d *driver) error {
+func (w *fleetWorkload) prepareData(ctx context.Context, d *driver) (err error) {
 	w.orgs = make([]orgState, d.data.OrgCount)
-	return nil
+	w.feedCursors, err = d.divideFeed(ctx)
+	return err
 }
 
 func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
@@ -138,6 +146,9 @@ func (w *fleetWorkload) startLoad(ctx context.Context, d *driver) {
 	start(fullHistoryRate*o.ReadFactor, w.runHistory)
 	if o.MachineIndex != 0 {
 		return
+	}
+	if len(w.feedCursors) > 0 {
+		d.tasks.Go(func() { d.runConsumerGroup(ctx, w.feedCursors) })
 	}
 	if w.publishRead == readGlobalRecord {
 		d.startTicker(ctx, 0, globalWriteInterval, func(ctx context.Context, a arrival) {

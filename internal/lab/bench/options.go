@@ -7,6 +7,7 @@ import (
 	"math"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,6 +52,9 @@ type Options struct {
 	TopOrgCount, OrgPartitionCount                 int
 	IsEmpty                                        bool
 	DatasetName                                    string
+
+	FeedConsumerCount int
+	IsFeedOrdered     bool
 
 	UsesPeers                   bool
 	StoreOnlyPercent            int64
@@ -105,6 +109,9 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
+	flags.IntVar(&o.FeedConsumerCount, "feed-consumers", o.FeedConsumerCount, "follow all changes of a fleet workload with this many consumers")
+	flags.BoolVar(&o.IsFeedOrdered, "feed-ordered", o.IsFeedOrdered, "give each consumer its changes in timestamp order")
+
 	flags.BoolVar(&o.UsesPeers, "peers", o.UsesPeers, "run the instances in peer mode")
 	flags.Int64Var(&o.StoreOnlyPercent, "store-only", o.StoreOnlyPercent, "with --peers, run this `PERCENT` of the instances in store-only mode")
 	flags.StringVar(&o.PeerHost, "peer-host", o.PeerHost, "`ADDRESS` of this machine on which its instances listen for peers")
@@ -149,6 +156,9 @@ func (o *Options) validateFields() error {
 		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked", "--api table requires the workload fleet or publish-checked"},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
 		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},
+		{o.FeedConsumerCount > 0 || o.FeedConsumerCount == 0 && !o.IsFeedOrdered, "--feed-consumers must be at least 1"},
+		{o.FeedConsumerCount == 0 || o.API == apiRaw && slices.Contains([]string{"fleet", "publish-checked", "watch"}, o.Workload),
+			"--feed-consumers requires --api raw, and the workload fleet, publish-checked or watch"},
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},

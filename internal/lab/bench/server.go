@@ -53,6 +53,7 @@ func registerOperations() {
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
 		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, peerCutOperation{}, watchOperation{},
+		feedOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -95,6 +96,7 @@ type Response struct {
 	// Key is the key that was appended or listed last.
 	Key, Cursor   string
 	RecordNumbers []int
+	FeedParts     []feedPart
 	// VersionSize is the size of the keys and values that a commit wrote.
 	VersionSize int
 	Status      *instanceStatus
@@ -132,6 +134,8 @@ type server struct {
 
 	getGeneratedSchema func() *generatedSchema
 	shortLived         shortLivedHandles
+	// feedsByCursor has the results of each open feed, by the cursor of its last batch.
+	feedsByCursor sync.Map
 }
 
 // beforeFlipKey is the context key of a func() error that runs between a
