@@ -3,14 +3,12 @@ package table
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // EraseRecord is ledger.DB.EraseKey for the record with key. It also destroys every index entry that
@@ -30,7 +28,8 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 	if err != nil {
 		return err
 	}
-	return runRemoval(ctx, db, "erase", keyrange.ForPrefix(internalKey), func(ctx context.Context, r *recordRange) error {
+	r := newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(internalKey))
+	return runScanningOperation(ctx, r.engine, "erase", func(ctx context.Context) error {
 		if includesCurrent {
 			if err := r.deleteRecords(ctx); err != nil {
 				return err
@@ -62,37 +61,32 @@ func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K) er
 	if err != nil {
 		return err
 	}
-	return erasePrefix(ctx, db, prefix)
+	return newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(prefix)).eraseRange(ctx)
 }
 
 // DeleteParent deletes the records, index entries, events, counters and idempotency records of parent. Their
-// histories stay. It takes one transaction for every few thousand index entries, each of which leaves the indexes
-// exact. Stop the parent's writers first. After any error, or a crash, call it again on any instance.
+// histories stay. It may take several transactions, each of which leaves the indexes exact, so stop
+// the parent's writers first. After any error, or a crash, call it again on any instance.
 func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) error {
-	keys := keyrange.ForPrefix(keyrange.TableNamespace + g.prefix + g.parents.EncodeKey(parent))
-	return runRemoval(ctx, db, "delete_parent", keys, func(ctx context.Context, r *recordRange) error { return r.deleteRecords(ctx) })
+	r, err := g.newParentRange(db, parent)
+	if err != nil {
+		return err
+	}
+	return runScanningOperation(ctx, r.engine, "delete_parent", r.deleteRecords)
 }
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, as ledger.DB.EraseRange
 // and Table.EraseRecord do. Only parent itself stays, as the bound of the erased range.
 func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) error {
-	return erasePrefix(ctx, db, keyrange.TableNamespace+g.prefix+g.parents.EncodeKey(parent))
-}
-
-// EraseParent is Group.EraseParent for the group of c.
-func (c *UntypedCollection) EraseParent(ctx context.Context, db *ledger.DB, parent tuple.Tuple) error {
-	records, parents := c.listing.records, untypedKeys(slices.Clone(c.Info.KeyTypes[:c.Info.ParentLength]))
-	if records.infix == "" {
-		return fmt.Errorf("%w: %q is in no group", ledger.ErrInvalidArgument, c.Info.Name)
-	}
-	if err := parents.checkKey(parent); err != nil {
+	r, err := g.newParentRange(db, parent)
+	if err != nil {
 		return err
 	}
-	return erasePrefix(ctx, db, records.prefix+parents.EncodeKey(parent))
+	return r.eraseRange(ctx)
 }
 
-func erasePrefix(ctx context.Context, db *ledger.DB, prefix string) error {
-	return runRemoval(ctx, db, "erase", keyrange.ForPrefix(prefix), func(ctx context.Context, r *recordRange) error {
+func (r *recordRange) eraseRange(ctx context.Context) error {
+	return runScanningOperation(ctx, r.engine, "erase", func(ctx context.Context) error {
 		if err := r.deleteRecords(ctx); err != nil {
 			return err
 		}

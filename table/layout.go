@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -80,28 +79,6 @@ func checkName(name string) {
 func encodeName(name string) string {
 	checkName(name)
 	return nameCodec.EncodeKey(name)
-}
-
-// Group interleaves tables, logs and counters by the parent key P, with which all
-// their keys start. One parent's records are adjacent and normally share a partition.
-type Group[P any] struct {
-	name, prefix string
-	parents      *tuple.Codec[P]
-}
-
-// NewGroup declares a group.
-func NewGroup[P any](name string) *Group[P] {
-	parents := mustNewKeyCodec[P](name)
-	return &Group[P]{name, getGroupPrefix(name, len(parents.GetElementTypes())), parents}
-}
-
-// WithIdempotencyParent stores the record of ledger.WithIdempotencyKey under
-// parent, which saves a partition. Each parent then has its own idempotency keys.
-func (g *Group[P]) WithIdempotencyParent(parent P) ledger.TransactionOption {
-	return func(options *engine.TransactionOptions) {
-		options.IdempotencyNamespace = keyrange.TableNamespace
-		options.IdempotencyPrefix = g.prefix + g.parents.EncodeKey(parent) + idempotencyTag
-	}
 }
 
 // Option configures the declaration of a table, log or counter.

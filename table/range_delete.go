@@ -32,16 +32,18 @@ type recordRange struct {
 	removal.Remover
 	engine *engine.Engine
 	keys   keyrange.Range
+	// parent is set if keys are those of a parent.
+	parent *parentScope
+	// scanOptions selects the state of the scanned indexes.
+	scanOptions read.Options
 
 	// scanned has the keys of the entries of each record in keys, for the indexes that had to be scanned. scanLock guards it.
 	scanned  map[uint64]map[string][]string
 	scanLock *semaphore.Weighted
 }
 
-func runRemoval(ctx context.Context, db *ledger.DB, name string, keys keyrange.Range, run func(context.Context, *recordRange) error) error {
-	e := engine.UnwrapHandle(db)
-	r := &recordRange{removal.NewRemover(e), e, keys, map[uint64]map[string][]string{}, semaphore.NewWeighted(1)}
-	return runScanningOperation(ctx, e, name, func(ctx context.Context) error { return run(ctx, r) })
+func newRecordRange(e *engine.Engine, keys keyrange.Range) *recordRange {
+	return &recordRange{Remover: removal.NewRemover(e), engine: e, keys: keys, scanned: map[uint64]map[string][]string{}, scanLock: semaphore.NewWeighted(1)}
 }
 
 // runScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.
@@ -109,12 +111,23 @@ func (d *tableDeclaration) listManifestKeys(stored tree.Entry) (map[uint64][]str
 	return keys, err
 }
 
-// deleteRecords deletes all values in r.keys. A scan cuts them into batches, and each batch reads its records again.
+// deleteRecords deletes all values in r.keys.
 func (r *recordRange) deleteRecords(ctx context.Context) error {
 	c, err := loadCatalog(ctx, r.engine)
 	if err != nil {
 		return err
 	}
+	switch isFiltered, err := r.prefersFilters(ctx, c); {
+	case err != nil:
+		return err
+	case isFiltered:
+		return r.RunTransaction(ctx, r.deleteWithFilters)
+	}
+	return r.deleteInBatches(ctx, c)
+}
+
+// deleteInBatches cuts r.keys into batches with a scan. Each batch reads its records again.
+func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(deletionWidth)
 	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
@@ -194,7 +207,7 @@ func (r *recordRange) findUnlistedEntries(ctx context.Context, index *boundIndex
 	defer r.scanLock.Release(1)
 	if r.scanned[index.stored.ID] == nil {
 		found := map[string][]string{}
-		err := r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, read.Options{}, func(entry tree.Entry) bool {
+		err := r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, r.scanOptions, func(entry tree.Entry) bool {
 			if key := index.getRecordKey(entry); r.keys.ContainsKey(key) {
 				found[key] = append(found[key], strings.Clone(entry.Key))
 			}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,24 +23,37 @@ type erasure struct {
 }
 
 func addConfirmationFlag(command *cobra.Command) {
-	command.Flags().BoolP("yes", "y", false, "erase without asking")
+	command.Flags().BoolP("yes", "y", false, "do not ask for confirmation")
 }
 
 func addKeepCurrentFlag(command *cobra.Command, keepsCurrent *bool) {
 	command.Flags().BoolVar(keepsCurrent, "keep-current", false, "erase only the earlier values")
 }
 
+// requireConfirmation prints the result of describe and asks, unless --yes is given. participle names the action in the error.
+func requireConfirmation(command *cobra.Command, participle string, describe func() (string, error)) error {
+	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed {
+		return nil
+	}
+	description, err := describe()
+	if err != nil {
+		return err
+	}
+	command.PrintErrf("%s Type \"yes\" to continue: ", description)
+	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // Any other answer, or none, declines.
+	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+		return fmt.Errorf("nothing was %s; answer yes, or pass --yes", participle)
+	}
+	return nil
+}
+
 func (e erasure) confirmAndErase(command *cobra.Command) error {
-	if isConfirmed, _ := command.Flags().GetBool("yes"); !isConfirmed {
+	err := requireConfirmation(command, "erased", func() (string, error) {
 		description, err := e.describe()
-		if err != nil {
-			return err
-		}
-		command.PrintErrf("This erases %s.\nIt cannot be undone. Type \"yes\" to continue: ", description)
-		answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // Any other answer, or none, declines.
-		if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
-			return errors.New("nothing was erased; answer yes, or pass --yes")
-		}
+		return "This erases " + description + ".\nIt cannot be undone.", err
+	})
+	if err != nil {
+		return err
 	}
 	if err := e.erase(); err != nil {
 		return fmt.Errorf("the erasure is incomplete: %w", err)
@@ -154,47 +166,4 @@ func newTableEraseCommand() *cobra.Command {
 	addConfirmationFlag(command)
 	addKeepCurrentFlag(command, &keepsCurrent)
 	return command
-}
-
-func newTableEraseParentCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:     "erase-parent GROUP PARENT...",
-		GroupID: dataGroupID,
-		Short:   "Destroy everything that one parent of a group has",
-		Long:    "Delete the records, index entries, events and counters of one parent, and destroy all their versions.\n\n" + erasureNotes,
-		Example: "  ledger table erase-parent orgs acme",
-		Args:    cobra.MinimumNArgs(2),
-		RunE: func(command *cobra.Command, operands []string) error {
-			return runWithDatabase(command, func(db *ledger.DB) error { return eraseParent(command, db, operands[0], operands[1:]) }, ledger.WithoutCreate())
-		},
-	}
-	addConfirmationFlag(command)
-	return command
-}
-
-func eraseParent(command *cobra.Command, db *ledger.DB, group string, elements []string) error {
-	ctx := command.Context()
-	inventory, err := table.ListCollections(ctx, db, table.InventoryOptions{})
-	if err != nil {
-		return err
-	}
-	members := slices.DeleteFunc(inventory.Collections, func(info table.CollectionInfo) bool { return !strings.HasPrefix(info.Name, group+"/") })
-	if len(members) == 0 {
-		return fmt.Errorf(`the database has no group named %q; "ledger table list" shows each name as GROUP/NAME`, group)
-	}
-	parent, err := parseKey(elements, members[0].KeyTypes[:members[0].ParentLength])
-	if err != nil {
-		return err
-	}
-	return erasure{func() (string, error) {
-		counts := make([]string, len(members))
-		for index, info := range members {
-			count, err := countMatches(table.NewUntypedCollection(info).ScanRecords(ctx, db, table.Query{Prefix: parent}), recordExists)
-			if err != nil {
-				return "", err
-			}
-			counts[index] = formatCount(count, "record") + " of " + info.Name
-		}
-		return fmt.Sprintf("everything of %s in %s, with all history, including %s", formatKey(parent), group, strings.Join(counts, ", ")), nil
-	}, func() error { return table.NewUntypedCollection(members[0]).EraseParent(ctx, db, parent) }}.confirmAndErase(command)
 }

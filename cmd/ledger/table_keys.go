@@ -1,14 +1,11 @@
 package main
 
 import (
-	"encoding/hex"
-	"fmt"
-	"math"
 	"strconv"
 	"strings"
 	"time"
-	"unicode/utf8"
 
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -44,22 +41,7 @@ func parseElement(text, elementType string) (any, error) {
 			return nil, err
 		}
 	}
-	switch elementType {
-	case "bytes":
-		return hex.DecodeString(strings.ReplaceAll(text, "-", "")) // A UUID has hyphens.
-	case "integer":
-		if number, err := strconv.ParseInt(text, 10, 64); err == nil {
-			return number, nil
-		}
-		return strconv.ParseUint(text, 10, 64)
-	case "float":
-		return strconv.ParseFloat(text, 64)
-	case "boolean":
-		return strconv.ParseBool(text)
-	case "time":
-		return time.Parse(time.RFC3339, strings.ToUpper(text))
-	}
-	return text, nil
+	return tupletext.ParseElement(text, elementType)
 }
 
 func formatTypes(types []string) string { return "(" + strings.Join(types, ", ") + ")" }
@@ -68,43 +50,13 @@ func formatTypes(types []string) string { return "(" + strings.Join(types, ", ")
 func formatKey(key tuple.Tuple) string {
 	texts := make([]string, len(key))
 	for index, element := range key {
-		if text := formatElement(element); strings.Contains(text, " ") {
+		if text := tupletext.FormatElement(element); strings.Contains(text, " ") {
 			texts[index] = strconv.Quote(text)
 		} else {
 			texts[index] = formatBytes(text)
 		}
 	}
 	return strings.Join(texts, " ")
-}
-
-func formatElement(element any) string {
-	switch value := element.(type) {
-	case []byte:
-		return hex.EncodeToString(value)
-	case time.Time:
-		return value.Format(time.RFC3339Nano)
-	}
-	return fmt.Sprint(element)
-}
-
-// convertKeyToJSON replaces the elements of key that JSON cannot represent exactly.
-func convertKeyToJSON(key tuple.Tuple) tuple.Tuple {
-	converted := append(tuple.Tuple{}, key...)
-	for index, element := range key {
-		switch value := element.(type) {
-		case []byte, time.Time:
-			converted[index] = formatElement(value)
-		case float64:
-			if math.IsNaN(value) || math.IsInf(value, 0) {
-				converted[index] = formatElement(value)
-			}
-		case string:
-			if !utf8.ValidString(value) {
-				converted[index] = map[string][]byte{"base64": []byte(value)}
-			}
-		}
-	}
-	return converted
 }
 
 // timeFlag is a bound of a log's commit times. Unlike a timestampFlag it may be in the future, or a duration before now.

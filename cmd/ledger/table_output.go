@@ -1,44 +1,37 @@
 package main
 
 import (
-	"bytes"
-	"encoding/json"
 	"fmt"
 	"io"
 	"iter"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // recordFields is a record in JSON. Only an export has Name and Kind.
 type recordFields struct {
-	Name        string          `json:"name,omitempty"`
-	Kind        table.Kind      `json:"kind,omitempty"`
-	Key         tuple.Tuple     `json:"key"`
-	Value       json.RawMessage `json:"value,omitzero"`
-	ValueText   *string         `json:"value_text,omitempty"`
-	ValueBase64 []byte          `json:"value_base64,omitempty"`
-	Deleted     bool            `json:"deleted,omitempty"`
-	Removal     ledger.Removal  `json:"removal,omitempty"`
+	Name string      `json:"name,omitempty"`
+	Kind table.Kind  `json:"kind,omitempty"`
+	Key  tuple.Tuple `json:"key"`
+	jsonl.ValueFields
+	Deleted bool           `json:"deleted,omitempty"`
+	Removal ledger.Removal `json:"removal,omitempty"`
 	versionFields
 	Position table.Position `json:"position,omitempty"`
 }
 
 func newRecordFields(record table.UntypedRecord) recordFields {
 	fields := recordFields{
-		Key: convertKeyToJSON(record.Key), Deleted: !record.Exists, Removal: record.Removal,
+		Key: tupletext.ConvertToJSON(record.Key), Deleted: !record.Exists, Removal: record.Removal,
 		versionFields: newVersionFields(record.Timestamp, record.TransactionID), Position: record.Position,
 	}
-	var compact bytes.Buffer
-	if json.Compact(&compact, record.Value) == nil && compact.Len() == len(record.Value) && utf8.Valid(record.Value) {
-		fields.Value = record.Value
-	} else if record.Exists {
-		fields.ValueText, fields.ValueBase64 = jsonl.EncodeBytes(string(record.Value))
+	if record.Exists {
+		fields.ValueFields = jsonl.EncodeValue(record.Value)
 	}
 	return fields
 }

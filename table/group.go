@@ -1,0 +1,108 @@
+package table
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// Group interleaves tables, logs and counters by the parent key P, with which all
+// their keys start. One parent's records are adjacent and normally share a partition.
+type Group[P any] struct {
+	name, prefix string
+	parents      keyCodec[P]
+	// checkParent is set if P has values that are not parents.
+	checkParent func(P) error
+}
+
+// NewGroup declares a group.
+func NewGroup[P any](name string) *Group[P] {
+	parents := mustNewKeyCodec[P](name)
+	return &Group[P]{name, getGroupPrefix(name, len(parents.GetElementTypes())), parents, nil}
+}
+
+// WithIdempotencyParent stores the record of ledger.WithIdempotencyKey under
+// parent, which saves a partition. Each parent then has its own idempotency keys.
+func (g *Group[P]) WithIdempotencyParent(parent P) ledger.TransactionOption {
+	return func(options *engine.TransactionOptions) {
+		options.IdempotencyNamespace = keyrange.TableNamespace
+		options.IdempotencyPrefix = g.prefix + g.parents.EncodeKey(parent) + idempotencyTag
+	}
+}
+
+// OpenGroup returns the group called name without its Go type, or ledger.ErrNotFound if it has neither a table nor a version.
+func OpenGroup(ctx context.Context, db *ledger.DB, name string) (*Group[tuple.Tuple], error) {
+	var group *Group[tuple.Tuple]
+	s := newCollectionSearch(db)
+	selectGroup := func(info CollectionInfo) bool {
+		if strings.HasPrefix(info.Name, name+"/") {
+			group = newUntypedGroup(name, info.KeyTypes[:info.ParentLength])
+		}
+		return group != nil
+	}
+	err := s.engine.RunUnboundedOperation(ctx, "open_group", func(ctx context.Context) error {
+		if err := s.addTables(ctx); err != nil || slices.ContainsFunc(slices.Collect(maps.Values(s.found)), selectGroup) {
+			return err
+		}
+		// The only parent may have been deleted, so the search includes the history.
+		keys := keyrange.ForPrefix(keyrange.TableNamespace + groupTag + nameCodec.EncodeKey(name))
+		timestamp, err := removal.NewRemover(s.engine).GetTimestamp(ctx, keys)
+		if err == nil {
+			_, err = s.engine.GetReader().ScanVersions(ctx, keys, timestamp, func(version tree.Entry) bool {
+				info, _ := parseCollectionKey(strings.Clone(version.Key))
+				return !selectGroup(info)
+			})
+		}
+		return err
+	})
+	if err == nil && group == nil {
+		err = fmt.Errorf("%w: the database has no group %q", ledger.ErrNotFound, name)
+	}
+	return group, err
+}
+
+func newUntypedGroup(name string, parentTypes untypedKeys) *Group[tuple.Tuple] {
+	return &Group[tuple.Tuple]{name, getGroupPrefix(name, len(parentTypes)), parentTypes, parentTypes.checkKey}
+}
+
+// parentScope is the keys of one parent.
+type parentScope struct {
+	groupName string
+	// key is the tuple key of the parent, whose elements have types. Its internal keys start with prefix.
+	key, prefix string
+	types       []string
+}
+
+// runParentOperation calls run as an operation without a default timeout.
+func (g *Group[P]) runParentOperation(ctx context.Context, db *ledger.DB, name string, parent P, run func(context.Context, *recordRange) error) error {
+	r, err := g.newParentRange(db, parent)
+	if err != nil {
+		return err
+	}
+	return r.engine.RunUnboundedOperation(ctx, name, func(ctx context.Context) error { return run(ctx, r) })
+}
+
+func (g *Group[P]) newParentRange(db *ledger.DB, parent P) (*recordRange, error) {
+	if g.checkParent != nil {
+		if err := g.checkParent(parent); err != nil {
+			return nil, err
+		}
+	}
+	key := g.parents.EncodeKey(parent)
+	scope := &parentScope{g.name, key, keyrange.TableNamespace + g.prefix + key, g.parents.GetElementTypes()}
+	r := newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(scope.prefix))
+	r.parent = scope
+	return r, nil
+}
+
+// GetParentTypes names the element types of a parent, as tuple.Codec.GetElementTypes does.
+func (g *Group[P]) GetParentTypes() []string { return slices.Clone(g.parents.GetElementTypes()) }
