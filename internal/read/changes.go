@@ -29,17 +29,11 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 	}
 	head.SortEntries(committed)
 	w := &versionWalk{rangeWalk: rangeWalk{session: s, visit: func(entry tree.Entry) bool { return entry.Timestamp <= scan.After || visit(entry) }}}
-	var deleted []keyrange.Range
 	w.deletions = s.getDeletions(p)
-	for _, d := range w.deletions {
-		if d.Timestamp > scan.After {
-			deleted = append(deleted, d.Keys)
-		}
-	}
-	for keys, isDeleted := range keyrange.NewSet(deleted...).DivideRange(scan.Keys) {
+	for keys, isDeleted := range keyrange.NewSet(listDeletedRanges(w.deletions, scan.After)...).DivideRange(scan.Keys) {
 		options := tree.ScanOptions{Window: tree.Window{MinTimestamp: scan.After + 1, EndTimestamp: scan.Until + 1}, ExpectedCount: scan.ExpectedCount, ReadAheadSize: scan.ReadAheadSize}
 		if isDeleted {
-			options.Window.MinTimestamp = 0 // The tombstones of a range deletion follow from the earlier values.
+			options.Window.MinTimestamp = 0
 		}
 		sources := newVersionMerger(ctx, r.Partitions.Objects, partition.Segment{Keys: keys, View: view}, head.GetHistoryRange(keys), options)
 		sources.addEntries(tree.SelectEntries(committed, keys))

@@ -41,10 +41,11 @@ func checkNotErased(version *tree.Entry) error {
 	return newErasedError(version)
 }
 
-var errVersionErased = fmt.Errorf("%w: a version has been erased", failure.ErrHistoryUnavailable)
+// ErrVersionErased is the ErrHistoryUnavailable of a read that needs the value of a stub.
+var ErrVersionErased = fmt.Errorf("%w: a version has been erased", failure.ErrHistoryUnavailable)
 
 func newErasedError(version *tree.Entry) error {
-	return fmt.Errorf("%w: its timestamp is %d", errVersionErased, version.Timestamp)
+	return fmt.Errorf("%w: its timestamp is %d", ErrVersionErased, version.Timestamp)
 }
 
 // explainValueError tells a purge from corruption, if the external value of version was reclaimed.

@@ -97,7 +97,7 @@ func (s *Session) GetFailure() error {
 }
 
 func (s *Session) recordFailure(err error) error {
-	if s.snapshot == nil && errors.Is(err, errVersionErased) {
+	if s.snapshot == nil && errors.Is(err, ErrVersionErased) {
 		err = fmt.Errorf("%w: a value was replaced and erased during the read", failure.ErrRetryable)
 	}
 	s.mutex.Lock()

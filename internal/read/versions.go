@@ -13,19 +13,24 @@ import (
 // ScanVersions passes every version in keys up to timestamp to yield, deletions
 // included, by key and then oldest first. Its memory is bounded. It returns the floors
 // below which versions may be missing.
-func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, err error) {
+func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp uint64, yield func(tree.Entry) bool) (head.HistoryFloors, error) {
+	floors, _, err := r.ScanVersionsAfter(ctx, keys, 0, timestamp, yield)
+	return floors, err
+}
+
+// ScanVersionsAfter is ScanVersions that skips the versions up to after, and the subtrees that have no others. gaps are the floors
+// above after, restricted to the keys that were read under them. Their changes may be incomplete, so it skips none of their versions.
+func (r Reader) ScanVersionsAfter(ctx context.Context, keys keyrange.Range, after, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, gaps []head.HistoryFloor, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
-	walk := &versionWalk{rangeWalk: rangeWalk{
-		rest: Scan{Keys: keys}, isDone: keys.IsEmpty(),
-		visit: func(entry tree.Entry) bool { return values.addEntry(ctx, entry) },
-	}}
+	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: keys}, isDone: keys.IsEmpty()}, after: after}
+	walk.visit = func(entry tree.Entry) bool { return walk.skipsVersion(&entry) || values.addEntry(ctx, entry) }
 	for !walk.isDone && err == nil {
 		// A session per head keeps no head after the walk has left it.
 		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
 		walk.session.includesRecords = true
 		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitVersions(ctx, p) })
 	}
-	return walk.floors, values.finishStream(ctx, err)
+	return walk.floors, walk.allGaps, values.finishStream(ctx, err)
 }
 
 // versionWalk is the progress of ScanVersions. It survives the replacement of a pin.
@@ -37,6 +42,53 @@ type versionWalk struct {
 	deletions     head.RangeDeletions
 	// rangeTombstone, unless its timestamp is 0, follows the last version passed if no stored one precedes it.
 	rangeTombstone tree.Entry
+
+	after uint64
+	// gaps are those of allGaps that the current pin has.
+	gaps, allGaps []head.HistoryFloor
+}
+
+func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
+	return version.Timestamp <= w.after && !slices.ContainsFunc(w.gaps, func(gap head.HistoryFloor) bool {
+		return gap.Keys.ContainsKey(version.Key) && gap.Pattern.MatchesKey(version.Key)
+	})
+}
+
+// selectWindow returns the leading part of keys that one window serves, and sets w.gaps for that.
+func (w *versionWalk) selectWindow(view *partition.View, keys keyrange.Range) (keyrange.Range, tree.Window) {
+	window := tree.Window{EndTimestamp: w.session.snapshot.Timestamp + 1}
+	if w.after == 0 {
+		return keys, window
+	}
+	floors := slices.DeleteFunc(view.HistoryFloors.SelectFloors(keys), func(floor head.HistoryFloor) bool { return floor.Timestamp <= w.after || !floor.OverlapsRange(keys) })
+	ranges := listDeletedRanges(w.deletions, w.after)
+	for _, floor := range floors {
+		ranges = append(ranges, floor.Keys)
+	}
+	switch complete := keyrange.NewSet(ranges...).IntersectRange(keys); {
+	case len(complete) == 0:
+		window.MinTimestamp = w.after + 1
+	case complete[0].Start > keys.Start:
+		window.MinTimestamp, keys.End = w.after+1, complete[0].Start
+	default:
+		keys = complete[0]
+	}
+	w.gaps = floors.SelectFloors(keys)
+	for index := range w.gaps {
+		w.gaps[index].Keys = w.gaps[index].Keys.IntersectRange(keys)
+	}
+	w.allGaps = append(w.allGaps, w.gaps...)
+	return keys, window
+}
+
+// listDeletedRanges returns the keys of the deletions above after. Their tombstones follow from the earlier values.
+func listDeletedRanges(deletions head.RangeDeletions, after uint64) (ranges []keyrange.Range) {
+	for _, d := range deletions {
+		if d.Timestamp > after {
+			ranges = append(ranges, d.Keys)
+		}
+	}
+	return ranges
 }
 
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
@@ -45,17 +97,17 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	if err := s.checkHistoryPosition(ctx, p, HistoryScan{Key: keys.Start, After: w.lastTimestamp}); err != nil {
 		return err
 	}
-	historyKeys := head.GetHistoryRange(keys)
-	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
-	window := tree.Window{EndTimestamp: s.snapshot.Timestamp + 1}
-	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, tree.ScanOptions{Window: window})
-	defer sources.closeScanners()
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
 		return err
 	}
-	sources.addEntries(committed)
 	w.deletions = s.getDeletions(p)
+	keys, window := w.selectWindow(p.view, keys)
+	historyKeys := head.GetHistoryRange(keys)
+	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
+	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, tree.ScanOptions{Window: window})
+	defer sources.closeScanners()
+	sources.addEntries(slices.DeleteFunc(committed, func(entry tree.Entry) bool { return !keys.ContainsKey(entry.Key) }))
 	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
 	if err := w.visitKeys(sources.streams); err != nil || w.isDone {
 		return err

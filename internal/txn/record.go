@@ -48,6 +48,11 @@ func IsRefusal(entry tree.Entry) bool {
 	if _, isRecord := keyrange.FindRecordRange(entry.Key); !isRecord && !strings.HasPrefix(entry.Key, keyrange.IdempotencyNamespace) {
 		return false
 	}
-	stored, err := decodeRecord(entry.Value)
+	return IsRefusalValue(entry.Value)
+}
+
+// IsRefusalValue is IsRefusal for the value of a key that is known to be an idempotency record.
+func IsRefusalValue(value string) bool {
+	stored, err := decodeRecord(value)
 	return err == nil && stored.refusalAge != 0
 }
