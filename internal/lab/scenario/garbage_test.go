@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -95,5 +96,26 @@ func TestHeldAttemptCanBeAbortedBelowWatermark(t *testing.T) {
 		c.openInstance(withClockOffset(-time.Minute)).commitValues("b=rival")
 		paused.resumeFlip().requireCommit()
 		c.requireHistory("a", "rival")
+	})
+}
+
+// The first collection's marker loses to that of the second.
+func TestConcurrentCollectionsCountObjectOnce(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		paused := c.openInstance().pauseBeforeFlip(putValues("a=" + largeValue))
+		collector := c.openInstance()
+		marker := collector.HoldRequests(matchObjectPut)
+		reports := make(chan admin.GCReport, 1)
+		go func() {
+			report, err := admin.CollectGarbage(c.t.Context(), collector.DB, admin.GCOptions{Full: true})
+			if reports <- report; err != nil {
+				c.t.Error(err)
+			}
+		}()
+		c.waitForMatch(marker)
+		requireEqual(c.t, "reclaimedCount of the winner", c.collectGarbage().ReclaimedCount, 1)
+		marker.ReleaseRequests()
+		requireEqual(c.t, "reclaimedCount of the loser", waitForChannel(c.t, "report", reports).ReclaimedCount, 0)
+		paused.resumeFlip().requireCommit()
 	})
 }

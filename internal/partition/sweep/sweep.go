@@ -313,14 +313,14 @@ func (p *pass) checkObjects(ctx context.Context, objects []tree.ObjectID) (block
 }
 
 func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objectstore.Object) (isMarked bool, err error) {
-	if isMarked, err = p.manager.Objects.OverwriteObject(ctx, id, object.ETag); err != nil {
+	if isMarked, err = p.manager.Objects.OverwriteObject(ctx, id, object.ETag); !isMarked {
 		return false, err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.report.ReclaimedCount++
 	p.report.ReclaimedSize += int64(len(object.Body))
-	return isMarked, nil
+	return true, nil
 }
 
 // raiseHorizons writes revisions to the blocking heads until their horizons pass the
