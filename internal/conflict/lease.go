@@ -34,3 +34,8 @@ func (r *Resolver) hasLease(owner *head.Owner, status head.Status) bool {
 	renewedAt, duration := getLease(owner, status)
 	return status.State == head.StatePending && r.getAge(renewedAt).Abs() < duration
 }
+
+// MayBeRunning reports whether b has a lease and is not known to have ended. It sends no request.
+func (r *Resolver) MayBeRunning(b Blocker) bool {
+	return r.hasLease(&b.Owner, b.Status) && !r.finalStatuses.Contains(b.Attempt)
+}

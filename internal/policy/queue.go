@@ -4,10 +4,14 @@ import "time"
 
 // Requests that a head cannot take yet.
 const (
-	// FullHeadTimeout is how long a write waits for a full head to be flushed.
-	FullHeadTimeout = Timeout(time.Second)
 	// UnattendedRequestTimeout is how long a combiner keeps a request that it cannot apply.
 	UnattendedRequestTimeout = Timeout(3 * time.Second)
 	// DeniedLockBackoff is the mean delay between the cuts of a reader whose PUTs the store rejects.
 	DeniedLockBackoff = Timeout(50 * time.Millisecond)
 )
+
+// MayWaitForFlush reports whether a call of age, with remaining until its deadline, repeats a wait for a full head that
+// has ended after waited. Each large transaction fills a head, so several of them wait for several flushes.
+func MayWaitForFlush(waited, age, remaining time.Duration) bool {
+	return waited >= time.Duration(OverloadTimeout) && age < remaining/2
+}

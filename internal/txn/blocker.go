@@ -3,12 +3,14 @@ package txn
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Three rules let the oldest transaction commit in a bounded count of round trips:
@@ -21,8 +23,8 @@ import (
 // waitForOutcome returns the outcome of submission, which has been sent with the items of p. It clears the intents that block it.
 func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Submission, p *part) (partition.Result, error) {
 	for wasBlocked := false; ; wasBlocked = true {
-		result, err := submission.WaitForOutcome(ctx)
-		if a.lease.hasProgress.Store(true); err != nil || result.Code != head.CodeBlocked {
+		result, err := a.waitForSpace(ctx, submission)
+		if err != nil || result.Code != head.CodeBlocked {
 			return result, err
 		}
 		blocked := *p
@@ -43,8 +45,25 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 	}
 }
 
+// waitForSpace returns the next outcome of submission. It sends that again after a wait for a full head, while the call has time.
+// An immediate refusal comes from a full queue, and is final.
+func (a *attempt) waitForSpace(ctx context.Context, submission *partition.Submission) (partition.Result, error) {
+	for {
+		sentAt := time.Now()
+		result, err := submission.WaitForOutcome(ctx)
+		a.lease.hasProgress.Store(true)
+		if result.Code != head.CodeOverloaded || !policy.MayWaitForFlush(time.Since(sentAt), time.Since(a.call.startedAt), getRemainingTime(ctx)) {
+			return result, err
+		}
+		submission.SendRequest(result.View)
+	}
+}
+
 // waitOrAbort returns nil once blockers, which block p, are final.
 func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.Blocker, wasBlocked bool) error {
+	if a.call.needsLocks(blockers) {
+		return &retryError{cause: telemetry.CommitWaiting}
+	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
 		return err
 	}
@@ -80,8 +99,11 @@ func (a *attempt) checkForBlockers(ctx context.Context) error {
 	// A Commit can wait for its turn to write, but a writer would invalidate its reads.
 	commit := &part{view: a.statusView, items: items{reads: a.plan.commit.reads}}
 	blockers := findBlockers(a.owner, append(slices.Clip(a.plan.prewrites), commit)...)
+	if a.call.needsLocks(blockers) {
+		return &retryError{cause: telemetry.CommitWaiting}
+	}
 	// A lone Commit loses nothing by waiting, and a repairable attempt has so many keys that it would seldom start.
-	if (len(a.plan.prewrites) == 0 || a.repair != nil) && !a.call.isContended && !a.resolver.HasQueue(blockers) {
+	if (len(a.plan.prewrites) == 0 || a.repair != nil) && !a.resolver.HasQueue(blockers) {
 		return nil
 	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {

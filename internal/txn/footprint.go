@@ -11,8 +11,9 @@ import (
 // footprint is what the previous attempt touched.
 type footprint struct {
 	// locks covers its reads.
-	locks      []head.Lock
-	prewrites  []*part
+	locks []head.Lock
+	// blindParts has the parts whose writes without a read may need locks too.
+	blindParts []*part
 	primaryKey string
 	readCount  int
 	// isRewritten has the keys that it read and then wrote.
@@ -58,11 +59,11 @@ func (f *footprint) getLocks(hasBlindWrites bool) []head.Lock {
 	return locks
 }
 
-// getBlindWrites returns the prewritten writes to keys that were not read. Those in a Commit need no queue: any count of them can share a PUT.
+// getBlindWrites returns the writes of blindParts to keys that were not read.
 func (f *footprint) getBlindWrites() (writes []head.Write) {
-	for _, p := range f.prewrites {
+	for _, p := range f.blindParts {
 		for _, write := range p.writes {
-			if !f.isRewritten[write.Key] {
+			if isCommutative := isAddOrMerge(write) || isAppend(write); !f.isRewritten[write.Key] && (!p.isCommit || !isCommutative) {
 				writes = append(writes, write)
 			}
 		}

@@ -111,16 +111,11 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 			continue
 		}
 		// A wait for a queue is better spent in it.
-		if yieldCount >= policy.MaxYieldCount || c.resolver.HasQueue(blockers) {
+		if c.noticeContention(len(keys), blockers) || yieldCount >= policy.MaxYieldCount || c.resolver.HasQueue(blockers) {
 			return nil
 		}
 		if err := c.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 			return err
-		}
-		// If several small transactions are writing some of many keys, others will have started by their end.
-		small := slices.DeleteFunc(slices.Clone(blockers), func(b conflict.Blocker) bool { return !b.IsPending() || b.IsWide() })
-		if c.isContended = len(small) > 1 && len(keys) >= policy.LockingReadCount; c.isContended {
-			return nil
 		}
 		yieldCount++
 		if err := c.resolver.WaitForBlockers(ctx, &youngest, blockers); err != nil {
@@ -128,6 +123,21 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 		}
 		c.freshness = c.partitions.RequireFresh()
 	}
+}
+
+// needsLocks reports whether the planned attempt, which has met blockers, should end in favor of one with locks.
+func (c *call) needsLocks(blockers []conflict.Blocker) bool {
+	return !c.isLocking && c.noticeContention(c.previous.readCount, blockers) && len(c.previous.locks) > 0
+}
+
+// noticeContention reports whether the call has met a small writer among its many reads.
+// By the end of a wait or a repair, other such writers would have taken other keys.
+func (c *call) noticeContention(readCount int, blockers []conflict.Blocker) bool {
+	isSmallWriter := func(b conflict.Blocker) bool { return !b.IsWide() && c.resolver.MayBeRunning(b) }
+	if readCount >= policy.LockingReadCount && slices.ContainsFunc(blockers, isSmallWriter) {
+		c.isContended.Store(true)
+	}
+	return c.isContended.Load()
 }
 
 // lockPart queues for the keys of p, so that no younger transaction takes them any more.

@@ -59,7 +59,10 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 		a.repair = &repair{fences: a.call.fences}
 	}
 	a.plan = a.assignParts(parts)
-	a.call.previous.prewrites = a.plan.prewrites
+	// Any count of Commits can share a PUT, so their writes need no queue, unless intents keep blocking a large one.
+	if a.call.previous.blindParts = a.plan.prewrites; len(all.reads) >= policy.LockingReadCount {
+		a.call.previous.blindParts, a.call.locksBlindWrites = append(slices.Clip(a.plan.prewrites), a.plan.commit), true
+	}
 	a.startLease(a.plan.prewrites)
 	if err := a.checkForBlockers(ctx); err != nil {
 		return err

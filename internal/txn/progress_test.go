@@ -116,6 +116,28 @@ func TestLargeRewriteCommitsBesideSmallOnes(t *testing.T) {
 	})
 }
 
+// The small writers take their keys of the last partition without a read, and so does the large one.
+func TestLargeRewriteLocksAtItsFirstSmallWriter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var keys, copies, separators []string
+		for index := range 90 {
+			if keys, copies = append(keys, fmt.Sprintf("k%02d", index)), append(copies, fmt.Sprintf("z%02d", index)); index%9 == 8 {
+				separators = append(separators, keys[index])
+			}
+		}
+		runners := openRunners(t, partitiontest.CreateStore(t, append(separators, "log", "z")...), 6)
+		failureCount := runAtInterval(200, 2*roundTrip, func(index int) error {
+			if logKey, key := fmt.Sprint("log", index), index*37%90; index%50 != 25 {
+				return commitWithin(t, runners[index%5], 400, rewriteKeys(keys[key:key+1], copies[key], logKey, logKey+"/2"))
+			}
+			return commitWithin(t, runners[5], 70, rewriteKeys(keys, copies...))
+		})
+		if lockedCount := runners[5].Telemetry.GetCounters()["attempts:locked"]; failureCount > 0 || lockedCount < 4 {
+			t.Errorf("failureCount=%d lockedCount=%d, expected 0 and at least 4", failureCount, lockedCount)
+		}
+	})
+}
+
 func TestAddsDoNotQueueBehindWritesInAnotherPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runners := openRunners(t, partitiontest.CreateStore(t, "b"), 8)

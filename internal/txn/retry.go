@@ -52,7 +52,7 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	c.failureCount++
 	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)
 	canLock := len(c.previous.getLocks(c.locksBlindWrites)) > 0
-	needsLocks := c.failureCount >= maxFailureCount || c.isContended || c.resolver.HasQueue(retry.blockers)
+	needsLocks := c.failureCount >= maxFailureCount || c.isContended.Load() || c.resolver.HasQueue(retry.blockers)
 	if c.isLocking = canLock && (c.isLocking || needsLocks); c.isLocking && c.queueCount == 0 {
 		return ctx.Err()
 	}

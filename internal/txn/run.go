@@ -80,7 +80,7 @@ type call struct {
 	previous                footprint
 	failureCount, raceCount int
 	// isContended means that the call does not expect to find all its keys free at once.
-	isContended bool
+	isContended atomic.Bool
 	// isLocking makes each attempt queue for its keys first. queueCount counts those attempts.
 	isLocking  bool
 	queueCount int

@@ -41,19 +41,34 @@ func TestProcessesThatEndAfterOneCommitKeepHeadSmall(t *testing.T) {
 
 func TestShortLivedProcessFlushesFullHeadThatDeadProcessClaimed(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		for index := 0; c.loadHead("a").GetWriteSize() <= 8*smallFlushSize; index++ {
-			writer := c.openInstance()
-			writer.HoldRequests(matchObjectPut)
-			writer.commitValues(fmt.Sprintf("a%d=%s", index, mediumValue))
-			writer.killProcess()
-			time.Sleep(time.Second)
-		}
-		if claimCount := c.loadHead("a").Load.ClaimCount; claimCount < 4 {
-			c.t.Fatalf("claimCount=%d, expected a claim with a long timeout", claimCount)
-		}
+		c.fillHeadWithoutFlushing()
 		c.openShortLivedInstance().commitValues("b=1")
 		c.requireValues("a0="+mediumValue, "b=1")
 	}, withSmallHeads)
+}
+
+func TestWriteWaitsForSlowFlushOfFullHead(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.fillHeadWithoutFlushing()
+		write := c.openInstance().startTransaction(putValues("b=1"))
+		time.Sleep(3 * time.Duration(policy.OverloadTimeout))
+		c.flushHead("a")
+		write.requireCommit()
+	}, withSmallHeads)
+}
+
+// fillHeadWithoutFlushing leaves the only head full, with the claim of a dead process.
+func (c *cluster) fillHeadWithoutFlushing() {
+	for index := 0; c.loadHead("a").GetWriteSize() <= 8*smallFlushSize; index++ {
+		writer := c.openInstance()
+		writer.HoldRequests(matchObjectPut)
+		writer.commitValues(fmt.Sprintf("a%d=%s", index, mediumValue))
+		writer.killProcess()
+		time.Sleep(time.Second)
+	}
+	if claimCount := c.loadHead("a").Load.ClaimCount; claimCount < 4 {
+		c.t.Fatalf("claimCount=%d, expected a claim with a long timeout", claimCount)
+	}
 }
 
 func TestShortLivedProcessesResolveTheIntentsOfEarlierOnes(t *testing.T) {
