@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -24,6 +25,8 @@ type Editor struct {
 	source     Source
 	limits     [2]Limits
 	fetchSlots *semaphore.Weighted
+	// rewrittenSize counts toward Limits.MaxRewriteSize.
+	rewrittenSize atomic.Int64
 
 	mutex         sync.Mutex
 	newID         func() ObjectID

@@ -143,6 +143,9 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 	isEvicted := make([]bool, len(runs))
 	bufferSize, maxRunSize := in.limits.getBufferSize(node.Height), cmp.Or(in.limits.MaxRunSize, math.MaxInt)
 	for ; len(order) > 0 && (totalWeight > bufferSize || node.Height == 1 && weights[order[0]] >= maxRunSize); order = order[1:] {
+		if len(node.Children) > 0 && !in.admitRewrite(&node.Children[runs[order[0]].childIndex], totalWeight > maxBufferRatio*bufferSize) {
+			break
+		}
 		isEvicted[order[0]] = true
 		totalWeight -= weights[order[0]]
 	}
@@ -156,6 +159,19 @@ func (in *insertion) evictRuns(node *Node, isTop bool) (retained, evicted []Entr
 		}
 	}
 	return retained, evicted
+}
+
+// admitRewrite counts the estimated size of child toward MaxRewriteSize, unless that is reached and the rewrite is optional.
+func (in *insertion) admitRewrite(child *Pointer, isRequired bool) bool {
+	if limit := int64(in.limits.MaxRewriteSize); !isRequired && limit > 0 && in.rewrittenSize.Load() >= limit {
+		return false
+	}
+	size := int64(child.ByteCount)
+	if child.Height > 0 {
+		size = min(size, int64(in.limits.getBufferSize(child.Height)))
+	}
+	in.rewrittenSize.Add(size)
+	return true
 }
 
 // findRetentionBound returns the timestamp above which values stay in node. A top

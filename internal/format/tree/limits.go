@@ -16,9 +16,14 @@ type Limits struct {
 	// MaxRunSize, if set, is the byte count from which the entries for one child leave a buffer that has room.
 	// Otherwise buffers stay full, and the newest entries and leaves stay next to the root.
 	MaxRunSize int
+	// MaxRewriteSize, if set, is the byte count of the children that one Editor rewrites to empty buffers. After
+	// that, a buffer may grow to maxBufferRatio times its size, which leaves the rest of a backlog to later edits.
+	MaxRewriteSize int
 	// HasInnerFilters keeps the filter of a leaf when its pointer is in an inner node.
 	HasInnerFilters bool
 }
+
+const maxBufferRatio = 2
 
 // GetLimits returns the Limits in settings.
 func GetLimits(settings *config.Config) Limits {

@@ -20,6 +20,7 @@ const (
 	// commitsPerRevision commits share one head PUT.
 	commitsPerRevision = 10
 	commitInterval     = 10_000
+	backlogSize        = 1 << 20
 )
 
 // partition is a head, its stored nodes, and the caches of its owner and of all other instances.
@@ -31,11 +32,13 @@ type partition struct {
 	stored      map[tree.ObjectID]*tree.Node
 	owner, pool *nodeCache
 	idCount     uint64
+	// isFlushPaused lets a backlog grow in the head.
+	isFlushPaused bool
 	counts
 }
 
 type counts struct {
-	commitCount, headSize, putSize, replacedCount, maxFlushNodeCount int
+	commitCount, headSize, putSize, replacedCount, maxFlushNodeCount, maxEditSize int
 	// putCounts is indexed by section and height.
 	putCounts [2][8]int
 }
@@ -115,7 +118,7 @@ func (p *partition) commitWrites(hasStatus bool, writes ...head.Write) {
 		p.Revision++
 		p.AdvanceWatermark(p.settings, p.Clock)
 		p.headSize += commitsPerRevision * p.GetWriteSize()
-		if plan := p.PlanFlush(p.settings); !plan.IsEmpty() {
+		if plan := p.PlanFlush(p.settings); !plan.IsEmpty() && !p.isFlushPaused {
 			p.flushEntries(plan)
 		}
 	}
@@ -135,14 +138,14 @@ func (p *partition) storeEdit(editor *tree.Editor) {
 		p.owner.sizes.Remove(id)
 		p.replacedCount++
 	}
-	nodes := editor.GetNewNodes()
+	nodes, earlierSize := editor.GetNewNodes(), p.putSize
 	for _, node := range nodes {
 		p.stored[node.ID] = node
 		p.owner.addNode(node)
 		p.putCounts[node.Section][node.Height]++
 		p.putSize += getNodeSize(node)
 	}
-	p.maxFlushNodeCount = max(p.maxFlushNodeCount, len(nodes))
+	p.maxFlushNodeCount, p.maxEditSize = max(p.maxFlushNodeCount, len(nodes)), max(p.maxEditSize, p.putSize-earlierSize)
 }
 
 // readRange reads the first count entries of keys as peer mode does: the upper levels at the owner, and the rest in the pool.
@@ -204,9 +207,47 @@ func (p *partition) measureCosts(warmUpCount, commitCount int, commit func(isMea
 	}
 	p.t.Logf("node PUTs by section and height: %v; depth %d and %d", p.putCounts, p.LiveRoot.GetDepth(), p.HistoryRoot.GetDepth())
 	getMean := func(total int) float64 { return float64(total) / float64(commitCount) }
-	return map[string]float64{
+	costs := map[string]float64{
 		"PUT": getMean(putCount), "replaced": getMean(p.replacedCount), "PUT-KiB": getMean(p.putSize) / 1024, "head-KiB": getMean(p.headSize) / 1024,
 		"owner-GET": getMean(p.owner.getCount), "pool-GET": getMean(p.pool.getCount), "pool-KiB": getMean(p.pool.getSize) / 1024,
-		"max-flush-PUT": float64(p.maxFlushNodeCount),
+		"max-flush-PUT": float64(p.maxFlushNodeCount), "max-flush-MiB": float64(p.maxEditSize) / (1 << 20),
 	}
+	costs["backlog-MiB"] = p.measureLargestEdit(func() {
+		for p.isFlushPaused = true; p.GetWriteSize() < backlogSize; {
+			commit(false)
+		}
+		p.flushEntries(p.PlanFlush(p.settings))
+	})
+	costs["cut-MiB"], costs["join-MiB"] = p.measureCutAndJoin()
+	return costs
+}
+
+// measureLargestEdit returns the MiB of nodes in the largest edit that run makes.
+func (p *partition) measureLargestEdit(run func()) float64 {
+	p.maxEditSize = 0
+	run()
+	return float64(p.maxEditSize) / (1 << 20)
+}
+
+// measureCutAndJoin returns the MiB of nodes that a cut through the live tree writes, and those of its reversal.
+func (p *partition) measureCutAndJoin() (cutSize, joinSize float64) {
+	node := p.stored[p.LiveRoot[0].ID]
+	for len(node.Children) > 0 {
+		node = p.stored[node.Children[len(node.Children)/2].ID]
+	}
+	separator := node.Entries[len(node.Entries)/2].Key
+	var roots []tree.Root
+	measureEdit := func(edit func(*tree.Editor) error) float64 {
+		editor := tree.NewEditor(p.owner, p.GetShape(p.settings).Limits, p.createID)
+		p.mustSucceed(edit(editor))
+		return p.measureLargestEdit(func() { p.storeEdit(editor) })
+	}
+	cutSize = measureEdit(func(editor *tree.Editor) (err error) {
+		roots, err = editor.CutTree(p.t.Context(), tree.SectionLive, p.LiveRoot, []string{separator})
+		return err
+	})
+	return cutSize, measureEdit(func(editor *tree.Editor) (err error) {
+		p.LiveRoot, _, err = editor.JoinTrees(p.t.Context(), tree.SectionLive, roots[0], roots[1], separator)
+		return err
+	})
 }
