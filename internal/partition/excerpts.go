@@ -113,8 +113,8 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
-	if cached := h.getCachedView(start); cached != nil && cached.Phase == head.PhaseForwarding {
-		return cached, nil // It is final.
+	if cached := h.getCachedView(start); cached != nil && !cached.IsActive() {
+		return cached, nil // It is final, and its lower neighbor tells whether it is current.
 	}
 	return h.loadStoredView(ctx, start, freshness)
 }

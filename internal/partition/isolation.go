@@ -3,7 +3,6 @@ package partition
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
@@ -35,7 +34,7 @@ func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*
 		m.startLoggedTask("split", view, func(ctx context.Context) error {
 			defer background.NotifyChannel(i.queue.wake)
 			defer close(done)
-			return m.splitBetweenFlushes(ctx, view, separators)
+			return m.splitOwnedHead(ctx, view, separators)
 		})
 		return true
 	})
@@ -43,24 +42,4 @@ func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*
 		return nil, background.SleepUnless(ctx, m.Store.GetDelay(policy.OverloadTimeout), i.queue.wake)
 	}
 	return requests, nil
-}
-
-// splitBetweenFlushes is SplitHead for a head that this instance flushes constantly.
-func (m *Manager) splitBetweenFlushes(ctx context.Context, view *View, separators []string) error {
-	if m.Peers != nil {
-		var owned *ownedHead
-		m.updateLayout(func() {
-			owned = m.getOwnedHeadLocked(view.Keys)
-			owned.busyUntil, owned.isEditing = time.Now().Add(m.Store.GetDelay(policy.IsolationTimeout)), true
-		})
-		defer m.updateLayout(func() { owned.busyUntil, owned.isEditing = time.Time{}, false })
-	}
-	if err := m.WaitForMaintenance(ctx, view.Keys.Start); err != nil {
-		return err
-	}
-	current, err := m.loadStoredView(ctx, view.Keys.Start, Freshness{})
-	if err != nil || !current.IsActive() || current.Keys != view.Keys {
-		return err
-	}
-	return m.SplitHead(ctx, current, separators)
 }

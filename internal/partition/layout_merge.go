@@ -2,10 +2,12 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -13,67 +15,70 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// maxAlignedRevision leaves half of the revisions that fit in an object name.
+const maxAlignedRevision = 1 << 47
+
 // mergeOwnedHead merges view's head into its lower neighbor, if the owner of that agrees.
-// The steps before the Freeze only shorten the time for which writes wait.
-func (m *Manager) mergeOwnedHead(ctx context.Context, view *View, owned *ownedHead, demand float64) error {
+func (m *Manager) mergeOwnedHead(ctx context.Context, view *View, demand float64) error {
 	start := view.Keys.Start
 	lower, err := m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.Range{End: start}, Reverse: true}, Freshness{MaxAge: m.Settings.LayoutWindow})
-	if err != nil || !lower.IsActive() || lower.Keys.End != start || !m.reserveNeighbor(ctx, lower, demand) {
+	if err != nil || !lower.IsActive() || lower.Keys.End != start || !view.CanFreeze() {
 		return err
 	}
-	if lower, err = m.LoadHeadByStart(ctx, lower.Keys.Start); err != nil || lower.Keys.End != start {
+	revision, deadline := max(lower.Revision, view.Revision), time.Now().Add(m.Store.GetDelay(policy.MergePreparationTimeout))
+	if !m.reserveNeighbor(ctx, lower, demand, revision) {
+		return nil
+	}
+	if view, err = m.pauseFlushes(ctx, view, revision); view == nil {
 		return err
 	}
-	// This caches the nodes at the seam. The real join reports errors.
-	editor := m.newEditor(lower, head.GetShape(m.Settings, lower.Load.IsCoarse || view.Load.IsCoarse))
-	_, _, _ = joinTrees(ctx, editor, lower, view)
-
-	resumed := make(chan struct{})
-	m.updateLayout(func() { owned.resumed = resumed })
-	defer close(resumed)
-	defer m.updateLayout(func() { owned.resumed = nil })
-	// A head with intents refuses to freeze. Each Freeze brings the deferred Resolves along.
-	for deadline := time.Now().Add(m.Store.GetDelay(policy.MergePauseTimeout)); time.Now().Before(deadline); {
-		freeze := view.NewFreeze(m.Settings.GetWallMicros())
-		freeze.MaxTimestamp = head.MaxTimestamp
-		result, err := m.SubmitRequest(ctx, view, freeze)
-		if err != nil || result.View.Keys.Start != start {
-			return err
-		}
-		if err := background.SleepFor(ctx, m.Store.GetRoundTrip()/policy.OwnerFetchCount); err != nil {
-			return err
-		}
+	if lower, err = m.LoadHeadByStart(ctx, lower.Keys.Start); err != nil || !lower.IsActive() || lower.Keys.End != start {
+		return err
 	}
-	return nil
+	if err = m.MergeBusyHead(ctx, lower, view, deadline); errors.Is(err, failure.ErrReclaimed) {
+		return nil // One of the two has been flushed.
+	}
+	if m.merges.absorbed.Contains(start) {
+		m.Telemetry.CountEvent(telemetry.OwnerMerge)
+	}
+	return err
 }
 
-// reserveNeighbor reports whether the owner of lower has room for demand, and keeps lower out of other merges.
-func (m *Manager) reserveNeighbor(ctx context.Context, lower *View, demand float64) bool {
+// reserveNeighbor reports whether the owner of lower has room for demand, and has then called pauseFlushes.
+func (m *Manager) reserveNeighbor(ctx context.Context, lower *View, demand float64, minRevision uint64) bool {
 	var e codec.Encoder
 	e.PutRange(lower.Keys)
 	e.PutUint(math.Float64bits(demand))
+	e.PutUint(minRevision)
 	d, err := m.Peers.CallOwner(ctx, peer.HashHead(lower.Keys.Start), peer.MethodReserveMerge, e.Bytes)
 	return err == nil && d.GetBool()
 }
 
-func (m *Manager) serveReservation(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	keys, demand := d.GetRange(), math.Float64frombits(d.GetUint())
+func (m *Manager) serveReservation(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	keys, demand, minRevision := d.GetRange(), math.Float64frombits(d.GetUint()), d.GetUint()
+	if minRevision > maxAlignedRevision {
+		d.RecordError("the revision is too high")
+	}
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	m.layout.mutex.Lock()
-	defer m.layout.mutex.Unlock()
-	owned := m.layout.heads[keys.Start]
-	if owned == nil {
-		owned = m.getOwnedHeadLocked(keys)
+	view, err := m.loadStoredView(ctx, keys.Start, Freshness{})
+	if err != nil {
+		return err
 	}
-	isMeasured := owned.weight == 0 || owned.seconds >= m.Settings.LayoutWindow.Seconds()/4
-	isAccepted := owned.keys == keys && isMeasured && time.Now().After(owned.busyUntil) && owned.getDemand()+demand < m.Settings.TargetDemand
+	isAccepted := false
+	m.updateLayout(func() {
+		owned := m.getOwnedHeadLocked(view.Head)
+		isMeasured := owned.weight == 0 || owned.seconds >= m.Settings.LayoutWindow.Seconds()/4
+		if isAccepted = owned.keys == keys && isMeasured && time.Now().After(owned.busyUntil) && owned.getPeakDemand()+demand < m.Settings.TargetDemand; isAccepted {
+			owned.busyUntil = time.Now().Add(m.Store.GetDelay(policy.FlushPauseTimeout))
+		}
+	})
 	if isAccepted {
-		owned.busyUntil, owned.isEditing = time.Now().Add(4*m.Store.GetDelay(policy.MergePauseTimeout)), true
+		view, err = m.pauseFlushes(ctx, view, minRevision)
 	}
-	e.PutBool(isAccepted)
-	return nil
+	e.PutBool(isAccepted && view != nil)
+	return err
 }
 
 // delegateMerge reports whether the owner of the frozen head at start has finished its merge.

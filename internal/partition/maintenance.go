@@ -153,6 +153,15 @@ func (m *Manager) installEdit(ctx context.Context, view *View, kind head.Request
 
 // installReusingEdit is installEdit for the result of newReusingEditor. The error may be errSpareLost.
 func (m *Manager) installReusingEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare) (*View, error) {
+	ids, err := m.storeNodes(ctx, view, edit, editor, spares)
+	if err != nil {
+		return nil, err
+	}
+	return m.submitEdit(ctx, view, kind, edit, ids)
+}
+
+// storeNodes stores the editor's nodes, returns their IDs and completes edit.
+func (m *Manager) storeNodes(ctx context.Context, view *View, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare) ([]tree.ObjectID, error) {
 	nodes := editor.GetNewNodes()
 	edit.Replaced = append(edit.Replaced, editor.GetReplacedNodes()...)
 	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
@@ -171,6 +180,11 @@ func (m *Manager) installReusingEdit(ctx context.Context, view *View, kind head.
 			edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)
 		}
 	}
+	return ids, nil
+}
+
+// submitEdit is the last step of installEdit. ids are the edit's stored nodes.
+func (m *Manager) submitEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, ids []tree.ObjectID) (*View, error) {
 	result, err := m.SubmitRequest(ctx, view, &head.Request{Kind: kind, BaseRevision: view.Revision, RoutingKey: view.Keys.Start, Edit: edit})
 	if err != nil {
 		return nil, err
@@ -198,6 +212,9 @@ func (m *Manager) FinishSplit(ctx context.Context, view *View) error {
 	starts := make([]string, len(links))
 	err := background.RunParallel(ctx, len(links), func(ctx context.Context, index int) error {
 		starts[index] = links[index].Start
+		if m.delegateCreation(ctx, view, links[index]) {
+			return nil
+		}
 		return m.createLinkedHead(ctx, links[index])
 	})
 	if err != nil {

@@ -59,12 +59,12 @@ type Manager struct {
 	sequence atomic.Uint64
 	outboxes *outbox.Service
 	reads    readSample
-	merges   merges
+	merges   *merges
 	turns    turn.Table
 
 	observed  observedClocks
 	deferred  deferredResolves
-	layout    layout
+	layout    *layout
 	locations background.SharedCalls[string, *View]
 
 	mutex       sync.Mutex
@@ -81,7 +81,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
 	}
-	m.merges.proposed, m.merges.absorbing = map[string]bool{}, map[string]*absorption{}
+	m.merges, m.layout = newMerges(), newLayout()
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
 }
@@ -91,9 +91,9 @@ func (m *Manager) JoinPeers() {
 	if m.Settings.Peers != nil {
 		m.Peers = peer.NewService(m.Store, m.Directory.Names, routeHost{m}, m.Objects)
 		m.startFlushingResolves()
-		m.layout.heads = map[string]*ownedHead{}
 		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
 		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
+		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
 		m.Tasks.StartGoroutine(m.adjustLayout)
 		m.Peers.ServeTurns(&m.turns)
 		m.Peers.Start()

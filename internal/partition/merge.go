@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -36,6 +38,30 @@ type merges struct {
 	proposed  map[string]bool
 	absorbing map[string]*absorption
 	failedAt  time.Time
+	// prepared has the preparedMerge of each head that this instance is freezing.
+	prepared map[string]*preparedMerge
+	// absorbed has the latest merges that this instance has installed.
+	absorbed *lru.Cache[string, struct{}]
+}
+
+func newMerges() *merges {
+	absorbed, _ := lru.New[string, struct{}](maxProposalCount) // New fails only for a size below 1.
+	return &merges{proposed: map[string]bool{}, absorbing: map[string]*absorption{}, prepared: map[string]*preparedMerge{}, absorbed: absorbed}
+}
+
+// preparedMerge is an Absorb whose nodes are stored. It is valid while the trees of both views are current.
+type preparedMerge struct {
+	lower, upper *View
+	edit         *head.Edit
+	nodeIDs      []tree.ObjectID
+}
+
+func (m *merges) takePrepared(start string) *preparedMerge {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	prepared := m.prepared[start]
+	delete(m.prepared, start)
+	return prepared
 }
 
 // absorption is the task that finishes one merge. err is set before done is closed.
@@ -47,7 +73,7 @@ type absorption struct {
 // ProposeMerge merges view's head into its lower neighbor in the background, if it has no
 // commit for about MergeDelay. The caller has found that neither of them has a value.
 func (m *Manager) ProposeMerge(view *View) {
-	if m.Settings.MergeDelay == 0 || view.IsCongested || view.IsActive() && !view.CanFreeze() {
+	if m.Settings.MergeDelay == 0 || view.IsCongested || view.IsActive() && (!view.CanFreeze() || len(view.Intents) > 0) {
 		return
 	}
 	start := strings.Clone(view.Keys.Start)
@@ -81,6 +107,31 @@ func (m *Manager) ProposeMerge(view *View) {
 func (m *Manager) MergeHead(ctx context.Context, view *View) error {
 	_, err := m.SubmitRequest(ctx, view, view.NewFreeze(m.Settings.GetWallMicros()))
 	return err
+}
+
+// MergeBusyHead merges upper into lower, whatever it holds. It stores all nodes before the Freeze, so writes wait only for the
+// Absorb, unless either head is flushed meanwhile. If it is not ready to freeze by deadline, it changes no range.
+func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadline time.Time) error {
+	start := upper.Keys.Start
+	if err := m.CleanUpHead(ctx, upper, head.Edit{IsCopied: true}); err != nil {
+		return err
+	}
+	prepared, err := m.prepareMerge(ctx, lower, upper)
+	if err != nil {
+		return err
+	}
+	if time.Now().Before(deadline) {
+		m.merges.mutex.Lock()
+		m.merges.prepared[start] = prepared
+		m.merges.mutex.Unlock()
+		freeze := upper.NewFreeze(m.Settings.GetWallMicros())
+		freeze.MaxTimestamp = head.MaxTimestamp
+		_, err = m.SubmitRequest(ctx, upper, freeze)
+		if prepared = m.merges.takePrepared(start); prepared == nil {
+			return err
+		}
+	}
+	return errors.Join(err, m.Objects.ReclaimObjects(ctx, prepared.nodeIDs))
 }
 
 // finishMerge waits for a task that has frozen absorbed. The task outlives ctx, so that
@@ -121,8 +172,15 @@ func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) err
 func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
 	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
+	if prepared := m.merges.takePrepared(start); prepared != nil {
+		if isOwn = true; frozen.Excerpt != nil || frozen.TreeVersion != prepared.upper.TreeVersion {
+			m.startLoggedTask("merge", frozen, func(ctx context.Context) error { return m.Objects.ReclaimObjects(ctx, prepared.nodeIDs) })
+		} else if err := m.installMerge(ctx, prepared, frozen); err != nil {
+			return err
+		}
+	}
 	takeoverAt := time.Now().Add(m.Store.GetDelay(policy.Timeout(m.Settings.AddJitter(takeoverDelay))))
-	for hasLost := false; ; {
+	for hasLost := false; !m.merges.absorbed.Contains(start); {
 		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
 		switch {
 		case err != nil || lower.Keys.End != start:
@@ -147,6 +205,7 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 			return err
 		}
 	}
+	return nil
 }
 
 // absorbFrozenNeighbor is the maintenance of a head that has HasFrozenNeighbor.
@@ -158,26 +217,43 @@ func (m *Manager) absorbFrozenNeighbor(ctx context.Context, view *View) error {
 	return m.absorbHead(ctx, view, upper)
 }
 
-// absorbHead tries once to extend lower over frozen. It flushes all buffers of both, so
-// that their tombstones leave the live tree together with the values that they delete.
+// absorbHead tries once to extend lower over frozen.
 func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
-	shape := head.GetShape(m.Settings, lower.Load.IsCoarse || frozen.Load.IsCoarse)
-	editor, edit := m.newEditor(lower, shape), newEdit(lower)
-	joined, displaced, err := joinTrees(ctx, editor, lower, frozen)
+	prepared, err := m.prepareMerge(ctx, lower, frozen)
 	if err != nil {
 		return err
 	}
-	absorbed := *frozen.Head
-	edit.Displaced = displaced
-	edit.Absorbed, absorbed.Live, absorbed.History = &absorbed, nil, nil
-	plan := head.FlushPlan{Live: slices.Concat(lower.Live, frozen.Live), History: slices.Concat(lower.History, frozen.History)}
-	if err := edit.FlushEntries(ctx, editor, shape, joined, plan); err != nil {
-		return err
+	return m.installMerge(ctx, prepared, frozen)
+}
+
+// prepareMerge joins the trees of two neighbors, and stores the new nodes. It flushes all buffers of
+// both, so that their tombstones leave the live tree together with the values that they delete.
+func (m *Manager) prepareMerge(ctx context.Context, lower, upper *View) (*preparedMerge, error) {
+	shape := head.GetShape(m.Settings, lower.Load.IsCoarse || upper.Load.IsCoarse)
+	editor, edit := m.newEditor(lower, shape), newEdit(lower)
+	joined, displaced, err := joinTrees(ctx, editor, lower, upper)
+	if err != nil {
+		return nil, err
 	}
-	installed, err := m.installEdit(ctx, lower, head.KindAbsorb, edit, editor)
+	edit.Displaced = displaced
+	plan := head.FlushPlan{Live: slices.Concat(lower.Live, upper.Live), History: slices.Concat(lower.History, upper.History)}
+	if err := edit.FlushEntries(ctx, editor, shape, joined, plan); err != nil {
+		return nil, err
+	}
+	nodeIDs, err := m.storeNodes(ctx, lower, edit, editor, nil)
+	return &preparedMerge{lower, upper, edit, nodeIDs}, err
+}
+
+// installMerge submits the Absorb of frozen, which has the trees of prepared.upper.
+func (m *Manager) installMerge(ctx context.Context, prepared *preparedMerge, frozen *View) error {
+	lower := prepared.lower
+	prepared.edit.SetAbsorbed(frozen.Head)
+	installed, err := m.submitEdit(ctx, lower, head.KindAbsorb, prepared.edit, prepared.nodeIDs)
 	if installed == nil {
 		return err
 	}
+	m.merges.absorbed.Add(strings.Clone(frozen.Keys.Start), struct{}{})
+	m.learnStarts(installed)
 	m.Telemetry.CountEvent(telemetry.MaintenanceMerge)
 	m.startLoggedTask("merge", lower, func(ctx context.Context) error {
 		if err := m.forwardHead(ctx, frozen, lower.Keys.Start); err != nil || m.SweepObjects == nil {

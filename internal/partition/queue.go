@@ -137,9 +137,9 @@ func (s settlement) DeliverRequests(ctx context.Context, view *View, requests []
 
 // settleRequests finishes the requests whose outcome the stored revision shows, and
 // returns the others. Resolves come first and blocked requests last, so that one
-// PUT can both clear an intent and apply what waits for it.
+// PUT can both clear an intent and apply what waits for it. Only a Freeze or a Split follows those.
 func (q *queue) settleRequests(view *View, requests []*delivery.Pending) []*delivery.Pending {
-	var resolves, others, blocked []*delivery.Pending
+	var resolves, others, blocked, rangeChanges []*delivery.Pending
 	isResolving := func(id tree.TransactionID) bool {
 		return slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.Request.Kind == head.KindResolve && p.Request.Status.ID == id })
 	}
@@ -154,9 +154,11 @@ func (q *queue) settleRequests(view *View, requests []*delivery.Pending) []*deli
 			p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 		case p.Request.Kind == head.KindResolve:
 			resolves = append(resolves, p)
+		case p.Request.Kind == head.KindFreeze || p.Request.Kind == head.KindSplit:
+			rangeChanges = append(rangeChanges, p)
 		default:
 			others = append(others, p)
 		}
 	}
-	return slices.Concat(resolves, others, blocked)
+	return slices.Concat(resolves, others, blocked, rangeChanges)
 }

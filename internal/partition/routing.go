@@ -109,6 +109,7 @@ func (m *Manager) findNextLink(ctx context.Context, view *View, position directo
 // followLink loads a head that must exist, unless a split has left it to be created. Its
 // initial state is then in link, or in source, which led to link, or in an ancestor of source.
 func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, needed demand) (*View, error) {
+	m.delegateCreation(ctx, source, link)
 	view, err := m.loadView(ctx, link.Start, needed)
 	if errors.Is(err, objectstore.ErrNotFound) && source != nil {
 		if err := m.createMissingHead(ctx, link, source); err != nil {

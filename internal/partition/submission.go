@@ -66,6 +66,7 @@ func (s *Submission) SendRequest(view *View) {
 	s.pending = delivery.NewPending(s.request)
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
+	s.manager.recordOwnDemand(view, s.request)
 	s.manager.enqueueRequests(view.Keys.Start, view, s.pending)
 }
 
@@ -100,12 +101,22 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 				return Result{}, err
 			}
 		}
-		view, err := s.manager.loadPosition(ctx, directory.Position{Key: s.request.RoutingKey}, demand{s.manager.RequireFresh(), s.extent})
+		view, err := s.findNextHead(ctx, last)
 		if err != nil {
 			return Result{}, err
 		}
 		s.SendRequest(view)
 	}
+}
+
+// findNextHead returns a head that has owned the routing key after last. An owner usually knows one without a GET.
+func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error) {
+	m, position := s.manager, directory.Position{Key: s.request.RoutingKey}
+	view, err := m.loadPosition(ctx, position, demand{Freshness{MaxAge: delivery.MaxWriteBaseAge}, s.extent})
+	if err != nil || view.IsActive() && view.TreeVersion >= last.TreeVersion && view.Keys.Start != last.Keys.Start {
+		return view, err
+	}
+	return m.loadPosition(ctx, position, demand{m.RequireFresh(), s.extent})
 }
 
 // MayApply reports whether a request without a final outcome may have been

@@ -16,8 +16,15 @@ const (
 	splitRatio = 2.5
 	// LayoutInterval is between an owner's checks of its heads, and the least time over which it measures a demand.
 	LayoutInterval = 250 * time.Millisecond
-	// MergePauseTimeout bounds each wait of an owner that holds back requests for a merge.
-	MergePauseTimeout = Timeout(400 * time.Millisecond)
+	// MergeWindowCount is the mean count of layout windows between the attempts to merge a head.
+	MergeWindowCount = 2
+	// PeakWindowCount is the time constant, in layout windows, of the peak demand that decides about merges.
+	// A fault lowers the demand for a shorter time, and so merges nothing.
+	PeakWindowCount = 32
+	// FlushPauseTimeout bounds the time for which an owner postpones the flushes of a head for a split or a merge.
+	FlushPauseTimeout = Timeout(4 * time.Second)
+	// MergePreparationTimeout leaves the rest of FlushPauseTimeout for the Freeze and the Absorb.
+	MergePreparationTimeout = Timeout(3 * time.Second)
 	// OwnerLossTimeout is how long an instance in peer mode has no owner before it splits heads for racing writers.
 	OwnerLossTimeout = 10 * time.Second
 )
@@ -35,8 +42,8 @@ func CountOwnedPieces(demand, targetDemand float64) int {
 	return int(demand / targetDemand)
 }
 
-// GetMergeInterval returns the mean time between the attempts to merge a head with demand. A head that
-// always has intents holds its writes back longest, so it merges least often: about 1% of them wait.
-func GetMergeInterval(layoutWindow time.Duration, demand float64, roundTrip time.Duration) time.Duration {
-	return time.Duration(float64(layoutWindow) * (2 + 6*min(1, 4*demand*roundTrip.Seconds())))
+// GetSplitWindow returns the time over which a demand must justify a split. A backlog, as after a restart or a change of owner,
+// is spread over all of it. A new database, whose revision bounds its age, has no backlog and must split at once.
+func GetSplitWindow(layoutWindow time.Duration, revision uint64, roundTrip time.Duration) time.Duration {
+	return time.Duration(min(float64(layoutWindow), float64(revision)*float64(roundTrip)))
 }

@@ -14,8 +14,6 @@ const (
 	// MinExpiredIntentCount expired intents in a head, or MinExpiredIntentSize bytes of them, make a short-lived writer clear them.
 	MinExpiredIntentCount = 16
 	MinExpiredIntentSize  = 64 << 10
-	// IsolationTimeout is how long an owner postpones flushes for the split around a large request.
-	IsolationTimeout = Timeout(2 * time.Second)
 	// SweepDuration is how long a sweep beside an application runs before it records its progress. The next flush continues it.
 	SweepDuration = Timeout(5 * time.Second)
 )

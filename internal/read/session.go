@@ -70,7 +70,7 @@ type pin struct {
 	statuses  map[tree.TransactionID]head.Status
 	observed  []tree.TransactionID
 	// observedSpans covers, for each of observed, the writes of its intent in view.
-	observedSpans []keyrange.Range
+	observedSpans [][]keyrange.Range
 	// loadedAt follows the GET, and settledAt also every lookup that found a commit.
 	loadedAt, settledAt uint64
 }
@@ -286,7 +286,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 	}
 	if p.statuses[in.ID] = status; status.State == head.StateCommitted {
 		p.observed, p.settledAt = append(p.observed, in.ID), s.reader.Partitions.GetSequence()
-		p.observedSpans = append(p.observedSpans, in.GetWriteSpan())
+		p.observedSpans = append(p.observedSpans, in.GetWriteSpans())
 	}
 	return status, nil
 }

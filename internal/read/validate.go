@@ -32,7 +32,9 @@ func (p *pin) getReads() (reads []head.Read) {
 		reads = append(reads, head.Read{Keys: keys, Revision: p.view.Revision})
 	}
 	for index, id := range p.observed {
-		reads = markObserved(reads, id, p.observedSpans[index])
+		for _, span := range p.observedSpans[index] {
+			reads = markObserved(reads, id, span)
+		}
 	}
 	return reads
 }

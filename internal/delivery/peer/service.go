@@ -31,9 +31,10 @@ const (
 	methodReadRevision
 	methodReadSubtree
 	methodSubmitRequest
-	// MethodReserveMerge and MethodFinishMerge are served by package partition.
+	// MethodReserveMerge, MethodFinishMerge and MethodCreateHead are served by package partition.
 	MethodReserveMerge
 	MethodFinishMerge
+	MethodCreateHead
 )
 
 // Host is the instance that a Service reads and writes for.
@@ -48,8 +49,8 @@ type Host interface {
 	DeferResolve(view *delivery.View, request *head.Request)
 	// HastenResolves returns the statuses in the deferred Resolves of intents, and queues those.
 	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
-	// RecordDemand counts an operation on span. If it returns a channel, a Prewrite should wait until that is closed.
-	RecordDemand(view *delivery.View, span keyrange.Range, demand float64) (resumed <-chan struct{})
+	// RecordDemand counts an operation on span.
+	RecordDemand(view *delivery.View, span keyrange.Range, demand float64)
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -95,11 +94,7 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	s.Telemetry.CountEvent(telemetry.OwnerRequest)
 	s.forwardedAt.Store(int64(s.store.GetUptime()))
 	if kind := f.request.Kind; kind == head.KindPrewrite || kind == head.KindCommit {
-		if resumed := s.host.RecordDemand(view, f.request.Span, 1); resumed != nil && kind == head.KindPrewrite {
-			if err := background.SleepUnless(ctx, 2*s.store.GetDelay(policy.MergePauseTimeout), resumed); err != nil {
-				return delivery.Result{}, err
-			}
-		}
+		s.host.RecordDemand(view, f.request.Span, 1)
 	}
 	s.turns.YieldToHolder(ctx, f.request, s.store.GetDelay(2*policy.TurnReadTime))
 	p := delivery.NewPending(f.request)

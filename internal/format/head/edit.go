@@ -16,7 +16,7 @@ func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Reject
 	result := Result{RequestID: r.ID, BaseRevision: r.BaseRevision, Rejection: rejection}
 	if r.Kind == KindAbsorb && rejection.Reason == ReasonNone {
 		h.absorbNeighbor(edit.Absorbed, environment.WallTime)
-		result.BaseRevision = h.LowWatermark // Otherwise the result would be pruned at once.
+		result.BaseRevision = h.Revision // The watermark may have passed that of the request.
 	}
 	h.Results = append(h.Results, result)
 	if rejection.Reason != ReasonNone {
@@ -60,7 +60,7 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 		child := *h
 		child.restrictKeys(keyrange.Range{Start: piece.Start, End: end})
 		child.Load = h.Load.getShare(child.Keys, len(pieces), environment)
-		child.OriginalEnd, child.Parent = end, h.Keys.Start
+		child.OriginalEnd, child.Parent, child.IsCopied = end, h.Keys.Start, false
 		child.LiveRoot, child.HistoryRoot = piece.LiveRoot, piece.HistoryRoot
 		child.Links, child.Garbage, child.SweptRevision, child.LegacyRevision = nil, nil, h.Revision, 0
 		h.Links = slices.Insert(h.Links, 0, Link{piece.Start, string(EncodeHead(&child))})
@@ -83,7 +83,7 @@ func (h *Head) restrictKeys(keys keyrange.Range) {
 }
 
 func (h *Head) needsCleanUp(edit *Edit) bool {
-	return edit.Head == GetID(h.Keys.Start) && (edit.SweptRevision > h.SweptRevision || !h.HasFrozenNeighbor && edit.hasFrozen(h.Keys.End) ||
+	return edit.Head == GetID(h.Keys.Start) && (edit.SweptRevision > h.SweptRevision || edit.IsCopied && !h.IsCopied || !h.HasFrozenNeighbor && edit.hasFrozen(h.Keys.End) ||
 		slices.ContainsFunc(h.Garbage, edit.hasReclaimed) || slices.ContainsFunc(h.Links, edit.hasCreated))
 }
 
@@ -96,7 +96,7 @@ func (e *Edit) hasCreated(link Link) bool {
 }
 
 func (h *Head) cleanUp(edit *Edit) {
-	h.SweptRevision = max(h.SweptRevision, edit.SweptRevision)
+	h.SweptRevision, h.IsCopied = max(h.SweptRevision, edit.SweptRevision), h.IsCopied || edit.IsCopied
 	h.HasFrozenNeighbor = h.HasFrozenNeighbor || edit.hasFrozen(h.Keys.End)
 	h.Garbage = slices.DeleteFunc(h.Garbage, edit.hasReclaimed)
 	for index, link := range h.Links {

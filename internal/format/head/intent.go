@@ -151,22 +151,15 @@ func (in *Intent) GetEntries(keys keyrange.Range, timestamp uint64) (entries []t
 	return entries
 }
 
-// GetWriteSpan returns the smallest range outside which HasWriteIn is false. The intent must have writes.
-func (in *Intent) GetWriteSpan() (span keyrange.Range) {
-	for index := range in.Writes {
-		write := &in.Writes[index]
-		keys := keyrange.ForKey(write.Key)
-		if write.IsAppend {
-			keys = getAppendRange(write.Key, 0)
-		} else if write.End != "" {
-			keys = write.getDeletedKeys()
-		}
-		if index == 0 {
-			span = keys
-		}
-		span = span.ExtendRange(keys)
+// getSpan returns the smallest range outside which overlapsRange is false.
+func (w *TentativeWrite) getSpan() keyrange.Range {
+	switch {
+	case w.IsAppend:
+		return getAppendRange(w.Key, 0)
+	case w.End != "":
+		return w.getDeletedKeys()
 	}
-	return span
+	return keyrange.ForKey(w.Key)
 }
 
 // InvalidatesRead reports whether read can never be validated again, given that in is

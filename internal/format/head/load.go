@@ -137,7 +137,7 @@ func (l *Load) RecordPut(settings *config.Config, combineRate float64, wallTime 
 // getShare returns the hints of the piece of a split that owns keys.
 func (l *Load) getShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
 	share := *l
-	share.IsCoarse = false
+	share.IsCoarse, share.PeakDemand = false, l.PeakDemand/uint64(pieceCount)
 	rate := l.getSampledRate(environment.WallTime)
 	if rate == 0 {
 		share.MeanInterval = min(l.MeanInterval*uint64(pieceCount), maxInterval)

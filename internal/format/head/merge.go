@@ -1,7 +1,9 @@
 package head
 
 import (
+	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
@@ -31,12 +33,13 @@ func (h *Head) HasEntries() bool {
 }
 
 // CanFreeze reports whether h may give up its keys. The first head of a namespace never
-// does. Neither does one with intents, or with the only copy of another head's initial state.
+// does. Neither does one with the only copy of another head's initial state.
 func (h *Head) CanFreeze() bool {
-	return h.IsActive() && len(h.Keys.Start) > len(keyrange.UserNamespace) && len(h.Intents) == 0 && len(h.GetUncreatedLinks()) == 0
+	return h.IsActive() && len(h.Keys.Start) > len(keyrange.UserNamespace) && len(h.GetUncreatedLinks()) == 0
 }
 
-// NewFreeze returns the request that freezes h, unless that has had a later commit.
+// NewFreeze returns the request that freezes h, unless that has an intent or has had a later commit.
+// With MaxTimestamp as its MaxTimestamp, it has neither condition.
 func (h *Head) NewFreeze(wallTime uint64) *Request {
 	return &Request{
 		Kind: KindFreeze, RoutingKey: h.Keys.Start, Edit: &Edit{Head: GetID(h.Keys.Start)},
@@ -52,15 +55,15 @@ func (h *Head) refusesRequest(r *Request) bool {
 }
 
 func (h *Head) acceptsFreeze(r *Request) bool {
-	return r.Edit.Head == GetID(h.Keys.Start) && h.CanFreeze() && h.MaxCommitTimestamp <= r.MaxTimestamp
+	return r.Edit.Head == GetID(h.Keys.Start) && h.CanFreeze() && h.MaxCommitTimestamp <= r.MaxTimestamp && (len(h.Intents) == 0 || r.MaxTimestamp == MaxTimestamp)
 }
 
-// absorbNeighbor extends h over the frozen head at its end, except for the versions, which the edit has put into the trees.
+// absorbNeighbor extends h over the frozen head at its end, except for the roots, which the edit has joined.
 //
-// Every number that orders the owners of a key continues above both heads. The watermark
-// rises to the new revision and the holds are dropped, so no earlier request applies any
-// more: its sender may have concluded from CodeWrongRange that it never would.
+// Every number that orders the owners of a key continues at or above those of both heads. The requests
+// and attempts that are above both watermarks continue, except those that isRefusedBySeam.
 func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
+	h.MaxCommitTimestamp = max(h.getLastCommitBeside(upper), upper.getLastCommitBeside(h))
 	h.Keys.End, h.HasAbsorbed, h.HasFrozenNeighbor = upper.Keys.End, true, upper.HasFrozenNeighbor
 	h.OriginalEnd = keyrange.Range{End: h.OriginalEnd}.ExtendRange(keyrange.Range{End: upper.OriginalEnd}).End
 	h.Links = slices.Concat(upper.Links, slices.DeleteFunc(h.Links, func(link Link) bool {
@@ -70,23 +73,91 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.Revision = max(h.Revision, upper.Revision+1)
 	h.TreeVersion = max(h.TreeVersion, upper.TreeVersion)
 	h.Clock = max(h.Clock, upper.Clock)
-	h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.MaxCommitTimestamp)
-	if slices.ContainsFunc(h.Intents, func(in Intent) bool { return upper.Keys.ContainsKey(in.PrimaryKey) }) {
-		// Such an intent may have committed, and GetRemoteAppenders no longer reports it.
-		h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.Clock)
-	}
 	h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)
 	h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)
 	h.RangeDeletions, h.Purges = slices.Concat(h.RangeDeletions, upper.RangeDeletions), slices.Concat(h.Purges, upper.Purges)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
-	h.Load.Sampling = Sampling{}
+	h.Load.Sampling, h.Load.IsCoarse, h.Load.PeakDemand = Sampling{}, h.Load.IsCoarse || upper.Load.IsCoarse, h.Load.PeakDemand+upper.Load.PeakDemand
 
+	h.Live = append(h.Live, upper.Live...)
+	h.History = append(h.History, upper.History...)
+	h.absorbIntents(upper)
+	h.Seams = slices.Concat(h.Seams, []Seam{{upper.Keys.Start, h.Revision}}, upper.Seams)
+	for _, result := range upper.Results {
+		if h.FindResult(result.RequestID) == nil { // Both may have inherited it.
+			h.Results = append(h.Results, result)
+		}
+	}
 	h.Statuses = append(h.Statuses, upper.Statuses...)
-	h.Statuses = slices.DeleteFunc(h.Statuses, func(status Status) bool { return status.State == StatePending })
-	h.LowWatermark = h.Revision
+	h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)
+	// An older hold would lower the reclaim horizon of the other head's keys.
+	h.Statuses = slices.DeleteFunc(h.Statuses, func(status Status) bool { return status.State == StatePending && status.BaseRevision < h.LowWatermark })
 	h.pruneRecords(wallTime)
+}
+
+// getLastCommitBeside returns the MaxCommitTimestamp that the keys of h need once they share a head with those of other.
+// An intent whose status object is other may have committed, and GetRemoteAppenders then no longer reports it.
+func (h *Head) getLastCommitBeside(other *Head) uint64 {
+	if slices.ContainsFunc(h.Intents, func(in Intent) bool { return other.Keys.ContainsKey(in.PrimaryKey) }) {
+		return max(h.MaxCommitTimestamp, other.Clock)
+	}
+	return h.MaxCommitTimestamp
+}
+
+// absorbIntents adds the intents of upper. An attempt that has one in both heads gets their union.
+func (h *Head) absorbIntents(upper *Head) {
+	for _, added := range upper.Intents {
+		in := h.FindIntent(added.ID)
+		if in == nil {
+			h.Intents = append(h.Intents, added)
+			continue
+		}
+		if len(in.Writes) == 0 { // As in placeIntent.
+			in.Owner, in.MinTimestamp = added.Owner, added.MinTimestamp
+		}
+		in.MinTimestamp = min(in.MinTimestamp, added.MinTimestamp)
+		in.Writes, in.Locks = slices.Concat(in.Writes, added.Writes), slices.Concat(in.Locks, added.Locks)
+		in.SeamKeys = slices.Concat(in.SeamKeys, []string{upper.Keys.Start}, added.SeamKeys)
+		slices.Sort(in.SeamKeys) // A split leaves all of them in each piece.
+	}
+}
+
+// GetWriteSpans returns ranges that cover the writes of the intent, and in which its attempt has no other write.
+// The keys between two united intents may belong to a third Prewrite.
+func (in *Intent) GetWriteSpans() (spans []keyrange.Range) {
+	spans = make([]keyrange.Range, len(in.SeamKeys)+1)
+	for index := range in.Writes {
+		write := &in.Writes[index]
+		keys, span := write.getSpan(), &spans[sort.Search(len(in.SeamKeys), func(index int) bool { return in.SeamKeys[index] > write.getRoutingKey() })]
+		*span = cmp.Or(*span, keys).ExtendRange(keys)
+	}
+	return slices.DeleteFunc(spans, func(span keyrange.Range) bool { return span == keyrange.Range{} })
+}
+
+// isRefusedBySeam reports whether r precedes a merge, and its sender relies on the ranges from before that. A head has
+// perhaps refused a request that spans the seam, which is final. A Purge has perhaps applied on one side only.
+func (h *Head) isRefusedBySeam(r *Request) bool {
+	return slices.ContainsFunc(h.Seams, func(seam Seam) bool {
+		return r.BaseRevision < seam.Revision && (r.Kind == KindPurge || r.Span.Start < seam.Key && r.Span.EndsAfter(seam.Key))
+	})
+}
+
+// pruneSeams drops the seams that no applicable request precedes.
+func (h *Head) pruneSeams() {
+	if len(h.Seams) > 0 {
+		horizon := h.GetReclaimHorizon()
+		h.Seams = slices.DeleteFunc(slices.Clone(h.Seams), func(seam Seam) bool { return seam.Revision <= horizon })
+	}
+}
+
+// SetAbsorbed completes an Absorb whose trees were joined from those of frozen.
+func (e *Edit) SetAbsorbed(frozen *Head) {
+	absorbed := *frozen
+	absorbed.Live, absorbed.History = slices.Clone(frozen.Live), slices.Clone(frozen.History)
+	absorbed.dropFlushedEntries(e.Flushed)
+	e.Absorbed = &absorbed
 }
 
 // MakeForwardingRecord returns the last revision of a frozen head that the head at absorber has absorbed.

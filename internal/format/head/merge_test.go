@@ -34,3 +34,37 @@ func TestSecondPrewriteWithWritesIsRejected(t *testing.T) {
 		}
 	}
 }
+
+func absorbInto(lower, upper *Head) *Head {
+	merged := lower.MakeNextRevision()
+	merged.absorbNeighbor(upper, 1)
+	return merged
+}
+
+func TestCommittedAppendOfFrozenHeadStaysVisibleToAppenders(t *testing.T) {
+	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
+	upper.placeIntent(Owner{Attempt: Attempt{PrimaryKey: "ka"}}, []TentativeWrite{{Key: "kb/", IsAppend: true}}, nil)
+	lower.Clock = 1000
+	if merged := absorbInto(lower, upper); merged.MaxCommitTimestamp < lower.Clock {
+		t.Errorf("MaxCommitTimestamp=%d, expected at least %d", merged.MaxCommitTimestamp, lower.Clock)
+	}
+}
+
+// The Purge applied after a split had taken half of its keys. Its result must not stand for those once they have returned.
+func TestPurgeFromBeforeMergeIsSentAgain(t *testing.T) {
+	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
+	request := &Request{Kind: KindPurge, ID: 1, BaseRevision: 1, RoutingKey: "k", Edit: &Edit{Purge: Purge{Ranges: keyrange.Set{{Start: "k"}}}}}
+	lower.ApplyRequest(t.Context(), request, &Environment{})
+	if outcome := absorbInto(lower, upper).FindOutcome(request); outcome.Code != CodeBelowWatermark {
+		t.Errorf("code=%d, expected CodeBelowWatermark", outcome.Code)
+	}
+}
+
+func TestAbsorbLowersNoReclaimHorizon(t *testing.T) {
+	lower, upper := NewHead(keyrange.Range{Start: "k", End: "kb"}), NewHead(keyrange.Range{Start: "kb"})
+	lower.setStatus(Status{Attempt: Attempt{PrimaryKey: "ka", BaseRevision: 1}, Timestamp: 1})
+	upper.Revision, upper.LowWatermark = 100, 90
+	if horizon := absorbInto(lower, upper).GetReclaimHorizon(); horizon != upper.LowWatermark {
+		t.Errorf("horizon=%d, expected %d", horizon, upper.LowWatermark)
+	}
+}

@@ -39,7 +39,7 @@ func GetShape(settings *config.Config, isCoarse bool) Shape {
 	live := tree.Limits{
 		LeafSize: 2 * fine.LeafSize, BufferSize: 3 * fine.BufferSize, MaxFanout: fine.MaxFanout / 2, MaxRootFanout: 2,
 		UpperBufferSize: 8 * fine.BufferSize, UpperFanout: fine.MaxFanout / 16, MaxRunSize: fine.LeafSize, HasInnerFilters: true,
-		MaxRewriteSize: 48 * fine.BufferSize,
+		MaxRewriteSize: 96 * fine.BufferSize,
 	}
 	// Each key is its own log in the history tree, and few reads need its nodes.
 	history := live

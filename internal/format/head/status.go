@@ -173,4 +173,5 @@ func (h *Head) pruneRecords(wallTime uint64) {
 		return true
 	})
 	h.addHistoryEntries(records)
+	h.pruneSeams()
 }

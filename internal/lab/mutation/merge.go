@@ -17,8 +17,35 @@ var mergeMutations = []Mutation{
 	{"frozen-head-keeps-own-sequence", scenarios, "TestFrozenHeadDoesNotAnchorReadTransaction", []Edit{
 		{"internal/partition/routing.go", `frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt`, ``},
 	}},
-	{"freeze-with-intents", scenarios, "TestHeadWithIntentDoesNotFreeze", []Edit{
-		{"internal/format/head/merge.go", ` && len(h.Intents) == 0`, ``},
+	{"merge-drops-intents", scenarios, "TestAttemptContinuesAcrossMergesOfAllItsHeads", []Edit{
+		{"internal/format/head/merge.go", `h.absorbIntents(upper)`, ``},
+	}},
+	{"merge-keeps-two-intents-of-attempt", scenarios, "TestAttemptContinuesAcrossMergesOfAllItsHeads", []Edit{
+		{"internal/format/head/merge.go", `if in == nil {`, `if true {`},
+	}},
+	{"united-intent-spans-third-prewrite", scenarios, "TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite", []Edit{
+		{"internal/format/head/merge.go", `[]string{upper.Keys.Start}, `, ``},
+	}},
+	{"merge-drops-live-buffer", scenarios, "TestPreparedMergeKeepsLaterCommits", []Edit{
+		{"internal/format/head/merge.go", `h.Live = append(h.Live, upper.Live...)`, ``},
+	}},
+	{"merge-drops-results", scenarios, "TestFlushWhoseReplyIsLostBeforeMergeKeepsItsNodes", []Edit{
+		{"internal/format/head/merge.go", `h.FindResult(result.RequestID) == nil`, `false`},
+	}},
+	{"prepared-merge-ignores-flush", scenarios, "TestPreparedMergeKeepsLaterCommits", []Edit{
+		{"internal/partition/merge.go", ` || frozen.TreeVersion != prepared.upper.TreeVersion`, ``},
+	}},
+	{"erasure-misses-prepared-merge", scenarios, "TestErasureFindsNodesOfPreparedMerge", []Edit{
+		{"internal/partition/merge.go", `IsCopied: true`, ``},
+	}},
+	{"purge-result-outlasts-merge", heads, "TestPurgeFromBeforeMergeIsSentAgain", []Edit{
+		{"internal/format/head/merge.go", `r.Kind == KindPurge || `, ``},
+	}},
+	{"merge-keeps-lower-watermark", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
+		{"internal/format/head/merge.go", `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`, ``},
+	}},
+	{"seam-ends-before-hold", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+		{"internal/format/head/merge.go", `horizon := h.GetReclaimHorizon()`, `horizon := h.LowWatermark`},
 	}},
 	{"freeze-with-uncreated-links", scenarios, "TestHeadWithUncreatedLinkDoesNotFreeze", []Edit{
 		{"internal/format/head/merge.go", ` && len(h.GetUncreatedLinks()) == 0`, ``},
@@ -39,10 +66,10 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/merge.go", `h.Clock = max(h.Clock, upper.Clock)`, ``},
 	}},
 	{"merge-keeps-lower-last-commit", scenarios, "TestMergeKeepsClockAndLastCommit", []Edit{
-		{"internal/format/head/merge.go", `h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, upper.MaxCommitTimestamp)`, ``},
+		{"internal/format/head/merge.go", `, upper.getLastCommitBeside(h)`, ``},
 	}},
 	{"merge-hides-committed-append", heads, "TestCommittedAppendStaysVisibleToAppendersAfterAbsorb", []Edit{
-		{"internal/format/head/merge.go", `return upper.Keys.ContainsKey(in.PrimaryKey)`, `return false`},
+		{"internal/format/head/merge.go", `return other.Keys.ContainsKey(in.PrimaryKey)`, `return false`},
 	}},
 	{"merge-keeps-lower-status-bound", scenarios, "TestStatusIsFoundAfterMerge", []Edit{
 		{"internal/format/head/merge.go", `h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)`, ``},
@@ -53,13 +80,13 @@ var mergeMutations = []Mutation{
 	{"merge-drops-fences", scenarios, "TestMergeKeepsFences", []Edit{
 		{"internal/format/head/merge.go", `h.raiseFences(upper.Fences)`, ``},
 	}},
-	{"merge-drops-history-buffer", scenarios, "TestMergeKeepsVersionsSnapshotsAndCursors", []Edit{
-		{"internal/partition/merge.go", `slices.Concat(lower.History, frozen.History)`, `slices.Clone(lower.History)`},
+	{"merge-drops-history-buffer", scenarios, "TestPreparedMergeKeepsLaterCommits", []Edit{
+		{"internal/format/head/merge.go", `h.History = append(h.History, upper.History...)`, ``},
 	}},
 	{"merge-admits-earlier-requests", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
-		{"internal/format/head/merge.go", `h.LowWatermark = h.Revision`, `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`},
+		{"internal/format/head/apply.go", ` || h.isRefusedBySeam(r)`, ``},
 	}},
-	{"merge-keeps-holds", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+	{"merge-keeps-holds", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
 		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
 	}},
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
@@ -82,13 +109,13 @@ var mergeMutations = []Mutation{
 		{"internal/read/validate.go", `if bounds == span {`, `if read.Keys.OverlapsRange(span) {`},
 	}},
 	{"observed-span-lacks-append-range", scenarios, "TestObservedAppendIsNoChange", []Edit{
-		{"internal/format/head/intent.go", `keys = getAppendRange(write.Key, 0)`, `keys = keyrange.ForKey(write.getRoutingKey())`},
+		{"internal/format/head/intent.go", `return getAppendRange(w.Key, 0)`, `return keyrange.ForKey(w.getRoutingKey())`},
 	}},
 	{"split-reuses-start-key", scenarios, "TestSplitAtFormerStartKeyCreatesAnotherHead", []Edit{
 		{"internal/partition/merge.go", `if !view.HasAbsorbed {`, `if true {`},
 	}},
 	{"join-keeps-overlapping-bounds", "internal/format/tree", "TestJoinedTreesStayValidAndShallow", []Edit{
-		{"internal/format/tree/join.go", `trimmed[side], separator`, `slices.Concat(roots[side], trimmed[1-side]), separator`},
+		{"internal/format/tree/join.go", `trimmed[side], side`, `slices.Concat(roots[side], trimmed[1-side]), side`},
 	}},
 	{"join-keeps-underfull-nodes", "internal/format/tree", "TestKeyShapesKeepTreeValidAndShallow", []Edit{
 		{"internal/format/tree/join.go", `root[index].Height == 0 ||`, `root[index].Height >= 0 ||`},

@@ -58,7 +58,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
 	{"owner-excerpt-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt", []Edit{
-		{"internal/partition/merge.go", `frozen.Excerpt != nil`, `false`},
+		{"internal/partition/merge.go", `case frozen.Excerpt != nil`, `case false`},
 	}},
 	{"owner-excerpt-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstExcerptOmits", []Edit{
 		{excerptFile, `h.Excerpt.IntentKeys.ContainsRange(keys)`, `true`},

@@ -44,13 +44,13 @@ var removalMutations = []Mutation{
 		{"internal/format/tree/rewrite.go", `return bound != "" &&`, `return false &&`},
 	}},
 	{"erasure-skips-ancestors", scenarios, "TestErasureFindsObjectsOfFormerOwners", []Edit{
-		{"internal/partition/sweep/ranges.go", `isKnown || h.Parent == h.Keys.Start`, `isKnown || true`},
+		{"internal/partition/sweep/ranges.go", `isKnown || h.Parent == start`, `isKnown || true`},
 	}},
 	{"erasure-skips-merged-heads", scenarios, "TestErasureFindsObjectsOfFormerOwners", []Edit{
 		{"internal/partition/sweep/ranges.go", `err == nil && hasMerges`, `false`},
 	}},
 	{"erasure-skips-lower-neighbors", scenarios, "TestErasureFindsNodesOfAbandonedAbsorb", []Edit{
-		{"internal/partition/sweep/ranges.go", `frozenStarts = append(frozenStarts, h.Keys.Start)`, ``},
+		{"internal/partition/sweep/ranges.go", `append(copiedStarts, start)`, `copiedStarts`},
 	}},
 	{"late-flush-keeps-its-nodes", scenarios, "TestFlushThatResumesAfterErasureLeavesNothing", []Edit{
 		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},

@@ -192,6 +192,8 @@ func TestRequestThatSpannedSplitStaysRefusedAfterMerge(t *testing.T) {
 			requireEqual(c.t, "code", c.submitCommit(attempt, "a", "b"), head.CodeWrongRange)
 			c.mergeHead("b")
 			c.submitCommit(attempt, "a", "b")
+			c.advanceWatermarks()
+			c.submitCommit(attempt, "a", "b")
 			c.requireValues("a="+absent, "b="+absent)
 		})
 	}
@@ -235,7 +237,7 @@ func TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions(t *testing.T) {
 	})
 }
 
-// Both prewrites are sent again, to one head. Its intent must not grow between two revisions.
+// Both prewrites reach one head. Its intent must not grow between two revisions.
 func TestIntentIsNotExtendedAfterMergeOfTwoParticipants(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withLongExpiry)
@@ -248,14 +250,12 @@ func TestIntentIsNotExtendedAfterMergeOfTwoParticipants(t *testing.T) {
 				return slices.Index(names, request.Name) == index
 			})
 		}
-		// Each Prewrite follows the upload of its value. The third upload is for the first one that is sent again.
-		uploads := []*scenario.Rule{holdUpload(0), holdUpload(1), holdUpload(2)}
+		// Each Prewrite follows the upload of its value.
+		uploads := []*scenario.Rule{holdUpload(0), holdUpload(1)}
 		write := writer.startTransaction(putValues("a="+largeValue, "b="+largeValue, "c1=1", "c2=1"))
 		c.waitForMatch(uploads[1])
 		c.mergeHead("b")
 		uploads[0].ReleaseRequests()
-		c.waitForMatch(uploads[2])
-		uploads[1].ReleaseRequests()
 		time.Sleep(time.Second)
 		writes := c.loadHead("a").Intents[0].Writes
 		requireEqual(c.t, "writeCount", len(writes), 1)
@@ -264,7 +264,7 @@ func TestIntentIsNotExtendedAfterMergeOfTwoParticipants(t *testing.T) {
 			earlyKey, lateKey = lateKey, earlyKey
 		}
 		commit := runOnFirstRun(func() {
-			uploads[2].ReleaseRequests()
+			uploads[1].ReleaseRequests()
 			write.requireCommit()
 		})
 		var first, second string

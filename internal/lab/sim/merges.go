@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/bits"
+	"slices"
 	"strings"
 	"time"
 
@@ -97,12 +98,16 @@ func (p *process) waitWhileHeld(ctx context.Context, name string) error {
 	}
 }
 
+func isAbsorb(h *head.Head) bool {
+	return slices.ContainsFunc(h.Seams, func(seam head.Seam) bool { return seam.Revision == h.Revision })
+}
+
 // injectMergerKill may kill the process whose PUT of h has taken a step of a merge.
 func (p *process) injectMergerKill(h *head.Head) {
 	fault := "kill_after_absorb"
 	if h.Phase == head.PhaseFrozen {
 		fault = "kill_after_freeze"
-	} else if h.LowWatermark != h.Revision {
+	} else if !isAbsorb(h) {
 		return
 	}
 	s, r := p.simulation, workload.NewRandom(p.seed, p.getRandom())
@@ -137,8 +142,11 @@ func (s *simulation) inspectStoredHead(h *head.Head) {
 	defer s.mutex.Unlock()
 	if h.Phase == head.PhaseFrozen && len(h.Live)+len(h.LiveRoot) > 0 {
 		s.counters[counterFrozenWithValues]++
-	} else if h.HasAbsorbed && h.LowWatermark == h.Revision && len(h.Intents) > 0 {
+	} else if isAbsorb(h) && len(h.Intents) > 0 {
 		s.counters[counterAbsorberWithIntents]++
+	}
+	if isAbsorb(h) && slices.ContainsFunc(h.Intents, func(in head.Intent) bool { return len(in.SeamKeys) > 0 }) {
+		s.counters["merge:united_intents"]++
 	}
 	for _, root := range []tree.Root{h.LiveRoot, h.HistoryRoot} {
 		// A cut keeps the depth, so the bound follows the largest tree so far.

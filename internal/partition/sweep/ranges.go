@@ -30,16 +30,22 @@ func (s *Sweeper) SweepRanges(ctx context.Context, keys keyrange.Set) error {
 // listFormerOwners returns the start keys of the heads that own one of keys, or ever did. Each of the
 // latter either was merged while it owned the key, or is the parent of a head that has owned it.
 // The result includes the heads that may have tried to absorb one of them.
+// An Absorb that was never installed has left its nodes under the name of a lower neighbor.
 func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]string, error) {
 	var mutex sync.Mutex
+	var copiedStarts []string
 	found, hasMerges := map[string]bool{}, false
 	addAncestors := func(ctx context.Context, h *head.Head) error {
 		for {
+			start := strings.Clone(h.Keys.Start)
 			mutex.Lock()
-			isKnown := found[h.Keys.Start]
-			found[strings.Clone(h.Keys.Start)], hasMerges = true, hasMerges || h.HasAbsorbed || !h.IsActive()
+			isKnown := found[start]
+			found[start], hasMerges = true, hasMerges || h.HasAbsorbed
+			if h.IsCopied || !h.IsActive() {
+				copiedStarts, hasMerges = append(copiedStarts, start), true
+			}
 			mutex.Unlock()
-			if isKnown || h.Parent == h.Keys.Start {
+			if isKnown || h.Parent == start {
 				return nil
 			}
 			parent, err := s.manager.LoadHeadByStart(ctx, h.Parent)
@@ -52,36 +58,36 @@ func (s *Sweeper) listFormerOwners(ctx context.Context, keys keyrange.Set) ([]st
 	err := s.manager.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
 		return view, addAncestors(ctx, view.Head)
 	})
+	var heads []*head.Head
 	if err == nil && hasMerges {
-		err = s.visitMergeParticipants(ctx, keys, addAncestors)
+		heads, err = s.listHeadRanges(ctx)
+	}
+	isOwner := func(h *head.Head) bool { return keys.OverlapsRange(h.Keys) }
+	isLowerNeighbor := func(h *head.Head) bool {
+		return slices.ContainsFunc(copiedStarts, func(start string) bool { return directory.Position{Key: start, IsBefore: true}.IsIn(h.Keys) })
+	}
+	for _, isSelected := range []func(*head.Head) bool{isOwner, isLowerNeighbor} {
+		if selected := slices.DeleteFunc(slices.Clone(heads), func(h *head.Head) bool { return !isSelected(h) }); err == nil {
+			err = background.RunParallel(ctx, len(selected), func(ctx context.Context, index int) error { return addAncestors(ctx, selected[index]) })
+		}
 	}
 	return slices.Sorted(maps.Keys(found)), err
 }
 
-// visitMergeParticipants calls visit for the heads that were frozen with one of keys, and for the last owners of the
-// keys just below those. An Absorb that was never installed has left its nodes under the name of a lower neighbor.
-func (s *Sweeper) visitMergeParticipants(ctx context.Context, keys keyrange.Set, visit func(context.Context, *head.Head) error) error {
+// listHeadRanges returns all stored heads, with only their ranges, parents and merge states.
+func (s *Sweeper) listHeadRanges(ctx context.Context) (heads []*head.Head, err error) {
 	var mutex sync.Mutex
-	var heads []*head.Head
-	var frozenStarts []string
-	err := s.VisitStoredHeads(ctx, func(string) bool { return true }, func(_ context.Context, stored *head.Head) error {
-		// The clones keep the list from retaining every head's payload.
-		h := &head.Head{Keys: keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)}, Parent: strings.Clone(stored.Parent)}
+	err = s.VisitStoredHeads(ctx, func(string) bool { return true }, func(_ context.Context, stored *head.Head) error {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if heads = append(heads, h); !stored.IsActive() && keys.OverlapsRange(h.Keys) {
-			frozenStarts = append(frozenStarts, h.Keys.Start)
-		}
+		// The clones keep the list from retaining every head's payload.
+		heads = append(heads, &head.Head{
+			Keys:   keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)},
+			Parent: strings.Clone(stored.Parent), Phase: stored.Phase, IsCopied: stored.IsCopied,
+		})
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	heads = slices.DeleteFunc(heads, func(h *head.Head) bool {
-		isNeighbor := slices.ContainsFunc(frozenStarts, func(start string) bool { return directory.Position{Key: start, IsBefore: true}.IsIn(h.Keys) })
-		return !isNeighbor && !keys.OverlapsRange(h.Keys)
-	})
-	return background.RunParallel(ctx, len(heads), func(ctx context.Context, index int) error { return visit(ctx, heads[index]) })
+	return heads, err
 }
 
 // VisitStoredHeads calls visit, in parallel, for the heads in any phase whose object names include accepts.

@@ -3,12 +3,15 @@ package workload
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // splitPartition splits the partition of an internal key, whatever its load: at
@@ -59,7 +62,7 @@ func (e *execution) mergePartition(ctx context.Context) error {
 			if !view.CanFreeze() {
 				continue
 			}
-			if err := manager.MergeHead(ctx, view); err != nil {
+			if err := e.mergeHead(ctx, manager, view); err != nil {
 				return err
 			}
 			if owner := manager.FindCachedHead(ctx, e.request.SplitKey); owner == nil || owner.Keys.Start != view.Keys.Start {
@@ -68,6 +71,21 @@ func (e *execution) mergePartition(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// mergeHead merges as an owner does for two requests in three, and otherwise as a scan does.
+func (e *execution) mergeHead(ctx context.Context, manager *partition.Manager, upper *partition.View) error {
+	if e.request.ID%3 == 0 {
+		return manager.MergeHead(ctx, upper)
+	}
+	lower, err := manager.LoadHeadAt(ctx, directory.Position{Key: upper.Keys.Start, IsBefore: true}, manager.RequireFresh())
+	if err != nil || !lower.IsActive() || lower.Keys.End != upper.Keys.Start {
+		return err
+	}
+	if err := manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Minute)); !errors.Is(err, failure.ErrReclaimed) {
+		return err
+	}
+	return nil // A flush has replaced the trees of a view.
 }
 
 // maxStrictPartitionCount is the promised width up to which a listing is strictly serializable.

@@ -1,0 +1,115 @@
+package scenario_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// startBusyMerge merges the partition of upperKey into that of lowerKey, as an owner does.
+func (i *instance) startBusyMerge(lowerKey, upperKey string) <-chan error {
+	lower, upper, result := i.loadView(makeInternalKey(lowerKey)), i.loadView(makeInternalKey(upperKey)), make(chan error, 1)
+	go func() {
+		result <- i.getResolver().Partitions.MergeBusyHead(i.t.Context(), lower, upper, time.Now().Add(time.Hour))
+	}()
+	return result
+}
+
+func (c *cluster) mergeBusyHead(lowerKey, upperKey string) {
+	c.t.Helper()
+	requireNoError(c.t, waitForChannel(c.t, "merge", c.operator.startBusyMerge(lowerKey, upperKey)))
+	requireEqual(c.t, "head of "+upperKey, c.getHeadName(upperKey), c.getHeadName(lowerKey))
+}
+
+// holdFreeze holds the PUTs of key's head that follow the merger's first node.
+func (c *cluster) holdFreeze(merger *instance, key string) *scenario.Rule {
+	return merger.HoldRequests(scenario.MatchAfter(matchObjectPut, c.matchHead(scenario.MethodPut, key)))
+}
+
+func TestAttemptContinuesAcrossMergesOfAllItsHeads(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance(withLongExpiry)
+		paused := writer.pauseBeforeFlip(incrementValues("a", "b", "c1", "c2"))
+		c.mergeBusyHead("a", "b")
+		c.mergeBusyHead("a", "c")
+		c.requireValues("a="+absent, "b="+absent)
+		paused.resumeFlip().requireCommit()
+		c.requireValues("a=1", "b=1", "c1=1")
+		requireEqual(c.t, "aborted attempts", writer.getCounter("retries:aborted"), 0)
+		c.advanceWatermarks()
+		requireEqual(c.t, "seam count", len(c.loadHead("a").Seams), 0)
+		c.requireIntact()
+	})
+}
+
+func TestPreparedMergeKeepsLaterCommits(t *testing.T) {
+	for _, flushedKeys := range [][]string{nil, {"a"}, {"b"}} {
+		runScenario(t, []string{"b"}, func(c *cluster) {
+			c.operator.commitValues("a=1", "b=1")
+			merger := c.openInstance()
+			freeze := c.holdFreeze(merger, "b")
+			merged := merger.startBusyMerge("a", "b")
+			c.waitForMatch(freeze)
+			c.operator.commitValues("a=2", "b=2")
+			c.operator.commitValues("a=3", "b=3")
+			time.Sleep(4 * scenario.RoundTrip)
+			for _, key := range flushedKeys {
+				requireNoError(c.t, c.operator.flushView(c.loadHead(key)))
+			}
+			freeze.ReleaseRequests()
+			requireNoError(c.t, waitForChannel(c.t, "merge", merged))
+			requireEqual(c.t, "head of b", c.getHeadName("b"), c.getHeadName("a"))
+			c.waitForReclaim()
+			c.requireHistory("a", "1", "2", "3")
+			c.requireHistory("b", "1", "2", "3")
+			c.requireIntact()
+		})
+	}
+}
+
+// The upper head never freezes, and the key then moves to another one.
+func TestErasureFindsNodesOfPreparedMerge(t *testing.T) {
+	runScenario(t, []string{"c", "b"}, func(c *cluster) {
+		c.operator.commitValues("d=secret")
+		merger := c.openInstance()
+		freeze := c.holdFreeze(merger, "c")
+		merger.startBusyMerge("b", "c")
+		c.waitForMatch(freeze)
+		merger.killProcess()
+		c.splitAt("d")
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "d") })
+	})
+}
+
+// The reader pins a head whose intent unites the Prewrites of a and c. That of b1 is placed later, in another head.
+func TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite(t *testing.T) {
+	runScenario(t, []string{"b", "c", "d"}, func(c *cluster) {
+		writer, matchPrewrite := c.openInstance(withLongExpiry), c.matchHead(scenario.MethodPut, "b")
+		readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, matchGet))
+		heldPut := writer.HoldRequests(matchPrewrite)
+		write := writer.startTransaction(putValues("a=1", "b1=1", "c=1", "d1=1", "d2=1"))
+		c.waitForMatch(readBacks)
+		c.mergeBusyHead("a", "b")
+		c.mergeBusyHead("a", "c")
+		requireEqual(c.t, "write count", len(c.loadHead("b1").Intents[0].Writes), 2)
+		commit := runOnFirstRun(func() {
+			c.splitAt("b0", "b2")
+			heldPut.ReleaseRequests()
+			readBacks.ReleaseRequests()
+			write.requireCommit()
+		})
+		var first, second string
+		requireNoError(c.t, c.openInstance().RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
+			var firstErr error
+			first, firstErr = readValue(tx, "b1")
+			commit()
+			entries, secondErr := tx.GetRange(ledger.Query{Start: "a", End: "d"})
+			second = formatEntries(entries)
+			return errors.Join(firstErr, secondErr)
+		}))
+		requireEqual(c.t, "values", first+" "+second, "1 a=1 b1=1 c=1")
+	})
+}

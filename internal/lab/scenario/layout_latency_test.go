@@ -1,0 +1,114 @@
+package scenario_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+// runOpenLoop starts one transaction per interval on the members in turn, and returns their sorted latencies.
+func runOpenLoop(members []*member, interval, duration time.Duration, getClosure func(index int) closure) []time.Duration {
+	latencies := make([]time.Duration, duration/interval)
+	var group sync.WaitGroup
+	for index := range latencies {
+		group.Go(func() {
+			m, startedAt := members[index%len(members)], time.Now()
+			if _, err := m.RunTransaction(m.t.Context(), getClosure(index)); err != nil {
+				m.t.Error(err)
+			}
+			latencies[index] = time.Since(startedAt)
+		})
+		time.Sleep(interval)
+	}
+	group.Wait()
+	return slices.Sorted(slices.Values(latencies))
+}
+
+func putKeysBelow(prefixes ...string) func(index int) closure {
+	return func(index int) closure {
+		return putValues(fmt.Sprintf("%s-%02d=1", prefixes[index%len(prefixes)], index*37%97))
+	}
+}
+
+func withOwnerLayout(targetDemand float64) func(*config.Config) {
+	return func(settings *config.Config) {
+		settings.TargetDemand, settings.LayoutWindow, settings.MergeDelay = targetDemand, 2*time.Second, time.Hour
+	}
+}
+
+func requireRoundTrips(t *testing.T, latencies []time.Duration, maxCount int) {
+	t.Helper()
+	// The half is for the messages between peers.
+	if latency, limit := slices.Max(latencies), time.Duration(maxCount)*scenario.RoundTrip+scenario.RoundTrip/2; latency > limit {
+		t.Errorf("the highest latency is %v, expected at most %v", latency, limit)
+	}
+}
+
+// A request to a busy head takes up to two round trips. The upper head is thousands of revisions behind, and always has intents.
+func TestMergeOfBusyHeadsDelaysWritesByThreeRoundTripsAtMost(t *testing.T) {
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		f := c.openFleet(3, withOwnerLayout(250), withDedicatedStatus)
+		runOpenLoop(f.members, scenario.RoundTrip, 10*time.Second, putKeysBelow("a"))
+		latencies := runOpenLoop(f.members, 20*time.Millisecond, 8*time.Second, putKeysBelow("a", "b"))
+		requireEqual(c.t, "partition count", c.countUserPartitions(), 1)
+		requireEqual(c.t, "aborted attempts", f.sumCounters("retries:aborted"), 0)
+		requireRoundTrips(c.t, latencies, 2+2+3)
+	}, withSmallNodes)
+}
+
+func TestSplitOfBusyHeadDelaysWritesByOneRoundTripAndCreatesEachHeadOnce(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		f := c.openFleet(5)
+		owner, _ := f.selectRoles("a")
+		runOpenLoop(f.members, 10*time.Millisecond, time.Second, putKeysBelow("a", "b"))
+		result := make(chan error, 1)
+		time.AfterFunc(time.Second, func() {
+			result <- owner.getResolver().Partitions.SplitHead(c.t.Context(), c.loadHead("a"), []string{makeInternalKey("b")})
+		})
+		latencies := runOpenLoop(f.members, 10*time.Millisecond, 2*time.Second, putKeysBelow("a", "b"))
+		requireNoError(c.t, <-result)
+		requireRoundTrips(c.t, latencies, 2+2)
+		creationCount := 0
+		for _, m := range f.members {
+			for _, request := range m.GetRequests(c.matchHead(scenario.MethodPut, "b")) {
+				if request.ETag == "" {
+					creationCount++
+				}
+			}
+		}
+		requireEqual(c.t, "creation count", creationCount, 1)
+	})
+}
+
+func TestBacklogAfterRestartSplitsNothing(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		for range 60 {
+			c.operator.commitValues("a=1")
+		}
+		f := c.openFleet(3, withOwnerLayout(40))
+		// The requests of 3 s arrive in 0.3 s.
+		runOpenLoop(f.members, 2500*time.Microsecond, 300*time.Millisecond, putKeysBelow("a", "b"))
+		runOpenLoop(f.members, 25*time.Millisecond, 3*time.Second, putKeysBelow("a", "b"))
+		requireEqual(c.t, "partition count", c.countUserPartitions(), 1)
+	})
+}
+
+func TestDemandThatFallsBrieflyMergesNothingEvenUnderNewOwners(t *testing.T) {
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		f := c.openFleet(3, withOwnerLayout(40))
+		runOpenLoop(f.members, 15*time.Millisecond, 8*time.Second, putKeysBelow("a", "b"))
+		for _, m := range f.members {
+			requireNoError(c.t, m.DB.Close(c.t.Context()))
+		}
+		f = c.openFleet(3, withOwnerLayout(40))
+		runOpenLoop(f.members, 50*time.Millisecond, 15*time.Second, putKeysBelow("a", "b"))
+		requireEqual(c.t, "partition count after 15 s", c.countUserPartitions(), 2)
+		runOpenLoop(f.members, 50*time.Millisecond, 30*time.Second, putKeysBelow("a", "b"))
+		requireEqual(c.t, "partition count after 45 s", c.countUserPartitions(), 1)
+	})
+}
