@@ -9,8 +9,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// Reader is the reads that *Tx and *ReadTx have in common. They use the context
-// of the call that runs the closure. A read that fails with an error of the store
+// Reader is the reads that *Tx, *ReadTx and *Snapshot have in common. In a transaction, they use
+// the context of the call that runs the closure. A read that fails with an error of the store
 // fails the transaction, even if the closure ignores it.
 type Reader interface {
 	GetValue(key string) ([]byte, error)

@@ -105,6 +105,9 @@ type pointReads[K, V any] struct{ records *collection[K, V] }
 
 // GetRecords reads keys in parallel and returns one Record for each.
 func (p pointReads[K, V]) GetRecords(reader ledger.Reader, keys ...K) ([]Record[K, V], error) {
+	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
+		return readSnapshot(snapshot, func(tx *ledger.ReadTx) ([]Record[K, V], error) { return p.GetRecords(tx, keys...) })
+	}
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return nil, err
@@ -132,6 +135,9 @@ func (p pointReads[K, V]) GetRecords(reader ledger.Reader, keys ...K) ([]Record[
 
 // GetRecord returns the record with key, or ledger.ErrNotFound.
 func (p pointReads[K, V]) GetRecord(reader ledger.Reader, key K) (Record[K, V], error) {
+	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
+		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return p.GetRecord(tx, key) })
+	}
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return Record[K, V]{}, err

@@ -141,6 +141,9 @@ func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[
 
 // getRecord is GetRecord. mayContinue says whether the transaction can have further reads.
 func (x *UniqueIndex[I, K, V]) getRecord(reader ledger.Reader, value I, mayContinue bool) (Record[K, V], error) {
+	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
+		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.getRecord(tx, value, false) })
+	}
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return Record[K, V]{}, err

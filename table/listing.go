@@ -29,6 +29,9 @@ func newListing[K, V any](records *collection[K, V]) listing[K, V] {
 // GetRange returns the first query.Limit records of query or, if that is 0, all of them. A read-write
 // transaction sees its own writes, except appends, and conflicts with any write in the keys that the result covers.
 func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, V], error) {
+	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
+		return readSnapshot(snapshot, func(tx *ledger.ReadTx) ([]Record[K, V], error) { return l.GetRange(tx, query) })
+	}
 	run, err := getEngineRun(reader)
 	if err != nil {
 		return nil, err

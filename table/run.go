@@ -51,7 +51,16 @@ func getEngineRun(reader ledger.Reader) (*engine.Run, error) {
 	case *ledger.ReadTx:
 		return engine.UnwrapHandle(tx).GetRun(), nil
 	}
-	return nil, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx or *ledger.ReadTx", ledger.ErrInvalidArgument, reader)
+	return nil, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx, *ledger.ReadTx or *ledger.Snapshot", ledger.ErrInvalidArgument, reader)
+}
+
+// readSnapshot gives read a run of its own, so that its failure does not affect later reads of snapshot.
+func readSnapshot[T any](snapshot *ledger.Snapshot, read func(*ledger.ReadTx) (T, error)) (result T, err error) {
+	err = snapshot.RunReadTransaction(func(tx *ledger.ReadTx) (err error) {
+		result, err = read(tx)
+		return err
+	})
+	return result, err
 }
 
 func getRunState(run *engine.Run) *runState {

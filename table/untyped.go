@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -111,16 +110,6 @@ func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
 	d := info.parseDefinition()
 	d.table = newTableDeclaration(records)
 	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.valueTypes).EncodePrefix}, info}, nil
-}
-
-// OpenSnapshot returns a timestamp for ledger.AsOf that includes every acknowledged
-// commit to a table, log or counter, so that several scans can read one snapshot.
-func OpenSnapshot(ctx context.Context, db *ledger.DB) (ledger.Timestamp, error) {
-	snapshot, err := openSnapshot(ctx, engine.UnwrapHandle(db), keyrange.ForPrefix(keyrange.TableNamespace))
-	if err != nil {
-		return 0, err
-	}
-	return ledger.Timestamp(snapshot.Timestamp), nil
 }
 
 // untypedKeys is the keyCodec of tuples with these element types.

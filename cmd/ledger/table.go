@@ -250,9 +250,11 @@ readable keys. The output is for people and other tools. For a backup, use "ledg
 			return runReadCommand(command, func(db *ledger.DB) (err error) {
 				timestamp := ledger.Timestamp(asOf)
 				if timestamp == 0 {
-					if timestamp, err = table.OpenSnapshot(command.Context(), db); err != nil {
+					snapshot, err := db.OpenSnapshot(command.Context())
+					if err != nil {
 						return err
 					}
+					timestamp = snapshot.GetTimestamp()
 				}
 				collections, err := selectCollections(command.Context(), db, names)
 				if err != nil {
