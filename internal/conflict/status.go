@@ -88,9 +88,6 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 // GetStatus returns the status of the owner of an intent in holder. A pending
 // attempt was not serialized before the time at which holder was current.
 func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner *head.Owner) (status head.Status, err error) {
-	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && holder.Excerpt == nil {
-		r.noticeExpiredIntent(holder, *owner, false)
-	}
 	freshness := r.Partitions.RequireFresh()
 	isValid := true
 	err = background.RunParallel(ctx, 1+min(len(owner.UnlockedReads), 1), func(ctx context.Context, index int) (err error) {
@@ -106,6 +103,10 @@ func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner 
 	})
 	if err == nil && status.IsPresumed {
 		return r.ConfirmAbort(ctx, holder, status)
+	}
+	// An owner keeps a committed intent until its next PUT.
+	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && (holder.Excerpt == nil || err == nil && status.State == head.StatePending) {
+		r.noticeExpiredIntent(holder, *owner, false)
 	}
 	if err != nil || isValid || status.State != head.StatePending {
 		return status, err

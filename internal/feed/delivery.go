@@ -22,8 +22,6 @@ const (
 	externalValueSize = 64 << 10
 	// entryOverhead is the memory of a tree.Entry without its strings.
 	entryOverhead = 72
-	// maxPositionCount is the length of a frontier from which a checkpoint shortens it.
-	maxPositionCount = 2048
 	// minSpan is the lowest span, in microseconds, after a round that has reached its ceiling.
 	minSpan = 100_000
 )
@@ -58,8 +56,13 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
 	}
 	f.holdChanges(c.changes, ceiling)
-	f.held.Gaps = append(f.held.Gaps, c.gaps...)
-	if len(f.scanned) > maxPositionCount && f.required.GetValue() < ceiling {
+	for _, gap := range c.gaps {
+		if !slices.Contains(f.gaps, gap) {
+			f.gaps = append(f.gaps, gap)
+		}
+	}
+	// A cursor lists about as many keys as a directory page at most. A checkpoint joins its positions.
+	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < ceiling {
 		f.ceiling.Store(min(f.scanned.getMaxTimestamp(), ceiling))
 		f.required.RaiseValue(f.ceiling.Load())
 	}
@@ -79,15 +82,15 @@ func (f *follower) holdChanges(changes []tree.Entry, ceiling uint64) {
 	}
 	for _, change := range changes {
 		if change.Timestamp <= ceiling {
-			f.held.Changes, f.heldSize, f.newest = append(f.held.Changes, change), f.heldSize+getSize(&change), max(f.newest, change.Timestamp)
+			f.held, f.heldSize, f.newest = append(f.held, change), f.heldSize+getSize(&change), max(f.newest, change.Timestamp)
 		}
 	}
 }
 
 // takeChanges removes the held changes, and returns them in order.
 func (f *follower) takeChanges() []tree.Entry {
-	changes := f.held.Changes
-	f.held.Changes, f.heldSize = nil, 0
+	changes := f.held
+	f.held, f.heldSize = nil, 0
 	sortChanges(changes)
 	return changes
 }
@@ -95,7 +98,7 @@ func (f *follower) takeChanges() []tree.Entry {
 // lowerCeiling drops the later half of the held changes, which a later round reads again. If the
 // changes of the next timestamp alone are too many, as those of a range deletion can be, it delivers them.
 func (f *follower) lowerCeiling(ctx context.Context) error {
-	if err := f.deliverChanges(ctx, true); err != nil || len(f.held.Changes) == 0 {
+	if err := f.deliverChanges(ctx, true); err != nil || len(f.held) == 0 {
 		return err
 	}
 	changes, checkpoint := f.takeChanges(), f.scanned.getMinTimestamp()
@@ -123,24 +126,24 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 	// A consumer that stores its cursor beside the feed's keys moves the frontier. That alone causes no batch.
 	isAwaited := checkpoint > previous && (previous < max(f.newest, f.required.GetValue()) || checkpoint >= f.options.Until)
 	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval)
-	if len(f.held.Changes)+len(f.held.Gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
+	if len(f.held)+len(f.gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
 		return nil
 	}
-	changes, gaps := f.takeChanges(), f.held.Gaps
-	if f.held.Gaps = nil; isOrdered {
+	changes := f.takeChanges()
+	if isOrdered {
 		count := sort.Search(len(changes), func(index int) bool { return changes[index].Timestamp > checkpoint })
 		f.holdChanges(changes[count:], head.MaxTimestamp)
 		changes = changes[:count]
 		for count := f.countBatchChanges(changes); count < len(changes); count = f.countBatchChanges(changes) {
 			f.delivered = f.delivered.clampTimestamps(changes[count-1].Timestamp, head.MaxTimestamp)
-			if err := f.deliverBatch(ctx, Batch{Changes: slices.Clone(changes[:count]), Gaps: gaps}); err != nil {
+			if err := f.deliverBatch(ctx, slices.Clone(changes[:count])); err != nil {
 				return err
 			}
-			changes, gaps = changes[count:], nil
+			changes = changes[count:]
 		}
 	}
 	f.delivered = slices.Clone(next)
-	return f.deliverBatch(ctx, Batch{Changes: changes, Gaps: gaps})
+	return f.deliverBatch(ctx, changes)
 }
 
 // countBatchChanges returns how many of the sorted changes fill a batch that ends with the last one of a timestamp.
@@ -151,12 +154,14 @@ func (f *follower) countBatchChanges(changes []tree.Entry) (count int) {
 	return count
 }
 
-// deliverBatch completes batch, whose changes lead to f.delivered, and passes it to the consumer.
-func (f *follower) deliverBatch(ctx context.Context, batch Batch) error {
-	if err := f.reader.LoadValues(ctx, batch.Changes, f.options.AcceptsRemovals); err != nil {
+// deliverBatch passes changes, which lead to f.delivered, to the consumer.
+func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error {
+	if err := f.reader.LoadValues(ctx, changes, f.options.AcceptsRemovals); err != nil {
 		return err
 	}
-	batch.Checkpoint, batch.Cursor, f.deliveredAt = f.delivered.getMinTimestamp(), encodeCursor(f.id, f.delivered), time.Now()
+	batch := Batch{changes, slices.Clone(f.gaps), f.delivered.getMinTimestamp(), encodeCursor(f.id, f.delivered)}
+	f.gaps = slices.DeleteFunc(f.gaps, func(gap Gap) bool { return f.delivered.selectRange(gap.Keys).getMinTimestamp() >= gap.Timestamp })
+	f.deliveredAt = time.Now()
 	if !f.yield(batch) {
 		return errStopped
 	}

@@ -89,9 +89,11 @@ type follower struct {
 	yield    func(Batch) bool
 	// held has the changes between the frontiers delivered and scanned.
 	scanned, delivered frontier
-	held               Batch
+	held               []tree.Entry
 	heldSize           int
 	deliveredAt        time.Time
+	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
+	gaps []Gap
 	// span is the distance from the checkpoint to the ceiling of the next round.
 	span uint64
 	// newest is the highest timestamp of a change. pending has been due as the next checkpoint since pendingAt.
@@ -140,7 +142,7 @@ func (f *follower) startFeed(ctx context.Context) (err error) {
 	for _, keys := range partitions {
 		f.segments = append(f.segments, &segment{keys: keys})
 	}
-	return f.deliverBatch(ctx, Batch{})
+	return f.deliverBatch(ctx, nil)
 }
 
 func (f *follower) findStart(ctx context.Context) (start frontier, err error) {

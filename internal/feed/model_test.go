@@ -200,7 +200,9 @@ func (g *consumerGroup) requireChanges(expected map[string][]string) {
 
 func openInstances(t *testing.T, random *rand.Rand, hasPeers bool) (instances []*ledger.DB) {
 	cacheSize, maxOffset := []int{3 << 10, 40 << 10, 1 << 20}[random.IntN(3)], []time.Duration{1, time.Second, time.Hour}[random.IntN(3)]
+	pageSize, reclaimDelay := []int{4, 2048}[random.IntN(2)], []time.Duration{time.Millisecond, time.Second}[random.IntN(2)]
 	withSmallThresholds := func(settings *config.Config) {
+		settings.DirectoryPageSize, settings.ReclaimDelay = pageSize, reclaimDelay
 		settings.CacheSize, settings.FlushSize, settings.ResidentSize, settings.MaxInlineValueSize = cacheSize, 512, 128, 50
 		settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout = 512, 512, 4, 4
 		settings.MinPooledTreeSize, settings.CompactionLeafCount, settings.Logger = 2048, 2, slog.New(slog.DiscardHandler)

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -39,7 +40,7 @@ type worker struct {
 	// rest has the positions of the keys that follow those of found.
 	rest  frontier
 	found []*segment
-	// next is the chunk that has not been sent. It has size bytes, and all chunks have totalSize.
+	// next is the chunk that has not been sent. It has size bytes. totalSize covers all changes read, selected or not.
 	next            chunk
 	size, totalSize int
 }
@@ -47,8 +48,8 @@ type worker struct {
 // readChanges sends the changes of w.rest, head by head.
 func (w *worker) readChanges(ctx context.Context) error {
 	partitions := w.feed.reader.Partitions
-	// A revision of any age is safe. The feeds and the other reads of an instance share recent ones.
-	freshness := partition.Freshness{MaxAge: min(partitions.Settings.PollInterval/2, partitions.Settings.ReclaimDelay)}
+	// Any revision is safe, except that an erasure waits only ReclaimDelay for cached ones to age.
+	freshness := partition.Freshness{MaxAge: max(min(partitions.Settings.PollInterval/2, partitions.Settings.ReclaimDelay), 1)}
 	for len(w.rest) > 0 && ctx.Err() == nil {
 		view, err := w.loadView(ctx, freshness)
 		if err == nil {
@@ -159,8 +160,8 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 			return err
 		}
 		var stopErr error
-		err := f.reader.VisitChanges(ctx, view, scan, func(change tree.Entry) bool {
-			if f.selection.SelectsKey(change.Key) {
+		lastKey, err := f.reader.VisitChanges(ctx, view, scan, func(change tree.Entry) bool {
+			if w.totalSize += getMemorySize(&change); f.selection.SelectsKey(change.Key) {
 				w.addChange(change, scan.Until)
 			}
 			if stopErr = ctx.Err(); stopErr == nil && view.Excerpt != nil && w.hasBacklog() {
@@ -169,8 +170,11 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 			return stopErr == nil
 		})
 		if err != nil || stopErr != nil {
-			w.passLastChange(scan.Until)
-			return errors.Join(err, stopErr)
+			// Without this progress, a long scan of a busy head would meet a reclaimed node every time.
+			if w.passLastChange(scan.Until); lastKey > w.getKeys().Start {
+				w.passKeys(strings.Clone(lastKey), scan.Until)
+			}
+			return cmp.Or(err, stopErr)
 		}
 	}
 	w.passKeys(strings.Clone(scan.Keys.End), scan.Until)
@@ -195,7 +199,7 @@ func (w *worker) checkFloors(view *partition.View, scan read.ChangeScan) error {
 // addChange copies change, so that the feed does not retain its node.
 func (w *worker) addChange(change tree.Entry, until uint64) {
 	change.Key, change.Value = strings.Clone(change.Key), strings.Clone(change.Value)
-	w.next.changes, w.size, w.totalSize = append(w.next.changes, change), w.size+estimateLoadedSize(&change), w.totalSize+getMemorySize(&change)
+	w.next.changes, w.size = append(w.next.changes, change), w.size+estimateLoadedSize(&change)
 	if w.size >= w.feed.getBatchSize()/maxScanCount {
 		w.passLastChange(until)
 		w.sendChunk()

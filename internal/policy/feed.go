@@ -12,8 +12,10 @@ const (
 
 	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
 	feedPutInterval = 500 * time.Millisecond
-	// A feed reads feedPollCount idle heads per PollInterval, and without an owner each within maxFeedPollRatio intervals.
+	// A feed reads feedPollCount idle heads per PollInterval, but each within maxFeedPollRatio intervals.
+	// Owners read ownerPollCount for it, but each within FeedRefreshInterval.
 	feedPollCount    = 8
+	ownerPollCount   = 1
 	maxFeedPollRatio = 8
 )
 
@@ -25,9 +27,9 @@ func GetCheckpointDelay(headCount int) time.Duration {
 // GetIdlePollInterval returns the time between the GETs of an idle head in a feed of headCount heads.
 // An owner reports its own writes at once, so its GETs find only those of other instances.
 func GetIdlePollInterval(pollInterval time.Duration, headCount int, isSubscribed bool) time.Duration {
-	limit := maxFeedPollRatio * pollInterval
+	pollCount, limit := time.Duration(feedPollCount), maxFeedPollRatio*pollInterval
 	if isSubscribed {
-		limit = FeedRefreshInterval
+		pollCount, limit = ownerPollCount, FeedRefreshInterval
 	}
-	return max(min(pollInterval*time.Duration(headCount)/feedPollCount, limit), pollInterval)
+	return max(min(pollInterval*time.Duration(headCount)/pollCount, limit), pollInterval)
 }

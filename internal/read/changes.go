@@ -20,12 +20,13 @@ type ChangeScan struct {
 
 // VisitChanges passes the versions of scan to visit, by key and then oldest first, until that returns false. view
 // owns scan.Keys, and its clock has reached scan.Until. The caller checks the history floors and loads external values.
-func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan ChangeScan, visit func(tree.Entry) bool) error {
+// If it ends early, it has passed all versions of the keys below lastKey.
+func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan ChangeScan, visit func(tree.Entry) bool) (lastKey string, err error) {
 	s, p := r.NewSnapshotSession(NewSnapshot(scan.Until), nil), &pin{view: &partition.View{Head: new(*view.Head)}}
 	p.view.HistoryFloors = nil
 	committed, err := s.getCommittedEntries(ctx, p, scan.Keys)
 	if err != nil {
-		return err
+		return "", err
 	}
 	head.SortEntries(committed)
 	w := &versionWalk{rangeWalk: rangeWalk{session: s, visit: func(entry tree.Entry) bool { return entry.Timestamp <= scan.After || visit(entry) }}}
@@ -39,10 +40,10 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 		sources.addEntries(tree.SelectEntries(committed, keys))
 		err := w.visitKeys(sources.streams)
 		if sources.closeScanners(); err != nil || w.isDone {
-			return err
+			return w.rest.Keys.Start, err
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // LoadValues replaces the references in entries with the values. A version whose value has been
