@@ -17,6 +17,10 @@ import (
 // cancellation closes the connection. TCP takes minutes to give up on a path that drops packets.
 const maxUnansweredTime = 1500 * time.Millisecond
 
+// maxNonBlockingSize is how many bytes a socket accepts at once even if its peer is paused. A
+// caller writes a request itself only within that size, because a write ignores its context.
+const maxNonBlockingSize = socketBufferSize / 16
+
 // client is a connection to one peer. It implements rpc.ClientCodec.
 type client struct {
 	*link
@@ -27,6 +31,8 @@ type client struct {
 	// release removes the client from its Transport and closes its socket.
 	release               context.CancelFunc
 	callCount, replyCount atomic.Int64
+	// maxUnreadSize counts the bytes sent since every request had a reply. net/rpc serializes its use.
+	maxUnreadSize int64
 }
 
 // SendRequest implements transport.Transport.
@@ -95,7 +101,7 @@ func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint
 		return nil, err
 	}
 	context.AfterFunc(lifetime, func() { socket.Close() })
-	connection := tls.Client(socket, t.buildTLSConfig())
+	connection := tls.Client(configureSocket(socket), t.buildTLSConfig())
 	key, err := runHandshake(ctx, connection)
 	if err != nil {
 		return nil, err
@@ -107,10 +113,15 @@ func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint
 }
 
 func (c *client) WriteRequest(header *rpc.Request, body any) error {
-	if c.callCount.Load()-c.replyCount.Load() >= maxCallCount {
+	switch unansweredCount := c.callCount.Load() - c.replyCount.Load(); {
+	case unansweredCount >= maxCallCount:
 		return transport.ErrOverloaded
+	case unansweredCount == 0:
+		c.maxUnreadSize = 0
 	}
-	err := c.writer.queueMessage(header.Seq, body.([]byte))
+	request := body.([]byte)
+	c.maxUnreadSize += int64(frameHeaderSize + len(request))
+	err := c.writer.sendMessage(header.Seq, request, c.maxUnreadSize <= maxNonBlockingSize)
 	if err == nil {
 		c.callCount.Add(1)
 	}

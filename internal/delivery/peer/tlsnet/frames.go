@@ -32,6 +32,8 @@ const (
 	maxExemptSize = 128
 	// progressTimeout releases the budget that a paused peer holds.
 	progressTimeout = 5 * time.Second
+	// keepAliveIdleTime only frees the sockets of lost machines, since pings detect failures. Most connections are idle.
+	keepAliveIdleTime = 5 * time.Minute
 )
 
 var errTooManyCalls = errors.New("peer connection has too many unanswered requests")
@@ -157,8 +159,9 @@ type frameWriter struct {
 
 var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, maxRecordSize) }}
 
-// queueMessage does not block.
-func (w *frameWriter) queueMessage(sequence uint64, body []byte) error {
+// sendMessage queues a message for the writing goroutine. If there is none and mayBlock is set, it
+// writes a message of one frame itself, because a new goroutine would wake another thread.
+func (w *frameWriter) sendMessage(sequence uint64, body []byte, mayBlock bool) error {
 	if w.unsentCount.Load() > maxCallCount {
 		w.socket.Close()
 		return errTooManyCalls
@@ -168,39 +171,54 @@ func (w *frameWriter) queueMessage(sequence uint64, body []byte) error {
 	}
 	w.unsentCount.Add(1)
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.queue = append(w.queue, partialMessage{sequence: sequence, body: body}); !w.isWriting {
-		w.isWriting = true
-		go w.writeMessages()
+	wasWriting := w.isWriting
+	w.queue, w.isWriting = append(w.queue, partialMessage{sequence: sequence, body: body}), true
+	w.mutex.Unlock()
+	if wasWriting {
+		return nil
+	}
+	active := w.takeQueue(nil)
+	if mayBlock && len(active) == 1 && len(body) <= maxFragmentSize {
+		active = w.writeFrames(active)
+	}
+	if len(active) > 0 {
+		go w.writeMessages(active)
 	}
 	return nil
 }
 
-func (w *frameWriter) writeMessages() {
+func (w *frameWriter) writeMessages(active []partialMessage) {
+	for len(active) > 0 {
+		active = w.writeFrames(active)
+	}
+}
+
+// writeFrames writes one frame of each message in active, and returns the unfinished messages and the queue.
+func (w *frameWriter) writeFrames(active []partialMessage) []partialMessage {
 	buffer := bufferPool.Get().(*bufio.Writer)
 	buffer.Reset(w.connection)
 	defer bufferPool.Put(buffer)
 	defer buffer.Reset(nil)
-	for active := w.takeQueue(nil); len(active) > 0; active = w.takeQueue(active) {
-		_ = w.connection.SetWriteDeadline(time.Now().Add(progressTimeout)) // Flush reports a closed connection.
-		for index := range active {
-			writeFrame(buffer, &active[index])
-		}
-		active = slices.DeleteFunc(active, func(message partialMessage) bool {
-			if message.offset < len(message.body) {
-				return false
-			}
-			w.budget.releaseBytes(len(message.body))
-			w.unsentCount.Add(-1)
-			return true
-		})
-		if buffer.Flush() != nil {
-			w.socket.Close()
-		}
+	_ = w.connection.SetWriteDeadline(time.Now().Add(progressTimeout)) // Flush reports a closed connection.
+	for index := range active {
+		writeFrame(buffer, &active[index])
 	}
+	active = slices.DeleteFunc(active, func(message partialMessage) bool {
+		if message.offset < len(message.body) {
+			return false
+		}
+		w.budget.releaseBytes(len(message.body))
+		w.unsentCount.Add(-1)
+		return true
+	})
+	if buffer.Flush() != nil {
+		w.socket.Close()
+	}
+	_ = w.connection.SetWriteDeadline(time.Time{}) // Its timer would wake an idle process.
+	return w.takeQueue(active)
 }
 
-// takeQueue appends the queue to active. If the result is empty, the writing goroutine must end.
+// takeQueue appends the queue to active. If the result is empty, its caller is no longer the writer.
 func (w *frameWriter) takeQueue(active []partialMessage) []partialMessage {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -226,10 +244,18 @@ type link struct {
 	received []byte
 }
 
-func (t *Transport) newLink(connection *tls.Conn) *link {
-	if socket, isTCP := connection.NetConn().(*net.TCPConn); isTCP {
-		_ = socket.SetWriteBuffer(socketBufferSize) // The default size only costs latency.
+// configureSocket returns the connection to use for socket.
+func configureSocket(socket net.Conn) net.Conn {
+	tcpSocket, isTCP := socket.(*net.TCPConn)
+	if !isTCP {
+		return socket
 	}
+	// The default values cost only latency and packets.
+	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
+	return socket
+}
+
+func (t *Transport) newLink(connection *tls.Conn) *link {
 	return &link{
 		reader: frameReader{connection: connection, budget: &t.receiveBudget, incomplete: map[uint64]*incomingMessage{}},
 		writer: frameWriter{connection: connection, socket: connection.NetConn(), budget: &t.sendBudget},

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/rpc"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,7 +44,7 @@ func (t *Transport) ServeRequests(ctx context.Context, server transport.Server) 
 		handshakes.Add(index, cancelHandshake)
 		t.tasks.StartGoroutine(func(context.Context) {
 			defer handshakes.Remove(index)
-			connection := tls.Server(socket, t.buildTLSConfig())
+			connection := tls.Server(configureSocket(socket), t.buildTLSConfig())
 			key, err := runHandshake(handshakeCtx, connection)
 			if err != nil || !server.AuthorizeKey(handshakeCtx, key) {
 				cancel()
@@ -84,6 +85,8 @@ type session struct {
 	server       transport.Server
 	key          transport.Key
 	runningCount atomic.Int64
+	// replyMutex is held while a reply is sent. Other replies then wait outside the budget, so no new handler starts.
+	replyMutex sync.Mutex
 }
 
 // HandleRequest checks the key again, because its member may have been evicted.
@@ -109,12 +112,18 @@ func (s *session) ReadRequestHeader(header *rpc.Request) (err error) {
 	return err
 }
 
-func (s *session) ReadRequestBody(destination any) error { return s.takeBody(destination) }
+func (s *session) ReadRequestBody(destination any) error {
+	s.replyMutex.Lock()
+	defer s.replyMutex.Unlock()
+	return s.takeBody(destination)
+}
 
 func (s *session) WriteResponse(header *rpc.Response, body any) error {
+	s.replyMutex.Lock()
+	defer s.replyMutex.Unlock()
 	s.runningCount.Add(-1)
-	if reply, isReply := body.(*[]byte); isReply && s.writer.queueMessage(header.Seq, *reply) == nil {
+	if reply, isReply := body.(*[]byte); isReply && s.writer.sendMessage(header.Seq, *reply, true) == nil {
 		return nil
 	}
-	return s.writer.queueMessage(header.Seq, nil)
+	return s.writer.sendMessage(header.Seq, nil, true)
 }

@@ -215,12 +215,41 @@ func TestUnresponsiveConnectionIsReplaced(t *testing.T) {
 	requireEcho(t, caller, target, 10)
 }
 
+// The target completes the handshake and reads nothing. The requests exceed the buffers of both sockets.
+func TestRequestsToPausedPeerDoNotBlockTheirCaller(t *testing.T) {
+	caller, target := startServer(t), startServer(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	c := caller.getClient(transport.Endpoint{Address: listener.Addr().String(), Key: target.endpoint.Key})
+	socket, err := listener.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer socket.Close()
+	if _, err := runHandshake(t.Context(), tls.Server(socket, target.buildTLSConfig())); err != nil {
+		t.Fatal(err)
+	}
+	<-c.connected
+	for range maxCallCount {
+		c.calls.Go(serviceMethod, make([]byte, maxRecordSize), new([]byte), nil)
+	}
+	// A caller that blocks in a write would have queued nothing.
+	if c.writer.unsentCount.Load() == 0 {
+		t.Error("unsentCount=0, expected queued requests")
+	}
+}
+
 func TestSmallMessageOvertakesLargeOne(t *testing.T) {
 	sender, receiver := net.Pipe()
 	defer receiver.Close()
 	writer := frameWriter{connection: sender, socket: sender, budget: &byteBudget{}}
-	if err := errors.Join(writer.queueMessage(0, make([]byte, 1<<20)), writer.queueMessage(1, make([]byte, 100<<10)), writer.queueMessage(2, []byte("small"))); err != nil {
-		t.Fatal(err)
+	for sequence, size := range []int{1 << 20, 100 << 10, 5} {
+		if err := writer.sendMessage(uint64(sequence), make([]byte, size), true); err != nil {
+			t.Fatal(err)
+		}
 	}
 	reader := frameReader{connection: receiver, budget: &byteBudget{}, incomplete: map[uint64]*incomingMessage{}}
 	for _, expected := range []uint64{2, 1, 0} {
