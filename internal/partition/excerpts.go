@@ -91,9 +91,12 @@ func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshnes
 	})
 }
 
-// LocateHead is PreviewKey for the plan of a write. Its keys share a call, so the view may lack key's intents.
+// LocateHead is PreviewKey for the plan of a write. Its keys share a call, or a recent reply, so the view may lack key's intents.
 func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
+		if view := m.findRecentExcerpt(start, freshness.MaxAge); view != nil {
+			return view, nil
+		}
 		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent) })
 	})
 }
@@ -123,6 +126,7 @@ func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 	h.observeClocks(view.Head)
 	h.learnStarts(view)
 	h.evictEarlierView(view)
+	h.recordReply(view)
 	if view.Phase == head.PhaseForwarding && view.Excerpt != nil {
 		view.Excerpt = nil // The record is final and has no other content.
 		h.storeView(new(*view))

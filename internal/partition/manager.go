@@ -69,6 +69,7 @@ type Manager struct {
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]
+	replies     *cache[string, *replyHistory]
 	fetches     map[string]*headFetches
 	queues      map[string]*queue
 	queuedCount int
@@ -80,6 +81,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m := &Manager{
 		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 		views: newCache[string, *View](headBudget), fetches: map[string]*headFetches{}, queues: map[string]*queue{},
+		replies: newCache[string, *replyHistory](client.Settings.CacheSize / replyCacheRatio),
 	}
 	m.merges, m.layout = newMerges(), newLayout()
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
@@ -160,6 +162,9 @@ func (m *Manager) fetchView(ctx context.Context, name, start string, cached *Vie
 // decodeView decodes a revision that must not precede earlier, which was known before
 // the request for object was sent. earlier may be nil.
 func (m *Manager) decodeView(start string, object objectstore.Object, earlier *View) (*View, error) {
+	if cached := m.getCachedView(start); cached != nil && cached.ETag == object.ETag && earlier != nil && cached.Revision > earlier.Revision {
+		return &View{Head: cached.Head, ETag: object.ETag, MemorySize: cached.MemorySize}, nil // A concurrent request has returned the same revision.
+	}
 	decoded, memorySize, err := head.DecodeHead(start, object.Body)
 	if err != nil {
 		return nil, &failure.ObjectError{Name: m.GetHeadName(start), Err: err}

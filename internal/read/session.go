@@ -52,6 +52,9 @@ type Session struct {
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut
 
+	// loads has the requests for excerpts that are in progress, by start key.
+	loads background.SharedCalls[string, *pin]
+
 	mutex      sync.Mutex
 	pins       []*pin
 	prefetched *prefetchedView
@@ -73,6 +76,8 @@ type pin struct {
 	observedSpans [][]keyrange.Range
 	// loadedAt follows the GET, and settledAt also every lookup that found a commit.
 	loadedAt, settledAt uint64
+	// validFrom is the revision since which the results of all reads have held, apart from intents.
+	validFrom uint64
 }
 
 // errStalePin asks usePin for a later revision.
@@ -138,7 +143,7 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 	s.mutex.Unlock()
 	if p == nil {
 		var err error
-		if p, err = s.loadPin(ctx, extent, freshness); err != nil {
+		if p, err = s.loadSharedPin(ctx, extent, freshness); err != nil {
 			return nil, err
 		}
 	}
@@ -146,6 +151,25 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 		return nil, failure.ErrFenced
 	}
 	return p, nil
+}
+
+// loadSharedPin is loadPin for parallel reads, which would each ask the owner of one head for an excerpt.
+func (s *Session) loadSharedPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
+	load := func() (*pin, error) { return s.loadPin(ctx, extent, freshness) }
+	if s.reader.Partitions.Peers == nil {
+		return load()
+	}
+	start, err := s.reader.Partitions.Directory.FindStart(ctx, partition.GetFirstPosition(extent))
+	if err == nil {
+		_, err = s.loads.ShareCall(ctx, start, load)
+	}
+	s.mutex.Lock()
+	p := s.findPin(extent)
+	s.mutex.Unlock()
+	if p == nil && err == nil {
+		return load()
+	}
+	return p, err
 }
 
 func (s *Session) loadPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
@@ -222,9 +246,13 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 	}
 }
 
-func (s *Session) recordRead(p *pin, keys keyrange.Range) {
+func (s *Session) recordRead(p *pin, keys keyrange.Range) { s.recordReadFrom(p, keys, unknownRevision) }
+
+// recordReadFrom is recordRead for a result that has held since the revision validFrom.
+func (s *Session) recordReadFrom(p *pin, keys keyrange.Range, validFrom uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	p.validFrom = max(p.validFrom, validFrom)
 	if count := len(p.reads); count == 0 || p.reads[count-1] != keys {
 		p.reads = append(p.reads, keys)
 	}
@@ -341,11 +369,11 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 		return tree.Entry{}, err
 	}
 	entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, s.snapshot)
-	if err == nil {
-		s.recordRead(p, keys)
-	}
 	if len(p.view.Intents) > 0 {
 		entry = s.getDeletions(p).ApplyDeletions(entry)
+	}
+	if err == nil {
+		s.recordReadFrom(p, keys, getValidFrom(&entry))
 	}
 	return entry, err
 }

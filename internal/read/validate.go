@@ -115,6 +115,9 @@ func (s *Session) runSecondPass(ctx context.Context) error {
 	if last := pins[len(pins)-1]; s.cut == nil && s.canAnchor(last) {
 		pins, freshness.Sequence = pins[:len(pins)-1], last.loadedAt
 	}
+	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions() {
+		return nil
+	}
 	return s.checkPins(ctx, pins, freshness)
 }
 

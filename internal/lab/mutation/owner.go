@@ -14,6 +14,21 @@ var ownerMutations = []Mutation{
 	{"absence-revision-ignores-value", scenarios, "TestOwnerRejectsInsertOfKeyInTree", []Edit{
 		{"internal/txn/absence.go", `return errKeyHasValue`, `return nil`},
 	}},
+	{"earlier-version-ignores-revision", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
+		{"internal/read/unchanged.go", `p.validFrom > revision`, `revision == 0`},
+	}},
+	{"earlier-version-ignores-intent", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
+		{"internal/read/unchanged.go", ` || len(p.observed) > 0`, ``},
+	}},
+	{"earlier-version-ignores-deletion", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
+		{"internal/read/unchanged.go", `return unknownRevision`, `return entry.Revision`},
+	}},
+	{"earlier-version-uses-later-reply", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
+		{"internal/partition/replies.go", `observed.sequence < sequence`, `true`},
+	}},
+	{"earlier-version-ignores-merge", scenarios, "TestReadOfAbsorbedVersionTakesSecondPass", []Edit{
+		{"internal/partition/replies.go", ` && previous.view.Keys.ContainsRange(view.Keys)`, ``},
+	}},
 	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
 		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness.MaxAge = time.Second`},
 	}},

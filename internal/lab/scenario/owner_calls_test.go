@@ -1,0 +1,93 @@
+package scenario_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+)
+
+// countHeadReads returns how many excerpts the owners were asked for during run.
+func (f *fleet) countHeadReads(run func()) uint64 {
+	initialCount := f.sumCounters("owner:read")
+	run()
+	return f.sumCounters("owner:read") - initialCount
+}
+
+// openObservingCaller returns a member that has seen a=1 and b=1 in replies of their owners.
+func (c *cluster) openObservingCaller() (*fleet, *member) {
+	f := c.openFleet(3)
+	_, caller := f.selectRoles("a", "b")
+	c.operator.commitValues("a=1")
+	c.operator.commitValues("b=1")
+	caller.requireValues("a=1", "b=1")
+	time.Sleep(time.Second)
+	return f, caller
+}
+
+func TestReadOfEarlierVersionsNeedsNoSecondPass(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f, caller := c.openObservingCaller()
+		requireEqual(c.t, "head reads", f.countHeadReads(func() {
+			requireEqual(c.t, "values", caller.readInOrder("a", "b", func() { c.operator.commitValues("a=2", "b2=2") }), [2]string{"1", "1"})
+		}), 2)
+	})
+}
+
+func TestReadOfLaterChangeTakesSecondPass(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*cluster)
+		expected string
+	}{
+		"version": {func(c *cluster) { c.operator.commitValues("b=2") }, "2"},
+		"intent":  {func(c *cluster) { c.commitWithoutResolving(putValues("b=2"), withDedicatedStatus, withLongExpiry) }, "2"},
+		"deletion": {func(c *cluster) {
+			c.operator.startTransaction(func(tx *ledger.Tx) error { tx.DeleteValue("b"); return nil }).requireCommit()
+			c.flushHead("b")
+		}, absent},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				_, caller := c.openObservingCaller()
+				requireEqual(c.t, "values", caller.readInOrder("a", "b", func() {
+					c.operator.commitValues("a=2")
+					test.change(c)
+				}), [2]string{"2", test.expected})
+			})
+		})
+	}
+}
+
+// The version of c has a lower revision than the head that absorbs it had before the read.
+func TestReadOfAbsorbedVersionTakesSecondPass(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		for range 20 {
+			c.operator.commitValues("b=0")
+		}
+		_, caller := c.openObservingCaller()
+		requireEqual(c.t, "values", caller.readInOrder("a", "c", func() {
+			c.operator.commitValues("a=2")
+			c.operator.commitValues("c=2")
+			c.mergeHead("c")
+		}), [2]string{"2", "2"})
+	})
+}
+
+func TestParallelReadsOfOneHeadShareOneExcerpt(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f, caller := c.openObservingCaller()
+		c.operator.commitValues("a1=1", "a2=2", "a3=3")
+		requireEqual(c.t, "head reads", f.countHeadReads(func() {
+			requireEqual(c.t, "result", <-caller.startReading("a1", "a2", "a3"), "a1=1 a2=2 a3=3")
+		}), 1)
+	})
+}
+
+func TestPlanUsesOnlyRecentReplyOfOwner(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f, caller := c.openObservingCaller()
+		for _, expectedCount := range []uint64{1, 0, 0} {
+			requireEqual(c.t, "head reads", f.countHeadReads(func() { caller.startTransaction(putValues("a=2")).requireCommit() }), expectedCount)
+		}
+	})
+}

@@ -1,0 +1,33 @@
+package read
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// unknownRevision is the pin.validFrom of a read whose result may have begun to hold in any revision.
+const unknownRevision = math.MaxUint64
+
+// getValidFrom returns the revision since which entry has been the newest version of its key.
+// A key without a value may have had one in any earlier revision.
+func getValidFrom(entry *tree.Entry) uint64 {
+	if entry.IsTombstone() {
+		return unknownRevision
+	}
+	return entry.Revision
+}
+
+// hasReadOnlyEarlierVersions reports whether every version that the session has read was stored before
+// its first request. Each was still the newest at a later time, so all were current when that request was sent.
+func (s *Session) hasReadOnlyEarlierVersions() bool {
+	sequence := uint64(math.MaxUint64)
+	for _, p := range s.pins {
+		sequence = min(sequence, p.view.Sequence)
+	}
+	return !slices.ContainsFunc(s.pins, func(p *pin) bool {
+		revision, found := s.reader.Partitions.FindRevisionBefore(p.view.Keys, sequence)
+		return !found || p.validFrom > revision || len(p.observed) > 0
+	})
+}
