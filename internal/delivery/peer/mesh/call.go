@@ -57,7 +57,7 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
-	call := &pendingCall{startedAt: time.Now(), cancel: cancel}
+	call := &pendingCall{startedAt: time.Now(), pingDelay: m.getPingDelay(request.method), cancel: cancel}
 	p := m.beginCall(id, call)
 	if p == nil {
 		return message{}, ErrUnavailable
@@ -65,7 +65,7 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 	defer m.endCall(p, call)
 	reply, err := m.exchangeMessages(ctx, p, request)
 	if reply.kind == kindSuccess {
-		m.callTime.addSample(time.Since(call.startedAt))
+		m.callTimes[request.method].addSample(time.Since(call.startedAt))
 	}
 	return reply, err
 }

@@ -3,6 +3,7 @@ package mesh
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +40,7 @@ type peer struct {
 
 type pendingCall struct {
 	startedAt time.Time
+	pingDelay time.Duration
 	cancel    context.CancelFunc
 }
 
@@ -70,9 +72,9 @@ func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
 	}
 	if p.watchdog == nil {
 		p.calls = map[*pendingCall]struct{}{}
-		p.watchdog = time.AfterFunc(m.getPingDelay(), func() { m.checkCalls(p) })
+		p.watchdog = time.AfterFunc(call.pingDelay, func() { m.checkCalls(p) })
 	} else if len(p.calls) == 0 {
-		p.watchdog.Reset(m.getPingDelay())
+		p.watchdog.Reset(call.pingDelay)
 	}
 	p.calls[call] = struct{}{}
 	return p
@@ -86,17 +88,22 @@ func (m *Mesh) endCall(p *peer, call *pendingCall) {
 	}
 }
 
-// checkCalls pings a member that has calls and has sent no reply for the ping delay.
+// checkCalls pings a member that has sent no reply during the ping delay of one of its calls.
 func (m *Mesh) checkCalls(p *peer) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if len(p.calls) == 0 {
 		return
 	}
-	delay := m.getPingDelay()
-	if idleTime := time.Since(p.repliedAt); idleTime < delay {
-		delay -= idleTime
-	} else {
+	delay, isLate := time.Duration(math.MaxInt64), false
+	for call := range p.calls {
+		remaining := call.pingDelay - min(time.Since(call.startedAt), time.Since(p.repliedAt))
+		if remaining <= 0 {
+			remaining, isLate = call.pingDelay, true
+		}
+		delay = min(delay, remaining)
+	}
+	if isLate {
 		m.requestProbeLocked(p)
 	}
 	p.watchdog.Reset(delay)

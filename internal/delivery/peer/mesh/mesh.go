@@ -58,8 +58,9 @@ type Mesh struct {
 	refresher    refresher
 	service      service
 	measureDelay func(context.Context, time.Duration) time.Duration
-	// pingTime and callTime are measured over all members.
-	pingTime, callTime durationEstimator
+	// pingTime and callTimes, which is indexed by Method, are measured over all members.
+	pingTime  durationEstimator
+	callTimes [256]durationEstimator
 
 	// isIsolated means that several members have become unreachable since the last reply of any.
 	isIsolated atomic.Bool

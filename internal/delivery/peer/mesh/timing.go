@@ -28,9 +28,10 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 	return time.Duration(e.mean.Load() + deviationCount*e.deviation.Load())
 }
 
-// getPingDelay returns how long calls wait without any reply before a ping. Most calls end sooner.
-func (m *Mesh) getPingDelay() time.Duration {
-	return max(min(m.callTime.getBound(1), m.store.GetSlowRoundTrip()), minPingTimeout)
+// getPingDelay returns how long a call of method waits without any reply before a ping. Nearly all end sooner:
+// in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
+func (m *Mesh) getPingDelay(method Method) time.Duration {
+	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()), minPingTimeout)
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.
