@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
-	"github.com/nuvola-fleet/ledger/internal/lab/rawio"
 	"github.com/nuvola-fleet/ledger/internal/lab/storerouter"
 )
 

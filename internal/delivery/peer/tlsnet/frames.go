@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -252,7 +253,7 @@ func configureSocket(socket net.Conn) net.Conn {
 	}
 	// The default values cost only latency and packets.
 	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
-	return socket
+	return rawio.WrapConnection(tcpSocket)
 }
 
 func (t *Transport) newLink(connection *tls.Conn) *link {

@@ -5,7 +5,7 @@ import (
 	"net"
 	"sync"
 
-	"github.com/nuvola-fleet/ledger/internal/lab/rawio"
+	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 )
 
 // pairWriters is shared, because most of a node's thousands of connections are idle.
