@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -46,7 +47,7 @@ func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, time
 		if !m.isTimestampReached(timestamp) {
 			freshness = m.RequireFresh()
 		}
-		current, err := m.LoadHead(ctx, key, freshness)
+		current, err := m.loadPosition(ctx, directory.Position{Key: key}, demand{freshness, getWideExtent(view)})
 		if err != nil {
 			return nil, err
 		}

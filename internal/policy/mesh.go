@@ -35,3 +35,9 @@ const (
 	// EvictionStagger is the time in which a member that is closer to a failed one can change the roster first.
 	EvictionStagger = Timeout(time.Second)
 )
+
+// GetOwnerBackoff returns the mean wait of a call that an overloaded owner has refused, after refusedCount earlier
+// refusals. A refusal costs the owner CPU time too, so at a constant interval the waiting calls would keep it overloaded.
+func GetOwnerBackoff(refusedCount int) Timeout {
+	return Timeout(150*time.Millisecond) << (2 * min(refusedCount, 2))
+}

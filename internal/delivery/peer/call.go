@@ -78,7 +78,7 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 
 // CallOwner is CallMember for the first available owner of hash. It waits for an overloaded owner.
 func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
-	for failedCount := 0; failedCount < policy.MaxOwnerCount; {
+	for failedCount, refusedCount := 0, 0; failedCount < policy.MaxOwnerCount; {
 		owner, found := s.Mesh.FindOwner(hash)
 		if !found {
 			break
@@ -88,8 +88,10 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 			failedCount++
 		case !errors.Is(err, mesh.ErrOverloaded):
 			return reply, err
-		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetSlowRoundTrip())) != nil:
+		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetDelay(policy.GetOwnerBackoff(refusedCount)))) != nil:
 			return nil, ctx.Err()
+		default:
+			refusedCount++
 		}
 	}
 	return nil, ErrNoOwner

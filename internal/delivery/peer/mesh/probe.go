@@ -103,15 +103,19 @@ func (m *Mesh) monitorMembers(ctx context.Context) {
 	}
 }
 
-// checkPeersAfter pings the first count peers after startIndex that are not down, and returns them.
-func (m *Mesh) checkPeersAfter(current *view, startIndex, count int) (checked []MemberID) {
-	for offset := 1; offset <= len(current.ids) && len(checked) < count; offset++ {
+// checkPeersAfter pings the first count peers after startIndex that are not down.
+func (m *Mesh) checkPeersAfter(current *view, startIndex, count int) {
+	for offset := 1; offset <= len(current.ids) && count > 0; offset++ {
 		if index := (startIndex + offset) % len(current.ids); !current.isDown[index].Load() && current.ids[index] != m.self.ID {
 			m.CheckMember(current.ids[index])
-			checked = append(checked, current.ids[index])
+			count--
 		}
 	}
-	return checked
+}
+
+func (m *Mesh) checkRandomPeers(count int) {
+	current := m.view.Load()
+	m.checkPeersAfter(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))), count)
 }
 
 // connectNewMembers keeps handshakes out of the latency of calls.

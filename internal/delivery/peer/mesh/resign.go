@@ -18,6 +18,7 @@ const (
 	// An instance is starved if its lag is starvationRatio times the median of comparedPeerCount peers.
 	starvationRatio   = 4
 	comparedPeerCount = 7
+	maxLagAge         = lagSampleCount * lagSampleInterval * 3 / 2
 	// starvedRoundCount consecutive rounds exclude a single pause, and give the peers time to measure a common load.
 	starvedRoundCount = 3
 )
@@ -63,7 +64,6 @@ func (m *Mesh) Resign() {
 func (m *Mesh) monitorLag(ctx context.Context) {
 	var hold holdTimer
 	var heldUntil time.Time
-	var compared []MemberID
 	var lag time.Duration
 	var terms [lagSampleCount]time.Duration
 	for slowRoundCount := 0; ctx.Err() == nil; {
@@ -73,14 +73,17 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 			m.service.lag.Store(int64(lag))
 		}
 		isStarved := m.service.isStarved.Load()
-		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, starvationRatio*m.getMedianLag(compared)) {
+		peerLag, isCompared := time.Duration(0), false
+		if lag >= m.Settings.MaxSchedulingDelay {
+			if peerLag, isCompared = m.sampleMedianLag(); !isCompared {
+				m.checkRandomPeers(comparedPeerCount) // A busy instance has enough replies without pings.
+			}
+		}
+		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, starvationRatio*peerLag) {
 			slowRoundCount = 0
 		}
-		if compared = nil; lag >= m.Settings.MaxSchedulingDelay {
-			compared = m.checkRandomPeers(comparedPeerCount)
-		}
 		switch {
-		case !isStarved && slowRoundCount >= starvedRoundCount && len(compared) > 0:
+		case !isStarved && slowRoundCount >= starvedRoundCount && isCompared:
 			heldUntil = time.Now().Add(hold.chooseHoldTime())
 			m.Telemetry.CountEvent(telemetry.PeerStarved)
 		case isStarved && slowRoundCount == 0 && time.Now().After(heldUntil):
@@ -93,24 +96,24 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 	}
 }
 
-// checkRandomPeers pings up to count peers that are not down, and returns them.
-func (m *Mesh) checkRandomPeers(count int) (checked []MemberID) {
-	current := m.view.Load()
-	return m.checkPeersAfter(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))), count)
-}
-
-// getMedianLag returns 0 if no member of ids is known.
-func (m *Mesh) getMedianLag(ids []MemberID) time.Duration {
+// sampleMedianLag returns the median lag of comparedPeerCount random peers that have replied within
+// maxLagAge. It accepts fewer only if all others are down.
+func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var lags []time.Duration
-	for _, id := range ids {
-		if p := m.peers[id]; p != nil {
+	hasOutdated := false
+	ids := m.view.Load().ids
+	for offset, startIndex := 0, int(m.Settings.GetRandom()%uint64(max(len(ids), 1))); offset < len(ids) && len(lags) < comparedPeerCount; offset++ {
+		id := ids[(startIndex+offset)%len(ids)]
+		if p := m.peers[id]; p != nil && time.Since(p.repliedAt) < maxLagAge {
 			lags = append(lags, p.lag)
+		} else if id != m.self.ID && (p == nil || !p.isDown()) {
+			hasOutdated = true
 		}
 	}
-	if slices.Sort(lags); len(lags) == 0 {
-		return 0
+	if slices.Sort(lags); len(lags) == 0 || len(lags) < comparedPeerCount && hasOutdated {
+		return 0, false
 	}
-	return lags[len(lags)/2]
+	return lags[len(lags)/2], true
 }
