@@ -98,8 +98,12 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 	for yieldCount := 0; ; {
 		err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
 			view, err := c.partitions.PreviewKey(ctx, keys[index], c.freshness)
+			if err != nil {
+				return err
+			}
 			parts[index] = &part{view: view, items: items{reads: []head.Read{{Keys: keyrange.ForKey(keys[index])}}}}
-			return err
+			// Most intents of wide attempts are committed, since those resolve late. This lookup overlaps the GETs of the other heads.
+			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, parts[index]), func(b conflict.Blocker) bool { return !b.IsWide() }))
 		})
 		if err != nil {
 			return err
