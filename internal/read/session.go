@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -17,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -54,6 +56,8 @@ type Session struct {
 
 	// loads has the requests for excerpts that are in progress, by start key.
 	loads background.SharedCalls[string, *pin]
+	// needsWholeHeads is set once excerpts keep expiring. Parallel reads share a pin, so each new one would serve only one of them.
+	needsWholeHeads atomic.Bool
 
 	mutex      sync.Mutex
 	pins       []*pin
@@ -184,6 +188,9 @@ func (s *Session) loadPin(ctx context.Context, extent head.Extent, freshness par
 }
 
 func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
+	if s.needsWholeHeads.Load() {
+		extent.Count = 0
+	}
 	if s.snapshot != nil {
 		return s.loadSnapshotView(ctx, extent, freshness)
 	}
@@ -236,6 +243,9 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 		}
 		sequence := s.reader.Partitions.GetSequence()
 		if !errors.Is(err, errStalePin) && !partition.MayRetryExcerpt(p.view, err, retryCount) {
+			if retryCount >= policy.MaxExcerptRetryCount {
+				s.needsWholeHeads.Store(true)
+			}
 			if _, err := s.reader.Partitions.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
 				return err
 			}
