@@ -37,6 +37,8 @@ type Pending struct {
 	// PUT with an unknown outcome, so only a stored result settles the request.
 	MayApply bool
 	WasSent  bool
+	// LostRaceCount counts the PUTs with the request that another writer has preceded.
+	LostRaceCount int
 	// IsLatencyCritical justifies store requests that only save time.
 	IsLatencyCritical bool
 	EnqueuedAt        time.Time

@@ -48,8 +48,6 @@ type route struct {
 }
 
 type requestState struct {
-	// conflictCount counts the races that the request has lost.
-	conflictCount int
 	// nodes keeps what the request has needed, whatever the cache evicts.
 	nodes     map[tree.ObjectID]*tree.Node
 	nodeFetch *nodeFetch
@@ -89,8 +87,8 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	for _, p := range applied {
 		// A flush or a rejection that loses races says nothing about what combining would gain.
 		if p.Request.Edit == nil && next.FindOutcome(p.Request).Rejection.Reason == head.ReasonNone {
-			conflictCount = max(conflictCount, r.getState(p).conflictCount-ignoredCount)
-			if r.getState(p).conflictCount > 0 {
+			conflictCount = max(conflictCount, p.LostRaceCount-ignoredCount)
+			if p.LostRaceCount > 0 {
 				next.Load.RecordLostRace()
 			}
 		}
@@ -175,9 +173,9 @@ func (r *route) handleConflict(ctx context.Context, current *delivery.View, appl
 	conflictCount := 0
 	for _, p := range applied {
 		if current.FindOutcome(p.Request).Code == head.CodeNotApplied {
-			r.getState(p).conflictCount++
+			p.LostRaceCount++
 			p.WasSent = p.MayApply
-			conflictCount = max(conflictCount, r.getState(p).conflictCount)
+			conflictCount = max(conflictCount, p.LostRaceCount)
 		}
 	}
 	if conflictCount > 0 {

@@ -23,7 +23,7 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 			// A request that has reads may be one of many closures on one key, which lose most races and then start over.
 			swap.DuplicatesGet = swap.DuplicatesGet || r.hasTailAge(p, 0)
 			minAge := policy.DirectTailAge
-			if r.getState(p).conflictCount > 0 || next.Load.ConflictScore > 0 && next.Load.GetRate() >= policy.ScaleRate(policy.ContendedRate, r.store.GetSlowRoundTrip()) {
+			if p.LostRaceCount > 0 || next.Load.ConflictScore > 0 && next.Load.GetRate() >= policy.ScaleRate(policy.ContendedRate, r.store.GetSlowRoundTrip()) {
 				minAge = 0
 			}
 			swap.PollsObject = swap.PollsObject || r.hasTailAge(p, minAge)

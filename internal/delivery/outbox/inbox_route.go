@@ -49,10 +49,13 @@ func (s *Service) NewInboxRoute(start string, wake chan struct{}) delivery.Route
 func (r *inboxRoute) ReleaseRequest(p *delivery.Pending) { delete(r.postings, p) }
 
 func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
-	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || r.host.IsActingOwner(r.start) || len(r.postings) == 0 && r.hasBecomeIdle(view) {
+	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && (r.hasBecomeIdle(view) || r.isWinningOwner(requests)) {
 		return requests, nil
 	}
 	if r.shouldBypass(view, requests, policy.InboxBypassTimeout) {
+		if r.host.IsActingOwner(r.start) {
+			clear(r.postings) // Its own revisions would count as progress of the other owner.
+		}
 		return requests, nil
 	}
 	var unposted []*delivery.Pending
@@ -70,6 +73,12 @@ func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 		return nil, r.writeInbox(ctx, min(view.Load.InboxCount, policy.MaxInboxCount), unposted)
 	}
 	return nil, r.waitForResults(ctx, requests)
+}
+
+// isWinningOwner reports whether this instance owns the head, and is not losing to a second owner. If the members
+// are partitioned, each side has one, and the owner that writes back to back wins every race.
+func (r *inboxRoute) isWinningOwner(requests []*delivery.Pending) bool {
+	return r.host.IsActingOwner(r.start) && !slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.LostRaceCount >= policy.MaxOwnerLostRaceCount })
 }
 
 // writeInbox sends one PUT. After a lost race, the next round repeats it.

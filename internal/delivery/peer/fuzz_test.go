@@ -135,7 +135,7 @@ func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, e
 			return 0, err
 		}
 	}
-	if _, err := caller.Peers.CallOwner(ctx, peer.HashHead(keys.Start), peer.MethodReserveMerge, make([]byte, 3)); err != nil {
+	if _, err := caller.Peers.CallOwner(ctx, peer.HashHead(keys.Start), peer.MethodReserveMerge, make([]byte, 4)); err != nil {
 		return 0, err
 	}
 	if view, err = caller.LoadHeadByStart(ctx, keys.Start); err != nil {

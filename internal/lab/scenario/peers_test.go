@@ -70,6 +70,17 @@ func (f *fleet) findOwner(observer *member, key string) *member {
 	return f.members[index]
 }
 
+// rankMembers returns the members in the order in which they become the owner of key's head.
+func (f *fleet) rankMembers(key string) []*member {
+	hash := peer.HashHead(f.loadHead(key).Keys.Start)
+	return slices.SortedFunc(slices.Values(f.members), func(first, second *member) int {
+		if id := first.getMesh().GetSelf(); mesh.FindOwnerAmong([]mesh.MemberID{id, second.getMesh().GetSelf()}, hash) == id {
+			return -1
+		}
+		return 1
+	})
+}
+
 // selectRoles returns the owner of the first key's head, and a member that owns the head of no key.
 func (f *fleet) selectRoles(keys ...string) (owner, caller *member) {
 	f.t.Helper()

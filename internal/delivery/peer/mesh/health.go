@@ -144,6 +144,8 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 		for call := range p.calls {
 			call.cancel()
 		}
+	}
+	if wasReachable && errors.Is(cause, errPingTimeout) { // Any other failure costs a caller no time.
 		if m.lostCount++; m.lostCount == 1 {
 			m.firstLostAt = p.unreachableAt
 		}

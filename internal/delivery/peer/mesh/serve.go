@@ -15,13 +15,16 @@ import (
 const (
 	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize, for its stack and its reply.
 	maxRunningSize = 64 << 20
-	handlerSize    = 32 << 10
+	// maxMethodSize leaves room for the other methods, so that new reads do not displace the requests of running commits.
+	maxMethodSize = maxRunningSize * 5 / 8
+	handlerSize   = 32 << 10
 )
 
 // service is the state of the instance as a callee.
 type service struct {
 	term        atomic.Pointer[term]
 	runningSize atomic.Int64
+	methodSizes [256]atomic.Int64
 	lag         atomic.Int64
 	isStarved   atomic.Bool
 	// resignationHold belongs to the goroutine that begins the next term.
@@ -80,6 +83,10 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
 	}
 	size := int64(len(request.payload) + handlerSize)
+	defer m.service.methodSizes[request.method].Add(-size)
+	if m.service.methodSizes[request.method].Add(size) > maxMethodSize {
+		return message{kind: kindOverloaded}
+	}
 	defer m.service.runningSize.Add(-size)
 	if m.service.runningSize.Add(size) > maxRunningSize {
 		return message{kind: kindOverloaded}
