@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -30,24 +31,21 @@ func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error
 }
 
 // WaitUntil calls run as a read transaction, and again whenever something that it
-// read has changed, until it returns true or an error. All waits of a DB share one
+// read may have changed, until it returns true or an error. All waits of a DB share one
 // GET per partition and poll interval. In peer mode, the partitions' owners notify them.
 func (db *DB) WaitUntil(ctx context.Context, run func(tx *ReadTx) (bool, error)) error {
-	return db.getEngine().RunUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run(&ReadTx{engine.NewHandle(tx)}) })
-	})
+	return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run(&ReadTx{engine.NewHandle(tx)}) })
 }
 
 // WaitForChange reads the partitions of query, and returns when a later commit has
-// written one of its keys. To miss no change since an earlier read, use WaitUntil.
+// written one of its keys. Tables, logs, counters and indexes have a method of this name.
+// To miss no change since an earlier read, use WaitUntil.
 func (db *DB) WaitForChange(ctx context.Context, query Query) error {
 	scan, err := query.getScan()
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		return db.getEngine().GetReader().WaitForChange(ctx, scan.Keys)
-	})
+	return db.getEngine().WaitForChange(ctx, scan.Keys, head.IsVisibleKey, nil)
 }
 
 // ReadTx is a read-only transaction. It is not safe for concurrent use, and panics

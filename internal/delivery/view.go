@@ -34,6 +34,8 @@ type Freshness struct {
 	Sequence uint64
 	// MaxAge, if set, excludes GETs that were sent longer ago.
 	MaxAge time.Duration
+	// SharesCalls makes a caller wait for a running call to an owner for the same excerpt, before it makes its own.
+	SharesCalls bool
 }
 
 // AcceptsRequest reports whether a store request with that sequence and time is recent enough.

@@ -125,15 +125,16 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, run func(context.
 	return markRetryable(ctx, run(storeio.MarkStart(ctx)))
 }
 
-// RunUnboundedOperation runs a scan or a wait. It has no default timeout, and Close ends it.
+// RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.
 func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
+	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error { return e.resolver.Tasks.RunUntilClosed(ctx, run) })
+}
+
+func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
 	tasks := e.resolver.Tasks
 	if tasks.IsDraining() {
 		return failure.ErrClosed
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(tasks.GetContext(), cancel)()
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
 		startedAt := time.Now()
 		err := e.explainTimeout(run(ctx), startedAt)

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -56,7 +58,7 @@ func (r *Run) finishRun(err error) error {
 func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func(options read.Options, start func(*Run)) error) error {
 	for {
 		var last *Run
-		sequence := e.resolver.Partitions.GetSequence()
+		sequence := cmp.Or(options.Freshness.Sequence, e.resolver.Partitions.GetSequence())
 		err := call(options, func(run *Run) {
 			run.Context, run.Engine, run.Options, run.StartSequence, last = ctx, e, options, sequence, run
 		})
@@ -66,7 +68,7 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 		if err = last.Extension.ExplainFailure(err); !errors.Is(err, ErrRerun) {
 			return err
 		}
-		options.MaxStaleness = 0
+		options.MaxStaleness, options.Freshness = 0, partition.Freshness{}
 	}
 }
 
@@ -109,18 +111,6 @@ func (e *Engine) RunReadTransaction(ctx context.Context, options read.Options, r
 			tx := &ReadTx{Run{Source: s}, s}
 			start(&tx.run)
 			return tx.run.finishRun(run(tx))
-		})
-	})
-}
-
-// WaitUntil is read.Reader.WaitUntil with extensions.
-func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
-	return e.repeatCall(ctx, read.Options{}, func(options read.Options, start func(*Run)) error {
-		return e.GetReader().WaitUntil(ctx, options, func(s *read.Session) (bool, error) {
-			tx := &ReadTx{Run{Source: s}, s}
-			start(&tx.run)
-			isDone, err := run(tx)
-			return isDone, tx.run.finishRun(err)
 		})
 	})
 }

@@ -107,12 +107,44 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 		if cached := m.getCachedView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			return cached, nil
 		}
-		if view, err := m.Peers.LoadExcerpt(ctx, start, needed.Freshness, needed.extent); !errors.Is(err, peer.ErrNoOwner) {
+		if view, err := m.loadOwnerExcerpt(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
 	}
 	return m.loadStoredView(ctx, start, needed.Freshness)
+}
+
+type excerptID struct {
+	start  string
+	extent head.Extent
+}
+
+// loadOwnerExcerpt calls the owner. The waits that one commit wakes make one call per instance.
+func (m *Manager) loadOwnerExcerpt(ctx context.Context, start string, needed demand) (*View, error) {
+	isOwn := false
+	callOwner := func() (*View, error) {
+		isOwn = true
+		return m.Peers.LoadExcerpt(ctx, start, needed.Freshness, needed.extent)
+	}
+	if !needed.SharesCalls {
+		return callOwner()
+	}
+	for {
+		view, err := m.excerpts.ShareCall(ctx, excerptID{start, *needed.extent}, func() (*View, error) {
+			view, err := callOwner()
+			if errors.Is(err, peer.ErrNoOwner) {
+				return nil, nil // The other callers would each wait for the same timeout, in turn.
+			}
+			return view, err
+		})
+		if err == nil && view == nil {
+			return nil, peer.ErrNoOwner
+		}
+		if err != nil || isOwn || view.Sequence >= needed.Sequence {
+			return view, err
+		}
+	}
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {

@@ -66,6 +66,7 @@ type Manager struct {
 	deferred  deferredResolves
 	layout    *layout
 	locations background.SharedCalls[string, *View]
+	excerpts  background.SharedCalls[excerptID, *View]
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]

@@ -48,8 +48,8 @@ type Session struct {
 	isReadOnly bool
 	// includesRecords means that the session returns idempotency records.
 	includesRecords bool
-	// isWaiting makes validation ignore idempotency records, so that they end no wait.
-	isWaiting bool
+	// isAwaited, if set, restricts validation to the keys whose changes end a wait.
+	isAwaited func(key string) bool
 	snapshot  *Snapshot
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut

@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
@@ -23,6 +22,9 @@ type Options struct {
 	Fences []head.Fence
 	// GetPage, if set, replaces Session.GetRange in ListPage, in order to skip keys.
 	GetPage func(ctx context.Context, s *Session, scan Scan) ([]tree.Entry, error)
+
+	// Freshness, if set, accepts the GETs that were sent since a wait's previous run.
+	Freshness partition.Freshness
 }
 
 // BuildOptions applies options to the zero value.
@@ -44,7 +46,7 @@ func (r Reader) getFreshness(options Options) partition.Freshness {
 	if options.MaxStaleness > 0 {
 		return partition.Freshness{MaxAge: options.MaxStaleness}
 	}
-	return r.Partitions.RequireFresh()
+	return cmp.Or(options.Freshness, r.Partitions.RequireFresh())
 }
 
 func (r Reader) newReadOnlySession(freshness partition.Freshness, options Options) *Session {
@@ -107,33 +109,4 @@ func (r Reader) GetEntry(ctx context.Context, key string, options Options) (tree
 		return tree.Entry{}, err
 	}
 	return entries[0], nil
-}
-
-// WaitUntil calls run as a read transaction, and again after each change to
-// what it read, until it returns true or an error.
-func (r Reader) WaitUntil(ctx context.Context, options Options, run func(*Session) (bool, error)) error {
-	for {
-		var last *Session
-		var isDone bool
-		err := r.RunTransaction(ctx, options, func(s *Session) (err error) {
-			last = s
-			isDone, err = run(s)
-			return err
-		})
-		if err != nil || isDone {
-			return err
-		}
-		if err := last.waitForChange(ctx); err != nil {
-			return err
-		}
-	}
-}
-
-// WaitForChange returns when a transaction that commits after the call's first GET has written in keys.
-func (r Reader) WaitForChange(ctx context.Context, keys keyrange.Range) error {
-	s := r.NewSession(r.Partitions.RequireFresh(), tree.TransactionID{})
-	if err := s.pinRanges(ctx, []keyrange.Range{keys}); err != nil {
-		return err
-	}
-	return s.waitForChange(ctx)
 }

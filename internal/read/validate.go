@@ -136,24 +136,30 @@ func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partitio
 
 func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness partition.Freshness) error {
 	return background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
-		for read, isDone := reads[index], false; !isDone; {
-			view, err := s.reader.Partitions.LoadExcerpt(ctx, head.NewExtent(read.Keys), freshness)
-			if err != nil {
-				return err
-			}
-			err = s.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
-				err := s.checkRead(ctx, view, read)
-				if err == nil {
-					isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
-				}
-				return err
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+		return s.checkParts(ctx, reads[index], freshness, func(*partition.View, keyrange.Range) {})
 	})
+}
+
+// checkParts checks read in each head that owns a part of it, and passes the unchanged parts to visit.
+func (s *Session) checkParts(ctx context.Context, read head.Read, freshness partition.Freshness, visit func(*partition.View, keyrange.Range)) error {
+	for isDone := false; !isDone; {
+		view, err := s.reader.Partitions.LoadExcerpt(ctx, head.NewExtent(read.Keys), freshness)
+		if err != nil {
+			return err
+		}
+		err = s.reader.Partitions.ReadTrees(ctx, view, read.Keys.Start, func(view *partition.View) error {
+			err := s.checkRead(ctx, view, read)
+			if err == nil {
+				visit(view, read.Keys.IntersectRange(view.Keys))
+				isDone, read.Keys.Start = view.Keys.ContainsRange(read.Keys), view.Keys.End
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // selectUnseenIntents returns the other attempts' intents in view whose writes read has not returned.
@@ -171,9 +177,11 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 	}
 	read.Keys = read.Keys.IntersectRange(view.Keys)
 	intents, hasChanged := s.selectUnseenIntents(view, read), view.HasChanged
-	if s.isWaiting {
-		hasChanged = view.HasVisibleChange
-		intents = slices.DeleteFunc(intents, func(in *head.Intent) bool { return !in.HasVisibleWriteIn(read.Keys) })
+	if s.isAwaited != nil {
+		hasChanged = func(ctx context.Context, source tree.Source, read head.Read) (bool, error) {
+			return view.HasSelectedChange(ctx, source, read, s.isAwaited)
+		}
+		intents = slices.DeleteFunc(intents, func(in *head.Intent) bool { return !in.HasSelectedWriteIn(read.Keys, s.isAwaited) })
 	}
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
 		var changed bool

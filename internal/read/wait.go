@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -9,65 +10,122 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// waitForChange returns when one of the session's reads is stale. It releases the session's revisions first.
+// Wait is the reads of a session, without its revisions.
+type Wait struct {
+	reads  []head.Read
+	fences []head.Fence
+	// isAwaited selects the keys whose changes end the wait.
+	isAwaited func(key string) bool
+	// trustsHint lets a notification end the wait without validation.
+	trustsHint bool
+	// Freshness accepts the requests that follow the reads, so the waits that one commit ends can share theirs.
+	Freshness partition.Freshness
+}
+
+// NewWait returns a wait after which the caller repeats the session's reads. It may end although they are unchanged.
+func (s *Session) NewWait() Wait {
+	reads := s.GetReads()
+	for index, read := range reads {
+		reads[index].Keys = cloneRange(read.Keys)
+	}
+	causesFalseHint := func(p *pin) bool { return len(p.statuses) > len(p.observed) || !p.view.IsActive() }
+	return Wait{
+		reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: !slices.ContainsFunc(s.pins, causesFalseHint),
+		Freshness: partition.Freshness{Sequence: s.reader.Partitions.GetSequence(), MaxAge: s.reader.Settings.PollInterval * 3 / 4, SharesCalls: true},
+	}
+}
+
+// OpenWait returns a wait that ends when a transaction that commits after the call's first GET has written one of keys that isAwaited accepts.
+func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) (Wait, error) {
+	s := r.NewSession(r.Partitions.RequireFresh(), tree.TransactionID{})
+	s.Fences = fences
+	segments, err := r.loadSegments(ctx, Scan{Keys: keys, Limit: 1}, s.freshness)
+	if err == nil {
+		err = s.pinSegments(ctx, segments)
+	}
+	w := s.NewWait()
+	w.isAwaited, w.trustsHint = isAwaited, false
+	return w, err
+}
+
+// WaitForChange returns when a read of w is stale, or ctx ends, or the instance is closed.
 //
 // Without an owner it polls. All waiters then wake at multiples of the interval
 // and accept each other's GETs, so a process polls each head once per interval.
-func (s *Session) waitForChange(ctx context.Context) error {
-	reads := s.GetReads()
-	for index, read := range reads {
-		reads[index].Keys = keyrange.Range{Start: strings.Clone(read.Keys.Start), End: strings.Clone(read.Keys.End)} // A bound can be a part of a head's payload.
-	}
-	s.mutex.Lock()
-	s.isWaiting, s.pins, s.cut, s.prefetched = true, nil, nil, nil
-	s.mutex.Unlock()
-	interval := s.reader.Settings.PollInterval
-	freshness := s.reader.Partitions.RequireFresh()
-	freshness.MaxAge = interval * 3 / 4
+func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
+	interval := r.Settings.PollInterval
 	// A pending intent causes a notification for each subscription, so the pauses between those grow.
 	for pause := time.Duration(0); ; pause = min(max(2*pause, policy.NotificationInterval), interval) {
 		subscribedAt := time.Now()
-		isNotified := s.waitForNotification(ctx, reads)
-		delay := interval - s.reader.Store.GetUptime()%interval
+		isNotified := r.waitForNotification(ctx, w)
+		if isNotified && w.trustsHint {
+			return nil
+		}
+		delay := interval - r.Store.GetUptime()%interval
 		if isNotified {
 			if delay = pause - time.Since(subscribedAt); delay < -interval {
 				pause = 0
 			}
 		}
-		if err := background.SleepFor(ctx, delay); err != nil {
+		err := r.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error {
+			if err := background.SleepFor(ctx, delay); err != nil {
+				return err
+			}
+			return r.renewReads(ctx, w)
+		})
+		if isCurrent, err := classifyCheck(err); !isCurrent {
 			return err
 		}
 		if isNotified {
-			freshness.Sequence = s.reader.Partitions.GetSequence()
-		}
-		if isCurrent, err := classifyCheck(s.checkReads(ctx, reads, freshness)); err != nil || !isCurrent {
-			return err
+			w.Freshness.Sequence = r.Partitions.GetSequence() // A shared request may have preceded the change.
 		}
 	}
 }
 
-// waitForNotification returns true if an owner reports a possible change in reads, and false if one of them has no owner.
-func (s *Session) waitForNotification(ctx context.Context, reads []head.Read) bool {
-	partitions := s.reader.Partitions
-	if partitions.Peers == nil {
+// renewReads returns a *changeError if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
+// cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
+func (r Reader) renewReads(ctx context.Context, w *Wait) error {
+	s, reads, freshness := &Session{reader: r, Fences: w.fences, isAwaited: w.isAwaited}, w.reads, w.Freshness
+	groups := make([][]head.Read, len(reads))
+	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
+		read := reads[index]
+		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
+			groups[index] = append(groups[index], head.Read{Keys: cloneRange(keys), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
+		})
+	})
+	w.reads = slices.Concat(groups...)
+	return err
+}
+
+// cloneRange copies the bounds of keys, which can be parts of a head's payload.
+func cloneRange(keys keyrange.Range) keyrange.Range {
+	return keyrange.Range{Start: strings.Clone(keys.Start), End: strings.Clone(keys.End)}
+}
+
+// waitForNotification returns true if an owner reports a possible change in the reads of w, and false if one of them has no owner.
+func (r Reader) waitForNotification(ctx context.Context, w *Wait) bool {
+	if r.Partitions.Peers == nil {
 		return false
 	}
 	hints := make(chan bool, 1)
-	for _, read := range reads {
-		start, err := partitions.Directory.FindStart(ctx, directory.Position{Key: read.Keys.Start})
+	for _, read := range w.reads {
+		start, err := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: read.Keys.Start})
 		if err != nil {
 			return false
 		}
-		defer partitions.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: s.Fences, Hints: hints})()
+		defer r.Partitions.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: w.fences, Hints: hints})()
 	}
 	select {
 	case isNotified := <-hints:
 		return isNotified
 	case <-ctx.Done():
-		return false
+	case <-r.Tasks.GetContext().Done():
 	}
+	return false
 }

@@ -123,11 +123,10 @@ func (in *Intent) HasWriteIn(keys keyrange.Range) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.overlapsRange(keys, in.MinTimestamp) })
 }
 
-// HasVisibleWriteIn is HasWriteIn without the writes of idempotency records.
-func (in *Intent) HasVisibleWriteIn(keys keyrange.Range) bool {
+// HasSelectedWriteIn is HasWriteIn without the writes of single keys that selectsKey rejects.
+func (in *Intent) HasSelectedWriteIn(keys keyrange.Range, selectsKey func(string) bool) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
-		_, isRecord := keyrange.FindRecordRange(w.Key)
-		return !isRecord && w.overlapsRange(keys, in.MinTimestamp)
+		return w.overlapsRange(keys, in.MinTimestamp) && (w.End != "" || selectsKey(w.Key))
 	})
 }
 

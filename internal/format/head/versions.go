@@ -65,33 +65,41 @@ func (h *Head) HasChanged(ctx context.Context, source tree.Source, read Read) (b
 		entry, found, err := h.FindVersion(ctx, source, read.Keys.Start)
 		return err == nil && (!found || !slices.Contains(read.Observed, entry.Transaction)), err
 	}
-	return h.hasNewEntry(ctx, source, read, func(entry *tree.Entry) bool { return slices.Contains(read.Observed, entry.Transaction) })
+	return h.HasSelectedChange(ctx, source, read, func(string) bool { return true })
 }
 
-// HasVisibleChange is HasChanged without the idempotency records in read, which no range read returns.
-func (h *Head) HasVisibleChange(ctx context.Context, source tree.Source, read Read) (bool, error) {
-	return h.hasNewEntry(ctx, source, read, func(entry *tree.Entry) bool {
-		_, isRecord := keyrange.FindRecordRange(entry.Key)
-		return isRecord || slices.Contains(read.Observed, entry.Transaction)
-	})
-}
-
-func (h *Head) hasNewEntry(ctx context.Context, source tree.Source, read Read, isObserved func(*tree.Entry) bool) (bool, error) {
+// HasSelectedChange is HasChanged without the versions of the keys that selectsKey rejects.
+func (h *Head) HasSelectedChange(ctx context.Context, source tree.Source, read Read, selectsKey func(string) bool) (bool, error) {
 	if h.RangeDeletions.hasUnseenDeletion(&read) || h.HistoryFloors.hidesChange(&read) {
 		return true, nil
 	}
-	isNew := func(entry tree.Entry) bool { return entry.Revision > read.Revision && !isObserved(&entry) }
+	isIgnored := func(entry *tree.Entry) bool {
+		return slices.Contains(read.Observed, entry.Transaction) || !selectsKey(entry.Key)
+	}
+	isIgnoredInHistory := func(entry *tree.Entry) bool {
+		key, _ := ParseHistoryKey(entry.Key)
+		return isIgnored(&tree.Entry{Key: key, Transaction: entry.Transaction})
+	}
 	historyKeys := GetHistoryRange(read.Keys)
-	if slices.ContainsFunc(tree.SelectEntries(h.Live, read.Keys), isNew) || slices.ContainsFunc(tree.SelectEntries(h.History, historyKeys), isNew) {
+	hasNewEntry := func(buffer []tree.Entry, keys keyrange.Range, isIgnored func(*tree.Entry) bool) bool {
+		entries := tree.SelectEntries(buffer, keys)
+		for index := range entries {
+			if entry := &entries[index]; entry.Revision > read.Revision && !isIgnored(entry) {
+				return true
+			}
+		}
+		return false
+	}
+	if hasNewEntry(h.Live, read.Keys, isIgnored) || hasNewEntry(h.History, historyKeys, isIgnoredInHistory) {
 		return true, nil
 	}
 	if _, found := h.FindBufferedVersion(read.Keys.Start); found && read.Keys.IsSingleKey() {
 		return false, nil
 	}
-	if changed, err := tree.FindChange(ctx, source, h.LiveRoot, read.Keys, read.Revision, isObserved); changed || err != nil {
+	if changed, err := tree.FindChange(ctx, source, h.LiveRoot, read.Keys, read.Revision, isIgnored); changed || err != nil {
 		return changed, err
 	}
-	return tree.FindChange(ctx, source, h.HistoryRoot, historyKeys, read.Revision, isObserved)
+	return tree.FindChange(ctx, source, h.HistoryRoot, historyKeys, read.Revision, isIgnoredInHistory)
 }
 
 // addVersions applies the writes of a committed attempt. The clock rises even

@@ -5,8 +5,15 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
+
+// IsVisibleKey returns false for an idempotency record, which no range read returns.
+func IsVisibleKey(key string) bool {
+	_, isRecord := keyrange.FindRecordRange(key)
+	return !isRecord
+}
 
 // MayInvalidateRead returns false only if h alone shows that no visible write has followed read.
 func (h *Head) MayInvalidateRead(ctx context.Context, source tree.Source, read Read) bool {
@@ -14,11 +21,11 @@ func (h *Head) MayInvalidateRead(ctx context.Context, source tree.Source, read R
 		return true
 	}
 	for index := range h.Intents {
-		if in := &h.Intents[index]; in.HasVisibleWriteIn(read.Keys) && !slices.Contains(read.Observed, in.ID) {
+		if in := &h.Intents[index]; in.HasSelectedWriteIn(read.Keys, IsVisibleKey) && !slices.Contains(read.Observed, in.ID) {
 			return true
 		}
 	}
-	hasChanged, err := h.HasVisibleChange(ctx, source, read)
+	hasChanged, err := h.HasSelectedChange(ctx, source, read, IsVisibleKey)
 	return hasChanged || err != nil
 }
 

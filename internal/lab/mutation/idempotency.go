@@ -36,7 +36,7 @@ var idempotencyMutations = []Mutation{
 		{"internal/txn/idempotency.go", ` && !errors.Is(outcome, errSlowFirstRead)`, ``},
 	}},
 	{"record-ends-wait", scenarios, "TestIdempotencyRecordEndsNoWait", []Edit{
-		{"internal/read/validate.go", `if s.isWaiting {`, `if false {`},
+		{"internal/read/validate.go", `if s.isAwaited != nil {`, `if false {`},
 	}},
 	{"request-digest-is-ignored", scenarios, "TestRequestDigestDetectsReusedKey", []Edit{
 		{"internal/txn/idempotency.go", `stored.requestDigest != state.RequestDigest`, `false`},

@@ -12,7 +12,7 @@ var turnMutations = []Mutation{
 		{"internal/delivery/peer/notify.go", `if hasFired {`, `if hasFired && false {`},
 	}},
 	{"subscription-ignores-intents", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
-		{"internal/format/head/watch.go", `in.HasVisibleWriteIn(read.Keys)`, `false`},
+		{"internal/format/head/watch.go", `in.HasSelectedWriteIn(read.Keys, IsVisibleKey)`, `false`},
 	}},
 	{"subscription-ignores-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{"internal/format/head/watch.go", ` || !h.Keys.ContainsRange(read.Keys)`, ``},

@@ -11,4 +11,16 @@ var watchMutations = []Mutation{
 	{"current-timestamp-ignores-own-commits", scenarios, "TestCurrentTimestampSeparatesCommitsWithoutRequest", []Edit{
 		{"internal/txn/timestamp.go", `return r.maxAcknowledged.GetValue()`, `return r.Settings.GetWallMicros() - 1`},
 	}},
+	{"wait-ignores-table-selection", "table", "TestWaitForChangeEndsOnlyWithWriteInItsQuery", []Edit{
+		{"table/wait.go", `r.layout.hasRecordKey`, `func(string) bool { return true }`},
+	}},
+	{"wait-selects-history-keys", "table", "TestWaitForChangeSeesFlushedDeletion", []Edit{
+		{"internal/format/head/versions.go", `key, _ := ParseHistoryKey(entry.Key)`, `key := entry.Key`},
+	}},
+	{"wait-keeps-one-part-after-split", scenarios, "TestWaitsReturnToSubscriptionsAfterSplitAndMerge", []Edit{
+		{"internal/read/wait.go", `w.reads = slices.Concat(groups...)`, `if err == nil { w.reads = groups[0][:1] }`},
+	}},
+	{"wait-shares-no-call", scenarios, "TestWaitsOnOneKeyShareTheirRequests", []Edit{
+		{"internal/read/wait.go", `SharesCalls: true`, `SharesCalls: false`},
+	}},
 }

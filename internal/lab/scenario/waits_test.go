@@ -1,0 +1,108 @@
+package scenario_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+)
+
+var waiterCount = flag.Int("waiter-count", 2000, "count of waits on one key in TestWaitsOnOneKeyShareTheirRequests")
+
+func TestWaitsOnOneKeyShareTheirRequests(t *testing.T) {
+	const instanceCount, maxRequestCountPerInstance = 4, 10
+	for _, hasPeers := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			instances := c.openInstances(instanceCount)
+			if hasPeers {
+				for index, m := range c.openFleet(instanceCount).members {
+					instances[index] = m.instance
+				}
+			}
+			countRequests := func() (getCount, callCount uint64) {
+				for _, i := range instances {
+					getCount, callCount = getCount+i.getCounter("store.requests:get"), callCount+i.getCounter("owner:read")
+				}
+				return getCount, callCount
+			}
+			var results []<-chan error
+			for _, i := range instances {
+				results = append(results, i.startWaiting(slices.Repeat([]string{"a"}, *waiterCount/instanceCount)...))
+			}
+			initialGetCount, initialCallCount := countRequests()
+			instances[0].commitValues("a=done")
+			time.Sleep(350 * time.Millisecond)
+			for _, result := range results {
+				c.requireWakeUps(result, *waiterCount/instanceCount, 0)
+			}
+			getCount, callCount := countRequests()
+			getCount, callCount = getCount-initialGetCount, callCount-initialCallCount
+			if c.t.Logf("hasPeers=%t: %d GETs, %d reads at the owner", hasPeers, getCount, callCount); getCount+callCount > instanceCount*maxRequestCountPerInstance {
+				c.t.Errorf("expected at most %d requests per instance", maxRequestCountPerInstance)
+			}
+		})
+	}
+}
+
+func TestWaitsReturnToSubscriptionsAfterSplitAndMerge(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(3)
+		_, caller := f.selectRoles("a")
+		query, results := ledger.Query{Start: "a1", End: "a9"}, make(chan error, 2)
+		go func() { results <- caller.WaitForChange(c.t.Context(), query) }()
+		go func() {
+			results <- caller.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+				entries, err := tx.GetRange(query)
+				return len(entries) > 0, err
+			})
+		}()
+		requireNoPolls := func() {
+			time.Sleep(3 * time.Second)
+			readCount := f.sumCounters("owner:read")
+			c.requireWakeUps(results, 0, 3*time.Second)
+			requireEqual(c.t, "reads at owners", f.sumCounters("owner:read"), readCount)
+		}
+		requireNoPolls()
+		c.splitAt("a3")
+		requireNoPolls()
+		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("a3")))
+		requireNoPolls()
+		caller.commitValues("a5=1")
+		c.requireWakeUps(results, 2, 350*time.Millisecond)
+	})
+}
+
+func getHeapSize() int {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties the pools.
+	runtime.ReadMemStats(&stats)
+	return int(stats.HeapAlloc)
+}
+
+// Each wait reads another revision of a head of 12 KiB.
+func TestWaitRetainsNoRevision(t *testing.T) {
+	const waitCount, maxWaitSize = 300, 6 << 10
+	runScenario(t, threePartitions, func(c *cluster) {
+		padding, waiter := strings.Repeat("x", 4000), c.openInstance()
+		c.operator.commitValues("a1="+padding, "a2="+padding, "a3="+padding)
+		ctx, cancel := context.WithCancel(c.t.Context())
+		defer cancel()
+		for index := range waitCount {
+			go func() { _ = waiter.WaitForChange(ctx, ledger.Query{Start: fmt.Sprint("a", index), End: "b5"}) }()
+			c.rewriteHead(c.loadHead("a"))
+		}
+		runningSize := getHeapSize()
+		cancel()
+		time.Sleep(time.Second)
+		if size := (runningSize - getHeapSize()) / waitCount; size > maxWaitSize {
+			c.t.Errorf("a wait holds %d bytes of heap, expected at most %d", size, maxWaitSize)
+		}
+	})
+}
