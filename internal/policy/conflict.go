@@ -25,6 +25,8 @@ const (
 	minQueueLength = 3
 	// MaxRequeueCount is how often a transaction goes last in a queue. After that it keeps its priority.
 	MaxRequeueCount = 8
+	// MaxCombinerRaceCount is how many PUTs a queued transaction tries beside the combiner of a head.
+	MaxCombinerRaceCount = 2
 	// turnRoundTrips is the time from the end of one queued transaction to that of the next.
 	turnRoundTrips = 8
 )

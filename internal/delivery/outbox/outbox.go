@@ -51,8 +51,9 @@ type Posting struct {
 	PostedAt time.Time
 	// hasOtherCopy means that the request could apply before it was posted. It belongs to the route.
 	hasOtherCopy bool
-	// repostCount counts the earlier postings of the request that were lost. It belongs to the route.
-	repostCount int
+	// repostCount counts the earlier postings of the request that were lost, and raceCount the rounds in which the
+	// route has also declined it. Both belong to the route.
+	repostCount, raceCount int
 	// storedCount counts the PUTs with the request that have been applied, or may be. Service.mutex guards it and err.
 	storedCount int
 	err         error

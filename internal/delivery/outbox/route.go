@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -25,7 +26,31 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if !r.shouldPost(view, requests) {
 		return requests, nil
 	}
-	return nil, r.postRequests(ctx, view, requests)
+	if time.Since(view.RequestedAt) > delivery.MaxWriteBaseAge && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended && r.postings[p] == nil }) {
+		_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
+		return nil, err
+	}
+	if r.finishFailedPostings(requests) {
+		return nil, nil
+	}
+	if r.postRequests(view, requests); r.shouldRace(view, requests) {
+		return requests, nil
+	}
+	return nil, r.waitForResults(ctx, requests)
+}
+
+// shouldRace reports whether this instance also tries a PUT of its own, because one of requests ends the turn of a queued
+// attempt. All others in that queue wait for it, and a combiner takes four round trips instead of one.
+func (r *route) shouldRace(view *delivery.View, requests []*delivery.Pending) (isRacing bool) {
+	for _, p := range requests {
+		in := view.FindIntent(p.Request.Owner.ID)
+		isQueued := in != nil && slices.ContainsFunc(in.Locks, func(lock head.Lock) bool { return lock.IsAdvisory })
+		if posting := r.postings[p]; isQueued && len(p.Request.Writes) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
+			posting.raceCount++
+			p.IsLatencyCritical, isRacing = true, true
+		}
+	}
+	return isRacing
 }
 
 func (r *route) ReleaseRequest(p *delivery.Pending) {
@@ -48,16 +73,8 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 	return state == combinerIsRemote && !r.shouldBypass(view, requests, policy.GetBypassTimeout(view.IsCongested))
 }
 
-// postRequests posts the requests that are not in the outbox of view's group, and
-// waits for the next poll of the head, a new revision or a new request.
-func (r *route) postRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) error {
-	if time.Since(view.RequestedAt) > delivery.MaxWriteBaseAge && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended && r.postings[p] == nil }) {
-		_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
-		return err
-	}
-	if r.finishFailedPostings(requests) {
-		return nil
-	}
+// postRequests posts the requests that are not in the outbox of view's group.
+func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) {
 	var unposted []*Posting
 	for _, p := range requests {
 		r.adoptConditionalCommit(view, p)
@@ -78,7 +95,6 @@ func (r *route) postRequests(ctx context.Context, view *delivery.View, requests 
 	if len(unposted) > 0 {
 		r.postToGroup(view.Load.Group, unposted...)
 	}
-	return r.waitForResults(ctx, requests)
 }
 
 // finishFailedPostings ends the requests whose outbox cannot be written, and reports whether there were any.
