@@ -37,7 +37,10 @@ type ExportOptions struct {
 	Prefix string
 	// AsOf, if set, exports the state at that timestamp instead of the current one. A
 	// timestamp before the first commit or the available history gives ledger.ErrHistoryUnavailable.
-	AsOf       ledger.Timestamp
+	AsOf ledger.Timestamp
+	// Since, if set, makes the export incremental: it has only what changed after that timestamp, which is
+	// usually the ExportReport.Timestamp of an earlier export. See ImportOptions.Increments.
+	Since      ledger.Timestamp
 	OnProgress ProgressFunc
 }
 
@@ -54,7 +57,10 @@ type ExportReport struct {
 //
 // After an error the output lacks its last line, and ImportRecords refuses it.
 func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions) (report ExportReport, err error) {
-	job := &exportJob{reader: engine.UnwrapHandle(db).GetReader(), timestamp: uint64(options.AsOf), hasHistory: options.History}
+	job := &exportJob{reader: engine.UnwrapHandle(db).GetReader(), timestamp: uint64(options.AsOf), since: uint64(options.Since), hasHistory: options.History}
+	if options.AsOf != 0 && options.Since > options.AsOf {
+		return report, fmt.Errorf("%w: Since %d is after AsOf %d", ledger.ErrInvalidArgument, options.Since, options.AsOf)
+	}
 	keys := allExportedKeys
 	if options.Prefix != "" {
 		keys = keyrange.ForPrefix(keyrange.UserNamespace + options.Prefix)
@@ -66,7 +72,7 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 			if err != nil {
 				return err
 			}
-			job.timestamp = snapshot.Timestamp
+			job.timestamp = max(snapshot.Timestamp, job.since)
 		}
 		if err := checkExportTimestamp(job.timestamp); err != nil {
 			return err
@@ -75,18 +81,20 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 			return err
 		}
 		report.Timestamp = ledger.Timestamp(job.timestamp)
-		if err := encoder.Encode(exportLine{Header: &exportHeader{exportVersion, job.timestamp, options.History}}); err != nil {
+		if err := encoder.Encode(exportLine{Header: &exportHeader{exportVersion, job.timestamp, options.History, job.since, []byte(options.Prefix)}}); err != nil {
 			return err
 		}
 		var floors head.HistoryFloors
+		var gaps []head.HistoryFloor
 		err := job.exportRange(ctx, keys, func(lines *chunk) error {
 			floors = floors.AddFloors(lines.floors...)
+			gaps = append(gaps, lines.gaps...)
 			report.RecordCount += lines.recordCount
 			progress.addCount(lines.recordCount)
 			_, err := lines.WriteTo(output)
 			return err
 		})
-		if err == nil && options.AsOf != 0 && report.RecordCount == 0 {
+		if err == nil && options.AsOf != 0 && options.Since == 0 && report.RecordCount == 0 {
 			err = job.requireEarlierCommit(ctx)
 		}
 		if err != nil {
@@ -97,6 +105,11 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 				return err
 			}
 		}
+		for _, gap := range gaps {
+			if err := encoder.Encode(exportLine{Replaced: encodeFloor(gap)}); err != nil {
+				return err
+			}
+		}
 		return encoder.Encode(exportLine{Trailer: &exportTrailer{report.RecordCount}})
 	})
 	return report, err
@@ -104,10 +117,10 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 
 // exportJob reads one snapshot.
 type exportJob struct {
-	reader        read.Reader
-	timestamp     uint64
-	hasHistory    bool
-	legacyImports read.LegacyImports
+	reader           read.Reader
+	timestamp, since uint64
+	hasHistory       bool
+	legacyImports    read.LegacyImports
 }
 
 // chunk is consecutive lines of an export.
@@ -116,6 +129,8 @@ type chunk struct {
 	recordCount int64
 	// floors is set in the last chunk of a part of an export with history.
 	floors head.HistoryFloors
+	// gaps is set in the last chunk of a part of an incremental export.
+	gaps []head.HistoryFloor
 }
 
 // requireEarlierCommit returns ErrHistoryUnavailable unless the database has a version at
@@ -206,15 +221,35 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 		}
 		return sendErr == nil
 	}
-	if j.hasHistory {
-		var floors head.HistoryFloors
-		floors, err = j.reader.ScanVersions(ctx, keys, j.timestamp, addRecord)
-		lines.floors = floors // addRecord replaces lines.
-	} else {
+	var floors, gaps head.HistoryFloors
+	switch {
+	case j.hasHistory:
+		floors, gaps, err = j.reader.ScanVersionsAfter(ctx, keys, j.since, j.timestamp, addRecord)
+	case j.since != 0:
+		gaps, err = j.scanLastChanges(ctx, keys, addRecord)
+	default:
 		err = j.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(j.timestamp)}, addRecord)
 	}
 	if err = cmp.Or(err, sendErr); err != nil {
 		return err
 	}
+	lines.floors, lines.gaps = floors, gaps
 	return sendChunk()
+}
+
+// scanLastChanges is ScanVersionsAfter that passes only the last version of each key.
+func (j *exportJob) scanLastChanges(ctx context.Context, keys keyrange.Range, yield func(tree.Entry) bool) (gaps []head.HistoryFloor, err error) {
+	var last tree.Entry
+	yieldLast := func() bool { return last.Key == "" || last.Flags&head.FlagErased == 0 && yield(last) }
+	hasMore := true
+	_, gaps, err = j.reader.ScanVersionsAfter(ctx, keys, j.since, j.timestamp, func(version tree.Entry) bool {
+		if hasMore = version.Key == last.Key || yieldLast(); hasMore {
+			last = version
+		}
+		return hasMore
+	})
+	if err == nil && (!hasMore || !yieldLast()) && last.Flags&head.FlagErased != 0 {
+		err = read.ErrVersionErased
+	}
+	return gaps, err
 }

@@ -17,11 +17,13 @@ import (
 
 const exportVersion = 2
 
-// exportLine is one line of an export: a header, a record, a history floor or a trailer.
+// exportLine is one line of an export: a header, a record, a history floor, replaced keys or a trailer.
 type exportLine struct {
 	Header  *exportHeader  `json:"ledger_export,omitempty"`
 	Trailer *exportTrailer `json:"ledger_export_end,omitempty"`
 	Floor   *exportFloor   `json:"ledger_history_floor,omitempty"`
+	// Replaced selects keys of which an incremental export has everything, and not only the changes.
+	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
 
 	Namespace     Namespace `json:"namespace,omitempty"`
 	Key           *string   `json:"key,omitempty"`
@@ -43,6 +45,9 @@ type exportHeader struct {
 	Version   int    `json:"version"`
 	Timestamp uint64 `json:"timestamp"`
 	History   bool   `json:"history"`
+	// Since is set in an incremental export.
+	Since  uint64 `json:"since,omitempty"`
+	Prefix []byte `json:"prefix_base64,omitempty"`
 }
 
 // exportFloor is a head.HistoryFloor. Its bounds are internal keys.

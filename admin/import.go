@@ -30,6 +30,9 @@ type ImportOptions struct {
 	Overwrite bool
 	// SkipTables leaves out the records of package table.
 	SkipTables bool
+	// Increments are incremental exports, oldest first. The input must be the full export that the first continues. The
+	// records that are imported are those of the last state, or all versions of exports with history, and the deletions.
+	Increments []io.ReadSeeker
 	OnProgress ProgressFunc
 	// DatabaseOptions configure the instance that ImportRecords opens.
 	DatabaseOptions []ledger.Option
@@ -115,9 +118,10 @@ func checkDatabaseExists(ctx context.Context, client *storeio.Client) (bool, err
 
 // importJob is the input of one ImportRecords call.
 type importJob struct {
-	input   io.ReadSeeker
-	offset  int64
-	options ImportOptions
+	input      io.ReadSeeker
+	offset     int64
+	options    ImportOptions
+	increments []*increment
 	// wallTime is the start of the import.
 	wallTime uint64
 
@@ -139,7 +143,7 @@ func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error)
 	hash := sha256.New()
 	var e codec.Encoder
 	e.PutString(j.options.ID)
-	bounds, err = readRecords(j.input, j.wallTime, func(entry tree.Entry) error {
+	bounds, err = j.mergeIncrements(func(entry tree.Entry) error {
 		if j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
 			return nil
 		}
@@ -166,6 +170,9 @@ func (j *importJob) rereadInput(ctx context.Context, visit func(tree.Entry) erro
 }
 
 func (j *importJob) checkInput(ctx context.Context) (err error) {
+	if err := j.checkIncrements(ctx); err != nil {
+		return err
+	}
 	progress := newProgressCounter(j.options.OnProgress, "records checked", 0)
 	var previous tree.Entry
 	j.isSorted = true

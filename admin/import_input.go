@@ -25,12 +25,16 @@ type historyBounds struct {
 	floors head.HistoryFloors
 	// timestamp is the highest of the export headers.
 	timestamp uint64
+	// onlyHeader is set if the input is exactly one export. replaced has the keys that an incremental one holds completely.
+	onlyHeader *exportHeader
+	replaced   []head.HistoryFloor
 }
 
 // inputParser checks the sequence of an input's lines.
 type inputParser struct {
-	visit    func(tree.Entry) error
-	wallTime uint64
+	visit       func(tree.Entry) error
+	wallTime    uint64
+	isIncrement bool
 
 	bounds historyBounds
 	// header is that of the export whose trailer is next, or nil. recordCount counts from it.
@@ -44,8 +48,8 @@ type inputParser struct {
 // readRecords passes each record of input to visit. A header must have a trailer that
 // counts the records between them, and the input must have a line, so an export that is
 // truncated at any byte is an error.
-func readRecords(input io.Reader, wallTime uint64, visit func(tree.Entry) error) (historyBounds, error) {
-	p := &inputParser{visit: visit, wallTime: wallTime}
+func readRecords(input io.Reader, wallTime uint64, isIncrement bool, visit func(tree.Entry) error) (historyBounds, error) {
+	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement}
 	switch err := jsonl.ReadLines(input, p.parseLine); {
 	case err != nil:
 		return historyBounds{}, err
@@ -64,24 +68,32 @@ func (p *inputParser) addFloor(floor head.HistoryFloor) {
 }
 
 func (p *inputParser) parseLine(line *exportLine) error {
+	if !p.hasLines {
+		p.bounds.onlyHeader = line.Header
+	} else if p.header == nil {
+		p.bounds.onlyHeader = nil
+	}
 	p.hasLines = true
 	kindCount := 0
-	for _, isSet := range []bool{line.Header != nil, line.Floor != nil, line.Trailer != nil, line.Key != nil || line.KeyBase64 != nil} {
+	for _, isSet := range []bool{line.Header != nil, line.Floor != nil, line.Replaced != nil, line.Trailer != nil, line.Key != nil || line.KeyBase64 != nil} {
 		if isSet {
 			kindCount++
 		}
 	}
 	switch {
 	case kindCount > 1:
-		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor and ledger_export_end", ledger.ErrInvalidArgument)
+		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor, ledger_replaced_keys and ledger_export_end", ledger.ErrInvalidArgument)
 	case line.Header != nil:
 		return p.parseHeader(line.Header)
-	case line.Floor == nil && line.Trailer == nil:
+	case line.Floor == nil && line.Replaced == nil && line.Trailer == nil:
 		return p.parseRecord(line)
 	case p.header == nil:
 		return fmt.Errorf("%w: the export is truncated, it has no ledger_export line; %s", ledger.ErrInvalidArgument, truncationRemedy)
 	case line.Floor != nil:
 		return p.parseFloor(line.Floor)
+	case line.Replaced != nil:
+		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
+		return nil
 	case line.Trailer.RecordCount != p.recordCount:
 		return fmt.Errorf("%w: the export has %d records, expected %d; %s", ledger.ErrInvalidArgument, p.recordCount, line.Trailer.RecordCount, truncationRemedy)
 	}
@@ -95,6 +107,8 @@ func (p *inputParser) parseHeader(header *exportHeader) error {
 		return fmt.Errorf("%w: export version %d, this release reads up to %d", ledger.ErrNewerFormat, header.Version, exportVersion)
 	case p.header != nil:
 		return errTrailerMissing
+	case header.Since != 0 && !p.isIncrement:
+		return fmt.Errorf("%w: the export has only the changes since timestamp %d; import a full export together with its increments, each in a file of its own", ledger.ErrInvalidArgument, header.Since)
 	case !header.History:
 		p.addFloor(head.HistoryFloor{Timestamp: header.Timestamp})
 	}

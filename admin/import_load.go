@@ -97,6 +97,9 @@ func (j *importJob) loadDatabase(ctx context.Context, client *storeio.Client) er
 	progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 	var previous tree.Entry
 	err = j.rereadInput(ctx, func(entry tree.Entry) error {
+		if j.isRemovedKey(entry) {
+			return nil
+		}
 		if entry.Key != previous.Key {
 			previous.Timestamp = 0
 		}

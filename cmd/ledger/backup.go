@@ -21,8 +21,12 @@ func newExportCommand() *cobra.Command {
 		Short: "Write one consistent snapshot to standard output as JSON Lines",
 		Long: `Write one consistent snapshot to standard output as JSON Lines, without blocking
 writers. It includes tables, indexes and idempotency records. The first and the last
-line describe the export, so that "ledger import" detects a truncated file.`,
+line describe the export, so that "ledger import" detects a truncated file.
+
+With --since it has only what changed after that timestamp, which the first line of an
+earlier export has.`,
 		Example: `  ledger export --history > backup.jsonl
+  ledger export --history --since 1799219407624708 > increment.jsonl
   ledger export --prefix org/42/ --as-of 2026-12-31T09:30:00Z | gzip > org.jsonl.gz`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runWithDatabase(command, func(db *ledger.DB) error {
@@ -41,6 +45,7 @@ line describe the export, so that "ledger import" detects a truncated file.`,
 	}
 	command.Flags().BoolVar(&options.History, "history", false, "export every version and deletion, not only the current values")
 	command.Flags().StringVar(&options.Prefix, "prefix", "", "export only the keys that start with `PREFIX`, and no tables")
+	command.Flags().Var((*timestampFlag)(&options.Since), "since", "export only the changes after this timestamp of an earlier export, or RFC 3339 time")
 	addAsOfFlag(command, &asOf)
 	return command
 }
@@ -49,7 +54,7 @@ func newImportCommand() *cobra.Command {
 	var printsJSON bool
 	var options admin.ImportOptions
 	command := &cobra.Command{
-		Use:   "import [FILE]",
+		Use:   "import [FILE [INCREMENT...]]",
 		Short: "Restore an export, or load records from JSON Lines",
 		Long: `Read an export, or lines such as {"key":"k","value":"v"} and {"key":"k","deleted":true},
 from FILE or standard input. Nothing is written unless every line is valid. To resume an
@@ -58,10 +63,12 @@ interrupted import, run it again: each record is applied once.
 Sorted input, such as an export, builds a new database directly and keeps its timestamps.
 Other input, and any input to an existing database, is committed in batches with new
 timestamps. It changes no existing value without --overwrite. Tables can only be restored
-to a store that has no database.`,
-		Example: `  ledger --store file:///srv/restored import backup.jsonl
+to a store that has no database.
+
+Each INCREMENT is the output of "ledger export --since", and continues the file before it.`,
+		Example: `  ledger --store file:///srv/restored import backup.jsonl monday.jsonl tuesday.jsonl
   gunzip -c org.jsonl.gz | ledger import`,
-		Args: cobra.MaximumNArgs(1),
+		Args: cobra.ArbitraryArgs,
 		RunE: func(command *cobra.Command, operands []string) error {
 			store, err := openStore(command)
 			if err != nil {
@@ -72,6 +79,14 @@ to a store that has no database.`,
 				return err
 			}
 			defer input.Close()
+			for _, name := range operands[min(len(operands), 1):] {
+				increment, err := readInput(command, name, openSeekableInput)
+				if err != nil {
+					return err
+				}
+				defer increment.Close()
+				options.Increments = append(options.Increments, increment)
+			}
 			progress := newProgressPrinter(command)
 			options.OnProgress = progress.printProgress
 			report, err := admin.ImportRecords(command.Context(), store, input, options)
