@@ -106,6 +106,14 @@ func (t *storedTable) findIndex(name string) *storedIndex {
 	return nil
 }
 
+func (c *catalog) addTable(d *tableDeclaration) {
+	table := &storedTable{KeyType: d.keyType}
+	for _, index := range d.getIndexes() {
+		c.addIndex(table, index, IndexReady)
+	}
+	c.Tables[d.name] = table
+}
+
 func (c *catalog) addIndex(table *storedTable, d *indexDeclaration, state IndexState) {
 	c.LastIndexID++
 	table.Dropped = slices.DeleteFunc(table.Dropped, func(dropped droppedIndex) bool { return dropped == droppedIndex{d.name, d.getDefinition()} })
@@ -251,11 +259,7 @@ func registerTable(ctx context.Context, e *engine.Engine, d *tableDeclaration) (
 		if c.Tables[d.name] != nil {
 			return false, nil
 		}
-		table := &storedTable{KeyType: d.keyType}
-		for _, index := range d.getIndexes() {
-			c.addIndex(table, index, IndexReady)
-		}
-		c.Tables[d.name] = table
+		c.addTable(d)
 		return true, nil
 	})
 }

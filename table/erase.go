@@ -52,7 +52,12 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 		keys[index] = key
 	}
 	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error { return removal.NewRemover(e).EraseKeys(ctx, keys...) })
+	return e.RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+		if err := removal.NewRemover(e).EraseKeys(ctx, keys...); err != nil {
+			return err
+		}
+		return finishErasure(ctx, removal.NewRemover(e))
+	})
 }
 
 // EraseStream is ledger.DB.EraseRange for all events of stream.

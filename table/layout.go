@@ -22,6 +22,7 @@ import (
 //
 //	catalogTag                            the stored schema
 //	checkpointTag indexID databaseID      the progress of a backfill
+//	erasureTag                            rewritten by each erasure
 //	kindTag name key                      a record outside groups
 //	groupTag group length parent kindTag name rest
 //	                                      a record in a group; parent is the first length elements of its key
@@ -30,6 +31,7 @@ import (
 const (
 	catalogTag     = "a"
 	checkpointTag  = "b"
+	erasureTag     = "e"
 	groupTag       = "g"
 	entryTag       = "x"
 	counterTag     = "c"
@@ -70,8 +72,12 @@ func getGroupPrefix(name string, parentLength int) string {
 // maxNameSize keeps the longest key of an index entry below the engine's limit.
 const maxNameSize = 128
 
+func isValidName(name string) bool {
+	return name != "" && len(name) <= maxNameSize && !strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' })
+}
+
 func checkName(name string) {
-	if name == "" || len(name) > maxNameSize || strings.ContainsFunc(name, func(r rune) bool { return r <= ' ' || r > '~' || r == '/' }) {
+	if !isValidName(name) {
 		panic(fmt.Sprintf("table: name %q must have 1 to %d printable ASCII characters, without spaces and slashes", name, maxNameSize))
 	}
 }

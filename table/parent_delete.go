@@ -95,8 +95,12 @@ func (r *recordRange) hasEntryCount(ctx context.Context, c *catalog, minEntryCou
 	return err == nil && minEntryCount <= 0, err
 }
 
-// deleteWithFilters deletes a whole parent. It reads the catalog, so no index can be added before its commit.
+// deleteWithFilters deletes a whole parent. It reads the catalog, so no index can be added before its
+// commit. It reads a value too, so an attempt with an unknown outcome cannot commit after its repetition.
 func (r *recordRange) deleteWithFilters(run *engine.Run) error {
+	if first, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: r.keys, Limit: 1}); len(first) == 0 {
+		return err
+	}
 	entries, err := run.Transaction.GetEntries(run.Context, catalogKey)
 	if err != nil {
 		return err

@@ -21,10 +21,10 @@ import (
 
 const (
 	// A transaction of deleteRecords reads up to maxBatchReadSize bytes. Its index entries take up to
-	// MaxHeadSize/headSizeRatio bytes, so that deletionWidth of them leave room for a head's other writers.
+	// MaxHeadSize/headSizeRatio bytes, so that batchWidth of them leave room for a head's other writers.
 	maxBatchReadSize = 8 << 20
 	headSizeRatio    = 8
-	deletionWidth    = 3
+	batchWidth       = 3
 )
 
 // recordRange removes whole records, of any collections, with their index entries. It uses only stored data.
@@ -66,10 +66,9 @@ func (c *catalog) bindStoredTable(name string) (*boundTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	table := &boundTable{tableDeclaration: newTableDeclaration(NewUntypedCollection(info).listing.records), catalog: c}
+	table := &boundTable{tableDeclaration: newStoredDeclaration(info), catalog: c}
 	for position, index := range stored.Indexes {
-		d := info.Indexes[position].parseDefinition()
-		d.table = table.tableDeclaration
+		d := table.tableDeclaration.indexes[position]
 		table.indexes = append(table.indexes, &boundIndex{d, layout{prefix: getEntryPrefix(index.ID)}, index, c})
 	}
 	return table, nil
@@ -129,7 +128,7 @@ func (r *recordRange) deleteRecords(ctx context.Context) error {
 // deleteInBatches cuts r.keys into batches with a scan. Each batch reads its records again.
 func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog) (err error) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(deletionWidth)
+	group.SetLimit(batchWidth)
 	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
 	startBatch := func(end string) {
 		batch := keyrange.Range{Start: rest.Start, End: end}

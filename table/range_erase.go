@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -64,7 +65,20 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := eraseDroppedIndexes(ctx, r.engine, c); err != nil {
 		return err
 	}
-	return r.EraseVersions(ctx, collector.takePurges(), []head.Purge{newPurge(timestamp)})
+	if err := r.EraseVersions(ctx, collector.takePurges(), []head.Purge{newPurge(timestamp)}); err != nil {
+		return err
+	}
+	return finishErasure(ctx, r.Remover)
+}
+
+// erasureKey is read by each transaction of a restore, which so cannot commit a value that it has read before the end of its erasure.
+const erasureKey = keyrange.TableNamespace + erasureTag
+
+func finishErasure(ctx context.Context, remover removal.Remover) error {
+	return remover.RunTransaction(ctx, func(run *engine.Run) error {
+		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: erasureKey})
+		return nil
+	})
 }
 
 // visitValues passes the versions in keys that have a value to visit. It reads up to the

@@ -19,7 +19,7 @@ func newTableCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:     "table",
 		GroupID: dataGroupID,
-		Short:   "Read and erase tables, logs and counters from their stored schema",
+		Short:   "Read tables, logs and counters, and manage tenants, from the stored schema",
 		Long: `Read the tables, logs and counters of package table, without their Go types.
 
 A key or an index value is one argument for each element. Bytes are hexadecimal, and a
@@ -31,6 +31,7 @@ time is in RFC 3339. A string that starts with a double quote is a Go string lit
 	command.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Commands:"})
 	command.AddCommand(newTableListCommand(), newTableGetCommand(), newTableScanCommand(), newTableLookupCommand(), newTableHistoryCommand(), newTableExportCommand())
 	command.AddCommand(newTableEraseCommand(), newTableEraseParentCommand())
+	command.AddCommand(newTableExportParentCommand(), newTableImportParentCommand(), newTableRestoreParentCommand(), newTableDeleteParentCommand())
 	return command
 }
 

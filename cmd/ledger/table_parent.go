@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -76,4 +78,147 @@ func newTableEraseParentCommand() *cobra.Command {
 	})
 	addConfirmationFlag(command)
 	return command
+}
+
+const parentWriteNotes = "Stop the parent's writers first. If the command is interrupted, run it again."
+
+func newTableDeleteParentCommand() *cobra.Command {
+	command := newParentCommand(&cobra.Command{
+		Use:     "delete-parent GROUP PARENT...",
+		Short:   "Delete everything that one parent of a group has, and keep its history",
+		Long:    "Delete the records, index entries, events and counters of one parent. \"restore-parent\" undoes that.\n\n" + parentWriteNotes,
+		Example: "  ledger table delete-parent orgs acme",
+	}, func(command *cobra.Command, parent parentOperand) error {
+		err := requireConfirmation(command, "deleted", func() (string, error) {
+			counts, err := parent.describeRecords(command.Context())
+			return fmt.Sprintf("This deletes everything of %v, including %s.\nThe history stays.", parent, counts), err
+		})
+		if err != nil {
+			return err
+		}
+		if err := parent.group.DeleteParent(command.Context(), parent.db, parent.key); err != nil {
+			return fmt.Errorf("the deletion is incomplete: %w", err)
+		}
+		command.PrintErrln("Deleted.")
+		return nil
+	})
+	addConfirmationFlag(command)
+	return command
+}
+
+func newTableExportParentCommand() *cobra.Command {
+	var options table.ExportOptions
+	command := newParentCommand(&cobra.Command{
+		Use:     "export-parent GROUP PARENT...",
+		Short:   "Write one snapshot of a parent as JSON Lines, for import-parent",
+		Example: "  ledger table export-parent orgs acme > acme.jsonl",
+	}, func(command *cobra.Command, parent parentOperand) error {
+		report, err := parent.group.ExportParent(command.Context(), parent.db, parent.key, command.OutOrStdout(), options)
+		switch {
+		case err != nil:
+			return fmt.Errorf("the export is incomplete: %w", err)
+		case report.RecordCount == 0:
+			return fmt.Errorf("%v has no record as of timestamp %d", parent, report.Timestamp)
+		}
+		command.PrintErrf("Exported %s as of timestamp %d.\n", formatCount(report.RecordCount, "record"), report.Timestamp)
+		return nil
+	})
+	addAsOfFlag(command, (*timestampFlag)(&options.AsOf))
+	command.Flags().StringArrayVar(&options.Exclude, "exclude", nil, "leave out the table, log or counter `GROUP/NAME`; repeatable")
+	return command
+}
+
+func newTableRestoreParentCommand() *cobra.Command {
+	var printsJSON bool
+	var timestamp timestampFlag
+	var options table.RestoreOptions
+	command := newParentCommand(&cobra.Command{
+		Use:   "restore-parent GROUP PARENT... --to TIME",
+		Short: "Give a parent the values that it had at an earlier time, as new versions",
+		Long: `Give the records, events and counters of one parent the values that they had at an earlier time, and delete
+the later ones. The history keeps all versions. A unique value that another parent has taken fails it
+before anything is changed.
+
+` + parentWriteNotes,
+		Example: "  ledger table restore-parent orgs acme --to 2026-12-31T09:30:00Z --exclude orgs/audit",
+		PreRunE: func(*cobra.Command, []string) error {
+			if timestamp == 0 {
+				return newUsageError("--to is required")
+			}
+			return nil
+		},
+	}, func(command *cobra.Command, parent parentOperand) error {
+		restore := func(options table.RestoreOptions) (table.ChangeReport, error) {
+			return parent.group.RestoreParent(command.Context(), parent.db, parent.key, ledger.Timestamp(timestamp), options)
+		}
+		err := requireConfirmation(command, "restored", func() (string, error) {
+			report, err := restore(table.RestoreOptions{Exclude: options.Exclude, DryRun: true})
+			return fmt.Sprintf("This writes %s and deletes %d of %v.\nThe history stays.", formatCount(report.WrittenCount, "record"), report.DeletedCount, parent), err
+		})
+		if err != nil {
+			return err
+		}
+		report, err := restore(options)
+		if err != nil {
+			return err
+		}
+		return writeChangeReport(command.OutOrStdout(), report, printsJSON)
+	})
+	command.Flags().Var(&timestamp, "to", "restore the state at this commit timestamp or RFC 3339 time")
+	command.Flags().StringArrayVar(&options.Exclude, "exclude", nil, "leave the table, log or counter `GROUP/NAME` as it is; repeatable")
+	addConfirmationFlag(command)
+	addReportFlag(command, &printsJSON)
+	return command
+}
+
+func newTableImportParentCommand() *cobra.Command {
+	var printsJSON bool
+	var options table.ImportOptions
+	command := &cobra.Command{
+		Use:     "import-parent [FILE]",
+		GroupID: dataGroupID,
+		Short:   "Write the output of export-parent to the database, with its index entries",
+		Long: `Read the export of a parent from FILE or standard input, and write its records as new versions. It creates
+the tables that the database lacks. No record is written unless every line is valid and every unique value is free.
+
+` + parentWriteNotes,
+		Example: "  ledger --store file:///srv/other table import-parent acme.jsonl",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, operands []string) error {
+			input, err := readInput(command, append(operands, "-")[0], openSeekableInput)
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			group, parent, err := table.ReadExportedParent(input)
+			if err != nil {
+				return err
+			}
+			return runWithDatabase(command, func(db *ledger.DB) error {
+				report, err := group.ImportParent(command.Context(), db, parent, input, options)
+				if _, isTaken := errors.AsType[*table.UniquenessError](err); !isTaken && errors.Is(err, ledger.ErrKeyExists) {
+					return fmt.Errorf("%w; nothing was changed; to make the parent equal to the export, add --overwrite", err)
+				}
+				if err != nil {
+					return err
+				}
+				return writeChangeReport(command.OutOrStdout(), report, printsJSON)
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace and delete what the parent already has")
+	addReportFlag(command, &printsJSON)
+	return command
+}
+
+func writeChangeReport(output io.Writer, report table.ChangeReport, printsJSON bool) error {
+	if printsJSON {
+		return jsonl.NewEncoder(output).Encode(report)
+	}
+	summary := fmt.Sprintf("Wrote %s and deleted %d.", formatCount(report.WrittenCount, "record"), report.DeletedCount)
+	if report.ErasedCount > 0 {
+		summary += fmt.Sprintf(" Skipped %s whose value of that time has been erased.", formatCount(report.ErasedCount, "record"))
+	}
+	_, err := fmt.Fprintln(output, summary)
+	return err
 }

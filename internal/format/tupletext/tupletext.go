@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -31,9 +32,20 @@ func ParseElement(text, elementType string) (any, error) {
 	case "boolean":
 		return strconv.ParseBool(text)
 	case "time":
-		return time.Parse(time.RFC3339, strings.ToUpper(text))
+		return parseTime(strings.ToUpper(text))
 	}
 	return text, nil
+}
+
+var yearPattern = regexp.MustCompile(`^-?[0-9]{4,}`)
+
+// parseTime reads RFC 3339 with any year, as time.Time.Format writes it.
+func parseTime(text string) (time.Time, error) {
+	const leapCycle = 400
+	digits := yearPattern.FindString(text)
+	year, yearErr := strconv.Atoi(digits)
+	parsed, err := time.Parse(time.RFC3339, strconv.Itoa(5*leapCycle+year%leapCycle)+text[len(digits):])
+	return parsed.UTC().AddDate(year-parsed.Year(), 0, 0), cmp.Or(yearErr, err)
 }
 
 // FormatElement returns the text of an element of tuple.DecodeTuple.

@@ -1,0 +1,341 @@
+package removal_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+func withSmallBatches(settings *config.Config) { settings.MaxHeadSize = 64 << 10 }
+
+// exportParent returns the export of org.
+func (d *database) exportParent(org string, options table.ExportOptions) string {
+	d.t.Helper()
+	var output strings.Builder
+	_, err := orgs.ExportParent(d.t.Context(), d.db, org, &output, options)
+	d.requireError(err, nil)
+	return output.String()
+}
+
+// requireParent compares the current state of org with an export, whose header may differ.
+func (d *database) requireParent(org, export string) {
+	d.t.Helper()
+	_, actual, _ := strings.Cut(d.exportParent(org, table.ExportOptions{}), "\n")
+	if _, expected, _ := strings.Cut(export, "\n"); actual != expected {
+		d.t.Fatalf("export:\n%.2000s\nexpected:\n%.2000s", actual, expected)
+	}
+}
+
+func (d *database) importParent(org, export string, options table.ImportOptions) (table.ChangeReport, error) {
+	return orgs.ImportParent(d.t.Context(), d.db, org, strings.NewReader(export), options)
+}
+
+func (d *database) restoreParent(org string, commit ledger.Commit, options table.RestoreOptions) (table.ChangeReport, error) {
+	return orgs.RestoreParent(d.t.Context(), d.db, org, commit.Timestamp, options)
+}
+
+// expectReport returns a function that checks the results of an import or a restore.
+func (d *database) expectReport(writtenCount, deletedCount, erasedCount int64) func(table.ChangeReport, error) {
+	return func(report table.ChangeReport, err error) {
+		d.t.Helper()
+		if expected := (table.ChangeReport{WrittenCount: writtenCount, DeletedCount: deletedCount, ErasedCount: erasedCount}); err != nil || report != expected {
+			d.t.Fatalf("report=%+v err=%v, expected %+v", report, err, expected)
+		}
+	}
+}
+
+// expectRefusal returns a function that requires the error expected, and that the database has not changed.
+func (d *database) expectRefusal(expected error, text string) func(table.ChangeReport, error) {
+	countVersions := func() int64 {
+		report, err := admin.ExportRecords(d.t.Context(), d.db, io.Discard, admin.ExportOptions{History: true})
+		d.requireError(err, nil)
+		return report.RecordCount
+	}
+	earlierCount := countVersions()
+	return func(_ table.ChangeReport, err error) {
+		d.t.Helper()
+		if count := countVersions(); !errors.Is(err, expected) || !strings.Contains(err.Error(), text) || count != earlierCount {
+			d.t.Errorf("err=%v versionCount=%d, expected %v with %q, and %d versions", err, count, expected, text, earlierCount)
+		}
+	}
+}
+
+func (d *database) createOtherDatabase() *database {
+	other := &database{Database: ledgertest.NewDatabase(d.t), t: d.t, options: d.options}
+	other.db = other.openInstance().DB
+	return other
+}
+
+// inviteMember writes a record, an event, a counter and an idempotency record.
+func (d *database) inviteMember(org string, id int, email string) ledger.Commit {
+	d.t.Helper()
+	return d.commitWrites(func(tx *ledger.Tx) {
+		members.PutRecord(tx, memberKey{org, id}, member{Email: email, Team: "staff"})
+		events.AppendRecord(tx, org, email)
+		seats.AddValue(tx, org, 1)
+	}, ledger.WithIdempotencyKey(email), orgs.WithIdempotencyParent(org))
+}
+
+func TestParentMovesToAnotherDatabase(t *testing.T) {
+	type mixedKey struct {
+		Org, Text string
+		Digest    [2]byte
+		Number    uint64
+		Ratio     float64
+		IsSet     bool
+		Time      time.Time
+	}
+	mixed := table.NewTableWithCodec[mixedKey]("mixed", table.BytesCodec[string]{}, table.InGroup(orgs))
+	table.NewMultivaluedIndex(mixed, "keys", func(key mixedKey, value string) []mixedKey { return []mixedKey{key, {}}[:len(value)%3] })
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.inviteMember("acme", 1, "ada@test")
+		d.inviteMember("acme2", 1, "bob@test")
+		values := []string{"", "null", "\xff", `{"a": 1}`, "\"\u202e\"", `"\ud800"`, `"<\u003c"`, strings.Repeat("1", 5000)}
+		d.commitWrites(func(tx *ledger.Tx) {
+			for index, value := range values {
+				mixed.PutRecord(tx, mixedKey{"acme", value[:min(len(value), 9)], [2]byte{0xab}, math.MaxUint64, 1 / float64(index), true, time.Unix(int64(index)<<36-1<<36, 1)}, value)
+			}
+		})
+		export, target := d.exportParent("acme", table.ExportOptions{}), d.createOtherDatabase()
+		target.expectReport(4+int64(len(values)), 0, 0)(target.importParent("acme", export, table.ImportOptions{}))
+		target.expectReport(0, 0, 0)(target.importParent("acme", "\ufeff"+strings.ReplaceAll(export, "\n", "\r\n\r\n"), table.ImportOptions{}))
+		target.requireParent("acme", export)
+		target.requireIntact(1)
+		if report, err := mixed.VerifyIndexes(t.Context(), target.db); err != nil || report.FaultCount > 0 {
+			t.Fatalf("report=%+v err=%v, expected no fault", report, err)
+		}
+		if !target.inviteMember("acme", 1, "ada@test").IsReplay {
+			t.Fatal("the idempotency record was not imported")
+		}
+		original, err := events.LoadRange(t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme"}})
+		d.requireError(err, nil)
+		target.inviteMember("acme", 2, "cy@test")
+		if later, err := events.LoadRange(t.Context(), target.db, table.Query{After: original[0].Position}); err != nil || len(later) != 1 {
+			t.Fatalf("events=%v err=%v, expected one after the position from the first database", later, err)
+		}
+	})
+}
+
+func TestImportOfParentChangesNothingOnConflict(t *testing.T) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
+		d.inviteMember("acme", 1, "ada@test")
+		export, withoutEvents := d.exportParent("acme", table.ExportOptions{}), d.exportParent("acme", table.ExportOptions{Exclude: []string{"orgs/events"}})
+		declared := table.ImportOptions{Overwrite: true, Tables: []table.Declaration{members}}
+		d.inviteMember("acme", 2, "bob@test")
+		d.expectRefusal(ledger.ErrKeyExists, `counter "orgs/seats"`)(d.importParent("acme", export, table.ImportOptions{}))
+		d.expectRefusal(table.ErrSchemaMismatch, "another parent")(d.importParent("copy", export, table.ImportOptions{}))
+		d.expectRefusal(ledger.ErrKeyExists, `unique index "email"`)(d.importParent("copy", export, declared))
+		edited := strings.Replace(export, `"Email":"ada@test"`, `"Email":"copy@test"`, 1)
+		d.expectRefusal(table.ErrSchemaMismatch, "edited")(d.importParent("acme", edited, table.ImportOptions{Overwrite: true}))
+		d.expectReport(4, 0, 0)(d.importParent("copy", edited, declared))
+		d.expectReport(1, 1, 0)(d.importParent("acme", withoutEvents, table.ImportOptions{Overwrite: true}))
+		d.requireIntact(2)
+	})
+}
+
+func TestMalformedExportOfParentIsRefused(t *testing.T) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
+		d.inviteMember("acme", 1, "ada@test")
+		d.inviteMember("acme", 2, "bob@test")
+		export, target := d.exportParent("acme", table.ExportOptions{}), d.createOtherDatabase()
+		for _, test := range []struct {
+			old, replacement, text string
+			expected               error
+		}{
+			{export, "", "empty", ledger.ErrInvalidArgument},
+			{export, export + export, "expected one export", ledger.ErrInvalidArgument},
+			{export, `{"ledger_export":{"version":2}}`, "does not start", ledger.ErrInvalidArgument},
+			{`{"ledger_parent_export_end":{"record_count":7}}`, "", "truncated", ledger.ErrInvalidArgument},
+			{`"record_count":7`, `"record_count":8`, "has 7 records", ledger.ErrInvalidArgument},
+			{`"version":1`, `"version":2`, "version 2", ledger.ErrNewerFormat},
+			{`"group":"orgs"`, `"group":"teams"`, `group "teams"`, ledger.ErrInvalidArgument},
+			{`"orgs/seats"`, `"orgs/a b"`, "line 2", ledger.ErrInvalidArgument},
+			{`"value":2}`, `"value":"two"}`, "line 3", ledger.ErrInvalidArgument},
+			{`"key":[2]`, `"key":[1]`, "out of order", ledger.ErrInvalidArgument},
+			{`"key":[2]`, `"key":[2.5]`, "expected type integer", ledger.ErrInvalidArgument},
+			{`"name":"team"`, `"name":"email"`, "repeated", ledger.ErrInvalidArgument},
+			{`"Email":"bob@test"`, `"Email":"ada@test"`, `unique index "email"`, ledger.ErrKeyExists},
+			{`["2000-`, `["2100-`, "future", ledger.ErrInvalidArgument},
+		} {
+			input := strings.ReplaceAll(export, test.old, test.replacement)
+			target.expectRefusal(test.expected, test.text)(target.importParent("acme", input, table.ImportOptions{Tables: []table.Declaration{members}}))
+		}
+	})
+}
+
+// Each record takes the email of a record in another batch.
+func TestRestoreUndoesRotationOfUniqueValues(t *testing.T) {
+	const recordCount = 150
+	for timeout, isInterrupted := 300*time.Millisecond, true; isInterrupted; timeout += 300 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			rotateEmails := func(offset int) ledger.Commit {
+				return d.commitWrites(func(tx *ledger.Tx) {
+					for id := range recordCount {
+						members.PutRecord(tx, memberKey{"acme", id}, member{Email: fmt.Sprint((id + offset) % recordCount), Profile: strings.Repeat(".", 200)})
+					}
+				})
+			}
+			first := rotateEmails(0)
+			export := d.exportParent("acme", table.ExportOptions{})
+			rotateEmails(recordCount / 3)
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			defer cancel()
+			killed := d.openInstance()
+			_, err := orgs.RestoreParent(ctx, killed.DB, "acme", first.Timestamp, table.RestoreOptions{})
+			if isInterrupted = ctx.Err() != nil; !isInterrupted {
+				d.requireError(err, nil)
+				d.requireParent("acme", export)
+			}
+			killed.DisconnectStore()
+			time.Sleep(time.Second)
+			_, err = d.restoreParent("acme", first, table.RestoreOptions{})
+			d.requireError(err, nil)
+			d.requireParent("acme", export)
+			d.requireIntact(recordCount)
+		}, withSmallBatches)
+	}
+}
+
+func TestRestoreKeepsHistoryUniquenessAndErasures(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		tooEarly := d.inviteMember("globex", 1, "gil@test")
+		d.inviteMember("acme", 1, "ada@test")
+		d.putMember(memberKey{"acme", 9}, member{Email: "secret@test"})
+		before := d.inviteMember("acme", 2, "bob@test")
+		d.inviteMember("acme", 1, "eve@test")
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 9}), nil)
+		d.inviteMember("acme", 3, "cy@test")
+		d.putMember(memberKey{"globex", 1}, member{Email: "ada@test"})
+		d.expectRefusal(ledger.ErrKeyExists, "ada@test")(d.restoreParent("acme", before, table.RestoreOptions{}))
+		d.expectRefusal(ledger.ErrNotFound, "nothing to restore")(d.restoreParent("acme", tooEarly, table.RestoreOptions{}))
+		d.expectRefusal(ledger.ErrInvalidArgument, "orgs/event")(d.restoreParent("acme", before, table.RestoreOptions{Exclude: []string{"orgs/event"}}))
+		after := d.putMember(memberKey{"globex", 1}, member{Email: "gil@test"})
+		export := d.exportParent("acme", table.ExportOptions{})
+
+		d.expectReport(2, 3, 1)(d.restoreParent("acme", before, table.RestoreOptions{DryRun: true}))
+		d.expectReport(2, 1, 1)(d.restoreParent("acme", before, table.RestoreOptions{Exclude: []string{"orgs/events"}}))
+		d.expectReport(0, 2, 1)(d.restoreParent("acme", before, table.RestoreOptions{}))
+		if record, err := membersByEmail.LoadRecord(t.Context(), d.db, "ada@test"); err != nil || record.Timestamp <= after.Timestamp {
+			t.Fatalf("record=%+v err=%v, expected a version above %d", record, err, after.Timestamp)
+		}
+		d.requireIntact(3)
+		d.requireSecretCount(0)
+		d.expectReport(5, 0, 0)(d.restoreParent("acme", after, table.RestoreOptions{}))
+		d.requireParent("acme", export)
+
+		d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+		d.expectRefusal(ledger.ErrHistoryUnavailable, "exclude")(d.restoreParent("acme", before, table.RestoreOptions{}))
+		d.expectReport(2, 1, 1)(d.restoreParent("acme", before, table.RestoreOptions{Exclude: []string{"orgs/events"}}))
+	})
+}
+
+// The restore is cut off at each point, while another instance erases what it is about to write.
+func TestPausedRestoreWritesNoErasedValue(t *testing.T) {
+	ada := memberKey{"acme", 1}
+	for name, erase := range map[string]func(context.Context, *ledger.DB) error{
+		"history": func(ctx context.Context, db *ledger.DB) error { return members.EraseHistory(ctx, db, ada) },
+		"record":  func(ctx context.Context, db *ledger.DB) error { return members.EraseRecord(ctx, db, ada) },
+		"parent":  func(ctx context.Context, db *ledger.DB) error { return orgs.EraseParent(ctx, db, "acme") },
+	} {
+		for delay, isFinished := time.Duration(0), false; !isFinished; delay += 20 * time.Millisecond {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				before := d.putMember(ada, member{Email: "secret@test"})
+				d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, ada) })
+				paused, result := d.openInstance(), make(chan error, 1)
+				go func() {
+					_, err := orgs.RestoreParent(t.Context(), paused.DB, "acme", before.Timestamp, table.RestoreOptions{})
+					result <- err
+				}()
+				time.Sleep(delay)
+				paused.DisconnectStore()
+				time.Sleep(200 * time.Millisecond)
+				_, err := members.LoadRecord(t.Context(), d.db, ada)
+				if isFinished = err == nil; !isFinished {
+					d.requireError(erase(t.Context(), d.db), nil)
+				}
+				paused.ReconnectStore()
+				restoreErr := <-result
+				if _, err := members.LoadRecord(t.Context(), d.db, ada); !isFinished && !errors.Is(err, ledger.ErrNotFound) {
+					t.Errorf("erasure of the %s, delay=%v: restoreErr=%v err=%v, expected ErrNotFound", name, delay, restoreErr, err)
+				}
+			})
+		}
+	}
+}
+
+func TestRestoreBelowIndexBuildNeedsDeclarationAndNoDuplicate(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		unindexed := table.NewTable[memberKey, member]("members", table.InGroup(orgs))
+		var commits []ledger.Commit
+		for _, email := range []string{"ada@test", "old@test", "new@test"} {
+			commits = append(commits, d.commitWrites(func(tx *ledger.Tx) {
+				unindexed.PutRecord(tx, memberKey{"acme", 1}, member{Email: "ada@test"})
+				unindexed.PutRecord(tx, memberKey{"acme", 2}, member{Email: email})
+			}))
+		}
+		d.requireError(errors.Join(membersByEmail.BuildIndex(t.Context(), d.db, table.BuildOptions{}), membersByTeam.BuildIndex(t.Context(), d.db, table.BuildOptions{})), nil)
+		target, declared := d.createOtherDatabase(), table.RestoreOptions{Tables: []table.Declaration{members}}
+		target.expectReport(2, 0, 0)(target.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{}))
+		target.requireIntact(2)
+		d.expectRefusal(table.ErrSchemaMismatch, "Tables")(d.restoreParent("acme", commits[1], table.RestoreOptions{}))
+		d.expectRefusal(ledger.ErrKeyExists, "ada@test")(d.restoreParent("acme", commits[0], declared))
+		d.expectReport(1, 0, 0)(d.restoreParent("acme", commits[1], declared))
+		d.requireIntact(2)
+	})
+}
+
+// The parent "acme" is a prefix of "acme2" as text, and both index values of "acme2" equal its name.
+func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		const recordCount, writerCount = 300, 3
+		d.putMember(memberKey{"acme2", 1}, member{Email: "acme", Team: "acme"})
+		before := d.insertMembers("acme", recordCount)
+		export, stop := d.exportParent("acme", table.ExportOptions{}), d.startWriters("globex", writerCount)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		stop()
+		d.requireIntact(1 + writerCount)
+		deletedAt := map[ledger.Timestamp]bool{}
+		for _, id := range []int{0, recordCount - 1} {
+			for version, err := range members.ScanHistory(t.Context(), d.db, memberKey{"acme", id}, ledger.HistoryQuery{Reverse: true, Limit: 1}) {
+				d.requireError(err, nil)
+				deletedAt[version.Timestamp] = true
+			}
+		}
+		if len(deletedAt) != 1 {
+			t.Fatalf("deletionTimestamps=%v, expected one", deletedAt)
+		}
+		d.expectReport(recordCount, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
+		time.Sleep(time.Minute)
+		d.requireParent("acme", export)
+		d.requireIntact(recordCount + 1 + writerCount)
+	}, withSmallNodes, withSmallBatches)
+}
+
+func TestPausedDeletionOfParentCoversNewIndex(t *testing.T) {
+	unindexed := table.NewTable[memberKey, member]("members", table.InGroup(orgs))
+	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 10 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			d.commitWrites(func(tx *ledger.Tx) { unindexed.PutRecord(tx, memberKey{"acme", 1}, member{}) })
+			paused, result := d.openInstance(), make(chan error, 1)
+			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme") }()
+			time.Sleep(delay)
+			paused.DisconnectStore()
+			d.requireError(errors.Join(membersByEmail.BuildIndex(t.Context(), d.db, table.BuildOptions{}), membersByTeam.BuildIndex(t.Context(), d.db, table.BuildOptions{})), nil)
+			paused.ReconnectStore()
+			d.requireError(<-result, nil)
+			d.requireIntact(0)
+		})
+	}
+}

@@ -1,0 +1,35 @@
+package mutation
+
+// parentMutations break the operations on one parent of a group, and incremental exports.
+var parentMutations = []Mutation{
+	{"range-deletion-ignores-filter", removalTests, "TestLargeParentIsDeletedInOneTransactionAndCanBeRestored", []Edit{
+		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
+	}},
+	{"filtered-deletion-ignores-new-index", removalTests, "TestPausedDeletionOfParentCoversNewIndex", []Edit{
+		{"table/parent_delete.go", `run.Transaction.GetEntries(run.Context, catalogKey)`, `r.engine.GetReader().NewSession(r.engine.GetReader().Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(run.Context, catalogKey)`},
+	}},
+	{"restore-passes-erasure", removalTests, "TestPausedRestoreWritesNoErasedValue", []Edit{
+		{"table/parent_restore.go", `run.Context, erasureKey)`, `run.Context)`},
+	}},
+	{"restore-ignores-history-gap", removalTests, "TestRestoreKeepsHistoryUniquenessAndErasures", []Edit{
+		{"table/parent_restore.go", `len(gaps) > 0`, `len(gaps) < 0`},
+	}},
+	{"restore-deletes-unchanged-holder", removalTests, "TestRestoreBelowIndexBuildNeedsDeclarationAndNoDuplicate", []Edit{
+		{"table/parent_write.go", `; !isChanged {`, `; !isChanged && false {`},
+	}},
+	{"restore-deletes-restored-holder", removalTests, "TestRestoreUndoesRotationOfUniqueValues", []Edit{
+		{"table/parent_write.go", `!holder.IsTombstone() && entry.index.getRecordKey(holder) == key`, `holder.Key != ""`},
+	}},
+	{"parent-import-trusts-edited-record", removalTests, "TestImportOfParentChangesNothingOnConflict", []Edit{
+		{"table/parent_parser.go", `strings.EqualFold(line.Checksum, record.computeChecksum())`, `true`},
+	}},
+	{"increment-keeps-removed-keys", "admin", "TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries", []Edit{
+		{"admin/import_increments.go", `m.replacesKey(earlier.Key)`, `false`},
+	}},
+	{"increment-omits-replaced-keys", "admin", "TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries", []Edit{
+		{"internal/read/versions.go", `gap.Keys.ContainsKey(version.Key) &&`, `false &&`},
+	}},
+	{"import-accepts-missing-increment", "admin", "TestBrokenChainOfIncrementsIsRefused", []Edit{
+		{"admin/import_increments.go", `next.Since > earlier.Timestamp`, `false`},
+	}},
+}

@@ -1,0 +1,72 @@
+package table_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"log"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+var (
+	customers      = table.NewGroup[string]("customers")
+	billing        = table.NewTable[string, string]("billing", table.InGroup(customers))
+	billingByEmail = table.NewUniqueIndex(billing, "email", func(_, email string) string { return email })
+)
+
+func openEmptyDatabase(ctx context.Context) *ledger.DB {
+	db, err := ledger.OpenDatabase(ctx, memstore.NewStore())
+	if err != nil {
+		log.Fatal(err)
+	}
+	return db
+}
+
+func setBillingEmail(ctx context.Context, db *ledger.DB, email string) ledger.Timestamp {
+	commit, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+		billing.PutRecord(tx, "acme", email)
+		return nil
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	return commit.Timestamp
+}
+
+// Move a tenant to another database.
+func ExampleGroup_ImportParent() {
+	ctx := context.Background()
+	source, target := openEmptyDatabase(ctx), openEmptyDatabase(ctx)
+	defer source.Close(ctx)
+	defer target.Close(ctx)
+	setBillingEmail(ctx, source, "ada@acme.test")
+
+	var export bytes.Buffer
+	_, err := customers.ExportParent(ctx, source, "acme", &export, table.ExportOptions{})
+	if err == nil {
+		_, err = customers.ImportParent(ctx, target, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{})
+	}
+	if err == nil {
+		err = customers.DeleteParent(ctx, source, "acme")
+	}
+	record, lookupErr := billingByEmail.LoadRecord(ctx, target, "ada@acme.test")
+	fmt.Println(record.Key, err, lookupErr)
+	// Output: acme <nil> <nil>
+}
+
+// Undo a faulty job for one tenant.
+func ExampleGroup_RestoreParent() {
+	ctx := context.Background()
+	db := openEmptyDatabase(ctx)
+	defer db.Close(ctx)
+	beforeJob := setBillingEmail(ctx, db, "ada@acme.test")
+	setBillingEmail(ctx, db, "")
+
+	report, err := customers.RestoreParent(ctx, db, "acme", beforeJob, table.RestoreOptions{})
+	record, lookupErr := billingByEmail.LoadRecord(ctx, db, "ada@acme.test")
+	fmt.Println(report.WrittenCount, record.Key, err, lookupErr)
+	// Output: 1 acme <nil> <nil>
+}

@@ -1,0 +1,166 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// ImportOptions configure Group.ImportParent. The zero value is valid.
+type ImportOptions struct {
+	// Overwrite lets the import change and delete what the parent has, so that it equals the export.
+	Overwrite bool
+	// Tables compute the index values of their records. The others take them from the export, which needs
+	// the same parent, unedited records, and no index that the export lacks.
+	Tables []Declaration
+}
+
+// ImportParent gives parent the records of an export of ExportParent, as new versions. Events keep their positions. It creates the
+// tables that the database lacks. A value that parent already has and the export lacks gives ledger.ErrKeyExists, unless
+// options.Overwrite is set. Its idempotency records always stay. Errors and transactions are as in RestoreParent.
+func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, input io.ReadSeeker, options ImportOptions) (report ChangeReport, err error) {
+	job := &parentImport{input: input, overwrites: options.Overwrite}
+	if job.offset, err = input.Seek(0, io.SeekCurrent); err != nil {
+		return report, fmt.Errorf("the input is read twice, so it must be seekable: %w", err)
+	}
+	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) error {
+		timestamp, err := r.GetTimestamp(ctx, r.keys)
+		if err != nil {
+			return err
+		}
+		if job.current, err = r.openParentSnapshot(ctx, timestamp); err != nil {
+			return err
+		}
+		job.writer = newParentWriter(job.current, options.Tables)
+		if report, err = job.writer.checkChanges(ctx, job.visitChanges); err != nil {
+			return err
+		}
+		return job.writer.commitChanges(ctx, job.visitChanges)
+	})
+	return report, err
+}
+
+// ReadExportedParent returns the group and the parent of an export of ExportParent. It leaves the offset of input as it was.
+func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent tuple.Tuple, err error) {
+	offset, err := input.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return nil, nil, err
+	}
+	parser := &parentParser{begin: func(header *parentHeader) error {
+		key, err := tupletext.ParseJSON(header.Parent, header.ParentTypes)
+		group, parent = newUntypedGroup(header.Group, header.ParentTypes), describeKey(key)
+		return cmp.Or(err, io.EOF)
+	}}
+	if err = parser.readInput(input, offset); errors.Is(err, io.EOF) {
+		_, err = input.Seek(offset, io.SeekStart)
+	}
+	return group, parent, err
+}
+
+// parentImport compares an export with the current state of a parent.
+type parentImport struct {
+	input      io.ReadSeeker
+	offset     int64
+	overwrites bool
+	current    *parentSnapshot
+	writer     *parentWriter
+}
+
+// visitChanges is a changeSource.
+func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord) error) error {
+	var keys keyrange.Set
+	var stored tree.Entry // Its key is empty at the end.
+	var scanErr error
+	pullStored, stop := iter.Pull(func(yield func(tree.Entry) bool) { scanErr = j.scanStoredValues(ctx, keys, yield) })
+	defer stop()
+	loadStored := func() error {
+		stored, _ = pullStored()
+		return scanErr
+	}
+	replaceStored := func(record parentRecord) (err error) {
+		switch {
+		case strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag) && (record.IsTombstone() || !txn.IsRefusalValue(stored.Value)):
+		case hasSameValue(&record.Entry, &stored):
+		case j.overwrites || strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag):
+			err = visit(record)
+		default:
+			info, prefix := parseCollectionKey(stored.Key)
+			key, _, _ := tuple.CutElements(stored.Key[len(prefix):], len(info.KeyTypes)-info.ParentLength)
+			err = fmt.Errorf("the import would change or delete %v of %s %q: %w", describeKey(j.current.parent.key+key), info.Kind, info.Name, ledger.ErrKeyExists)
+		}
+		return cmp.Or(err, loadStored())
+	}
+	deleteStored := func(end string) (err error) {
+		for err == nil && stored.Key != "" && stored.Key < end {
+			err = replaceStored(parentRecord{Entry: tree.Entry{Key: stored.Key, Flags: tree.FlagTombstone}})
+		}
+		return err
+	}
+	parser := &parentParser{parent: j.current.parent, addTable: j.writer.addExportedTable}
+	parser.begin = func(header *parentHeader) error {
+		if p := j.current.parent; header.Group != p.groupName || !slices.Equal(header.ParentTypes, p.types) {
+			return newInputError("the export is of group %q with parent types %v, expected %q and %v", header.Group, header.ParentTypes, p.groupName, p.types)
+		}
+		keys = j.current.parent.selectKeys(header.Excluded, true)
+		return loadStored()
+	}
+	// An error of visit may concern an earlier line, so it does not get the number of this one.
+	var visitErr error
+	parser.visit = func(record parentRecord) error {
+		switch visitErr = deleteStored(record.Key); {
+		case visitErr != nil:
+		case stored.Key == record.Key:
+			visitErr = replaceStored(record)
+		default:
+			visitErr = visit(record)
+		}
+		return visitErr
+	}
+	if err := parser.readInput(j.input, j.offset); err != nil {
+		return cmp.Or(visitErr, err)
+	}
+	if err := j.advanceClocks(ctx, parser.maxEventTimestamp); err != nil {
+		return err
+	}
+	return deleteStored(j.current.keys.End)
+}
+
+// scanStoredValues passes the values in keys, except manifests, to yield.
+func (j *parentImport) scanStoredValues(ctx context.Context, keys keyrange.Set, yield func(tree.Entry) bool) (err error) {
+	for hasMore := true; len(keys) > 0 && hasMore && err == nil; keys = keys[1:] {
+		err = consumeEntries(func(visit func(tree.Entry) bool) error {
+			return j.current.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys[0]}, j.current.scanOptions, visit)
+		}, func(entry tree.Entry) (bool, error) {
+			isManifest, err := j.current.finder.isManifestKey(entry.Key)
+			hasMore = err == nil && (isManifest || yield(entry))
+			return hasMore, err
+		})
+	}
+	return err
+}
+
+// advanceClocks makes later appends follow the imported events. As a read does, it refuses a timestamp in the future.
+func (j *parentImport) advanceClocks(ctx context.Context, maxEventTimestamp uint64) error {
+	if maxEventTimestamp <= j.current.scanOptions.AsOf.Timestamp {
+		return nil
+	}
+	logs, options := keyrange.ForPrefix(j.current.parent.prefix+logTag), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
+	err := j.current.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
+	if err != nil {
+		return fmt.Errorf("order the logs after the last exported event: %w", err)
+	}
+	return nil
+}
