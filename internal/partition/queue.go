@@ -25,6 +25,10 @@ type queue struct {
 	start   string
 	wake    chan struct{}
 	routes  []delivery.Route
+	// answeredAt is when the queue last answered a forwarded Commit, or was created.
+	answeredAt time.Time
+	// sufficientDelay is the limit of the wait at answeredAt if all callers returned within it, and otherwise 0.
+	sufficientDelay time.Duration
 
 	// Manager.mutex guards these fields.
 	// view is complete, or nil.
@@ -38,7 +42,7 @@ func (m *Manager) enqueueRequests(start string, view *View, requests ...*deliver
 	defer m.mutex.Unlock()
 	q := m.queues[start]
 	if q == nil {
-		q = &queue{manager: m, start: start, wake: make(chan struct{}, 1)}
+		q = &queue{manager: m, start: start, wake: make(chan struct{}, 1), answeredAt: time.Now()}
 		q.view, _ = m.views.getValue(start)
 		q.routes, m.queues[start] = m.newRoutes(q), q
 		m.Tasks.StartGoroutine(q.serveRequests)
@@ -132,7 +136,11 @@ func (s settlement) DeliverRequests(ctx context.Context, view *View, requests []
 		_, err := s.queue.manager.LoadHeadByStart(ctx, s.queue.start)
 		return nil, err
 	}
-	return s.queue.settleRequests(view, requests), nil
+	declined := s.queue.settleRequests(view, requests)
+	if s.queue.waitForNextCommits(ctx, requests) {
+		return nil, nil
+	}
+	return declined, nil
 }
 
 // settleRequests finishes the requests whose outcome the stored revision shows, and

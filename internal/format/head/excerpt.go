@@ -78,11 +78,15 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 			part.Excerpt.omitIntent(in, extent.Keys)
 		}
 	}
-	if len(part.Intents) > 0 || extent.Attempt != (Attempt{}) {
+	if len(part.Intents) > 0 {
 		for index := range h.Statuses {
 			if status := &h.Statuses[index]; part.HasStatusOf(status.Attempt) {
 				part.Statuses = append(part.Statuses, *status)
 			}
+		}
+	} else if extent.Attempt != (Attempt{}) {
+		if status := h.findStatus(extent.Attempt); status != nil {
+			part.Statuses = []Status{*status}
 		}
 	}
 	return &part

@@ -93,8 +93,8 @@ func (h *Head) FindResult(requestID uint64) *Result {
 
 // findStatus compares all of attempt, because a token's fields come from the application.
 func (h *Head) findStatus(attempt Attempt) *Status {
-	for index := range h.Statuses {
-		if h.Statuses[index].Attempt == attempt {
+	for index := len(h.Statuses) - 1; index >= 0; index-- { // A hot head has thousands, and most searches are for the latest.
+		if h.Statuses[index].ID == attempt.ID && h.Statuses[index].Attempt == attempt {
 			return &h.Statuses[index]
 		}
 	}

@@ -1,10 +1,12 @@
 package scenario_test
 
 import (
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
 // countHeadReads returns how many excerpts the owners were asked for during run.
@@ -88,6 +90,28 @@ func TestPlanUsesOnlyRecentReplyOfOwner(t *testing.T) {
 		f, caller := c.openObservingCaller()
 		for _, expectedCount := range []uint64{1, 0, 0} {
 			requireEqual(c.t, "head reads", f.countHeadReads(func() { caller.startTransaction(putValues("a=2")).requireCommit() }), expectedCount)
+		}
+	})
+}
+
+func TestSequentialWritersOfOneOwnerShareEveryPut(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const writerCount, commitCount, maxPutCount = 40, 20, 25 // Two alternating groups would need 40.
+		f, caller := c.openObservingCaller()
+		var group sync.WaitGroup
+		for range writerCount {
+			group.Go(func() {
+				for range commitCount {
+					if _, err := caller.RunTransaction(c.t.Context(), putValues("a=2")); err != nil {
+						c.t.Error(err)
+					}
+				}
+			})
+			time.Sleep(10 * time.Microsecond)
+		}
+		group.Wait()
+		if putCount := len(f.findOwner(caller, "a").GetRequests(c.matchHead(scenario.MethodPut, "a"))); putCount > maxPutCount {
+			c.t.Errorf("commitCount=%d per writer: putCount=%d, expected at most %d", commitCount, putCount, maxPutCount)
 		}
 	})
 }
