@@ -89,8 +89,17 @@ type session struct {
 	replyMutex sync.Mutex
 }
 
+// growStack gives a new goroutine the stack that a handler needs in one step, while it has few frames to copy. index is 0.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}
+
 // HandleRequest checks the key again, because its member may have been evicted.
 func (s *session) HandleRequest(request []byte, reply *[]byte) error {
+	growStack(0)
 	if !s.server.AuthorizeKey(s.ctx, s.key) {
 		return s.Close()
 	}
