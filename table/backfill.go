@@ -14,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -235,9 +234,6 @@ func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []s
 	if len(keys) > 1 && (size > maxBackfillEntrySize || len(entries) > txn.MaxKeyCount) {
 		return nil, errBatchTooLarge
 	}
-	if err := b.resolveVersions(ctx, records); err != nil {
-		return nil, err
-	}
 	if b.index.isUnique {
 		if entries, duplicates, err = selectAvailableEntries(ctx, t, entries); err != nil {
 			return nil, err
@@ -254,25 +250,6 @@ func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []s
 		}
 	}
 	return duplicates, nil
-}
-
-// resolveVersions resolves the committed intents among records. A lookup finds
-// an intent only by the transaction of the entry, which here is another one.
-func (b backfill) resolveVersions(ctx context.Context, records []storedRecord) error {
-	resolver := b.engine.GetResolver()
-	return background.RunParallel(ctx, len(records), func(ctx context.Context, position int) error {
-		record := &records[position]
-		view, err := resolver.Partitions.LoadHead(ctx, record.Key, partition.Freshness{})
-		if err != nil {
-			return err
-		}
-		if intent := view.FindIntent(record.Transaction); intent != nil {
-			resolution := resolver.NewResolution(record.Key, head.Status{Attempt: intent.Attempt, State: head.StateCommitted, Timestamp: record.Timestamp})
-			resolution.SendRequest(view)
-			_, err = resolution.WaitForOutcome(ctx)
-		}
-		return err
-	})
 }
 
 // selectAvailableEntries returns the unique entries that no other record holds, and a Duplicate for each of the rest.

@@ -16,10 +16,6 @@ import (
 )
 
 // boundIndex is a declared index and its stored form in one catalog.
-//
-// Every write of a record rewrites all its entries, and a backfill reads the record
-// in the transaction that writes the entry. The commit of an entry therefore names
-// the version of the record that belongs to it.
 type boundIndex struct {
 	*indexDeclaration
 	layout
@@ -70,12 +66,14 @@ func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaratio
 	})
 }
 
-// wasBackfilled reports whether some earlier state of the database lacks entries.
-func (x *boundIndex) wasBackfilled() bool { return x.stored.ReadyTimestamp != 0 }
+// hasChangedState reports whether some earlier state of the database lacks entries, or has outdated ones.
+func (x *boundIndex) hasChangedState() bool {
+	return max(x.stored.ReadyTimestamp, x.stored.VersionedTimestamp) != 0
+}
 
-// isNewerThan reports whether a head that was read less than age ago may lack entries.
+// isNewerThan reports whether a head that was read less than age ago may be from such a state.
 func (x *boundIndex) isNewerThan(age time.Duration) bool {
-	return x.wasBackfilled() && time.Since(x.catalog.loadedAt) < age
+	return x.hasChangedState() && time.Since(x.catalog.loadedAt) < age
 }
 
 // boundTable is a declared table and every index that its writes must maintain in one catalog.
@@ -204,24 +202,28 @@ func (x *boundIndex) listRecordKeys(entries []tree.Entry) []string {
 	return keys
 }
 
-// loadVersions returns the versions of the records that committed entries name.
-func (x *boundIndex) loadVersions(ctx context.Context, e *engine.Engine, entries []tree.Entry) ([]tree.Entry, error) {
-	references := make([]read.VersionReference, len(entries))
-	for position, entry := range entries {
-		references[position] = read.VersionReference{Key: x.getRecordKey(entry), Timestamp: entry.Timestamp, Transaction: entry.Transaction}
+// loadVersions returns the records of entries, which source has read at snapshot or, if that is nil, in a transaction.
+func (x *boundIndex) loadVersions(ctx context.Context, e *engine.Engine, source engine.Source, snapshot *read.Snapshot, entries []tree.Entry) (versions []tree.Entry, err error) {
+	if _, isReadOnly := source.(*read.Session); isReadOnly && x.isVersioned() && (snapshot == nil || snapshot.Timestamp >= x.stored.VersionedTimestamp) {
+		references := make([]read.VersionReference, len(entries))
+		for position, entry := range entries {
+			references[position] = read.VersionReference{Key: x.getRecordKey(entry), Timestamp: x.stored.VersionedTimestamp}
+			if entry.Timestamp > x.stored.VersionedTimestamp {
+				references[position].Timestamp, references[position].Transaction = entry.Timestamp, entry.Transaction
+			}
+		}
+		versions, err = e.GetReader().GetVersions(ctx, references)
+	} else {
+		versions, err = source.GetEntries(ctx, x.listRecordKeys(entries)...)
 	}
-	versions, err := e.GetReader().GetVersions(ctx, references)
 	if err != nil {
 		return nil, err
 	}
-	return versions, x.requireRecords(versions)
-}
-
-func (x *boundIndex) requireRecords(versions []tree.Entry) error {
+	// The reads of a run can be inconsistent. A transaction returns this error only if they validate.
 	for _, version := range versions {
 		if version.IsTombstone() {
-			return fmt.Errorf("%w: %v has an entry for the absent record %v", ledger.ErrCorrupt, x.indexDeclaration, describeKey(x.table.getTupleKey(version.Key)))
+			return nil, fmt.Errorf("%w: %v has an entry for the absent record %v", ledger.ErrCorrupt, x.indexDeclaration, describeKey(x.table.getTupleKey(version.Key)))
 		}
 	}
-	return nil
+	return versions, nil
 }

@@ -85,12 +85,17 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 		}
 		next.State, next.ReadyTimestamp, next.DuplicateHashes = IndexReady, snapshot.Timestamp, nil
 	}
-	return editTable(ctx, e, index.table, func(c *catalog, table *storedTable) (bool, error) {
-		stored := table.findIndex(index.name)
-		if !stored.hasStateOf(index.stored) {
-			return false, nil // A concurrent call has changed it.
+	return index.storeNextState(ctx, e, next)
+}
+
+// storeNextState replaces x by next in the catalog, unless a concurrent call has changed it.
+func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next storedIndex) (*catalog, error) {
+	return editTable(ctx, e, x.table, func(c *catalog, table *storedTable) (bool, error) {
+		stored := table.findIndex(x.name)
+		if !stored.hasStateOf(x.stored) || stored.Versioning != x.stored.Versioning {
+			return false, nil
 		}
-		*stored, c.minNextTimestamp = next, next.ReadyTimestamp
+		*stored, c.minNextTimestamp = next, max(next.ReadyTimestamp, next.VersionedTimestamp)
 		return true, nil
 	})
 }
@@ -121,6 +126,10 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	dropped := c.Tables[d.name].findIndex(name)
 	if dropped == nil {
 		return reclaimDroppedIndexes(ctx, e, c)
+	}
+	// A unique lookup may read only the partition of its record.
+	if err := raiseFence(ctx, e, d.prefix, c.Version); err != nil {
+		return err
 	}
 	maxClock, err := closeIndex(ctx, e, getEntryPrefix(dropped.ID), c.Version)
 	if err != nil {

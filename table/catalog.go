@@ -84,7 +84,10 @@ type storedIndex struct {
 	ID    uint64     `json:"id"`
 	State IndexState `json:"state"`
 	// ReadyTimestamp is the lowest timestamp at which the index is complete.
-	ReadyTimestamp uint64 `json:"ready_timestamp"`
+	ReadyTimestamp uint64          `json:"ready_timestamp"`
+	Versioning     versioningState `json:"versioning,omitempty"`
+	// VersionedTimestamp is at or above every commit that has changed a record and not its entries.
+	VersionedTimestamp uint64 `json:"versioned_timestamp,omitempty"`
 	// DuplicateHashes is set once a backfill has visited every record and found
 	// duplicates. Every record has the entries of its values with other hashes.
 	DuplicateHashes []uint64 `json:"duplicate_hashes,omitempty"`
@@ -117,7 +120,7 @@ func (c *catalog) addTable(d *tableDeclaration) {
 func (c *catalog) addIndex(table *storedTable, d *indexDeclaration, state IndexState) {
 	c.LastIndexID++
 	table.Dropped = slices.DeleteFunc(table.Dropped, func(dropped droppedIndex) bool { return dropped == droppedIndex{d.name, d.getDefinition()} })
-	table.Indexes = append(table.Indexes, &storedIndex{Name: d.name, Definition: d.getDefinition(), ID: c.LastIndexID, State: state})
+	table.Indexes = append(table.Indexes, &storedIndex{Name: d.name, Definition: d.getDefinition(), ID: c.LastIndexID, State: state, Versioning: versioningOff})
 }
 
 func (d *tableDeclaration) newDroppedError() error {
@@ -161,13 +164,17 @@ type catalogCache struct {
 	// registrationLock keeps the instance's calls from racing to register tables.
 	registrationLock *semaphore.Weighted
 	// buildLock keeps its writes from racing to build the indexes of empty tables.
-	buildLock      *semaphore.Weighted
+	buildLock *semaphore.Weighted
+	// versioningLock lets its first cursors share one change of the schema.
+	versioningLock *semaphore.Weighted
 	initialization sync.Once
 }
 
 func getCatalogCache(e *engine.Engine) *catalogCache {
 	cache := engine.GetExtensionState[catalogCache](e)
-	cache.initialization.Do(func() { cache.registrationLock, cache.buildLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1) })
+	cache.initialization.Do(func() {
+		cache.registrationLock, cache.buildLock, cache.versioningLock = semaphore.NewWeighted(1), semaphore.NewWeighted(1), semaphore.NewWeighted(1)
+	})
 	return cache
 }
 

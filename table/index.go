@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -136,13 +134,8 @@ func (x *Index[I, K, V]) GetName() string { return x.index.name }
 
 // GetRecord returns the record that has value, or ledger.ErrNotFound.
 func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[K, V], error) {
-	return x.getRecord(reader, value, true)
-}
-
-// getRecord is GetRecord. mayContinue says whether the transaction can have further reads.
-func (x *UniqueIndex[I, K, V]) getRecord(reader ledger.Reader, value I, mayContinue bool) (Record[K, V], error) {
 	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
-		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.getRecord(tx, value, false) })
+		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.GetRecord(tx, value) })
 	}
 	run, err := getEngineRun(reader)
 	if err != nil {
@@ -152,21 +145,24 @@ func (x *UniqueIndex[I, K, V]) getRecord(reader ledger.Reader, value I, mayConti
 	if err := x.index.checkValueSize(encoded); err != nil {
 		return Record[K, V]{}, err
 	}
-	records, err := x.readIndex(getRunState(run), mayContinue, func(index *boundIndex) (read.Scan, error) {
-		return read.Scan{Keys: keyrange.ForKey(index.prefix + encoded), Limit: 1}, nil
-	})
+	state := getRunState(run)
+	index, err := state.bindIndex(x.index)
+	if err != nil {
+		return Record[K, V]{}, err
+	}
+	records, err := state.readUniqueValue(index, encoded)
 	if err != nil {
 		return Record[K, V]{}, err
 	}
 	if len(records) == 0 {
 		return Record[K, V]{}, fmt.Errorf("%w: value %v in %v", ledger.ErrNotFound, describeKey(encoded), x.index)
 	}
-	return records[0], nil
+	return x.decodeListedRecord(records[0], index.getPosition(index.prefix+encoded))
 }
 
 // LoadRecord is GetRecord in a transaction of its own.
 func (x *UniqueIndex[I, K, V]) LoadRecord(ctx context.Context, db *ledger.DB, value I, options ...ledger.ReadOption) (Record[K, V], error) {
-	return runRead(ctx, db, options, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.getRecord(tx, value, false) })
+	return runRead(ctx, db, options, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.GetRecord(tx, value) })
 }
 
 func (d *indexDeclaration) checkValueSize(encoded string) error {

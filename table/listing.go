@@ -1,9 +1,11 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"iter"
+	"math"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -44,7 +46,7 @@ func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, 
 
 func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], error) {
 	if l.index != nil {
-		return l.readIndex(getRunState(run), false, func(index *boundIndex) (read.Scan, error) { return query.getScan(index.layout, l.encodePrefix) })
+		return l.readIndex(getRunState(run), query)
 	}
 	recordLayout := l.records.getQueryLayout(query)
 	scan, err := query.getScan(recordLayout, l.encodePrefix)
@@ -58,16 +60,16 @@ func (l listing[K, V]) getPage(run *engine.Run, query Query) ([]Record[K, V], er
 	return l.decodeRecords(l.records.layout, entries, entries)
 }
 
-func (l listing[K, V]) readIndex(state *runState, prefetchesHead bool, getScan func(*boundIndex) (read.Scan, error)) ([]Record[K, V], error) {
+func (l listing[K, V]) readIndex(state *runState, query Query) ([]Record[K, V], error) {
 	index, err := state.bindIndex(l.index)
 	if err != nil {
 		return nil, err
 	}
-	scan, err := getScan(index)
+	scan, err := query.getScan(index.layout, l.encodePrefix)
 	if err != nil {
 		return nil, err
 	}
-	entries, versions, err := state.readIndex(index, scan, prefetchesHead)
+	entries, versions, err := state.readIndex(index, scan)
 	if err != nil {
 		return nil, err
 	}
@@ -78,12 +80,17 @@ func (l listing[K, V]) readIndex(state *runState, prefetchesHead bool, getScan f
 func (l listing[K, V]) decodeRecords(listedLayout layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.records.decodeRecord(version); err != nil {
+		if records[index], err = l.decodeListedRecord(version, listedLayout.getPosition(listed[index].Key)); err != nil {
 			return nil, err
 		}
-		records[index].Position = listedLayout.getPosition(listed[index].Key)
 	}
 	return records, nil
+}
+
+func (l listing[K, V]) decodeListedRecord(version tree.Entry, position Position) (Record[K, V], error) {
+	record, err := l.records.decodeRecord(version)
+	record.Position = position
+	return record, err
 }
 
 // LoadRange is GetRange in a transaction of its own. With a limit, its cost does not depend on
@@ -114,7 +121,10 @@ type snapshotRead struct {
 	options read.Options
 }
 
-// runSnapshotRead calls run with the read of query, and again if the index has been replaced.
+// errUnversioned is the result of a snapshot read that needs a versioned index.
+var errUnversioned = errors.New("the index is not versioned")
+
+// runSnapshotRead calls run with the read of query, and again once the index has been replaced or versioned.
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
 	for {
 		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options)}
@@ -125,36 +135,48 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 			if r.index.isNewerThan(r.options.MaxStaleness) {
 				r.options.MaxStaleness = 0
 			}
+			r.options.MinTimestamp = r.index.stored.VersionedTimestamp
 			r.layout, r.options.Fences = r.index.layout, []head.Fence{{Prefix: r.index.prefix, Version: r.index.catalog.Version}}
 		}
 		if r.scan, err = query.getScan(r.layout, l.encodePrefix); err != nil {
 			return err
 		}
-		if err = run(r); !errors.Is(err, failure.ErrFenced) {
+		switch err = run(r); {
+		case errors.Is(err, failure.ErrFenced):
+			err = replaceFencedCatalog(ctx, e, r.index.catalog.Version)
+		case errors.Is(err, errUnversioned):
+			err = waitForVersioning(ctx, e, l.index)
+		default:
 			return err
 		}
-		if err = replaceFencedCatalog(ctx, e, r.index.catalog.Version); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 }
 
-// loadVersions returns the records that entries of r are or name.
-func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, entries []tree.Entry) ([]tree.Entry, error) {
+// loadVersions returns the records that entries of r are or name. snapshot may be nil if it was opened after the index was versioned.
+func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, snapshot *read.Snapshot, entries []tree.Entry) ([]tree.Entry, error) {
 	if r.index == nil {
 		return entries, nil
 	}
-	return r.index.loadVersions(ctx, e, entries)
+	return r.index.loadVersions(ctx, e, e.GetReader().NewSnapshotSession(snapshot, nil), snapshot, entries)
 }
 
 // ListPage returns one page of query. An empty cursor opens a snapshot, which
 // takes requests to every partition of the query. A Page.Cursor continues that
 // snapshot, on any instance and at any later time. The query must be the same,
 // except for Limit.
+//
+// The first ListPage of an index also takes requests to every partition of the table. From
+// then on, an update of a record rewrites its entries in that index even if they are unchanged.
 func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query, cursor string, options ...ledger.ReadOption) (page Page[K, V], err error) {
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
+			if r.index != nil && !r.index.isVersioned() {
+				return errUnversioned
+			}
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
 				return r.layout.getPage(ctx, e, session, scan)
 			}
@@ -162,7 +184,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 			if err != nil {
 				return err
 			}
-			versions, err := r.loadVersions(ctx, e, listed.Entries)
+			versions, err := r.loadVersions(ctx, e, listed.Snapshot, listed.Entries)
 			if err != nil {
 				return err
 			}
@@ -176,14 +198,18 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 }
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.
+// Without ledger.AsOf, a scan of more than 256 records of an index affects that as ListPage does.
 func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Query, options ...ledger.ReadOption) iter.Seq2[Record[K, V], error] {
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
+			if r.index != nil && !r.index.isVersioned() && r.options.AsOf == nil {
+				return l.scanInTransaction(ctx, e, query, read.BuildOptions(options), yield)
+			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.records.decodeRecord(version)
-				record.Position, hasYielded = r.layout.getPosition(listed.Key), true
+				record, err := l.decodeListedRecord(version, r.layout.getPosition(listed.Key))
+				hasYielded = true
 				return err == nil && yield(record), err
 			})
 			if hasYielded && errors.Is(err, failure.ErrFenced) {
@@ -192,6 +218,28 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 			return err
 		})
 	})
+}
+
+// maxUnversionedScanCount is the most records that a scan reads in a transaction, to leave its index unversioned.
+const maxUnversionedScanCount = 256
+
+// scanInTransaction passes the records of query to yield, or returns errUnversioned if there are too many.
+func (l listing[K, V]) scanInTransaction(ctx context.Context, e *engine.Engine, query Query, options read.Options, yield func(Record[K, V]) bool) error {
+	var records []Record[K, V]
+	query.Limit = min(cmp.Or(query.Limit, math.MaxInt), maxUnversionedScanCount+1)
+	err := e.RunReadTransaction(ctx, options, func(tx *engine.ReadTx) (err error) {
+		records, err = l.getPage(tx.GetRun(), query)
+		return err
+	})
+	if err == nil && len(records) > maxUnversionedScanCount {
+		return errUnversioned
+	}
+	for _, record := range records {
+		if err != nil || !yield(record) {
+			break
+		}
+	}
+	return err
 }
 
 // visitRecords passes each entry of r, and its record, to visit until that returns false.
@@ -206,7 +254,9 @@ func (r snapshotRead) visitRecords(ctx context.Context, e *engine.Engine, visit 
 	}
 	switch {
 	case r.index != nil:
-		return visitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) { return r.loadVersions(ctx, e, entries) }, visitPage)
+		return visitIndex(ctx, e, r.scan, r.options, func(entries []tree.Entry) ([]tree.Entry, error) {
+			return r.loadVersions(ctx, e, r.options.AsOf, entries)
+		}, visitPage)
 	case r.layout.isContiguous(r.scan.Keys) && r.layout.interval == nil:
 		return consumeEntries(func(visitEntry func(tree.Entry) bool) error {
 			return r.layout.scanRecords(ctx, e, r.scan, r.options, visitEntry)

@@ -32,20 +32,19 @@ func (s schema) putNeighbors(t *testing.T, db *ledger.DB, revision int) {
 	}))(t)
 }
 
-func TestReadAfterLookupOverlapsItsValidation(t *testing.T) {
+func TestLookupAndReadBesideItTakeOneGet(t *testing.T) {
 	runDeployment(t, 2, func(t *testing.T, d deployment) {
 		s, instance := newSchema("name"), d.openInstance(fixedLatency)
 		s.putNeighbors(t, instance.DB, 0)
-		// The pause stands for the fetches of the record's nodes.
-		measured := measureCost(instance, func() { s.readBesideLookup(t, instance.DB, func() { time.Sleep(2 * roundTrip) }) })
-		if expected := (cost{roundTripCount: 3, getCount: 3}); measured != expected {
+		measured := measureCost(instance, func() { s.readBesideLookup(t, instance.DB, func() {}) })
+		if expected := (cost{roundTripCount: 1, getCount: 1}); measured != expected {
 			t.Errorf("cost=%+v, expected %+v", measured, expected)
 		}
 	})
 }
 
 func TestReadAfterLookupIsOneSnapshot(t *testing.T) {
-	// The commit lands before the prefetched head, before the second pass, or after both.
+	// The commit lands before, between or after the reads.
 	const slowRoundTrip = 20 * roundTrip
 	for step := range 8 {
 		runDeployment(t, 2, func(t *testing.T, d deployment) {

@@ -151,9 +151,8 @@ func (c *recordChange) getFinalManifest() (final manifest) {
 	return final
 }
 
-// writeEntries replaces the entries of every changed record. An entry that a
-// record keeps is written again, so that its commit names the new version. Only
-// a unique value that none of these records had before is conditional.
+// writeEntries replaces the entries of every changed record. Only a unique
+// value that none of these records had before is conditional.
 func (s *runState) writeEntries() error {
 	added, err := s.listAddedEntries()
 	if err != nil {
@@ -163,16 +162,20 @@ func (s *runState) writeEntries() error {
 	if err != nil || len(added)+len(removed) == 0 {
 		return err
 	}
-	isRemoved := make(map[string]bool, len(removed))
+	oldOwners := make(map[string]string, len(removed))
 	for _, entry := range removed {
 		if _, isKept := s.addedEntries[entry.key]; !isKept {
 			s.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.key})
 		}
-		isRemoved[entry.key] = true
+		oldOwners[entry.key] = entry.recordKey
 	}
 	for _, entry := range added {
+		oldOwner, wasOwned := oldOwners[entry.key]
+		if wasOwned && oldOwner == entry.recordKey && entry.index.stored.Versioning == versioningOff {
+			continue
+		}
 		operation := head.OperationPut
-		if entry.index.isUnique && !isRemoved[entry.key] {
+		if entry.index.isUnique && !wasOwned {
 			operation = head.OperationInsert
 		}
 		s.Transaction.AddWrite(head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()})

@@ -11,7 +11,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -169,34 +171,65 @@ func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 	return index, nil
 }
 
-// mayPrecedeBackfill reports whether the run may use heads from before the end of index's backfill.
+// mayPrecedeBackfill reports whether the run may use heads from before the end of index's backfill, or before it was versioned.
 func (s *runState) mayPrecedeBackfill(index *boundIndex) bool {
-	return index.wasBackfilled() && index.catalog.loadedSequence > s.StartSequence || index.isNewerThan(s.Options.MaxStaleness)
+	return index.hasChangedState() && index.catalog.loadedSequence > s.StartSequence || index.isNewerThan(s.Options.MaxStaleness)
 }
 
 // readIndex returns the entries of scan, and the version of the record that each names.
-// With prefetchesHead, a read transaction prepares to read other keys beside the first record.
-func (s *runState) readIndex(index *boundIndex, scan read.Scan, prefetchesHead bool) (entries, versions []tree.Entry, err error) {
-	if s.Transaction == nil {
-		if entries, err = s.getStoredEntries(scan); err == nil {
-			if session, isSession := s.Source.(*read.Session); isSession && prefetchesHead && len(entries) > 0 {
-				session.PrefetchNextHead(s.Context, index.getRecordKey(entries[0]))
-			}
-			versions, err = index.loadVersions(s.Context, s.Engine, entries)
-		}
-		if s.Options.AsOf == nil && errors.Is(err, ledger.ErrHistoryUnavailable) {
-			err = engine.ErrRerun // A record was erased after its entry was read.
-		}
-		return entries, versions, s.recordFailure(err)
-	}
-	if entries, err = s.getEntriesWithChanges(index, scan); err == nil {
-		versions, err = s.Transaction.GetEntries(s.Context, index.listRecordKeys(entries)...)
+func (s *runState) readIndex(index *boundIndex, scan read.Scan) (entries, versions []tree.Entry, err error) {
+	if len(s.changes) == 0 {
+		entries, err = s.getStoredEntries(scan)
+	} else {
+		entries, err = s.getEntriesWithChanges(index, scan)
 	}
 	if err == nil {
-		// The reads of a run can be inconsistent. The error is returned only if they validate.
-		err = index.requireRecords(versions)
+		versions, err = index.loadVersions(s.Context, s.Engine, s.Source, s.Options.AsOf, entries)
+	}
+	if s.Options.AsOf == nil && errors.Is(err, ledger.ErrHistoryUnavailable) {
+		err = engine.ErrRerun // A record was erased after its entry was read.
 	}
 	return entries, versions, s.recordFailure(err)
+}
+
+// readUniqueValue returns the record, if any, that has the encoded value in index.
+//
+// A read transaction first takes the entry as a hint, from a head of any age and outside its reads. If the
+// record has the value, no other record has it, so the index's partition needs no fresh GET and no validation.
+func (s *runState) readUniqueValue(index *boundIndex, value string) ([]tree.Entry, error) {
+	if s.Transaction == nil && s.Options.AsOf == nil {
+		if versions, err := s.followHint(index, value); err != nil || versions != nil {
+			return versions, s.recordFailure(err)
+		}
+	}
+	_, versions, err := s.readIndex(index, read.Scan{Keys: keyrange.ForKey(index.prefix + value), Limit: 1})
+	return versions, err
+}
+
+// followHint returns the record that some version of the entry of value names, or nil unless that has value.
+func (s *runState) followHint(index *boundIndex, value string) ([]tree.Entry, error) {
+	hints, err := s.Engine.GetReader().NewSession(partition.Freshness{}, tree.TransactionID{}).GetEntries(s.Context, index.prefix+value)
+	if err != nil || hints[0].IsTombstone() {
+		return nil, err
+	}
+	s.requireFence(index.table.prefix, index.catalog.Version)
+	key := index.getRecordKey(hints[0])
+	versions, err := s.Source.GetEntries(s.Context, key)
+	if err != nil || versions[0].IsTombstone() {
+		return nil, err
+	}
+	if versions[0].Timestamp == hints[0].Timestamp && versions[0].Transaction == hints[0].Transaction {
+		return versions, nil
+	}
+	manifests, err := s.Source.GetEntries(s.Context, key+manifestSuffix)
+	if err != nil || manifests[0].IsTombstone() {
+		return nil, err
+	}
+	owned, err := index.table.listManifestKeys(manifests[0])
+	if err != nil || !slices.Contains(owned[index.stored.ID], hints[0].Key) {
+		return nil, err
+	}
+	return versions, nil
 }
 
 func (s *runState) getStoredEntries(scan read.Scan) ([]tree.Entry, error) {

@@ -21,7 +21,7 @@ type FaultKind string
 const (
 	// MissingEntry means that a record has a value without an entry that names the record.
 	MissingEntry FaultKind = "missing entry"
-	// OutdatedEntry means that an entry names an earlier version of its record.
+	// OutdatedEntry means that a cursor would return an earlier version of the record.
 	OutdatedEntry FaultKind = "outdated entry"
 	// OrphanedEntry means that an entry names a record that is absent or lacks the value.
 	OrphanedEntry FaultKind = "orphaned entry"
@@ -166,7 +166,7 @@ func (v *verification) verifyRecords(ctx context.Context, indexes []*boundIndex,
 	for position, entry := range expected {
 		if !entry.isStoredAs(stored[position]) {
 			v.addFault(MissingEntry, entry)
-		} else if stored[position].Timestamp < timestamps[position] {
+		} else if entry.index.isVersioned() && max(stored[position].Timestamp, entry.index.stored.VersionedTimestamp) < timestamps[position] {
 			v.addFault(OutdatedEntry, entry)
 		}
 	}

@@ -44,7 +44,7 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 		return nil, err
 	}
 	if countHeads(segments) > MaxStrictPartitionCount {
-		snapshot, err := r.openSegments(ctx, segments)
+		snapshot, err := r.openSegments(ctx, segments, options.MinTimestamp)
 		return r.NewSnapshotSession(snapshot, options.Fences), err
 	}
 	if len(segments) == 1 && scan.Limit > 0 && len(selectIntents(segments[0].View, scan.Keys)) > 0 {
@@ -133,7 +133,7 @@ func addID(ids []tree.TransactionID, id tree.TransactionID) []tree.TransactionID
 // coverCommits returns a snapshot with every commit that the session has seen. It names the
 // committed intents above all versions, so that the snapshot of one head needs no PUT.
 func (s *Session) coverCommits() *Snapshot {
-	var timestamp uint64
+	timestamp := s.minTimestamp
 	for _, p := range s.pins {
 		if len(p.reads) > 0 { // An anchor may be only a status object.
 			timestamp = max(timestamp, p.view.MaxCommitTimestamp)

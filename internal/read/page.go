@@ -14,8 +14,9 @@ import (
 
 // Page is one page of a snapshot. Cursor is empty on the last page.
 type Page struct {
-	Entries []tree.Entry
-	Cursor  string
+	Entries  []tree.Entry
+	Cursor   string
+	Snapshot *Snapshot
 }
 
 // ListPage returns scan.Limit entries, or defaultPageSize if that is 0,
@@ -40,9 +41,9 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 	}
 	entries, err := options.getPage(ctx, s, scan)
 	if err != nil || len(entries) <= pageSize {
-		return Page{Entries: entries}, err
+		return Page{Entries: entries, Snapshot: s.snapshot}, err
 	}
-	return Page{entries[:pageSize], encodeCursor(s.snapshot, entries[pageSize-1].Key, digest)}, nil
+	return Page{entries[:pageSize], encodeCursor(s.snapshot, entries[pageSize-1].Key, digest), s.snapshot}, nil
 }
 
 // ScanEntries passes the entries of scan in one snapshot to yield, in bounded memory.

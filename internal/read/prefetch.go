@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 const (
@@ -34,55 +33,6 @@ func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key s
 			return err
 		})
 	}
-}
-
-// prefetchedView is a head that a session will probably read next. Until it does, it is no pin and needs no validation.
-type prefetchedView struct {
-	start     string
-	freshness partition.Freshness
-	done      chan struct{}
-	// view is nil if the load failed. loadedAt follows its GET.
-	view     *partition.View
-	loadedAt uint64
-}
-
-// PrefetchNextHead announces that a read transaction, which has read one head, will probably
-// continue near key. It loads the head of key in the background, and then starts the second pass.
-func (s *Session) PrefetchNextHead(ctx context.Context, key string) {
-	start, err := s.reader.Partitions.Directory.FindStart(ctx, directory.Position{Key: key})
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err != nil || !s.needsSecondPass() || s.prefetched != nil || len(s.pins) != 1 || s.pins[0].view.Keys.ContainsKey(key) {
-		return
-	}
-	next, first := &prefetchedView{start: start, freshness: s.freshness, done: make(chan struct{})}, s.pins[0].view
-	s.prefetched = next
-	s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-		defer close(next.done)
-		view, err := s.reader.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, next.freshness)
-		if err == nil {
-			next.view, next.loadedAt = view, s.reader.Partitions.GetSequence()
-			s.startSecondPass(ctx, first, next.loadedAt)
-		}
-		return err
-	})
-}
-
-// findPrefetchedView returns the prefetched view if it can be the pin of extent, or nil.
-func (s *Session) findPrefetchedView(ctx context.Context, extent head.Extent, freshness partition.Freshness) *prefetchedView {
-	s.mutex.Lock()
-	next := s.prefetched
-	s.mutex.Unlock()
-	if next == nil || next.freshness != freshness {
-		return nil
-	}
-	if start, err := s.reader.Partitions.Directory.FindStart(ctx, partition.GetFirstPosition(extent)); err != nil || start != next.start {
-		return nil
-	}
-	if background.SleepUnless(ctx, prefetchTimeout, next.done) != nil || !background.IsClosed(next.done) || next.view == nil || !canPin(next.view, extent) {
-		return nil
-	}
-	return next
 }
 
 func (s *Session) needsSecondPass() bool { return s.isReadOnly && s.snapshot == nil && s.cut == nil }

@@ -51,6 +51,8 @@ type Session struct {
 	// isAwaited, if set, restricts validation to the keys whose changes end a wait.
 	isAwaited func(key string) bool
 	snapshot  *Snapshot
+	// minTimestamp is Options.MinTimestamp.
+	minTimestamp uint64
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut
 
@@ -59,9 +61,8 @@ type Session struct {
 	// needsWholeHeads is set once excerpts keep expiring. Parallel reads share a pin, so each new one would serve only one of them.
 	needsWholeHeads atomic.Bool
 
-	mutex      sync.Mutex
-	pins       []*pin
-	prefetched *prefetchedView
+	mutex sync.Mutex
+	pins  []*pin
 	// Fences lists the declared fences.
 	Fences []head.Fence
 	// failure is the first error that makes the run's result meaningless.
@@ -177,9 +178,6 @@ func (s *Session) loadSharedPin(ctx context.Context, extent head.Extent, freshne
 }
 
 func (s *Session) loadPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
-	if next := s.findPrefetchedView(ctx, extent, freshness); next != nil {
-		return s.addPinAt(ctx, extent, next.view, next.loadedAt), nil
-	}
 	view, err := s.loadView(ctx, extent, freshness)
 	if err != nil {
 		return nil, err
@@ -209,10 +207,7 @@ func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness pa
 }
 
 func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partition.View) *pin {
-	return s.addPinAt(ctx, extent, view, s.reader.Partitions.GetSequence())
-}
-
-func (s *Session) addPinAt(ctx context.Context, extent head.Extent, view *partition.View, loadedAt uint64) *pin {
+	loadedAt := s.reader.Partitions.GetSequence()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if p := s.findPin(extent); p != nil {

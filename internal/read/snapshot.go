@@ -47,10 +47,10 @@ func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness
 	if err != nil {
 		return nil, err
 	}
-	return r.openSegments(ctx, segments)
+	return r.openSegments(ctx, segments, 0)
 }
 
-func (r Reader) openSegments(ctx context.Context, segments []partition.Segment) (*Snapshot, error) {
+func (r Reader) openSegments(ctx context.Context, segments []partition.Segment, minTimestamp uint64) (*Snapshot, error) {
 	timestamps := make([]uint64, len(segments), len(segments)+1)
 	err := background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) (err error) {
 		timestamps[index], err = r.FindMaxCommitTimestamp(ctx, segments[index])
@@ -59,7 +59,7 @@ func (r Reader) openSegments(ctx context.Context, segments []partition.Segment) 
 	if err != nil {
 		return nil, err
 	}
-	snapshot := NewSnapshot(slices.Max(append(timestamps, 0)))
+	snapshot := NewSnapshot(slices.Max(append(timestamps, minTimestamp)))
 	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
 		return r.advanceClocks(ctx, segments[index], snapshot.Timestamp, func(partition.Segment) error { return nil })
 	})
@@ -96,8 +96,8 @@ func (r Reader) NewSnapshotSession(snapshot *Snapshot, fences []head.Fence) *Ses
 	return s
 }
 
-// VersionReference names the version of Key that a committed transaction wrote
-// or, if it only read the key, the version that it read.
+// VersionReference names the version of Key at Timestamp, up to which no write of Key is
+// pending. Transaction, if set, has committed at Timestamp.
 type VersionReference struct {
 	Key         string
 	Timestamp   uint64
@@ -108,6 +108,25 @@ type VersionReference struct {
 // names: every commit at or below its clock is a version or an intent in it.
 func hasVersion(view *partition.View, reference VersionReference) bool {
 	return view.Clock >= reference.Timestamp && len(selectIntents(view, keyrange.ForKey(reference.Key))) == 0
+}
+
+// listReferencedWrites returns the versions up to reference that the intents of view hold.
+func (r Reader) listReferencedWrites(ctx context.Context, view *partition.View, reference VersionReference) (committed []tree.Entry, err error) {
+	keys := keyrange.ForKey(reference.Key)
+	for _, in := range selectIntents(view, keys) {
+		var status head.Status
+		if in.ID == reference.Transaction {
+			status.State, status.Timestamp = head.StateCommitted, reference.Timestamp
+		} else if in.MinTimestamp <= reference.Timestamp {
+			if status, err = r.Resolver.GetStatus(ctx, view, &in.Owner); err != nil {
+				return nil, err
+			}
+		}
+		if status.State == head.StateCommitted && status.Timestamp <= reference.Timestamp {
+			committed = append(committed, in.GetEntries(keys, status.Timestamp)...)
+		}
+	}
+	return committed, nil
 }
 
 // GetVersions returns the versions that references name, in parallel. They are
@@ -125,9 +144,9 @@ func (r Reader) GetVersions(ctx context.Context, references []VersionReference) 
 			return err
 		}
 		return r.Partitions.ReadTrees(ctx, view, reference.Key, func(view *partition.View) (err error) {
-			var committed []tree.Entry
-			if in := view.FindIntent(reference.Transaction); in != nil {
-				committed = in.GetEntries(keyrange.ForKey(reference.Key), reference.Timestamp)
+			committed, err := r.listReferencedWrites(ctx, view, reference)
+			if err != nil {
+				return err
 			}
 			entries[index], err = r.findVisibleVersion(ctx, view, reference.Key, committed, NewSnapshot(reference.Timestamp))
 			if err == nil && entries[index].IsTombstone() && reference.Timestamp < view.HistoryFloors.GetRemovalTimestamp(reference.Key, head.RemovalTrimmed) {

@@ -18,6 +18,8 @@ type Options struct {
 	MaxStaleness time.Duration
 	// AsOf, if set, is the snapshot to read.
 	AsOf *Snapshot
+	// MinTimestamp, which the database has reached, is the lowest timestamp of a listing's new snapshot.
+	MinTimestamp uint64
 	// Fences are declared in every session.
 	Fences []head.Fence
 	// GetPage, if set, replaces Session.GetRange in ListPage, in order to skip keys.
@@ -51,7 +53,7 @@ func (r Reader) getFreshness(options Options) partition.Freshness {
 
 func (r Reader) newReadOnlySession(freshness partition.Freshness, options Options) *Session {
 	s := r.NewSnapshotSession(nil, options.Fences)
-	s.freshness = freshness
+	s.freshness, s.minTimestamp = freshness, options.MinTimestamp
 	return s
 }
 

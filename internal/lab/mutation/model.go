@@ -133,6 +133,6 @@ var modelMutations = []Mutation{
 		{"internal/read/snapshot.go", `return slices.Max(append(timestamps, segment.View.MaxCommitTimestamp))`, `for _, entry := range segment.View.Live { timestamps = append(timestamps, entry.Timestamp) }; return slices.Max(append(timestamps, 0))`},
 	}},
 	{"index-fetch-ignores-intents", scenarios, "TestIndexLookupAgreesWithRecordAtEveryStepOfCommit", []Edit{
-		{"internal/read/snapshot.go", `view.FindIntent(reference.Transaction); in != nil`, `view.FindIntent(reference.Transaction); false`},
+		{"internal/read/snapshot.go", `range selectIntents(view, keys) {`, `range selectIntents(view, keys)[:0] {`},
 	}},
 }

@@ -5,9 +5,6 @@ var readMutations = []Mutation{
 	{"listing-follows-timestamp-order", scenarios, "TestRangeReadFollowsRealTimeAtAnyClockOffset", []Edit{
 		{"internal/read/listing.go", `countHeads(segments) > MaxStrictPartitionCount`, `countHeads(segments) > 1`},
 	}},
-	{"second-pass-precedes-prefetched-head", "./table", "TestReadAfterLookupIsOneSnapshot", []Edit{
-		{"internal/read/prefetch.go", `view, s.reader.Partitions.GetSequence()`, `view, next.freshness.Sequence`},
-	}},
 	{"cut-accepts-later-version", scenarios, "TestCutRejectsVersionThatFollowsIt", []Edit{
 		{"internal/read/cut.go", `if hasNewVersion ||`, `if hasNewVersion && false ||`},
 	}},

@@ -2,6 +2,24 @@ package mutation
 
 // tableMutations break the checks of package table.
 var tableMutations = []Mutation{
+	{"versioned-index-skips-entries", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
+		{"table/maintain.go", ` && entry.index.stored.Versioning == versioningOff`, ``},
+	}},
+	{"moved-unique-value-is-skipped", "table", "TestLookupDoesNotTrustCachedEntry", []Edit{
+		{"table/maintain.go", `oldOwner == entry.recordKey`, `oldOwner != ""`},
+	}},
+	{"index-cursor-precedes-versioning", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
+		{"table/listing.go", `r.options.MinTimestamp = r.index.stored.VersionedTimestamp`, ``},
+	}},
+	{"versioning-leaves-pending-writer", "table", "TestIndexCursorIsRepeatableBesidePausedWriter", []Edit{
+		{"table/versioning.go", `snapshot.Timestamp, settleIntents(ctx, e, records)`, `snapshot.Timestamp, nil`},
+	}},
+	{"lookup-trusts-hint", "table", "TestLookupDoesNotTrustCachedEntry", []Edit{
+		{"table/run.go", `!slices.Contains(owned[index.stored.ID], hints[0].Key)`, `len(owned) == 0`},
+	}},
+	{"lookup-ignores-drop", "table", "TestLookupFailsOnceDroppedIndexAdmitsDuplicate", []Edit{
+		{"table/build.go", `raiseFence(ctx, e, d.prefix, c.Version)`, `raiseFence(ctx, e, d.prefix, 0)`},
+	}},
 	{"unbuilt-unique-index-is-ignored", "table", "TestUniqueIndexAdmitsNoDuplicateAtAnyStepOfBuild", []Edit{
 		{"table/unbuilt.go", `return !table.wasDropped(d)`, `return false`},
 	}},

@@ -24,12 +24,17 @@ type listing interface {
 	ScanRecords(ctx context.Context, db *ledger.DB, query table.Query, options ...ledger.ReadOption) iter.Seq2[record, error]
 }
 
+type index interface {
+	listing
+	BuildIndex(ctx context.Context, db *ledger.DB, options table.BuildOptions) error
+}
+
 var allIndexes = []checker.Index{checker.IndexUnique, checker.IndexGroup, checker.IndexOnlineUnique, checker.IndexOnlineGroup}
 
 // schema is the declarations of one table, as one release of a program has them.
 type schema struct {
 	records *table.Table[string, string]
-	indexes map[checker.Index]*table.Index[string, string, string]
+	indexes map[checker.Index]index
 }
 
 // getSchema returns the request's declarations of the table called name.
@@ -38,15 +43,15 @@ func (e *execution) getSchema(name string) *schema {
 		return e.schema
 	}
 	records := table.NewTableWithCodec[string](name, table.BytesCodec[string]{})
-	e.schema = &schema{records, map[checker.Index]*table.Index[string, string, string]{}}
+	e.schema = &schema{records, map[checker.Index]index{}}
 	for _, index := range allIndexes {
 		getAttribute := func(_, value string) string { return index.GetAttribute(value) }
 		switch {
 		case index.IsOnline() && e.request.HasOldSchema:
 		case index == checker.IndexOnlineUnique:
-			e.schema.indexes[index] = &table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithStagedRollout()).Index
+			e.schema.indexes[index] = table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue(), table.WithStagedRollout())
 		case index.IsUnique():
-			e.schema.indexes[index] = &table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue()).Index
+			e.schema.indexes[index] = table.NewUniqueIndex(records, string(index), getAttribute, table.WithoutZeroValue())
 		default:
 			e.schema.indexes[index] = table.NewIndex(records, string(index), getAttribute, table.WithoutZeroValue())
 		}
@@ -82,7 +87,18 @@ func (e *execution) runTableStep(reader ledger.Reader, writer *ledger.Tx, step *
 		return records.GetRecords(reader, step.Keys...)
 	case checker.ActionGetRange:
 		source, query := e.getListing(step.Query, ledger.MaxPageSize)
-		return source.GetRange(reader, query)
+		unique, isUnique := source.(*table.UniqueIndex[string, string, string])
+		if !isUnique || step.Query.Prefix == "" || query.Reverse {
+			return source.GetRange(reader, query)
+		}
+		found, err := unique.GetRecord(reader, step.Query.Prefix)
+		if errors.Is(err, ledger.ErrNotFound) {
+			return nil, nil
+		}
+		if err != nil {
+			return nil, err
+		}
+		return []record{found}, nil
 	case checker.ActionInsert:
 		records.InsertRecord(writer, step.Key, value)
 	case checker.ActionDelete:
