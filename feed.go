@@ -23,12 +23,13 @@ type FeedOptions struct {
 	// StartsNow omits the commits that were acknowledged before the call. It takes requests to every partition of the feed.
 	StartsNow bool
 	// Until, if set, omits the commits above it. The feed ends once its checkpoint has reached it.
+	// As with AsOf, an After or Until more than 2 s in the future gives ErrInvalidArgument.
 	Until Timestamp
 	// IsOrdered delivers no change above the checkpoint, so all changes come in timestamp order. A transaction
 	// is in one batch, unless its changes exceed a sixth of the cache size. Each batch takes a PUT in each idle partition.
 	IsOrdered bool
 	// CheckpointInterval, if set, is the time between the checkpoints that take a PUT in each idle partition,
-	// even while nothing changes. By default a feed that is not ordered spends at most 2 PUTs per second on them.
+	// even while nothing changes. By default a feed that is not ordered waits 0.5 s per idle partition after a change.
 	CheckpointInterval time.Duration
 	// AcceptsRemovals continues where an erasure or a retention policy has removed changes, instead of returning
 	// ErrHistoryUnavailable. An erased value is then a change with RemovalErased, and missing changes are in FeedBatch.Gaps.
@@ -48,7 +49,8 @@ type FeedBatch[Change any] struct {
 	Cursor string
 }
 
-// FeedGap says that changes at or below Timestamp may be missing. A consumer that keeps a copy reads those keys again.
+// FeedGap says that changes at or below Timestamp may be missing. A consumer that keeps a copy
+// applies the changes of the batch, and then reads those keys again. Later batches may repeat the gap.
 type FeedGap struct {
 	// Keys has the affected keys of this package. It is the zero value for the records of package table.
 	Keys KeyRange

@@ -51,7 +51,7 @@ func sortChanges(changes []tree.Entry) {
 
 // acceptChunk adds a worker's result, without what is above the ceiling, and keeps the memory and the cursor bounded.
 func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
-	ceiling := f.ceiling.Load()
+	ceiling := c.worker.ceiling
 	for _, p := range c.progress {
 		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
 	}
@@ -62,15 +62,14 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 		}
 	}
 	// A cursor lists about as many keys as a directory page at most. A checkpoint joins its positions.
-	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < ceiling {
-		f.ceiling.Store(min(f.scanned.getMaxTimestamp(), ceiling))
-		f.required.RaiseValue(f.ceiling.Load())
+	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < f.ceiling.Load() {
+		f.requireCeiling(min(f.scanned.getMaxTimestamp(), f.ceiling.Load()))
 	}
 	switch {
 	case !f.options.IsOrdered && f.heldSize >= f.getBatchSize():
 		return f.deliverChanges(ctx, false)
 	case f.options.IsOrdered && f.heldSize > f.reader.Settings.CacheSize/heldCacheRatio:
-		return f.lowerCeiling(ctx)
+		return f.dropLaterChanges(ctx)
 	}
 	return nil
 }
@@ -95,16 +94,26 @@ func (f *follower) takeChanges() []tree.Entry {
 	return changes
 }
 
-// lowerCeiling drops the later half of the held changes, which a later round reads again. If the
+// requireCeiling makes ceiling the next checkpoint.
+func (f *follower) requireCeiling(ceiling uint64) {
+	f.ceiling.Store(ceiling)
+	f.required.RaiseValue(ceiling)
+	for _, s := range f.segments {
+		if s.worker != nil {
+			s.worker.ceiling = min(s.worker.ceiling, ceiling)
+		}
+	}
+}
+
+// dropLaterChanges drops the later half of the held changes, which a later round reads again. If the
 // changes of the next timestamp alone are too many, as those of a range deletion can be, it delivers them.
-func (f *follower) lowerCeiling(ctx context.Context) error {
+func (f *follower) dropLaterChanges(ctx context.Context) error {
 	if err := f.deliverChanges(ctx, true); err != nil || len(f.held) == 0 {
 		return err
 	}
 	changes, checkpoint := f.takeChanges(), f.scanned.getMinTimestamp()
 	ceiling := max(changes[len(changes)/2].Timestamp-1, checkpoint+1)
-	f.ceiling.Store(ceiling)
-	f.required.RaiseValue(ceiling)
+	f.requireCeiling(ceiling)
 	f.holdChanges(changes, ceiling)
 	f.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
 	for _, p := range f.delivered {

@@ -1,5 +1,5 @@
 // Package feed implements change feeds. A feed has a frontier: for each of its keys, the timestamp up to which
-// it has the changes. It works in rounds, each of which reads some heads and raises their part of the frontier.
+// it has the changes. Each round starts workers that read some heads and raise their part of the frontier.
 //
 // Invariants:
 //   - The frontier of a key rises to t only from a revision whose clock is at least t, after each intent there
@@ -18,8 +18,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -28,6 +31,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -73,7 +77,7 @@ func (g Gap) GetUserKeys() (start, end string) {
 	return strings.Clone(cmp.Or(g.Keys.Start[len(keyrange.UserNamespace):], "\x00")), strings.Clone(g.Keys.End[len(keyrange.UserNamespace):])
 }
 
-// follower is one running feed. The workers of a round use only the fields above segments.
+// follower is one running feed. Its workers use only the fields above segments.
 type follower struct {
 	reader    read.Reader
 	selection Selection
@@ -82,11 +86,15 @@ type follower struct {
 	ceiling  atomic.Uint64
 	required atomicmax.Uint64
 	// available is the highest timestamp up to which any head could be read.
-	available atomicmax.Uint64
+	available              atomicmax.Uint64
+	chunks                 chan chunk
+	workerSlots, scanSlots *semaphore.Weighted
 
-	segments []*segment
-	id       identity
-	yield    func(Batch) bool
+	segments    []*segment
+	workers     sync.WaitGroup
+	workerCount int
+	id          identity
+	yield       func(Batch) bool
 	// held has the changes between the frontiers delivered and scanned.
 	scanned, delivered frontier
 	held               []tree.Entry
@@ -94,7 +102,7 @@ type follower struct {
 	deliveredAt        time.Time
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
 	gaps []Gap
-	// span is the distance from the checkpoint to the ceiling of the next round.
+	// span is the distance from a ceiling that has been reached to the next.
 	span uint64
 	// newest is the highest timestamp of a change. pending has been due as the next checkpoint since pendingAt.
 	newest, pending uint64
@@ -105,11 +113,16 @@ var errStopped = errors.New("the consumer has stopped the feed")
 
 // FollowChanges passes batches to yield until that returns false, or options.Until is reached.
 func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, selection Selection, options Options[Timestamp], yield func(Batch) bool) error {
-	until := min(cmp.Or(uint64(options.Until), head.MaxTimestamp), head.MaxTimestamp)
+	until := cmp.Or(uint64(options.Until), head.MaxTimestamp)
 	f := &follower{reader: reader, selection: selection, yield: yield, span: head.MaxTimestamp, options: Options[uint64]{
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
 	}}
+	f.chunks, f.workerSlots, f.scanSlots = make(chan chunk), semaphore.NewWeighted(maxWorkerCount), semaphore.NewWeighted(maxScanCount)
+	f.ceiling.Store(until)
+	ctx, cancel := context.WithCancel(ctx)
 	defer func() {
+		cancel()
+		f.workers.Wait()
 		for _, s := range f.segments {
 			s.cancelSubscription()
 		}
@@ -133,6 +146,12 @@ func (f *follower) startFeed(ctx context.Context) (err error) {
 	f.id = identity{f.reader.Partitions.Directory.Names.ID, [8]byte(digest[:])}
 	if f.delivered, err = f.findStart(ctx); err != nil {
 		return err
+	}
+	if until := f.options.Until; until != head.MaxTimestamp {
+		if err := f.reader.Partitions.WaitUntilReached(ctx, until); err != nil {
+			return fmt.Errorf("FeedOptions.Until: %w", err)
+		}
+		f.required.RaiseValue(until)
 	}
 	f.scanned, f.newest = slices.Clone(f.delivered), f.delivered.getMaxTimestamp()
 	partitions, err := f.scanned.listPartitions(ctx, f.reader.Partitions.Directory)
@@ -162,38 +181,56 @@ func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
 		}
 		return start, err
 	case options.StartsNow:
-		snapshot, err := f.reader.OpenSnapshot(ctx, f.selection.Keys.GetSpan(), f.reader.Partitions.RequireFresh())
-		if err != nil {
-			return nil, err
+		options.After, err = f.openSnapshot(ctx)
+	default:
+		if err = f.reader.Partitions.WaitUntilReached(ctx, options.After); err != nil {
+			err = fmt.Errorf("FeedOptions.After: %w", err)
 		}
-		options.After = snapshot.Timestamp
 	}
 	for _, keys := range f.selection.Keys {
 		start = append(start, position{keys, f.options.After})
 	}
-	return start, nil
+	return start, err
 }
 
-// runRound reads the heads that are due, delivers their changes, and waits for the next round.
+// openSnapshot returns a timestamp between the earlier and the later commits of the feed, whatever their clocks. It retains no head.
+func (f *follower) openSnapshot(ctx context.Context) (uint64, error) {
+	var last atomicmax.Uint64
+	err := f.reader.Partitions.VisitHeads(ctx, f.selection.Keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		timestamp, err := f.reader.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
+		last.RaiseValue(timestamp)
+		return view, err
+	})
+	if err != nil {
+		return 0, err
+	}
+	timestamp := last.GetValue()
+	return timestamp, f.reader.Partitions.VisitHeads(ctx, f.selection.Keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		return f.reader.Partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
+	})
+}
+
+// runRound starts the reads that are due, delivers the changes that arrive, and waits for the next round.
 func (f *follower) runRound(ctx context.Context) error {
-	startedAt, checkpoint := time.Now(), f.scanned.getMinTimestamp()
-	ceiling := min(checkpoint+f.span, f.options.Until)
-	f.ceiling.Store(ceiling)
-	if f.available.GetValue() >= ceiling || f.options.Until <= f.reader.Partitions.GetMaxWallMicros() {
+	startedAt, interval := time.Now(), f.reader.Settings.PollInterval
+	if ceiling := f.ceiling.Load(); f.available.GetValue() >= ceiling {
 		f.required.RaiseValue(ceiling)
 	}
-	f.planCheckpoint(checkpoint)
-	if err := f.readSegments(ctx); err != nil {
+	f.planCheckpoint(f.scanned.getMinTimestamp())
+	f.startWorkers(ctx)
+	if err := f.receiveChunks(ctx, interval); err != nil {
 		return err
 	}
+	f.replaceSegments()
 	if err := f.deliverChanges(ctx, f.options.IsOrdered); err != nil {
 		return err
 	}
-	if f.scanned.getMinTimestamp() >= f.ceiling.Load() {
+	if checkpoint := f.scanned.getMinTimestamp(); checkpoint >= f.ceiling.Load() {
 		f.span = min(max(2*f.span, minSpan), head.MaxTimestamp)
+		f.ceiling.Store(min(checkpoint+f.span, f.options.Until))
 		return nil
 	}
-	return background.SleepFor(ctx, f.reader.Settings.PollInterval-time.Since(startedAt))
+	return background.SleepFor(ctx, interval-time.Since(startedAt))
 }
 
 // planCheckpoint decides when the heads that have not passed a change by themselves get a PUT.

@@ -2,12 +2,8 @@ package feed
 
 import (
 	"context"
-	"slices"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -16,6 +12,8 @@ import (
 )
 
 const (
+	// maxWorkerCount bounds the heads that a feed has loaded at once.
+	maxWorkerCount = 256
 	// maxScanCount bounds the heads whose trees a feed reads at once. They share readAheadSize bytes per tree.
 	maxScanCount  = 32
 	readAheadSize = 16 << 20
@@ -31,6 +29,8 @@ type segment struct {
 	observed []tree.TransactionID
 	// isBusy means that the read has found changes, or has left some for the next.
 	isBusy bool
+	// worker is set from the start of the next read until its segments replace this one.
+	worker *worker
 	// The next read is due interval after readAt, or once hints has a value.
 	readAt      time.Time
 	interval    time.Duration
@@ -78,43 +78,70 @@ func (f *follower) scheduleRead(s *segment, readAt time.Time, lastInterval time.
 	}
 }
 
-// readSegments reads the segments that are due, and replaces them with those of the heads that it has found.
-func (f *follower) readSegments(ctx context.Context) error {
-	var workers []*worker
+// startWorkers starts the reads that are due.
+func (f *follower) startWorkers(ctx context.Context) {
+	var started []*worker
 	now := time.Now()
 	for _, s := range f.segments {
-		if f.isDue(s, now) {
+		if s.worker == nil && f.isDue(s, now) {
 			s.cancelSubscription()
-			workers = append(workers, &worker{feed: f, replaced: s, rest: f.scanned.selectRange(s.keys)})
+			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load()}, now
+			started, f.workerCount = append(started, s.worker), f.workerCount+1
 		}
 	}
-	if len(workers) == 0 {
-		return nil
+	for _, w := range started {
+		w.readAheadSize = readAheadSize / uint64(min(f.workerCount, maxScanCount))
+		f.workers.Go(func() { w.runWorker(ctx) })
 	}
-	if err := f.runWorkers(ctx, workers); err != nil {
-		return err
+}
+
+// receiveChunks returns when all workers have ended, or after timeout, so that a stalled head delays no other.
+// The workers wait while the consumer is busy.
+func (f *follower) receiveChunks(ctx context.Context, timeout time.Duration) error {
+	for expired := time.After(timeout); f.workerCount > 0; {
+		select {
+		case c := <-f.chunks:
+			if c.err != nil {
+				return c.err
+			}
+			if c.isLast {
+				c.worker.isDone, f.workerCount = true, f.workerCount-1
+			}
+			if err := f.acceptChunk(ctx, c); err != nil {
+				return err
+			}
+		case <-expired:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
+	return nil
+}
+
+// replaceSegments replaces each segment whose worker has ended with those of the heads that it has found.
+func (f *follower) replaceSegments() {
 	segments := make([]*segment, 0, len(f.segments))
 	for _, s := range f.segments {
-		found := []*segment{s}
-		if len(workers) > 0 && workers[0].replaced == s {
-			found, workers = workers[0].found, workers[1:]
-			for _, next := range found {
-				f.scheduleRead(next, now, s.interval)
-			}
+		if s.worker == nil || !s.worker.isDone {
+			segments = f.appendSegment(segments, s)
+			continue
 		}
-		for _, next := range found {
+		for _, next := range s.worker.found {
+			f.scheduleRead(next, s.readAt, s.interval)
 			segments = f.appendSegment(segments, next)
 		}
 	}
-	f.segments = slices.Clip(segments)
-	return nil
+	f.segments = segments
 }
 
 // appendSegment joins s with the last segment if their heads have merged. It makes s due if its changes were dropped.
 func (f *follower) appendSegment(segments []*segment, s *segment) []*segment {
+	if s.worker != nil {
+		return append(segments, s)
+	}
 	keys := s.keys
-	if last := len(segments) - 1; last >= 0 && segments[last].start == s.start && segments[last].keys.End == keys.Start {
+	if last := len(segments) - 1; last >= 0 && segments[last].worker == nil && segments[last].start == s.start && segments[last].keys.End == keys.Start {
 		segments[last].cancelSubscription()
 		keys.Start, segments = segments[last].keys.Start, segments[:last]
 	}
@@ -126,31 +153,4 @@ func (f *follower) appendSegment(segments []*segment, s *segment) []*segment {
 	}
 	s.timestamp = timestamp
 	return append(segments, s)
-}
-
-// runWorkers accepts the chunks of workers on the goroutine of the consumer. They wait while that is busy.
-func (f *follower) runWorkers(ctx context.Context, workers []*worker) error {
-	ctx, cancel := context.WithCancel(ctx)
-	chunks, scans := make(chan chunk), semaphore.NewWeighted(maxScanCount)
-	var workerErr error
-	go func() {
-		defer close(chunks)
-		workerErr = background.RunParallel(ctx, len(workers), func(ctx context.Context, index int) error {
-			w := workers[index]
-			w.chunks, w.scans, w.readAheadSize = chunks, scans, readAheadSize/uint64(min(len(workers), maxScanCount))
-			return w.readChanges(ctx)
-		})
-	}()
-	defer func() {
-		cancel()
-		for isOpen := true; isOpen; {
-			_, isOpen = <-chunks
-		}
-	}()
-	for c := range chunks {
-		if err := f.acceptChunk(ctx, c); err != nil {
-			return err
-		}
-	}
-	return workerErr
 }

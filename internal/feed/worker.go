@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"strings"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -27,22 +25,38 @@ type chunk struct {
 	changes  []tree.Entry
 	gaps     []Gap
 	progress []position
+
+	worker *worker
+	// The last chunk of a worker has its error.
+	isLast bool
+	err    error
 }
 
-// worker reads one segment in one round.
+// worker reads one segment once.
 type worker struct {
-	feed          *follower
-	chunks        chan<- chunk
-	scans         *semaphore.Weighted
-	readAheadSize uint64
+	// ceiling is the lowest of the feed since the start. It and isDone belong to the consumer's goroutine.
+	ceiling uint64
+	isDone  bool
 
-	replaced *segment
+	feed          *follower
+	readAheadSize uint64
+	end           string
 	// rest has the positions of the keys that follow those of found.
 	rest  frontier
 	found []*segment
 	// next is the chunk that has not been sent. It has size bytes. totalSize covers all changes read, selected or not.
 	next            chunk
 	size, totalSize int
+}
+
+func (w *worker) runWorker(ctx context.Context) {
+	if w.feed.workerSlots.Acquire(ctx, 1) != nil {
+		return
+	}
+	defer w.feed.workerSlots.Release(1)
+	err := w.readChanges(ctx)
+	w.next.isLast, w.next.err = true, err
+	w.sendChunk(ctx)
 }
 
 // readChanges sends the changes of w.rest, head by head.
@@ -56,18 +70,18 @@ func (w *worker) readChanges(ctx context.Context) error {
 			err = w.readHead(ctx, view)
 		}
 		if errors.Is(err, failure.ErrRetryable) {
+			partitions.Telemetry.ReportFailure(ctx, "read changes", err)
 			freshness, err = partitions.RequireFresh(), background.SleepFor(ctx, partitions.Settings.PollInterval)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	w.sendChunk()
 	return ctx.Err()
 }
 
 func (w *worker) getKeys() keyrange.Range {
-	return keyrange.Range{Start: w.rest[0].keys.Start, End: w.replaced.keys.End}
+	return keyrange.Range{Start: w.rest[0].keys.Start, End: w.end}
 }
 
 // hasBacklog reports whether the changes are so many that reading them should not take an owner's CPU time and cache.
@@ -83,7 +97,8 @@ func (w *worker) loadView(ctx context.Context, freshness partition.Freshness) (*
 // readHead reads the first keys of w.rest, which view owns. It may stop before the end of view.
 func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 	f, partitions := w.feed, w.feed.reader.Partitions
-	s := &segment{keys: w.getKeys().IntersectRange(view.Keys), start: strings.Clone(view.Keys.Start), revision: view.Revision}
+	keys := w.getKeys().IntersectRange(keyrange.Range{End: strings.Clone(view.Keys.End)})
+	s := &segment{keys: keys, start: strings.Clone(view.Keys.Start), revision: view.Revision}
 	available, err := w.selectTimestamp(ctx, view, s)
 	if err != nil {
 		return err
@@ -94,10 +109,10 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
 		return err
 	}
-	if err := w.scans.Acquire(ctx, 1); err != nil {
+	if err := f.scanSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer w.scans.Release(1)
+	defer f.scanSlots.Release(1)
 	for initialSize := w.totalSize; len(w.rest) > 0 && s.keys.IntersectRange(view.Keys).ContainsKey(w.getKeys().Start); {
 		if err := w.readPosition(ctx, view, s); err != nil {
 			if view, err = partitions.ReplaceStaleView(ctx, view, w.getKeys().Start, err); err != nil {
@@ -108,8 +123,6 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 	}
 	if len(w.rest) > 0 {
 		s.keys.End = w.getKeys().Start
-	} else {
-		s.keys.End = w.replaced.keys.End
 	}
 	w.found = append(w.found, s)
 	return nil
@@ -162,7 +175,7 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 		var stopErr error
 		lastKey, err := f.reader.VisitChanges(ctx, view, scan, func(change tree.Entry) bool {
 			if w.totalSize += getMemorySize(&change); f.selection.SelectsKey(change.Key) {
-				w.addChange(change, scan.Until)
+				w.addChange(ctx, change, scan.Until)
 			}
 			if stopErr = ctx.Err(); stopErr == nil && view.Excerpt != nil && w.hasBacklog() {
 				stopErr = failure.ErrNotInExcerpt
@@ -197,12 +210,12 @@ func (w *worker) checkFloors(view *partition.View, scan read.ChangeScan) error {
 }
 
 // addChange copies change, so that the feed does not retain its node.
-func (w *worker) addChange(change tree.Entry, until uint64) {
+func (w *worker) addChange(ctx context.Context, change tree.Entry, until uint64) {
 	change.Key, change.Value = strings.Clone(change.Key), strings.Clone(change.Value)
 	w.next.changes, w.size = append(w.next.changes, change), w.size+estimateLoadedSize(&change)
 	if w.size >= w.feed.getBatchSize()/maxScanCount {
 		w.passLastChange(until)
-		w.sendChunk()
+		w.sendChunk(ctx)
 	}
 }
 
@@ -223,7 +236,13 @@ func (w *worker) passLastChange(until uint64) {
 	}
 }
 
-func (w *worker) sendChunk() {
-	w.chunks <- w.next
+func (w *worker) sendChunk(ctx context.Context) {
+	// After a dropped chunk, the progress of a later one would skip changes.
+	if w.next.worker = w; ctx.Err() == nil {
+		select {
+		case w.feed.chunks <- w.next:
+		case <-ctx.Done():
+		}
+	}
 	w.next, w.size = chunk{}, 0
 }

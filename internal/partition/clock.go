@@ -56,7 +56,7 @@ func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, time
 	if view.Clock >= timestamp {
 		return view, nil
 	}
-	if err := m.waitUntilReached(ctx, timestamp); err != nil {
+	if err := m.WaitUntilReached(ctx, timestamp); err != nil {
 		return nil, err
 	}
 	// Advancing to the wall time serves the readers that follow, too.
@@ -74,8 +74,8 @@ func (m *Manager) isTimestampReached(timestamp uint64) bool {
 	return timestamp <= reached
 }
 
-// waitUntilReached keeps a read from moving the timestamps of later commits into the future.
-func (m *Manager) waitUntilReached(ctx context.Context, timestamp uint64) error {
+// WaitUntilReached keeps a read from moving the timestamps of later commits into the future.
+func (m *Manager) WaitUntilReached(ctx context.Context, timestamp uint64) error {
 	wallTime := m.Settings.GetWallMicros()
 	if timestamp <= wallTime || m.isTimestampReached(timestamp) {
 		return nil

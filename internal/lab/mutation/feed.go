@@ -16,8 +16,8 @@ var feedMutations = []Mutation{
 	{"feed-skips-subtrees-of-range-deletion", scenarios, "TestFeedDeliversCommitThatStaysAnIntent", []Edit{
 		{"internal/read/changes.go", `if isDeleted {`, `if isDeleted && false {`},
 	}},
-	{"feed-starts-at-wall-time", scenarios, "TestFeedThatStartsNowHasExactlyTheLaterCommits", []Edit{
-		{"internal/feed/feed.go", `= snapshot.Timestamp`, `= min(snapshot.Timestamp, f.reader.Settings.GetWallMicros())`},
+	{"feed-starts-without-advance-clock", scenarios, "TestFeedThatStartsNowHasExactlyTheLaterCommits", []Edit{
+		{"internal/feed/feed.go", `part[0].Start, timestamp)`, `part[0].Start, 0)`},
 	}},
 	{"feed-ignores-floors", scenarios, "TestFeedReportsRemovedChanges", []Edit{
 		{"internal/feed/worker.go", `range view.HistoryFloors {`, `range view.HistoryFloors[:0] {`},

@@ -239,6 +239,34 @@ func TestFeedStopsPollingAbandonedIntent(t *testing.T) {
 	})
 }
 
+func TestStalledPartitionDelaysNoOtherChange(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		reader := c.openInstance()
+		rule := reader.HoldRequests(c.matchHead(scenario.MethodGet, "b"))
+		getBatches := reader.startFeed(ledger.FeedOptions{})
+		getBatches(time.Second)
+		c.operator.commitValues("b=1")
+		c.operator.commitValues("c=1")
+		sum := getBatches(time.Second)
+		requireEqual(c.t, "changes", formatEntries(sum.Changes), "c=1")
+		requireEqual(c.t, "checkpoint", sum.Checkpoint, 0)
+		rule.ReleaseRequests()
+		requireEqual(c.t, "later changes", formatEntries(getBatches(time.Minute).Changes), "b=1")
+	})
+}
+
+func TestFeedEndsAtCommitOfFastClockOutsideItsKeys(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		until, startedAt := c.openInstance(withClockOffset(time.Hour)).commitValues("c=1").Timestamp, time.Now()
+		for _, err := range c.openInstance().FollowChanges(c.t.Context(), ledger.Query{Prefix: "a"}, ledger.FeedOptions{Until: until}) {
+			requireNoError(c.t, err)
+		}
+		if elapsed := time.Since(startedAt); elapsed > 5*time.Second {
+			c.t.Errorf("the feed ended after %v, expected at most 5s", elapsed)
+		}
+	})
+}
+
 func getFirstFeedError(batches iter.Seq2[feedBatch, error]) error {
 	for _, err := range batches {
 		return err
@@ -251,7 +279,7 @@ func TestFeedRefusesInvalidArguments(t *testing.T) {
 		cursor := c.operator.requireFeed(ledger.FeedOptions{Until: c.operator.commitValues("a=1", "b=1").Timestamp}, "a=1 b=1").Cursor
 		for _, options := range []ledger.FeedOptions{
 			{Cursor: cursor[:len(cursor)-2]}, {Cursor: strings.ToUpper(cursor)}, {Cursor: c.operator.listPage(oneEntryPages, "").Cursor},
-			{After: 2, Until: 1}, {After: 1 << 60}, {After: 1, StartsNow: true}, {CheckpointInterval: -1},
+			{After: 2, Until: 1}, {After: 1 << 60}, {After: 1 << 55}, {Until: 1 << 55}, {Until: 1 << 60}, {After: 1, StartsNow: true}, {CheckpointInterval: -1},
 		} {
 			requireErrorIs(c.t, fmt.Errorf("%+v: %w", options, getFirstFeedError(c.operator.FollowChanges(c.t.Context(), ledger.Query{}, options))), ledger.ErrInvalidArgument)
 		}
