@@ -68,9 +68,6 @@ func (r *Resolver) WaitForBlockers(ctx context.Context, waiter *head.Owner, bloc
 	return r.WaitForBlockersUnless(ctx, waiter, blockers, func(Blocker) bool { return false })
 }
 
-// maxPollCount bounds the outstanding polls of one blocker.
-const maxPollCount = 4
-
 // WaitForBlockersUnless is WaitForBlockers that also returns as soon as shouldStop is true for one of blockers.
 func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner, blockers []Blocker, shouldStop func(Blocker) bool) error {
 	isOver := func() bool {
@@ -87,7 +84,7 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 		waits[index] = blockerWait{Blocker: &blockers[index], woundAt: time.Now().Add(r.Store.GetDelay(policy.WoundDelay))}
 		waits[index].needsAbort = r.isOverdue(waiter, &waits[index])
 	}
-	replies, progressAt, timer := make(chan pollReply, maxPollCount*len(blockers)), time.Now(), time.NewTimer(0)
+	replies, progressAt, timer := make(chan pollReply, policy.MaxStatusPollCount*len(blockers)), time.Now(), time.NewTimer(0)
 	defer timer.Stop()
 	for freshness := r.Partitions.RequireFresh(); !isOver(); {
 		select {
@@ -126,12 +123,12 @@ type pollReply struct {
 
 // startPoll looks up b, or aborts it, without waiting for the replies to earlier polls.
 func (r *Resolver) startPoll(ctx context.Context, b *blockerWait, freshness partition.Freshness, replies chan<- pollReply) {
-	if b.pollCount >= maxPollCount {
+	if b.pollCount >= policy.MaxStatusPollCount {
 		return
 	}
 	owner, needsAbort := b.Owner, b.needsAbort
 	if b.pollCount++; needsAbort {
-		b.pollCount += 2 * maxPollCount // The reply is final.
+		b.pollCount += 2 * policy.MaxStatusPollCount // The reply is final.
 	}
 	r.Tasks.StartGoroutine(func(context.Context) {
 		reply := pollReply{blocker: b}

@@ -4,17 +4,13 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Reads leave no trace in a head, so the instance whose GETs the store refuses decides
-// about a split by its own reads. It needs readSampleCount of them within readSampleWindow,
+// about a split by its own reads. It needs policy.ReadSampleCount of them within policy.ReadSampleWindow,
 // which also ends the splitting if the store refuses requests for another reason.
-const (
-	readSampleCount  = 32
-	readSampleWindow = 4 * time.Second
-	// Many instances complete a sample at about the same time, and one split is enough.
-	readSplitProbability = 0.125
-)
 
 // readSample is the keys that an instance has lately read from one congested head.
 type readSample struct {
@@ -28,13 +24,13 @@ type readSample struct {
 func (s *readSample) addKey(start, key string) (keys []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.keys) == 0 || time.Since(s.startedAt) > readSampleWindow {
+	if len(s.keys) == 0 || time.Since(s.startedAt) > policy.ReadSampleWindow {
 		s.start, s.startedAt, s.keys = start, time.Now(), nil
 	}
 	if s.start == start {
 		s.keys = append(s.keys, key)
 	}
-	if len(s.keys) == readSampleCount {
+	if len(s.keys) == policy.ReadSampleCount {
 		keys, s.keys = s.keys, nil
 	}
 	return keys
@@ -46,7 +42,7 @@ func (m *Manager) sampleCongestedRead(view *View, key string) {
 		return // A reload of the head, which says nothing about keys.
 	}
 	keys := m.reads.addKey(view.Keys.Start, key)
-	if keys == nil || m.Settings.GetRandomFraction() >= readSplitProbability {
+	if keys == nil || m.Settings.GetRandomFraction() >= policy.ReadSplitProbability {
 		return
 	}
 	if separators := view.PlanReadSplit(keys, m.Settings, m.Store.GetConvergentMicros()); len(separators) > 0 {

@@ -154,8 +154,8 @@ func (m *Manager) isOwner(start string) bool {
 }
 
 func (m *Manager) startLayoutTaskLocked(name string, owned *ownedHead, work func(context.Context, *View) error) {
-	owned.busyUntil = time.Now().Add(maintenanceTimeout)
-	m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {
+	owned.busyUntil = time.Now().Add(policy.MaintenanceTimeout)
+	m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
 		view, err := m.loadStoredView(ctx, owned.keys.Start, Freshness{})
 		isCurrent := err == nil && view.IsActive() && view.Keys == owned.keys
 		if isCurrent {

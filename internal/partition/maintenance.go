@@ -5,15 +5,13 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
-
-const maintenanceTimeout = 2 * time.Minute
 
 // startMaintenance does the work that view claims for this instance.
 func (m *Manager) startMaintenance(view *View) {
@@ -38,7 +36,7 @@ func (m *Manager) startMaintenance(view *View) {
 
 // startLoggedTask runs work that a later writer repeats if it fails.
 func (m *Manager) startLoggedTask(name string, view *View, work func(context.Context) error) {
-	m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {
+	m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
 		err := work(ctx)
 		if err != nil {
 			// A reclaimed node means that another instance has done the work.

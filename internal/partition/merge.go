@@ -22,15 +22,8 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// maxProposalCount bounds the merges that one instance runs in the background.
-	maxProposalCount = 32
-	// proposalBackoff is the pause after a failed merge. The credentials may be read-only.
-	proposalBackoff = time.Minute
-	// takeoverDelay is the mean time that a request waits for another instance to finish its merge.
-	takeoverDelay        = 600 * time.Millisecond
-	takeoverPollInterval = 20 * time.Millisecond
-)
+// maxProposalCount bounds the merges that one instance runs in the background.
+const maxProposalCount = 32
 
 // merges is the merges that an instance works on, by the start key of the upper head.
 type merges struct {
@@ -79,7 +72,7 @@ func (m *Manager) ProposeMerge(view *View) {
 	start := strings.Clone(view.Keys.Start)
 	m.merges.mutex.Lock()
 	defer m.merges.mutex.Unlock()
-	if m.merges.proposed[start] || len(m.merges.proposed) >= maxProposalCount || time.Since(m.merges.failedAt) < proposalBackoff {
+	if m.merges.proposed[start] || len(m.merges.proposed) >= maxProposalCount || time.Since(m.merges.failedAt) < policy.MergeProposalBackoff {
 		return
 	}
 	m.merges.proposed[start] = true
@@ -146,7 +139,7 @@ func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) err
 	if task == nil {
 		task = &absorption{done: make(chan struct{})}
 		m.merges.absorbing[start] = task
-		m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {
+		m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
 			if err := m.runAbsorption(ctx, frozen, isOwn); m.Tasks.GetContext().Err() != nil {
 				task.err = failure.ErrClosed
 			} else if ctx.Err() == nil {
@@ -179,14 +172,14 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 			return err
 		}
 	}
-	takeoverAt := time.Now().Add(m.Store.GetDelay(policy.Timeout(m.Settings.AddJitter(takeoverDelay))))
+	takeoverAt := time.Now().Add(m.Store.GetDelay(policy.Timeout(m.Settings.AddJitter(policy.MergeTakeoverDelay))))
 	for hasLost := false; !m.merges.absorbed.Contains(start); {
 		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
 		switch {
 		case err != nil || lower.Keys.End != start:
 			return err
 		case !isOwn && time.Now().Before(takeoverAt):
-			err = background.SleepFor(ctx, takeoverPollInterval)
+			err = background.SleepFor(ctx, policy.MergePollInterval)
 		case frozen.Excerpt != nil:
 			if frozen, err = m.LoadHeadByStart(ctx, start); err == nil && frozen.Phase != head.PhaseFrozen {
 				return nil

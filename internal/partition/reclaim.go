@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -121,7 +122,7 @@ func (m *Manager) reclaimLater(view *View, ids []tree.ObjectID) {
 	}
 	// The cache may evict the nodes meanwhile. The task does not retain view.
 	spares, spareDuration := m.Objects.listSpares(ids), m.getGarbageLifetime(view)-m.Settings.ReclaimDelay
-	m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {
+	m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
 		if background.SleepUnless(ctx, m.Settings.ReclaimDelay, m.Tasks.GetDraining()) != nil {
 			return
 		}

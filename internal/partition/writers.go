@@ -6,17 +6,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // This file has what the write path needs to know of routes and speculative requests.
-
-const (
-	// reloadRate is the request rate from which a status object is reloaded during the prewrites.
-	reloadRate = 0.25
-	// combinedRateError is the factor by which batches can distort the rate of a combined head.
-	combinedRateError = 8
-)
 
 // AnnounceReads returns the context for a transaction's read of keyCount keys. It duplicates
 // the GETs of many keys, since the first heads go stale while the slowest GET is outstanding.
@@ -29,7 +23,7 @@ func (m *Manager) AnnounceReads(ctx context.Context, keyCount int) context.Conte
 
 // AnnounceCommit is PrepareWrite for a Commit that follows prewrites to other heads.
 func (m *Manager) AnnounceCommit(status *View) {
-	m.PrepareWrite(status, status.Load.GetRate() >= reloadRate)
+	m.PrepareWrite(status, status.Load.GetRate() >= policy.StatusReloadRate)
 }
 
 // LoadHeadForWrite is LocateHead that skips the GET of an indirect head: a request needs only a recent base revision from it.
@@ -67,7 +61,7 @@ func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshnes
 // that the transactions that write both all commit on one of them, whose revisions order them for readers.
 func CompareRates(first, second *View) int {
 	firstRate, secondRate := first.Load.GetRate(), second.Load.GetRate()
-	if first.Load.Group != 0 && second.Load.Group != 0 && max(firstRate, secondRate) < combinedRateError*min(firstRate, secondRate) {
+	if first.Load.Group != 0 && second.Load.Group != 0 && max(firstRate, secondRate) < policy.CombinedRateError*min(firstRate, secondRate) {
 		return 0
 	}
 	return cmp.Compare(firstRate, secondRate)

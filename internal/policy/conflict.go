@@ -67,3 +67,9 @@ func MayJoinQueue(queue Queue, age, remaining, expiry, roundTrip time.Duration) 
 func GetQueueBackoff(age, queueDelay, expiry time.Duration) time.Duration {
 	return min(max(age, queueDelay, time.Millisecond), maxLeaseFactor*expiry)
 }
+
+// The polls and the cleanup of intents.
+const (
+	// MaxStatusPollCount bounds the outstanding polls of one blocker.
+	MaxStatusPollCount = 4
+)

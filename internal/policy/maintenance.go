@@ -17,3 +17,23 @@ const (
 	// SweepDuration is how long a sweep beside an application runs before it records its progress. The next flush continues it.
 	SweepDuration = Timeout(5 * time.Second)
 )
+
+// Splits by reads, merges of emptied heads, and the directory.
+const (
+	ReadSampleCount  = 32
+	ReadSampleWindow = 4 * time.Second
+	// Many instances complete a sample at about the same time, and one split is enough.
+	ReadSplitProbability = 0.125
+	MaintenanceTimeout   = 2 * time.Minute
+	// MergeProposalBackoff is the pause after a failed merge. The credentials may be read-only.
+	MergeProposalBackoff = time.Minute
+	// MergeTakeoverDelay is the mean time that a request waits for another instance to finish its merge.
+	MergeTakeoverDelay      = 600 * time.Millisecond
+	MergePollInterval       = 20 * time.Millisecond
+	DirectoryPublishTimeout = 30 * time.Second
+	DirectoryPublishBackoff = 100 * time.Millisecond
+	// DirectoryRefreshInterval is the mean least time between an instance's reloads of one page.
+	DirectoryRefreshInterval = time.Second
+	// DirectoryRepairDelay is the mean time that the instance that split a head gets to publish it.
+	DirectoryRepairDelay = 8 * time.Second
+)

@@ -25,3 +25,9 @@ func GetHoldTimeout(previous time.Duration) time.Duration {
 // MaxBlindWriteLossCount replaces MaxTurnRetryCount for a call that loses to writers without reads.
 // Its first turn usually fails, because the owner has not tracked the key's queued Commits until then.
 const MaxBlindWriteLossCount = 3
+
+// Queued Commits.
+const (
+	// ChainRetention outlasts the PUTs of the queued Commits on any store that is usable.
+	ChainRetention = 2 * time.Second
+)

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // cut is an instant during a call, and the commits that are known to precede it.
@@ -98,9 +99,6 @@ func (s *Session) selectCut(ctx context.Context) *cut {
 	return s.newCut(nil)
 }
 
-// maxUnlockedCutCount is the count of failed cuts after which a read takes locks.
-const maxUnlockedCutCount = 2
-
 // readAtCut calls use with a session that has pinned the state of ranges at c or at a later cut. It
 // does so again, with the ranges that use has read too, for as long as use returns a *changeError.
 func (r Reader) readAtCut(ctx context.Context, c *cut, ranges []keyrange.Range, options Options, use func(*Session) error) error {
@@ -124,7 +122,7 @@ func (r Reader) readAtCut(ctx context.Context, c *cut, ranges []keyrange.Range, 
 		}
 		r.Telemetry.CountEvent(telemetry.RetrySecondPass)
 		beforeLocks := r.Partitions.RequireFresh() // It accepts the revisions that the locks' PUTs store.
-		if cutCount >= maxUnlockedCutCount && locks.acquireLocks(ctx, ranges) {
+		if cutCount >= policy.MaxUnlockedCutCount && locks.acquireLocks(ctx, ranges) {
 			s = r.newReadOnlySession(beforeLocks, options)
 			err = s.pinRanges(ctx, ranges)
 			c = s.selectCut(ctx)

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Scan selects up to Limit keys that have a value. Limit 0 selects all. A
@@ -24,15 +25,6 @@ type Scan struct {
 func (scan Scan) getExtent() head.Extent {
 	return head.Extent{Keys: scan.Keys, Count: scan.Limit, Reverse: scan.Reverse}
 }
-
-// maxHeadReadAhead bounds the heads that a scan loads before it reaches them.
-const maxHeadReadAhead = 64
-
-// readAheadCacheRatio is the cache size divided by the bytes that a scan reads ahead across heads.
-const readAheadCacheRatio = 8
-
-// maxSkippedRecordCount is the count of consecutive idempotency records after which a scan seeks past the rest.
-const maxSkippedRecordCount = 32
 
 // GetRange returns the entries of scan, with their values.
 func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error) {
@@ -56,7 +48,7 @@ func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Ent
 	walk := &rangeWalk{session: s, rest: scan, visit: visit, isDone: scan.Keys.IsEmpty()}
 	for headCount := 0; !walk.isDone; headCount++ {
 		if headCount > 0 {
-			walk.readAhead(ctx, min(headCount, maxHeadReadAhead))
+			walk.readAhead(ctx, min(headCount, policy.MaxHeadReadAhead))
 		}
 		if err := s.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitHead(ctx, p) }); err != nil {
 			return err
@@ -87,7 +79,7 @@ func (w *rangeWalk) getExtent() head.Extent { return w.rest.getExtent() }
 // partitions too, as far as the cache can keep them and the limit will probably reach.
 func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 	s, rest := w.session, w.rest
-	nodeBudget := uint64(s.reader.Settings.CacheSize / readAheadCacheRatio)
+	nodeBudget := uint64(s.reader.Settings.CacheSize / policy.ReadAheadCacheRatio)
 	treeCount := max(int(nodeBudget/max(w.lastTreeSize, 1)), 1)
 	if rest.Limit > 0 {
 		treeCount = min(treeCount, 1+rest.Limit/max(w.lastEntryCount, 1))
@@ -96,7 +88,7 @@ func (w *rangeWalk) readAhead(ctx context.Context, count int) {
 		if slices.Contains(w.prefetched, start) {
 			continue
 		}
-		w.prefetched = append(w.prefetched[max(len(w.prefetched)-2*maxHeadReadAhead, 0):], start)
+		w.prefetched = append(w.prefetched[max(len(w.prefetched)-2*policy.MaxHeadReadAhead, 0):], start)
 		freshness := s.getFreshness()
 		s.reader.startPrefetch(ctx, func(ctx context.Context) error {
 			view, err := s.reader.Partitions.LoadHead(ctx, start, freshness)
@@ -138,7 +130,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	entries.deletions = s.getDeletions(p)
 	var lastKey string
 	var skipped keyrange.Range
-	for skippedCount := 0; !w.isDone && skippedCount < maxSkippedRecordCount; {
+	for skippedCount := 0; !w.isDone && skippedCount < policy.MaxSkippedRecordCount; {
 		entry, found, nextErr := entries.getNextEntry()
 		if err = nextErr; err != nil {
 			break
@@ -208,7 +200,7 @@ func (w *rangeWalk) finishHead(p *pin, keys keyrange.Range) {
 	// A snapshot needs no validation, and a long scan must not keep every head.
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.pins) > maxHeadReadAhead {
+	if len(s.pins) > policy.MaxHeadReadAhead {
 		s.pins = slices.Delete(s.pins, 0, 1)
 	}
 }

@@ -4,18 +4,11 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-)
-
-const (
-	// maxRepairCount bounds the reruns of the closure in one attempt.
-	maxRepairCount = 6
-	// maxRepairRunDuration keeps a slow closure from running again while its intents block others.
-	maxRepairRunDuration = 100 * time.Millisecond
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 var (
@@ -41,7 +34,7 @@ type repair struct {
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	return len(parts) >= a.Settings.RepairPartitionCount && len(all.reads) > 0 &&
-		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.grant.IsGranted && t.runDuration < maxRepairRunDuration
+		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.grant.IsGranted && t.runDuration < policy.MaxRepairRunDuration
 }
 
 // recordPrewrite reports whether the attempt goes on although outcome is a rejection of p.
@@ -54,7 +47,7 @@ func (a *attempt) recordPrewrite(p *part, outcome head.Outcome) (isDeferred bool
 	switch {
 	case outcome.Rejection.Reason == head.ReasonNone:
 		a.repair.accepted = append(a.repair.accepted, p)
-	case outcome.Rejection.Reason == head.ReasonStaleRead && a.repair.count < maxRepairCount:
+	case outcome.Rejection.Reason == head.ReasonStaleRead && a.repair.count < policy.MaxRepairCount:
 		a.repair.rejected = append(a.repair.rejected, p.span)
 		return true
 	}

@@ -16,19 +16,14 @@ import (
 // a timestamp above the reservation and waits for it to pass, as do the commits that follow
 // that write. The reservation is therefore short, and one instance renews it.
 const (
-	reservationLead = 600 * time.Millisecond
 	// maxReservationLead, in microseconds, leaves part of the commit wait for head.SharedClockHeadroom and clock offsets.
-	maxReservationLead = partition.MaxClockLead * 3 / 4
-	// reservationIdleTimeout is how long an instance renews after its last unlocked read of the head.
-	reservationIdleTimeout = 2 * time.Second
-	// maxRenewalDuration bounds one renewal task. The next attempt that needs the reservation starts another.
-	maxRenewalDuration  = 10 * time.Minute
+	maxReservationLead  = partition.MaxClockLead * 3 / 4
 	sharedReadCacheSize = 256
 )
 
 // getReservationLead returns how far a reservation is ahead of the wall clock, in microseconds.
 func (d *dependencies) getReservationLead() uint64 {
-	return min(uint64(d.store.GetDelay(policy.Timeout(reservationLead)).Microseconds()), maxReservationLead)
+	return min(uint64(d.store.GetDelay(policy.ReservationLead).Microseconds()), maxReservationLead)
 }
 
 func (d *dependencies) recordSharedReads(views []*partition.View) {
@@ -39,7 +34,7 @@ func (d *dependencies) recordSharedReads(views []*partition.View) {
 
 func (d *dependencies) hasRecentSharedRead(view *partition.View) bool {
 	readAt, found := d.sharedReadTimes.Peek(view.Keys.Start)
-	return found && time.Since(readAt) < reservationIdleTimeout
+	return found && time.Since(readAt) < policy.ReservationIdleTimeout
 }
 
 // reserveTimestamps raises the clock of key's head to at least required. Of the instances
@@ -47,7 +42,7 @@ func (d *dependencies) hasRecentSharedRead(view *partition.View) bool {
 func (d *dependencies) reserveTimestamps(ctx context.Context, view *partition.View, key string, required uint64) error {
 	view, isWinner, err := d.submitReservation(ctx, view, key, required)
 	if isWinner && d.hasRecentSharedRead(view) {
-		d.Tasks.StartTask(maxRenewalDuration, func(ctx context.Context) { d.renewReservation(ctx, view, key) })
+		d.Tasks.StartTask(policy.MaxReservationDuration, func(ctx context.Context) { d.renewReservation(ctx, view, key) })
 	}
 	return err
 }

@@ -12,14 +12,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
+// heldUploads is the values that a call has uploaded ahead.
+//
 // A large value is an object that a sweep reclaims once its head's watermark has passed, unless
 // a request has installed it. A call whose uploads may take that long makes them before it places
 // any intent, under a hold in each head, and all its attempts share them.
-const minHeldCallSize, minHeldPartSize = 1 << 20, 32 << 10
-
-// heldUploads is the values that a call has uploaded ahead.
 type heldUploads struct {
 	byWrite map[head.Write]*heldUpload
 	holds   map[head.Attempt]*partition.View
@@ -76,7 +76,7 @@ func (c *call) uploadAhead(ctx context.Context, writes []head.Write) error {
 			size -= len(write.Value)
 		}
 	}
-	if size < minHeldCallSize {
+	if size < policy.MinHeldCallSize {
 		return nil
 	}
 	parts, err := c.planParts(ctx, items{writes: missing}, c.getPlanFreshness())
@@ -90,7 +90,7 @@ func (c *call) uploadAhead(ctx context.Context, writes []head.Write) error {
 	var steps []func(context.Context) error
 	err = background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) error {
 		p := parts[index]
-		if _, size := c.selectLargeWrites(p.writes); size < minHeldPartSize {
+		if _, size := c.selectLargeWrites(p.writes); size < policy.MinHeldPartSize {
 			return nil
 		}
 		hold := head.Attempt{PrimaryKey: p.span.Start, BaseRevision: p.view.Revision}

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Request asks for the turn of Key.
@@ -48,7 +49,7 @@ type Table struct {
 	chains map[string]*chain
 }
 
-// chain is the state of one key. It exists until it has been without a holder for chainRetention.
+// chain is the state of one key. It exists until it has been without a holder for policy.ChainRetention.
 type chain struct {
 	holder  *waiter
 	waiters []*waiter
@@ -59,9 +60,6 @@ type chain struct {
 	// timer ends the holder's turn, or removes a chain without a holder.
 	timer *time.Timer
 }
-
-// chainRetention outlasts the PUTs of the queued Commits on any store that is usable.
-const chainRetention = 2 * time.Second
 
 type waiter struct {
 	Request
@@ -179,7 +177,7 @@ func (t *Table) passTurnLocked(key string, c *chain) {
 		close(c.holder.granted)
 		return
 	}
-	c.timer = time.AfterFunc(chainRetention, func() {
+	c.timer = time.AfterFunc(policy.ChainRetention, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if t.chains[key] == c && c.holder == nil {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -18,16 +17,11 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// maxPurgeSize bounds the bytes of keys that one purge adds to a head.
-	maxPurgeSize = 256 << 10
-	pollInterval = 50 * time.Millisecond
-	// After nudgeDelay without a step, a waiter writes the head, which takes over an expired claim.
-	nudgeDelay   = time.Second
-	stallTimeout = 10 * time.Minute
-)
+// maxPurgeSize bounds the bytes of keys that one purge adds to a head.
+const maxPurgeSize = 256 << 10
 
 // Remover removes versions through one instance. It is safe for concurrent use.
 type Remover struct {
@@ -148,7 +142,7 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 
 // waitForMaintenance returns the first view of key's head for which isDone is true.
 func (r Remover) waitForMaintenance(ctx context.Context, view *partition.View, key string, isDone func(*partition.View) bool) (_ *partition.View, err error) {
-	const pollsPerNudge, maxPollCount = int(nudgeDelay / pollInterval), int(stallTimeout / pollInterval)
+	const pollsPerNudge, maxPollCount = int(policy.PurgeTakeoverDelay / policy.PurgePollInterval), int(policy.PurgeStallTimeout / policy.PurgePollInterval)
 	for treeVersion, pollCount := view.TreeVersion, 1; !isDone(view); pollCount++ {
 		if view.TreeVersion != treeVersion {
 			treeVersion, pollCount = view.TreeVersion, 1
@@ -156,7 +150,7 @@ func (r Remover) waitForMaintenance(ctx context.Context, view *partition.View, k
 		if pollCount > maxPollCount {
 			return nil, fmt.Errorf("%w: the compaction of head %q makes no progress; the log has the cause", failure.ErrRetryable, r.partitions.GetHeadName(view.Keys.Start))
 		}
-		if err := background.SleepFor(ctx, pollInterval); err != nil {
+		if err := background.SleepFor(ctx, policy.PurgePollInterval); err != nil {
 			return nil, err
 		}
 		if pollCount%pollsPerNudge == 0 {

@@ -12,16 +12,11 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// MinAge is the lowest age of a policy.
-	MinAge = time.Second
-	// A policy is applied passesPerAge times in its shorter age, within these intervals.
-	passesPerAge    = 16
-	minPassInterval = time.Second
-	maxPassInterval = 24 * time.Hour
-)
+// MinAge is the lowest age of a policy.
+const MinAge = time.Second
 
 // Policy is the retention of the keys in Keys that match Pattern.
 type Policy struct {
@@ -41,7 +36,7 @@ type Policy struct {
 
 func (p *Policy) getPassInterval() time.Duration {
 	age := min(cmp.Or(p.MaxAge, p.HistoryAge), cmp.Or(p.HistoryAge, p.MaxAge))
-	return min(max(age/passesPerAge, minPassInterval), maxPassInterval)
+	return min(max(age/policy.RetentionPassesPerAge, policy.MinRetentionInterval), policy.MaxRetentionInterval)
 }
 
 // getIdentity is equal for the policies that select the same keys.

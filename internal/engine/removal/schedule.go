@@ -9,12 +9,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
-
-// leaseDuration is how long after the death of its instance a pass is taken over.
-const leaseDuration = time.Minute
 
 // schedule is the object that says when the next pass of a policy is due. It only keeps
 // the instances from repeating each other's work: any count of passes may run at once.
@@ -50,43 +48,43 @@ func (s *schedule) postponePass(ctx context.Context, delay time.Duration) (bool,
 }
 
 // schedulePasses runs the passes of policy that no other instance does, until ctx ends.
-func (r Remover) schedulePasses(ctx context.Context, policy *Policy) {
-	s := &schedule{store: r.partitions.Store, name: r.partitions.Directory.Names.GetScheduleName(head.GetID(policy.getIdentity()))}
+func (r Remover) schedulePasses(ctx context.Context, retention *Policy) {
+	s := &schedule{store: r.partitions.Store, name: r.partitions.Directory.Names.GetScheduleName(head.GetID(retention.getIdentity()))}
 	for !r.partitions.Tasks.IsDraining() {
-		delay, err := r.runDuePass(ctx, policy, s)
+		delay, err := r.runDuePass(ctx, retention, s)
 		if err != nil && !r.partitions.Tasks.IsDraining() {
 			r.partitions.Telemetry.ReportFailure(ctx, "apply retention", err)
 		}
-		if background.SleepFor(ctx, delay+s.store.Settings.AddJitter(min(policy.getPassInterval()/4, leaseDuration))) != nil {
+		if background.SleepFor(ctx, delay+s.store.Settings.AddJitter(min(retention.getPassInterval()/4, policy.RetentionLeaseDuration))) != nil {
 			return
 		}
 	}
 }
 
 // runDuePass runs a pass if one is due, and otherwise returns the time until then.
-func (r Remover) runDuePass(ctx context.Context, policy *Policy, s *schedule) (time.Duration, error) {
+func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule) (time.Duration, error) {
 	dueTime, err := s.readDueTime(ctx)
 	if err != nil {
 		return 0, err
 	}
 	// A later time is from a wrong clock, or from a policy with a longer age.
-	if delay := dueTime.Sub(s.store.Settings.GetWallTime()); delay > 0 && delay <= policy.getPassInterval()+2*leaseDuration {
-		return min(delay, policy.getPassInterval()), nil
+	if delay := dueTime.Sub(s.store.Settings.GetWallTime()); delay > 0 && delay <= retention.getPassInterval()+2*policy.RetentionLeaseDuration {
+		return min(delay, retention.getPassInterval()), nil
 	}
-	if isOwn, err := s.postponePass(ctx, leaseDuration); !isOwn {
+	if isOwn, err := s.postponePass(ctx, policy.RetentionLeaseDuration); !isOwn {
 		return 0, err
 	}
 	var renewal sync.WaitGroup
 	done, startedAt := make(chan struct{}), time.Now()
 	renewal.Go(func() {
-		for isOwn := true; isOwn && background.SleepUnless(ctx, leaseDuration/3, done) == nil && !background.IsClosed(done); {
-			isOwn, _ = s.postponePass(ctx, leaseDuration) // Without the lease, another instance may run a pass too.
+		for isOwn := true; isOwn && background.SleepUnless(ctx, policy.RetentionLeaseDuration/3, done) == nil && !background.IsClosed(done); {
+			isOwn, _ = s.postponePass(ctx, policy.RetentionLeaseDuration) // Without the lease, another instance may run a pass too.
 		}
 	})
-	err = r.ApplyPolicy(ctx, policy)
+	err = r.ApplyPolicy(ctx, retention)
 	close(done)
 	if renewal.Wait(); err == nil {
-		_, err = s.postponePass(ctx, policy.getPassInterval()-time.Since(startedAt))
+		_, err = s.postponePass(ctx, retention.getPassInterval()-time.Since(startedAt))
 	}
 	return 0, err
 }

@@ -128,7 +128,7 @@ var mergeMutations = []Mutation{
 		{"internal/partition/merge.go", `joined.LiveRoot, displaced, err`, `joined.LiveRoot, _, err`},
 	}},
 	{"takeover-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesFinishAbandonedMerge", []Edit{
-		{"internal/partition/merge.go", `m.Tasks.StartTask(maintenanceTimeout, func(ctx context.Context) {`, `m.Tasks.StartTask(maintenanceTimeout, func(context.Context) {`},
+		{"internal/partition/merge.go", `m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {`, `m.Tasks.StartTask(policy.MaintenanceTimeout, func(context.Context) {`},
 	}},
 	{"lease-watch-ends-with-caller", scenarios, "TestCallsWithShortDeadlinesReplaceKilledCombiner", []Edit{
 		{"internal/delivery/outbox/lease.go", `for pause := time.Duration(0);`, `g.leaseSeenAt = time.Time{}; for pause := time.Duration(0);`},

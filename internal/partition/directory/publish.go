@@ -4,17 +4,15 @@ import (
 	"context"
 	"math"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 const (
-	publishTimeout      = 30 * time.Second
-	publishBackoff      = 100 * time.Millisecond
 	maxPublishTries     = 6
 	maxUnpublishedCount = 4096
 )
@@ -31,7 +29,7 @@ func (d *Directory) PublishStarts(starts []string) {
 	}
 	if !d.isPublishing {
 		d.isPublishing = true
-		d.client.Tasks.StartTask(publishTimeout, d.publishStarts)
+		d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, d.publishStarts)
 	}
 }
 
@@ -86,7 +84,7 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 			starts = starts[count:]
 			continue
 		}
-		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(publishBackoff<<tryCount)); err != nil {
+		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(policy.DirectoryPublishBackoff<<tryCount)); err != nil {
 			return err
 		}
 		tryCount++

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -84,14 +85,14 @@ func TestLearnedStartReloadsPageAndIsPublishedOnlyIfMissing(t *testing.T) {
 		time.Sleep(time.Second)
 		putCount := store.GetCounts().PutCount
 		reader.AddStarts("ka")
-		time.Sleep(2 * repairDelay)
+		time.Sleep(2 * policy.DirectoryRepairDelay)
 		requireStart(reader, "kb", "kb")
 		if count := store.GetCounts().PutCount - putCount; count > 0 {
 			t.Errorf("putCount=%d for a published start, expected 0", count)
 		}
 
 		reader.AddStarts("kc")
-		time.Sleep(2 * repairDelay)
+		time.Sleep(2 * policy.DirectoryRepairDelay)
 		requireStart(openTestDirectory(t, store), "kc", "kc")
 	})
 }

@@ -6,13 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-)
-
-const (
-	// refreshInterval is the mean least time between an instance's reloads of one page.
-	refreshInterval = time.Second
-	// repairDelay is the mean time that the instance that split a head gets to publish it.
-	repairDelay = 8 * time.Second
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // AddStarts records that the heads with the ascending keys starts exist. A key that
@@ -28,8 +22,8 @@ func (d *Directory) AddStarts(starts ...string) {
 	start := starts[index]
 	if owner := d.findPageLocked(Position{Key: start}); !owner.isRefreshing {
 		owner.isRefreshing = true
-		delay := time.Until(owner.loadedAt.Add(d.client.Settings.AddJitter(refreshInterval)))
-		d.client.Tasks.StartTask(publishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.refreshPage(ctx, owner, start, delay)) })
+		delay := time.Until(owner.loadedAt.Add(d.client.Settings.AddJitter(policy.DirectoryRefreshInterval)))
+		d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.refreshPage(ctx, owner, start, delay)) })
 	}
 }
 
@@ -41,7 +35,7 @@ func (d *Directory) isUnknown(start string) bool {
 }
 
 // refreshPage reloads the page of start after delay. If that lacks start, it publishes
-// start after repairDelay, unless another instance has. Close ends both waits.
+// start after policy.DirectoryRepairDelay, unless another instance has. Close ends both waits.
 func (d *Directory) refreshPage(ctx context.Context, owner *page, start string, delay time.Duration) error {
 	var stored listing
 	err := background.SleepUnless(ctx, delay, d.client.Tasks.GetDraining())
@@ -58,7 +52,7 @@ func (d *Directory) refreshPage(ctx context.Context, owner *page, start string, 
 		return err
 	}
 	defer d.updateState(func() { owner.isRepairing = false })
-	if err := background.SleepUnless(ctx, d.client.Settings.AddJitter(repairDelay), d.client.Tasks.GetDraining()); err != nil {
+	if err := background.SleepUnless(ctx, d.client.Settings.AddJitter(policy.DirectoryRepairDelay), d.client.Tasks.GetDraining()); err != nil {
 		return err
 	}
 	return d.publishGroup(ctx, []string{start})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // maxRemovedCount is how many removed start keys an instance keeps from learning again.
@@ -31,7 +32,7 @@ func (d *Directory) RemoveStarts(keys keyrange.Range) {
 		}
 		if owner.starts = excludeStarts(owner.starts, merged); !owner.isPruning {
 			owner.isPruning = true
-			d.client.Tasks.StartTask(publishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
+			d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
 		}
 	}
 }
@@ -42,9 +43,9 @@ func (d *Directory) ConfirmStart(start string) {
 	d.AddStarts(start)
 }
 
-// prunePage rewrites a page without the removed start keys after repairDelay, unless another instance has.
+// prunePage rewrites a page without the removed start keys after policy.DirectoryRepairDelay, unless another instance has.
 func (d *Directory) prunePage(ctx context.Context, owner *page) error {
-	err := background.SleepUnless(ctx, d.client.Settings.AddJitter(repairDelay), d.client.Tasks.GetDraining())
+	err := background.SleepUnless(ctx, d.client.Settings.AddJitter(policy.DirectoryRepairDelay), d.client.Tasks.GetDraining())
 	var start string
 	d.updateState(func() { start, owner.isPruning = owner.starts[0], false })
 	if err != nil {

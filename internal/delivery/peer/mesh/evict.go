@@ -9,13 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// suspicionDelay is how long a member is unreachable before the roster says so.
-	suspicionDelay = time.Second
-	// maxSuspicionDelay bounds the backoff for a member that is alive but unreachable.
-	maxSuspicionDelay = 10 * time.Minute
-)
-
 // suspicionTable has the time at which this instance first saw each suspicion in the roster.
 type suspicionTable map[suspicion]time.Time
 
@@ -78,7 +71,7 @@ func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
 		return 0
 	}
 	if p.suspectedAt.After(p.unreachableAt) {
-		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), maxSuspicionDelay)
+		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
 	}
-	return time.Since(p.unreachableAt) - suspicionDelay
+	return time.Since(p.unreachableAt) - policy.SuspicionDelay
 }

@@ -15,12 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// maintenanceInterval is the mean time between checks for members to suspect or evict.
-	maintenanceInterval = 500 * time.Millisecond
-	maxFailureDelay     = time.Minute
-)
-
 // runMembership keeps the instance in the roster until Close begins, and then leaves.
 func (m *Mesh) runMembership(ctx context.Context) {
 	defer m.leaveRoster(ctx)
@@ -30,7 +24,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 		cancel()
 	})
 	var suspicions suspicionTable
-	failureDelay := maintenanceInterval
+	failureDelay := policy.RosterCheckInterval
 	for m.refreshView(ctx); ctx.Err() == nil; {
 		var err error
 		if current := m.view.Load(); m.isListed(current) {
@@ -42,8 +36,8 @@ func (m *Mesh) runMembership(ctx context.Context) {
 			err = m.joinRoster(ctx, current)
 		}
 		m.reportFailure(ctx, err)
-		if failureDelay = min(2*failureDelay, maxFailureDelay); err == nil {
-			failureDelay = maintenanceInterval
+		if failureDelay = min(2*failureDelay, policy.MaxRosterBackoff); err == nil {
+			failureDelay = policy.RosterCheckInterval
 		}
 		_ = background.SleepFor(ctx, m.Settings.AddJitter(failureDelay)) // The loop condition checks ctx.
 	}

@@ -7,21 +7,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// Ownership is given up for at least a hold time, which doubles while the cause recurs.
-	minHoldTime, maxHoldTime = time.Second, 32 * time.Second
-	// The lag is the moving average of lagSampleCount samples, about lagSampleInterval apart. So many samples are one round.
-	lagSampleInterval = 50 * time.Millisecond
-	lagSampleCount    = 6
-	// An instance is starved if its lag is starvationRatio times the median of comparedPeerCount peers.
-	starvationRatio   = 4
-	comparedPeerCount = 7
-	maxLagAge         = lagSampleCount * lagSampleInterval * 3 / 2
-	// starvedRoundCount consecutive rounds exclude a single pause, and give the peers time to measure a common load.
-	starvedRoundCount = 3
-)
+const maxLagAge = policy.LagSampleCount * policy.LagSampleInterval * 3 / 2
 
 // holdTimer keeps ownership from oscillating when owning is what causes the failure.
 type holdTimer struct {
@@ -30,8 +19,8 @@ type holdTimer struct {
 }
 
 func (h *holdTimer) chooseHoldTime() time.Duration {
-	if h.holdTime = min(2*h.holdTime, maxHoldTime); time.Since(h.releasedAt) > maxHoldTime {
-		h.holdTime = minHoldTime
+	if h.holdTime = min(2*h.holdTime, policy.MaxResignationTime); time.Since(h.releasedAt) > policy.MaxResignationTime {
+		h.holdTime = policy.MinResignationTime
 	}
 	return h.holdTime
 }
@@ -65,10 +54,10 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 	var hold holdTimer
 	var heldUntil time.Time
 	var lag time.Duration
-	var terms [lagSampleCount]time.Duration
+	var terms [policy.LagSampleCount]time.Duration
 	for slowRoundCount := 0; ctx.Err() == nil; {
 		for index, previous := range terms {
-			terms[index] = m.measureDelay(ctx, m.Settings.AddJitter(lagSampleInterval)) / lagSampleCount
+			terms[index] = m.measureDelay(ctx, m.Settings.AddJitter(policy.LagSampleInterval)) / policy.LagSampleCount
 			lag += terms[index] - previous
 			m.service.lag.Store(int64(lag))
 		}
@@ -76,14 +65,14 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 		peerLag, isCompared := time.Duration(0), false
 		if lag >= m.Settings.MaxSchedulingDelay {
 			if peerLag, isCompared = m.sampleMedianLag(); !isCompared {
-				m.checkRandomPeers(comparedPeerCount) // A busy instance has enough replies without pings.
+				m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
 			}
 		}
-		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, starvationRatio*peerLag) {
+		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, policy.CPULimitLagRatio*peerLag) {
 			slowRoundCount = 0
 		}
 		switch {
-		case !isStarved && slowRoundCount >= starvedRoundCount && isCompared:
+		case !isStarved && slowRoundCount >= policy.CPULimitRoundCount && isCompared:
 			heldUntil = time.Now().Add(hold.chooseHoldTime())
 			m.Telemetry.CountEvent(telemetry.PeerStarved)
 		case isStarved && slowRoundCount == 0 && time.Now().After(heldUntil):
@@ -96,7 +85,7 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 	}
 }
 
-// sampleMedianLag returns the median lag of comparedPeerCount random peers that have replied within
+// sampleMedianLag returns the median lag of policy.ComparedPeerCount random peers that have replied within
 // maxLagAge. It accepts fewer only if all others are down.
 func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
 	m.mutex.Lock()
@@ -104,7 +93,7 @@ func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
 	var lags []time.Duration
 	hasOutdated := false
 	ids := m.view.Load().ids
-	for offset, startIndex := 0, int(m.Settings.GetRandom()%uint64(max(len(ids), 1))); offset < len(ids) && len(lags) < comparedPeerCount; offset++ {
+	for offset, startIndex := 0, int(m.Settings.GetRandom()%uint64(max(len(ids), 1))); offset < len(ids) && len(lags) < policy.ComparedPeerCount; offset++ {
 		id := ids[(startIndex+offset)%len(ids)]
 		if p := m.peers[id]; p != nil && time.Since(p.repliedAt) < maxLagAge {
 			lags = append(lags, p.lag)
@@ -112,7 +101,7 @@ func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
 			hasOutdated = true
 		}
 	}
-	if slices.Sort(lags); len(lags) == 0 || len(lags) < comparedPeerCount && hasOutdated {
+	if slices.Sort(lags); len(lags) == 0 || len(lags) < policy.ComparedPeerCount && hasOutdated {
 		return 0, false
 	}
 	return lags[len(lags)/2], true
