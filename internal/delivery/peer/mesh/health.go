@@ -116,7 +116,7 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	p.repliedAt, p.lag = time.Now(), reply.lag
 	if m.lostCount > 0 {
 		m.lostCount = 0
-		m.isIsolated.Store(false)
+		m.isolatedAt.Store(nil)
 	}
 	if sentAt.Before(p.unreachableAt) {
 		m.requestProbeLocked(p) // The reply may have been sent before the failure.
@@ -148,9 +148,10 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 	if wasReachable && errors.Is(cause, errPingTimeout) { // Any other failure costs a caller no time.
 		if m.lostCount++; m.lostCount == 1 {
 			m.firstLostAt = p.unreachableAt
+		} else if m.lostCount == policy.IsolationPeerCount {
+			m.isolatedAt.Store(new(m.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))))
 		}
 	}
-	m.isIsolated.Store(m.lostCount >= policy.IsolationPeerCount && time.Since(m.firstLostAt) > m.store.GetDelay(policy.PeerSilenceTimeout))
 	m.mutex.Unlock()
 	if wasReachable {
 		m.Telemetry.CountEvent(telemetry.PeerUnreachable)

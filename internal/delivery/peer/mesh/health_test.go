@@ -166,3 +166,40 @@ func TestReplyFromBeforeFailureDoesNotRestoreMember(t *testing.T) {
 		}
 	})
 }
+
+func TestReplyToEarlierCallDoesNotHideFailure(t *testing.T) {
+	for duration := 10 * time.Millisecond; duration < 150*time.Millisecond; duration += 10 * time.Millisecond {
+		runFleet(t, 2, func(t *testing.T, f *testFleet) {
+			caller, owner := f.instances[0], f.instances[1]
+			time.Sleep(time.Second)
+			startedAt := time.Now()
+			time.AfterFunc(5*time.Millisecond, func() { owner.node.SetCut(true, false) })
+			go func() { _ = caller.callSleep(owner, duration) }() // Its reply is the last one, unless the failure is found first.
+			if err := caller.callSleep(owner, time.Minute); !errors.Is(err, ErrUnavailable) || time.Since(startedAt) > 400*time.Millisecond {
+				t.Fatalf("duration=%v: err=%v after %v, expected ErrUnavailable within 400ms", duration, err, time.Since(startedAt))
+			}
+		})
+	}
+}
+
+func TestIsolatedInstanceHasNoOwnerUntilPeerReplies(t *testing.T) {
+	runFleet(t, 20, func(t *testing.T, f *testFleet) {
+		caller := f.instances[0]
+		countOwners := func() (count int) {
+			for hash := range uint64(100) {
+				if owner, isFound := caller.FindOwner(hash); isFound && owner != caller.GetSelf() {
+					count++
+				}
+			}
+			return count
+		}
+		time.Sleep(time.Second)
+		caller.node.SetCut(true, true)
+		for _, member := range f.instances[1:4] {
+			caller.CheckMember(member.GetSelf())
+		}
+		f.waitUntil("no other member is an owner", 500*time.Millisecond, func() bool { return countOwners() == 0 })
+		f.network.HealFaults()
+		f.waitUntil("other members are owners", 100*time.Millisecond, func() bool { return countOwners() > 50 })
+	})
+}

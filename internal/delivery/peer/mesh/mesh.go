@@ -62,8 +62,8 @@ type Mesh struct {
 	pingTime  durationEstimator
 	callTimes [256]durationEstimator
 
-	// isIsolated means that several members have become unreachable since the last reply of any.
-	isIsolated atomic.Bool
+	// isolatedAt is set once several members have become unreachable since the last reply of any. It may be in the future.
+	isolatedAt atomic.Pointer[time.Time]
 
 	// mutex guards these fields, those of the peers, and changes to view.
 	mutex sync.Mutex
@@ -137,7 +137,7 @@ func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 			starvedOwner = current.ids[index]
 		}
 	}
-	if starvedOwner != 0 || m.isIsolated.Load() {
+	if starvedOwner != 0 || m.isIsolated() {
 		return starvedOwner, starvedOwner != 0
 	}
 	var available []MemberID
@@ -152,11 +152,16 @@ func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	return FindOwnerAmong(available, hash), true
 }
 
+func (m *Mesh) isIsolated() bool {
+	isolatedAt := m.isolatedAt.Load()
+	return isolatedAt != nil && time.Now().After(*isolatedAt)
+}
+
 func (m *Mesh) getHealth(current *view, index int) (isDown, isStarved bool) {
 	if current.ids[index] == m.self.ID {
 		return !m.isServing(), m.service.isStarved.Load()
 	}
-	return current.isDown[index].Load() || m.isIsolated.Load(), current.isStarved[index].Load()
+	return current.isDown[index].Load() || m.isIsolated(), current.isStarved[index].Load()
 }
 
 // rankMembers returns the indexes of the ids with the highest scores, padded with -1.

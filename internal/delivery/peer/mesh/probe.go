@@ -73,14 +73,15 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {
-		if background.SleepFor(ctx, min(time.Since(sentAt), maxPingTimeout)) != nil {
-			return
-		}
-		m.mutex.Lock()
-		hasReplied := p.repliedAt.After(repliedAt)
-		m.mutex.Unlock()
-		if !hasReplied {
-			m.markUnreachable(p, errPingTimeout)
+		for interval := min(time.Since(sentAt), maxPingTimeout); background.SleepFor(ctx, interval) == nil; interval = max(interval, timeout) {
+			m.mutex.Lock()
+			lastRepliedAt := p.repliedAt
+			m.mutex.Unlock()
+			if !lastRepliedAt.After(repliedAt) {
+				m.markUnreachable(p, errPingTimeout)
+				return
+			}
+			repliedAt = lastRepliedAt // That reply may have preceded a failure.
 		}
 	})
 	defer timer.Stop()
