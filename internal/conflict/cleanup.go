@@ -24,6 +24,9 @@ const (
 // grows with the intent's age and falls with the head's traffic. A head has one
 // combiner, which therefore starts early and always.
 func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
+	if !view.IsActive() {
+		return // Its intents stay, so each check would start the next.
+	}
 	for index := range view.Intents {
 		owner := view.Intents[index].Owner
 		if _, isDeferred := r.Partitions.FindDeferredStatus(view, owner.Attempt); isDeferred {

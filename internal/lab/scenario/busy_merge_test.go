@@ -113,3 +113,33 @@ func TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite(t *testing.
 		requireEqual(c.t, "values", first+" "+second, "1 a=1 b1=1 c=1")
 	})
 }
+
+// The cleanup of each intent reads the head again, which would start that of the other.
+func TestIntentsOfFrozenHeadStartNoEndlessCleanup(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("a=1")
+		for _, key := range []string{"b1", "b2"} {
+			c.commitWithoutResolving(putValues(key+"=1", "c1=1", "c2=1"))
+		}
+		merger, freezeCount := c.openInstance(), 0
+		isHeadPut := c.matchHead(scenario.MethodPut, "b")
+		forwarding := merger.HoldRequests(scenario.MatchAfter(matchObjectPut, func(request scenario.Request) bool {
+			if isHeadPut(request) {
+				freezeCount++
+			}
+			return freezeCount > 1
+		}))
+		merger.startBusyMerge("a", "b")
+		c.waitForMatch(forwarding)
+		time.Sleep(time.Minute)
+		reader := c.openInstance()
+		frozen, err := reader.getResolver().Partitions.LoadHeadByStart(c.t.Context(), makeInternalKey("b"))
+		requireNoError(c.t, err)
+		requireEqual(c.t, "hasIntents", len(frozen.Intents) > 0, true)
+		time.Sleep(scenario.RoundTrip)
+		reader.ClearRequests()
+		time.Sleep(time.Minute)
+		name := reader.getResolver().Partitions.GetHeadName(frozen.Keys.Start)
+		requireEqual(c.t, "GET count", len(reader.GetRequests(func(request scenario.Request) bool { return request.Name == name })), 0)
+	})
+}
