@@ -12,8 +12,8 @@ const (
 	ReadDemand = 0.4 / 5
 	// OwnerFetchCount is an owner's GETs of one head per round trip. A read waits half of that interval on average.
 	OwnerFetchCount = 5
-	// splitRatio exceeds 2, so that no two pieces of an even split merge again.
-	splitRatio = 2.5
+	// A head splits at splitRatio times the target, into pieces of at least pieceRatio times. Any two of those exceed the target.
+	splitRatio, pieceRatio = 1.8, 0.75
 	// LayoutInterval is between an owner's checks of its heads, and the least time over which it measures a demand.
 	LayoutInterval = 250 * time.Millisecond
 	// MergeWindowCount is the mean count of layout windows between the attempts to merge a head.
@@ -39,7 +39,7 @@ func CountOwnedPieces(demand, targetDemand float64) int {
 	if demand < splitRatio*targetDemand {
 		return 1
 	}
-	return int(demand / targetDemand)
+	return int(demand / targetDemand / pieceRatio)
 }
 
 // GetSplitWindow returns the time over which a demand must justify a split. A backlog, as after a restart or a change of owner,

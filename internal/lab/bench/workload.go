@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/table"
@@ -104,6 +105,9 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 	if o.UsesPeers && o.OrgPartitionCount == 0 {
 		parameters.OrgPartitionCount = o.scaleCount(ownedOrgPartitionCount)
 		parameters.SlugPartitionCount = cmp.Or(o.SlugPartitionCount, o.scaleCount(ownedSlugPartitionCount))
+		if o.SlugPartitionCount == 0 {
+			parameters.TargetDemand = config.NewConfig().TargetDemand
+		}
 	}
 	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {
 		parameters = parameters.SelectTopOrgs(o.TopOrgCount)

@@ -10,33 +10,26 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 )
 
-// Partition is one key range of the loaded database.
-type Partition struct {
-	// Start is the lowest key of the range, and empty for the first partition.
-	Start   string
-	Records iter.Seq[admin.Record]
-}
-
 // GetPartitions returns the partitions in key order: the events, the global
 // record, the index, one per org, the slugs and the state index.
-func (d *Dataset) GetPartitions() []Partition {
+func (d *Dataset) GetPartitions() []Partition[admin.Record] {
 	noRecords := slices.Values([]admin.Record{})
-	partitions := []Partition{
+	partitions := []Partition[admin.Record]{
 		{Records: func(yield func(admin.Record) bool) { d.yieldEvents(EventOrg, yield) }},
 		{Start: GlobalKey, Records: noRecords},
 		{Start: StateIndexPrefix, Records: noRecords},
 	}
 	partitions = append(partitions, d.getOrgPartitions()...)
 	indexPartitionCount := (d.getIndexSize() + maxIndexPartitionSize - 1) / maxIndexPartitionSize
-	partitions = append(partitions, divideRecords(indexPrefix, d.getIndexSize(), indexPartitionCount, d.getIndexRecord)...)
-	partitions = append(partitions, divideRecords(slugPrefix, d.GetSlugCount(), d.SlugPartitionCount, d.getSlugRecord)...)
-	slices.SortFunc(partitions, func(a, b Partition) int { return cmp.Compare(a.Start, b.Start) })
-	return partitions
+	partitions = append(partitions, divideRecords(indexPrefix, d.getIndexSize(), indexPartitionCount, indexDemand, d.getIndexRecord)...)
+	partitions = append(partitions, divideRecords(slugPrefix, d.GetSlugCount(), d.SlugPartitionCount, slugDemand, d.getSlugRecord)...)
+	return arrangePartitions(d, partitions)
 }
+
+const totalWeight = 1 << 30
 
 // groupOrgs returns the orgs of each partition, in key order.
 func (d *Dataset) groupOrgs() (groups [][]int) {
-	const totalWeight = 1 << 30
 	orgs := make([]int, d.OrgCount)
 	for org := range orgs {
 		orgs[org] = org
@@ -52,9 +45,9 @@ func (d *Dataset) groupOrgs() (groups [][]int) {
 	return groups
 }
 
-func (d *Dataset) getOrgPartitions() (partitions []Partition) {
+func (d *Dataset) getOrgPartitions() (partitions []Partition[admin.Record]) {
 	for _, group := range d.groupOrgs() {
-		partitions = append(partitions, Partition{Start: GetOrgPrefix(group[0]), Records: func(yield func(admin.Record) bool) {
+		partitions = append(partitions, Partition[admin.Record]{Start: GetOrgPrefix(group[0]), demand: d.getGroupDemand(group), Records: func(yield func(admin.Record) bool) {
 			for _, org := range group {
 				for record := range d.generateOrgRecords(org) {
 					if !yield(record) {
@@ -68,11 +61,11 @@ func (d *Dataset) getOrgPartitions() (partitions []Partition) {
 }
 
 // divideRecords spreads the records 0..recordCount-1 evenly over partitions.
-func divideRecords(prefix string, recordCount, partitionCount int, getRecord func(position int) admin.Record) []Partition {
-	partitions := make([]Partition, min(partitionCount, recordCount))
+func divideRecords(prefix string, recordCount, partitionCount int, demand float64, getRecord func(position int) admin.Record) []Partition[admin.Record] {
+	partitions := make([]Partition[admin.Record], min(partitionCount, recordCount))
 	for index := range partitions {
 		first, end := index*recordCount/len(partitions), (index+1)*recordCount/len(partitions)
-		partitions[index].Start = prefix
+		partitions[index].Start, partitions[index].demand = prefix, demand/float64(len(partitions))
 		if index > 0 {
 			partitions[index].Start = getRecord(first).Key
 		}

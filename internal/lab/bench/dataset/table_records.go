@@ -1,9 +1,7 @@
 package dataset
 
 import (
-	"cmp"
 	"context"
-	"iter"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/admin"
@@ -12,10 +10,7 @@ import (
 )
 
 // TablePartition is a Partition of a dataset with UsesTables, with internal keys.
-type TablePartition struct {
-	Start    string
-	Versions iter.Seq[tree.Entry]
-}
+type TablePartition = Partition[tree.Entry]
 
 // tableLoader converts the raw records of a dataset to the stored form of package table.
 type tableLoader struct {
@@ -32,19 +27,18 @@ func (d *Dataset) GetTablePartitions(ctx context.Context) ([]TablePartition, err
 	}
 	l, catalog := tableLoader{d, templates}, templates[catalogTemplate].fillEntry(0, fields{})
 	catalog.Timestamp = d.EndTime - loadedTimeSpan - 1
-	partitions := []TablePartition{{keyrange.TableNamespace, slices.Values([]tree.Entry{catalog})}}
+	partitions := []TablePartition{{Start: keyrange.TableNamespace, Records: slices.Values([]tree.Entry{catalog})}}
 	for _, group := range d.groupOrgs() {
 		partitions = append(partitions, l.getOrgPartition(group))
 	}
 	partitions = slices.Concat(partitions,
-		divideVersions(d.GetSlugCount(), d.SlugPartitionCount, l.getSlugVersion),
+		divideVersions(d.GetSlugCount(), d.SlugPartitionCount, slugDemand, l.getSlugVersion),
 		l.getIndexPartitions("member", MemberCount), l.getIndexPartitions("agent", AgentCount))
-	slices.SortFunc(partitions, func(a, b TablePartition) int { return cmp.Compare(a.Start, b.Start) })
-	return partitions, nil
+	return arrangePartitions(d, partitions), nil
 }
 
 // divideVersions spreads the positions 0..count-1 evenly over partitions. getVersion omits a position by returning false.
-func divideVersions(count, partitionCount int, getVersion func(position int) (tree.Entry, bool)) []TablePartition {
+func divideVersions(count, partitionCount int, demand float64, getVersion func(position int) (tree.Entry, bool)) []TablePartition {
 	partitions := make([]TablePartition, min(partitionCount, count))
 	for index := range partitions {
 		first, end := index*count/len(partitions), (index+1)*count/len(partitions)
@@ -52,7 +46,7 @@ func divideVersions(count, partitionCount int, getVersion func(position int) (tr
 		if last, _ := getVersion(count - 1); index == 0 {
 			start.Key = start.Key[:len(keyrange.FindSeparator(start.Key, last.Key))-1] // The prefix of all keys.
 		}
-		partitions[index] = TablePartition{start.Key, func(yield func(tree.Entry) bool) {
+		partitions[index] = TablePartition{Start: start.Key, demand: demand / float64(len(partitions)), Records: func(yield func(tree.Entry) bool) {
 			for position := first; position < end; position++ {
 				if version, exists := getVersion(position); exists && !yield(version) {
 					return
@@ -85,7 +79,7 @@ const manifestIndex, indexEntryIndex = 1, 2
 // getIndexPartitions returns the unique index of the table that has countPerOrg of each org's identities.
 func (l tableLoader) getIndexPartitions(tableName string, countPerOrg int) []TablePartition {
 	partitionCount := (l.OrgCount*countPerOrg + maxIndexPartitionSize - 1) / maxIndexPartitionSize
-	return divideVersions(l.getIndexSize(), partitionCount, func(position int) (tree.Entry, bool) {
+	return divideVersions(l.getIndexSize(), partitionCount, indexDemand*float64(countPerOrg)/IdentityCount, func(position int) (tree.Entry, bool) {
 		entry := l.getIndexRecord(position)
 		email, recordKey := getOrgKey(entry.Key).Name, string(entry.Versions[0].Value)
 		if owner, _ := parseKey(recordKey); owner != tableName {
@@ -99,7 +93,7 @@ func (l tableLoader) getOrgPartition(group []int) TablePartition {
 	names := sortByKey(l.templates, "agent", "audit", "channel", "config", "member", "setting", requestTemplate)
 	values := fields{fieldOrg: getOrgKey(GetOrgPrefix(group[0])).Org}
 	first, last := l.templates[names[0]].fillEntry(0, values).Key, l.templates[names[len(names)-1]].fillEntry(0, values).Key
-	return TablePartition{first[:len(keyrange.FindSeparator(first, last))-1], func(yield func(tree.Entry) bool) {
+	return TablePartition{Start: first[:len(keyrange.FindSeparator(first, last))-1], demand: l.getGroupDemand(group), Records: func(yield func(tree.Entry) bool) {
 		for _, org := range group {
 			for _, name := range names {
 				if !l.yieldTable(org, name, yield) {
