@@ -137,10 +137,10 @@ func (in *Intent) GetWriteSpans() (spans []keyrange.Range) {
 }
 
 // isRefusedBySeam reports whether r precedes a merge, and its sender relies on the ranges from before that. A head has
-// perhaps refused a request that spans the seam, which is final. A Purge has perhaps applied on one side only.
+// perhaps refused a request that spans the seam, which is final. A Purge, whose Span is unbounded, has perhaps applied on one side only.
 func (h *Head) isRefusedBySeam(r *Request) bool {
 	return slices.ContainsFunc(h.Seams, func(seam Seam) bool {
-		return r.BaseRevision < seam.Revision && (r.Kind == KindPurge || r.Span.Start < seam.Key && r.Span.EndsAfter(seam.Key))
+		return r.BaseRevision < seam.Revision && r.Span.Start < seam.Key && r.Span.EndsAfter(seam.Key)
 	})
 }
 

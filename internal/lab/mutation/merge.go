@@ -39,7 +39,7 @@ var mergeMutations = []Mutation{
 		{"internal/partition/merge.go", `IsCopied: true`, ``},
 	}},
 	{"purge-result-outlasts-merge", heads, "TestPurgeFromBeforeMergeIsSentAgain", []Edit{
-		{"internal/format/head/merge.go", `r.Kind == KindPurge || `, ``},
+		{"internal/format/head/apply.go", `r.Kind == KindPurge && h.isRefusedBySeam(r)`, `false`},
 	}},
 	{"merge-keeps-lower-watermark", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
 		{"internal/format/head/merge.go", `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`, ``},

@@ -1,12 +1,16 @@
 package scenario_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
 
 // startBusyMerge merges the partition of upperKey into that of lowerKey, as an owner does.
@@ -141,5 +145,20 @@ func TestIntentsOfFrozenHeadStartNoEndlessCleanup(t *testing.T) {
 		time.Sleep(time.Minute)
 		name := reader.getResolver().Partitions.GetHeadName(frozen.Keys.Start)
 		requireEqual(c.t, "GET count", len(reader.GetRequests(func(request scenario.Request) bool { return request.Name == name })), 0)
+	})
+}
+
+// The value is under the name of the merged head, and the hold that protects it has moved to the absorber.
+func TestErasureAbortsHoldThatMergeHasMoved(t *testing.T) {
+	runScenario(t, []string{"b"}, func(c *cluster) {
+		manager, view := c.operator.getResolver().Partitions, c.loadHead("b")
+		attempt := head.Attempt{PrimaryKey: view.Keys.Start, BaseRevision: view.Revision}
+		requireNoError(c.t, getError(manager.SubmitRequest(c.t.Context(), view, &head.Request{Kind: head.KindHold, RoutingKey: attempt.PrimaryKey, Owner: head.Owner{Attempt: attempt}})))
+		write := &head.Write{Key: attempt.PrimaryKey, Value: largeSecret}
+		requireNoError(c.t, getError(manager.Objects.PutValue(c.t.Context(), manager.Objects.NewID(view, view.Revision), view, write)))
+		c.mergeHead("b")
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
+		defer cancel()
+		requireNoError(c.t, sweep.NewSweeper(manager, 1).SweepRanges(ctx, keyrange.Set{keyrange.ForKey(write.Key)}))
 	})
 }

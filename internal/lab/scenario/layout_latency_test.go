@@ -103,7 +103,7 @@ func TestDemandThatFallsBrieflyMergesNothingEvenUnderNewOwners(t *testing.T) {
 		f := c.openFleet(3, withOwnerLayout(40))
 		runOpenLoop(f.members, 15*time.Millisecond, 8*time.Second, putKeysBelow("a", "b"))
 		for _, m := range f.members {
-			requireNoError(c.t, m.DB.Close(c.t.Context()))
+			requireNoError(c.t, m.Close(c.t.Context()))
 		}
 		f = c.openFleet(3, withOwnerLayout(40))
 		runOpenLoop(f.members, 50*time.Millisecond, 15*time.Second, putKeysBelow("a", "b"))

@@ -422,22 +422,27 @@ func TestSplitAtFormerStartKeyCreatesAnotherHead(t *testing.T) {
 
 // The flusher learns the fate of its edit from the absorber, and must not take it for lost.
 func TestFlushWhoseReplyIsLostBeforeMergeKeepsItsNodes(t *testing.T) {
-	runScenario(t, []string{"b"}, func(c *cluster) {
-		c.operator.commitValues("b1=1")
-		c.flushHead("b")
-		c.operator.commitValues("b2=1")
-		flusher, matchInstall := c.openInstance(), c.matchHead(scenario.MethodPut, "b")
-		view := flusher.loadView(makeInternalKey("b"))
-		readBacks := flusher.HoldRequests(scenario.MatchAfter(matchInstall, matchGet))
-		flusher.HoldReplies(matchInstall)
-		result := make(chan error, 1)
-		go func() { result <- flusher.flushView(view) }()
-		c.waitForMatch(readBacks)
-		c.mergeHead("b")
-		readBacks.ReleaseRequests()
-		requireNoError(c.t, waitForChannel(c.t, "flush result", result))
-		c.requireIntact()
-	})
+	for _, isResultPruned := range []bool{false, true} {
+		runScenario(t, []string{"b"}, func(c *cluster) {
+			c.operator.commitValues("b1=1")
+			c.flushHead("b")
+			c.operator.commitValues("b2=1")
+			flusher, matchInstall := c.openInstance(), c.matchHead(scenario.MethodPut, "b")
+			view := flusher.loadView(makeInternalKey("b"))
+			readBacks := flusher.HoldRequests(scenario.MatchAfter(matchInstall, matchGet))
+			flusher.HoldReplies(matchInstall)
+			result := make(chan error, 1)
+			go func() { result <- flusher.flushView(view) }()
+			c.waitForMatch(readBacks)
+			c.mergeHead("b")
+			if isResultPruned {
+				c.advanceWatermarks()
+			}
+			readBacks.ReleaseRequests()
+			requireNoError(c.t, waitForChannel(c.t, "flush result", result))
+			c.requireIntact()
+		})
+	}
 }
 
 // The merger is slower than the flushes of the lower head, so its own edits all lose.

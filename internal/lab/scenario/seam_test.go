@@ -2,12 +2,15 @@ package scenario_test
 
 import (
 	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 )
 
-// The join moves buffered entries down, where they meet the versions that they replace.
+// The merger has a wide root, so its join moves buffered entries down, where they meet the versions that they replace.
 func TestMergeKeepsVersionsThatJoinDisplaces(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		keys := formatKeys("k%02d", 60)
+		merger := c.openInstance(func(settings *config.Config) { settings.MaxRootFanout = 64 })
 		var pairs []string
 		for _, key := range keys {
 			pairs = append(pairs, key+"=first")
@@ -19,7 +22,7 @@ func TestMergeKeepsVersionsThatJoinDisplaces(t *testing.T) {
 			c.flushHead("k")
 			c.splitAt(keys[index])
 			c.operator.commitValues("buffered=" + keys[index])
-			c.mergeHead(keys[index])
+			requireNoError(c.t, merger.mergeHead(keys[index]))
 			c.requireHistory(keys[index], "first", "second")
 		}
 		c.requireIntact()

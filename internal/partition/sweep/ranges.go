@@ -138,8 +138,11 @@ func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
 			return err
 		}
 		if round >= maxWaitedRoundCount {
-			if err := s.abortHolds(ctx, view, endRevision); err != nil {
-				return err
+			// A split or a merge may have moved a hold to another head.
+			for _, blockerStart := range slices.Sorted(maps.Keys(p.blockers)) {
+				if err := s.abortHolds(ctx, p.blockers[blockerStart], endRevision); err != nil {
+					return err
+				}
 			}
 		}
 		if view, err = s.manager.LoadHeadByStart(ctx, start); err != nil {

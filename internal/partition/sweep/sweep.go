@@ -82,6 +82,8 @@ type pass struct {
 	report Report
 	// sweptRevision is at most the base revision of every deferred object.
 	sweptRevision uint64
+	// blockers has the heads that may still install a deferred object, by start key.
+	blockers map[string]*partition.View
 }
 
 func (p *pass) isInBackground() bool { return !p.deadline.IsZero() }
@@ -280,6 +282,10 @@ func (p *pass) sweepObjects(ctx context.Context, objects []tree.ObjectID) error 
 	}
 	blocked, err = p.checkObjects(ctx, objects)
 	for _, object := range blocked {
+		if p.blockers == nil {
+			p.blockers = map[string]*partition.View{}
+		}
+		p.blockers[object.blocker.Keys.Start] = object.blocker
 		p.report.DeferredCount++
 		p.sweptRevision = min(p.sweptRevision, object.id.BaseRevision)
 	}
