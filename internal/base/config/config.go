@@ -89,6 +89,8 @@ type Config struct {
 	LeafSize, NodeBufferSize, MaxFanout, MaxRootFanout int
 	// MinPooledTreeSize is the size from which a tree's lower nodes are cached by other peers than its owner.
 	MinPooledTreeSize uint64
+	// CoarseLeafCount is the size, in leaves, from which an owned partition is coarse at any rate.
+	CoarseLeafCount uint64
 	// TargetDemand is the demand up to which owned heads merge. See package policy.
 	TargetDemand float64
 	// LayoutWindow is the time over which an owner averages a demand, and the mean time between two merges of one head.
@@ -156,6 +158,7 @@ func NewConfig() *Config {
 		MaxFanout:          256,
 		MaxRootFanout:      32,
 		MinPooledTreeSize:  32 << 20,
+		CoarseLeafCount:    2048,
 		TargetDemand:       250,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,

@@ -16,8 +16,6 @@ const (
 	// An owned partition becomes coarse at coarseRate write requests per second, and fine again below fineRate.
 	coarseRate = 8
 	fineRate   = 1
-	// From coarseLeafCount leaves, an owned partition is coarse at any rate.
-	coarseLeafCount = 2048
 )
 
 // Shape is the parameters of a partition's buffers and trees.
@@ -50,7 +48,7 @@ func GetShape(settings *config.Config, isCoarse bool) Shape {
 // NeedsCoarseShape reports whether an owned partition with trees of treeSize bytes
 // and rate write requests per second should be coarse. isCoarse is its current state.
 func NeedsCoarseShape(settings *config.Config, treeSize uint64, rate float64, isCoarse bool) bool {
-	return treeSize >= coarseLeafCount*uint64(settings.LeafSize) || rate >= coarseRate || isCoarse && rate >= fineRate
+	return treeSize >= settings.CoarseLeafCount*uint64(settings.LeafSize) || rate >= coarseRate || isCoarse && rate >= fineRate
 }
 
 // GetShape returns the shape that h's next flush uses.
