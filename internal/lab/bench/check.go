@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 )
 
@@ -27,8 +29,7 @@ func configureChecker(settings *config.Config) {
 	settings.CacheSize, settings.MaxSchedulingDelay = checkCacheSize, math.MaxInt64
 }
 
-// runFinalCheck compares the database with the attempts of all machines. Each
-// machine checks the groups that equal its index modulo the number of machines.
+// runFinalCheck compares the database with the attempts of all machines.
 func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	d.checkDeadline = time.Now().Add(d.options.CheckTimeout)
 	ctx, cancel := context.WithDeadline(ctx, d.checkDeadline)
@@ -55,7 +56,9 @@ func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	for _, a := range attempts {
 		attemptsByGroup[a.Group] = append(attemptsByGroup[a.Group], a)
 	}
-	groups := slices.Sorted(maps.Keys(attemptsByGroup))
+	groups := slices.SortedFunc(maps.Keys(attemptsByGroup), func(first, second int) int {
+		return cmp.Compare(dataset.GetOrgID(first), dataset.GetOrgID(second))
+	})
 	var checkedCount atomic.Int64
 	err := runInParallel(ctx, len(groups), groupConcurrency, func(ctx context.Context, index int) error {
 		attempts := attemptsByGroup[groups[index]]
@@ -72,8 +75,10 @@ func (d *driver) runFinalCheck(ctx context.Context, w workload) error {
 	return err
 }
 
-// getChecker returns the index of the machine that checks a.
-func (d *driver) getChecker(a *attempt) int { return a.Group % d.options.MachineCount }
+// getChecker returns the index of the machine that checks a. Each has one range of orgs, and so reads few partitions.
+func (d *driver) getChecker(a *attempt) int {
+	return int(uint64(dataset.GetOrgID(a.Group)) * uint64(d.options.MachineCount) >> 32)
+}
 
 // getScanLimit returns the limit of a scan that has to find the writes of attempts
 // and the entry before them. Without all attempts it is 0, which means no limit.
