@@ -15,7 +15,7 @@ import (
 
 // startMaintenance does the work that view claims for this instance.
 func (m *Manager) startMaintenance(view *View) {
-	endTask := m.Objects.edits.beginTask(view.Keys.Start)
+	endTask := m.edits.beginTask(view.Keys.Start)
 	m.startLoggedTask("maintenance", view, func(ctx context.Context) error {
 		defer endTask()
 		if len(view.GetUncreatedLinks()) > 0 {
@@ -95,10 +95,10 @@ func (m *Manager) startSweep(view *View) {
 // sweepHead reclaims the objects of view's head that were never installed, and records
 // how far it came. It does nothing while this instance is already sweeping the head.
 func (m *Manager) sweepHead(ctx context.Context, view *View) error {
-	if _, isRunning := m.Objects.sweeps.LoadOrStore(view.Keys.Start, struct{}{}); isRunning {
+	if _, isRunning := m.sweeps.LoadOrStore(view.Keys.Start, struct{}{}); isRunning {
 		return nil
 	}
-	defer m.Objects.sweeps.Delete(view.Keys.Start)
+	defer m.sweeps.Delete(view.Keys.Start)
 	if m.SweepObjects == nil {
 		return nil
 	}

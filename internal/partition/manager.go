@@ -55,6 +55,9 @@ type Manager struct {
 
 	// starvedHeads has the tree.HeadID of each head whose next revision turns combining on.
 	starvedHeads sync.Map
+	// edits and sweeps have the tasks that are writing and reclaiming the objects of a head, by its start key.
+	edits  runningTasks
+	sweeps sync.Map
 
 	sequence atomic.Uint64
 	outboxes *outbox.Service

@@ -30,9 +30,6 @@ type Objects struct {
 	// installed and marked have the objects that this instance has recently installed, and overwritten with the marker.
 	installed, marked *lru.Cache[tree.ObjectID, struct{}]
 	spares            sparePool
-	// edits and sweeps have the tasks that are writing and reclaiming the objects of a head, by its start key.
-	edits  runningTasks
-	sweeps sync.Map
 
 	mutex   sync.Mutex
 	nodes   *cache[tree.ObjectID, cachedNode]

@@ -65,7 +65,7 @@ func (o *Obligations) GetViews() []*View {
 // recordObligation is called with the revision that shows the outcome of the request.
 func (s *Submission) recordObligation(ctx context.Context, view *View) {
 	m := s.manager
-	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.Objects.edits.findTask(view.Keys.Start) != nil
+	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.edits.findTask(view.Keys.Start) != nil
 	if view.Excerpt != nil || !hasTakenOver && m.Store.IsLongLived() {
 		return
 	}
@@ -78,7 +78,7 @@ func (s *Submission) recordObligation(ctx context.Context, view *View) {
 
 // WaitForMaintenance waits until this instance has finished its current work on the head at start.
 func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
-	if done := m.Objects.edits.findTask(start); done != nil {
+	if done := m.edits.findTask(start); done != nil {
 		select {
 		case <-done:
 		case <-ctx.Done():
@@ -94,7 +94,7 @@ func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) boo
 	if result.Code != head.CodeOverloaded || s.hasFlushed || view.Excerpt != nil || !view.IsOverloaded(s.request, m.Settings) {
 		return false
 	}
-	if m.Objects.edits.findTask(view.Keys.Start) == nil {
+	if m.edits.findTask(view.Keys.Start) == nil {
 		if s.wasLongLived {
 			return false
 		}

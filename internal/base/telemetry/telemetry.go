@@ -67,7 +67,7 @@ const (
 	CombineMoved
 	CombineEarly
 	CombineOutdated
-	CombineStarved
+	CombineCPULimited
 	OwnerRead
 	OwnerRevisionRead
 	OwnerSubtreeRead
@@ -84,7 +84,7 @@ const (
 	PeerPinged
 	PeerUnreachable
 	PeerResigned
-	PeerStarved
+	PeerCPULimited
 	PeerBytesSent
 	PeerBytesReceived
 	BackgroundFailed
@@ -110,13 +110,13 @@ var counterNames = [counterCount]string{
 	MaintenanceReused: "maintenance:reused", MaintenanceStaleRoute: "maintenance:stale_route",
 	CombinePosted: "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
-	CombineOutdated: "combining:outdated", CombineStarved: "combining:starved",
+	CombineOutdated: "combining:outdated", CombineCPULimited: "combining:starved",
 	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
 	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
-	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerStarved: "peer.health:starved",
+	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerCPULimited: "peer.health:starved",
 	PeerBytesSent: "peer.io:sent", PeerBytesReceived: "peer.io:received",
 	BackgroundFailed: "background:failed",
 }

@@ -96,7 +96,7 @@ func (r *role) waitForHeartbeat(ctx context.Context) bool {
 	if r.meanLateness < r.Settings.MaxSchedulingDelay || time.Since(r.startedAt) < policy.MinCombinerDuration {
 		return true
 	}
-	r.Telemetry.CountEvent(telemetry.CombineStarved)
+	r.Telemetry.CountEvent(telemetry.CombineCPULimited)
 	r.updateState(func() { r.resignedAt = time.Now() })
 	return false
 }

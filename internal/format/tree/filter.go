@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// With one byte per key, filterProbeCount probes let 2.2% of the absent keys pass.
-	filterProbeCount = 5
+	// With one byte per key, filterHashCount hashes let 2.2% of the absent keys pass.
+	filterHashCount = 5
 	// maxFilteredEntrySize is the mean entry size up to which a leaf gets a filter. Such
 	// entries are mostly index entries, for which each insert looks up an absent key.
 	// Other leaves would add bytes to every read of their head, and rarely save a GET.
@@ -25,8 +25,8 @@ type Filter string
 func getFilterBits(key string, size int) iter.Seq2[int, byte] {
 	return func(yield func(int, byte) bool) {
 		hash := xxhash.Sum64String(key)
-		for probe := range uint64(filterProbeCount) {
-			bit := (hash>>32 + probe*(hash&0xffffffff|1)) % (8 * uint64(size))
+		for hashIndex := range uint64(filterHashCount) {
+			bit := (hash>>32 + hashIndex*(hash&0xffffffff|1)) % (8 * uint64(size))
 			if !yield(int(bit/8), 1<<(bit%8)) {
 				return
 			}

@@ -168,14 +168,14 @@ func (m *model) checkNodes(root Root, keys keyrange.Range) []*Node {
 		m.Fatalf("faults: %v", collector.faults)
 	}
 	for _, node := range collector.nodes {
-		probeKey := node.GetProbeKey(keys.Start)
-		found, err := ContainsNode(m.Context(), m.source, root, node, probeKey)
-		if !found || err != nil || !keys.ContainsKey(probeKey) {
-			m.Fatalf("node with probeKey=%q in keys=%q: found=%t err=%v", probeKey, keys, found, err)
+		searchKey := node.GetSearchKey(keys.Start)
+		found, err := ContainsNode(m.Context(), m.source, root, node, searchKey)
+		if !found || err != nil || !keys.ContainsKey(searchKey) {
+			m.Fatalf("node with searchKey=%q in keys=%q: found=%t err=%v", searchKey, keys, found, err)
 		}
 		other := *node
 		other.ID.BaseRevision++
-		if found, _ := ContainsNode(m.Context(), m.source, root, &other, probeKey); found {
+		if found, _ := ContainsNode(m.Context(), m.source, root, &other, searchKey); found {
 			m.Fatal("ContainsNode found a node that was never installed")
 		}
 		if limits := m.limits.normalizeLimits(); len(node.Children) > limits.getFanout(node.Height) || node.Height > 0 && getTotalSize(node.Entries) > limits.getBufferSize(node.Height) {

@@ -103,23 +103,23 @@ func (n *Node) getKeyRange() keyrange.Range {
 	return keys
 }
 
-// GetProbeKey returns the key by which ContainsNode finds n. lowerBound is the
+// GetSearchKey returns the key by which ContainsNode finds n. lowerBound is the
 // start of the range of the head that wrote n, in the key space of n's section.
 // The result is in that head's range and within the bounds of every pointer to n,
 // so only the head that owns it can reference n.
-func (n *Node) GetProbeKey(lowerBound string) string {
+func (n *Node) GetSearchKey(lowerBound string) string {
 	return max(n.getKeyRange().Start, lowerBound)
 }
 
-// ContainsNode reports whether the tree references node, whose probe key is probeKey.
-func ContainsNode(ctx context.Context, source Source, root Root, node *Node, probeKey string) (bool, error) {
-	pointer := findPointer(root, probeKey)
+// ContainsNode reports whether the tree references node, whose search key is searchKey.
+func ContainsNode(ctx context.Context, source Source, root Root, node *Node, searchKey string) (bool, error) {
+	pointer := findPointer(root, searchKey)
 	for pointer != nil && pointer.Height > node.Height {
 		parent, err := loadNode(ctx, source, pointer)
 		if err != nil {
 			return false, err
 		}
-		pointer = findPointer(parent.Children, probeKey)
+		pointer = findPointer(parent.Children, searchKey)
 	}
 	return pointer != nil && pointer.ID == node.ID, nil
 }

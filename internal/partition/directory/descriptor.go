@@ -19,8 +19,8 @@ import (
 const (
 	// DescriptorName holds the database ID and the list of directory pages.
 	DescriptorName = "descriptor"
-	// witnessName is created after the descriptor. It tells a lost descriptor from an empty store.
-	witnessName = "descriptor-created"
+	// creationMarkerName is created after the descriptor. It tells a lost descriptor from an empty store.
+	creationMarkerName = "descriptor-created"
 )
 
 // OpenDirectory reads the descriptor, after creating the database if the
@@ -73,7 +73,7 @@ func findDescriptor(ctx context.Context, client *storeio.Client) (listing, error
 		return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
 	}
 	if errors.Is(err, objectstore.ErrNotFound) {
-		if _, err = client.GetObject(ctx, witnessName, objectstore.NoETag); err == nil {
+		if _, err = client.GetObject(ctx, creationMarkerName, objectstore.NoETag); err == nil {
 			return readDescriptor(ctx, client)
 		}
 	}
@@ -153,7 +153,7 @@ func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.Da
 	}
 	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, descriptor)})
 	if err == nil {
-		err = client.CreateObject(ctx, witnessName, codec.SealEnvelope(codec.KindProbe, nil))
+		err = client.CreateObject(ctx, creationMarkerName, codec.SealEnvelope(codec.KindProbe, nil))
 	}
 	if err != nil {
 		return listing{}, err

@@ -60,11 +60,11 @@ func decodeObject(id tree.ObjectID, object objectstore.Object) (*tree.Node, head
 // checkNode looks for a node. Only the head that it was written for can install it,
 // but a split or a merge may have moved it to another since.
 func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partition.Freshness) (isInstalled bool, blocker *partition.View, err error) {
-	probeKey := node.GetProbeKey(p.view.Keys.Start)
-	ownedKey := probeKey
+	searchKey := node.GetSearchKey(p.view.Keys.Start)
+	ownedKey := searchKey
 	if node.Section == tree.SectionHistory {
-		probeKey = node.GetProbeKey(head.EscapeKey(p.view.Keys.Start))
-		ownedKey = head.GetKeyOfBound(probeKey)
+		searchKey = node.GetSearchKey(head.EscapeKey(p.view.Keys.Start))
+		ownedKey = head.GetKeyOfBound(searchKey)
 	}
 	err = p.readOwner(ctx, ownedKey, freshness, func(owner *partition.View) (err error) {
 		root := owner.LiveRoot
@@ -73,7 +73,7 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 		}
 		// A node in the garbage list stays readable until the head reclaims it.
 		if isInstalled = p.endRevision == 0 && slices.ContainsFunc(owner.Garbage, func(garbage head.Garbage) bool { return garbage.ID == node.ID }); !isInstalled {
-			isInstalled, err = tree.ContainsNode(ctx, p.manager.Objects, root, node, probeKey)
+			isInstalled, err = tree.ContainsNode(ctx, p.manager.Objects, root, node, searchKey)
 		}
 		return err
 	})

@@ -74,7 +74,7 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 		switch {
 		case !isStarved && slowRoundCount >= policy.CPULimitRoundCount && isCompared:
 			heldUntil = time.Now().Add(hold.chooseHoldTime())
-			m.Telemetry.CountEvent(telemetry.PeerStarved)
+			m.Telemetry.CountEvent(telemetry.PeerCPULimited)
 		case isStarved && slowRoundCount == 0 && time.Now().After(heldUntil):
 			hold.releasedAt = time.Now()
 		default:
