@@ -202,8 +202,16 @@ func (h *Head) HasWideLocks() bool {
 
 // FindBlockers returns the other attempts whose intents must be resolved before r can apply.
 func (h *Head) FindBlockers(r *Request) (blockers []Owner) {
+	var requested keyrange.Set
 	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID != r.Owner.ID && in.conflictsWith(r, h.Clock+1) {
+		in := &h.Intents[index]
+		if min(len(in.Writes)+len(in.Locks), len(r.Writes)+len(r.Reads)) > maxPairwiseCount && in.ID != r.Owner.ID {
+			if requested == nil {
+				requested = r.getKeys()
+			}
+			in = in.selectItems(requested)
+		}
+		if in.ID != r.Owner.ID && in.conflictsWith(r, h.Clock+1) {
 			blockers = append(blockers, in.Owner)
 		}
 	}
@@ -211,6 +219,34 @@ func (h *Head) FindBlockers(r *Request) (blockers []Owner) {
 		return h.findSpaceBlockers(r)
 	}
 	return blockers
+}
+
+// maxPairwiseCount is the count of items up to which comparing all pairs is faster than sorting.
+const maxPairwiseCount = 32
+
+// getKeys returns the keys that r reads or may write.
+func (r *Request) getKeys() keyrange.Set {
+	ranges := make([]keyrange.Range, 0, len(r.Reads)+len(r.Writes))
+	for _, read := range r.Reads {
+		ranges = append(ranges, read.Keys)
+	}
+	for index := range r.Writes {
+		target := r.Writes[index].getTarget()
+		ranges = append(ranges, target.getSpan())
+	}
+	return keyrange.NewSet(ranges...)
+}
+
+// getTarget returns a TentativeWrite with the keys of w.
+func (w *Write) getTarget() TentativeWrite {
+	return TentativeWrite{Key: w.Key, End: w.End, IsAppend: w.Operation == OperationAppend}
+}
+
+// selectItems returns the intent without the writes and locks that are outside selected.
+func (in Intent) selectItems(selected keyrange.Set) *Intent {
+	in.Writes = slices.DeleteFunc(slices.Clone(in.Writes), func(w TentativeWrite) bool { return !selected.OverlapsRange(w.getSpan()) })
+	in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !selected.OverlapsRange(lock.Keys) })
+	return &in
 }
 
 func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
@@ -228,7 +264,7 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	hasRangeDeletion := slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.End != "" })
 	for index := range r.Writes {
 		write := &r.Writes[index]
-		target := TentativeWrite{Key: write.Key, End: write.End, IsAppend: write.Operation == OperationAppend}
+		target := write.getTarget()
 		if (hasRangeDeletion || target.End != "") && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool { return target.conflictsByRange(&other) }) {
 			return true
 		}

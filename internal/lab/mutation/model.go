@@ -119,6 +119,9 @@ var modelMutations = []Mutation{
 	{"apply-part-of-spanning-request", scenarios, "TestRequestThatSpansSplitIsRefusedWhole", []Edit{
 		{"internal/format/head/apply.go", `!h.Keys.ContainsRange(r.Span)`, `false`},
 	}},
+	{"large-request-ignores-writers-of-its-reads", "./internal/format/head", "TestUnrelatedItemsDoNotChangeBlockers", []Edit{
+		{"internal/format/head/intent.go", `ranges = append(ranges, read.Keys)`, `_ = read`},
+	}},
 	{"split-keeps-range-lock-at-start-key", scenarios, "TestRangeLockCoversBothSidesOfSplit", []Edit{
 		{"internal/format/head/intent.go", `return !keys.OverlapsRange(lock.Keys)`, `return !keys.ContainsKey(lock.Keys.Start)`},
 	}},
