@@ -48,6 +48,7 @@ const (
 	KindVerify          Kind = "verify"
 	KindSplit           Kind = "split"
 	KindMerge           Kind = "merge"
+	KindMarkShared      Kind = "mark_shared"
 	KindBuildIndex      Kind = "build_index"
 	KindDropIndex       Kind = "drop_index"
 	KindVerifyIndexes   Kind = "verify_indexes"
@@ -56,7 +57,7 @@ const (
 // returnsData reports whether a call of this kind reads or writes keys.
 func (k Kind) returnsData() bool {
 	return !slices.Contains([]Kind{
-		KindWaitForChange, KindResolveToken, KindCollectGarbage, KindVerify, KindSplit, KindMerge, KindBuildIndex, KindDropIndex, KindVerifyIndexes,
+		KindWaitForChange, KindResolveToken, KindCollectGarbage, KindVerify, KindSplit, KindMerge, KindMarkShared, KindBuildIndex, KindDropIndex, KindVerifyIndexes,
 	}, k)
 }
 
@@ -98,7 +99,7 @@ type Request struct {
 
 	// IsFullSweep makes KindCollectGarbage check every object.
 	IsFullSweep bool `json:",omitzero"`
-	// SplitKey is the internal key of KindSplit and KindMerge.
+	// SplitKey is the internal key of KindSplit, KindMerge and KindMarkShared.
 	SplitKey string `json:",omitzero"`
 	// IsExactSplit keeps KindSplit from choosing another key of the partition.
 	IsExactSplit bool `json:",omitzero"`

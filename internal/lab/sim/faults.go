@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 )
 
@@ -20,6 +22,8 @@ type faultProfile struct {
 	maxFlipDelay  time.Duration
 	// mergerKillRate is per PUT that freezes or absorbs a head. Its sender dies once it has landed.
 	mergerKillRate float64
+	// deleterKillRate is per PUT of a head with a range deletion. Its sender dies before it is sent.
+	deleterKillRate float64
 	// remergeRate is per PUT of a head. It waits while its partition is merged and split again.
 	remergeRate float64
 
@@ -77,6 +81,7 @@ func (f *faultProfile) adjustToProfile(profile *workload.Profile) {
 		f.reorderRate = 0.4
 	case profile.NeedsSlowFlips:
 		f.flipDelayRate, f.maxFlipDelay = 0.3, 10*time.Second
+		f.deleterKillRate = 0.9 // The deletion of an index's entries invalidates their readers, and so hides the effect of the fence.
 	}
 }
 
@@ -86,4 +91,20 @@ func (f *faultProfile) drawDelay(r workload.Random) time.Duration {
 
 func (f *faultProfile) drawClockOffset(r workload.Random) time.Duration {
 	return time.Duration((2*r.Float64() - 1) * float64(f.maxClockOffset))
+}
+
+// injectDeleterKill may kill the process that is about to store h.
+func (p *process) injectDeleterKill(h *head.Head) {
+	deletesRange := func(in head.Intent) bool {
+		return slices.ContainsFunc(in.Writes, func(w head.TentativeWrite) bool { return w.End != "" })
+	}
+	if len(h.RangeDeletions) == 0 && !slices.ContainsFunc(h.Intents, deletesRange) {
+		return
+	}
+	s, r := p.simulation, workload.NewRandom(p.seed, h.Revision)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isInjectingFaults && p.lifetime.Err() == nil && s.drawFaultLocked(r, s.faults.deleterKillRate, "kill_before_range_deletion") {
+		s.replaceProcessLocked(p)
+	}
 }

@@ -46,6 +46,7 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 	h := decodeHead(name, body)
 	if h != nil {
 		p.injectRemerge(name, h)
+		p.injectDeleterKill(h)
 	}
 	return callStore(ctx, p, "PUT", name, func() (objectstore.ETag, error) {
 		eTag, err := p.simulation.store.PutObject(context.Background(), name, body, expectedETag)

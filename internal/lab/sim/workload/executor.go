@@ -111,6 +111,8 @@ func (e *execution) callAPI(ctx context.Context) error {
 		return err
 	case checker.KindSplit:
 		return e.splitPartition(ctx)
+	case checker.KindMarkShared:
+		return e.markPartitionShared(ctx)
 	case checker.KindMerge:
 		return e.mergePartition(ctx)
 	default:

@@ -408,13 +408,14 @@ func (g *generator) generateSlowRead() checker.Request {
 	}}
 }
 
-// generateDependentRead reads two keys and sleeps. Only if one of them changes meanwhile, its rerun reads two more.
+// generateDependentRead reads two keys and sleeps. Only if one of them changes meanwhile, its rerun reads two more, mostly their successors.
 func (g *generator) generateDependentRead() checker.Request {
-	r := g.random
+	r, keys := g.random, slices.Sorted(slices.Values(g.registers))
+	first, second := r.IntN(len(keys)-1), r.IntN(len(keys)-1)
 	return checker.Request{Kind: checker.KindReadTransaction, Steps: []checker.Step{
-		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(r), g.DrawRegister(r)}},
+		{Action: checker.ActionGet, Keys: []string{keys[first], keys[second]}},
 		{Action: checker.ActionSleep, Duration: r.DrawDuration(200*time.Millisecond, 2*time.Second), IsFirstRunOnly: true},
-		{Action: checker.ActionGet, Keys: []string{g.DrawRegister(r), g.DrawRegister(r)}, IsRerunOnly: true},
+		{Action: checker.ActionGet, Keys: []string{keys[first+1], DrawElement(r, keys[second+1], g.DrawRegister(r))}, IsRerunOnly: true},
 	}}
 }
 

@@ -155,12 +155,14 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	case 8: // Repetitions of calls that are still running, or whose outcome is unknown.
 		p.idempotencyRate, p.writeRequestRate, p.shortTimeoutRate, p.requestCount = 0.9, 0.9, 0.4, p.requestCount*2/3
 	case 9: // Readers of an index that is dropped before they commit.
-		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.01, 1, p.requestCount/2
+		p.NeedsSlowFlips, p.tableRate, p.schemaChangeRate, p.writeRequestRate, p.requestCount = true, 1, 0.01, 1, sharedWarmUpCount+p.requestCount/3
 		p.writeGenerators, suffixCount = generators{{(*generator).generateIndexSkewRequest, 1}}, 10
-		p.AdjustSettings = func(c *config.Config) { c.IntentExpiry = 5 * time.Second }
+		p.splitRate, p.clientCount = 0, 12
+		p.AdjustSettings = func(c *config.Config) { c.IntentExpiry, c.SplitRate = 5*time.Second, math.Inf(1) }
 	case 14: // Reruns that read other keys than the first run, after a merge.
 		p.writeGenerators, p.readGenerators = generators{{(*generator).generateSingleWrite, 1}}, generators{{(*generator).generateDependentRead, 1}}
-		p.splitRate, p.mergeRate, p.writeRequestRate, p.requestCount = 0.15, 0.15, 0.6, p.requestCount*2/3
+		p.splitRate, p.mergeRate, p.writeRequestRate = 0.25, 0.25, 0.5
+		p.clientCount, p.shortTimeoutRate = 12, 0
 	default: // Reads of the shared key without a lock, while its head is evicted from the cache.
 		if cacheSize := r.DrawInt(12<<10, 48<<10); r.DrawBool(0.6) {
 			p.NeedsReordering, p.clientCount, p.firstInstanceRate = true, 16, 0.8

@@ -12,11 +12,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // splitPartition splits the partition of an internal key, whatever its load: at
 // that key, or at a key in its head. The library's own policy would seldom cut
-// through a running transaction. Only this request and the merge are outside the public API.
+// through a running transaction. Only the requests in this file are outside the public API.
 func (e *execution) splitPartition(ctx context.Context) error {
 	instance := engine.UnwrapHandle(e.db)
 	return instance.RunOperation(ctx, "split", func(ctx context.Context) error {
@@ -86,6 +87,23 @@ func (e *execution) mergeHead(ctx context.Context, manager *partition.Manager, u
 		return err
 	}
 	return nil // A flush has replaced the trees of a view.
+}
+
+// markPartitionShared stores a revision that is read without locks. That otherwise takes dozens of racing prewrites.
+func (e *execution) markPartitionShared(ctx context.Context) error {
+	const sharedScore = 48
+	instance := engine.UnwrapHandle(e.db)
+	return instance.RunOperation(ctx, "mark_shared", func(ctx context.Context) error {
+		manager := instance.GetResolver().Partitions
+		view, err := manager.LoadHead(ctx, e.request.SplitKey, manager.RequireFresh())
+		if err != nil || !view.IsActive() {
+			return err
+		}
+		next := *view.Head
+		next.Revision, next.Load.SharedScore = view.Revision+1, sharedScore
+		_, _, err = manager.Store.SwapObject(ctx, storeio.Swap{Name: manager.GetHeadName(next.Keys.Start), Body: head.EncodeHead(&next), ExpectedETag: view.ETag})
+		return err
+	})
 }
 
 // maxStrictPartitionCount is the promised width up to which a listing is strictly serializable.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 )
 
@@ -70,12 +71,22 @@ func (g *generator) drawOldSchema(request *checker.Request) bool {
 	return g.schemaChangeRate == 0 || g.requestCount-g.remainingCount < oldSchemaRequestCount || g.random.DrawBool(0.2)
 }
 
+// indexEntryPrefix starts the internal keys of all index entries.
+const indexEntryPrefix = keyrange.TableNamespace + "x"
+
 // generateIndexSkewRequest is a drop or build of an online index, or either half of a write skew.
 // One half reads the index and writes a register, and the other reads a register and writes
-// a record. The first requests only read the index, so that it comes to be read without locks.
+// a record. The first requests only read the index, which may come to be read without locks.
 func (g *generator) generateIndexSkewRequest() checker.Request {
 	r, key := g.random, g.DrawRegister(g.random)
+	maxSleepTime := 2 * time.Second
 	switch number := g.requestCount - g.remainingCount - sharedWarmUpCount; {
+	case number == 1-sharedWarmUpCount: // The writes of the catalog then leave the head of the entries shared.
+		return checker.Request{Kind: checker.KindSplit, SplitKey: indexEntryPrefix, IsExactSplit: true}
+	case number < 0 && number >= -6: // These readers outlast the drop.
+		maxSleepTime = 10 * time.Second
+	case number == -12 && r.DrawBool(0.6):
+		return checker.Request{Kind: checker.KindMarkShared, SplitKey: indexEntryPrefix}
 	case number == 0 || number > 0 && r.DrawBool(0.04):
 		return g.newTableRequest(checker.KindDropIndex, checker.IndexOnlineGroup)
 	case number > 0 && r.DrawBool(0.04):
@@ -85,7 +96,7 @@ func (g *generator) generateIndexSkewRequest() checker.Request {
 	}
 	return g.buildTransaction([]checker.Step{
 		{Action: checker.ActionGetRange, Query: checker.Query{Table: g.table, Index: checker.IndexOnlineGroup, Prefix: DrawElement(r, groupAttributes[1:]...)}},
-		{Action: checker.ActionSleep, Duration: r.DrawDuration(10*time.Millisecond, 2*time.Second)},
+		{Action: checker.ActionSleep, Duration: r.DrawDuration(10*time.Millisecond, maxSleepTime)},
 		{Action: checker.ActionPut, Key: key},
 	})
 }
