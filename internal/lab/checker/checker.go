@@ -11,7 +11,8 @@
 //  3. checks AsOf reads and wide listings against timestamp order (snapshots.go),
 //     and that order against real time (timestamps.go);
 //  4. checks all other calls for strict serializability, by a search for
-//     dependency cycles (graph.go) and, if they are few, with Porcupine.
+//     dependency cycles (graph.go) and, if they are few, with Porcupine;
+//  5. compares each change feed with the histories (feeds.go).
 package checker
 
 import (
@@ -120,6 +121,8 @@ func CheckHistory(operations []*Operation, minCommitCount int) Report {
 	c.checkRepetitions()
 	c.checkAppendTimestamps()
 	c.checkChangeNotifications()
+	c.checkSnapshotHandles()
+	c.checkFeeds()
 	c.checkUniqueIndexes()
 	c.checkDuplicateErrors()
 	return c.report

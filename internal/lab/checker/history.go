@@ -43,6 +43,9 @@ const (
 	KindScanHistory     Kind = "scan_history"
 	KindWaitUntil       Kind = "wait_until"
 	KindWaitForChange   Kind = "wait_for_change"
+	KindOpenSnapshot    Kind = "open_snapshot"
+	KindFollowFeed      Kind = "follow_feed"
+	KindDivideFeed      Kind = "divide_feed"
 	KindResolveToken    Kind = "resolve_token"
 	KindCollectGarbage  Kind = "collect_garbage"
 	KindVerify          Kind = "verify"
@@ -54,10 +57,11 @@ const (
 	KindVerifyIndexes   Kind = "verify_indexes"
 )
 
-// returnsData reports whether a call of this kind reads or writes keys.
+// returnsData reports whether a call of this kind reads or writes keys as one transaction.
 func (k Kind) returnsData() bool {
 	return !slices.Contains([]Kind{
 		KindWaitForChange, KindResolveToken, KindCollectGarbage, KindVerify, KindSplit, KindMerge, KindMarkShared, KindBuildIndex, KindDropIndex, KindVerifyIndexes,
+		KindOpenSnapshot, KindFollowFeed, KindDivideFeed,
 	}, k)
 }
 
@@ -96,6 +100,8 @@ type Request struct {
 	// Continuation is a cursor or a token that the request ParentID returned.
 	Continuation string `json:",omitzero"`
 	ParentID     int    `json:",omitzero"`
+
+	Feed *FeedRequest `json:",omitzero"`
 
 	// IsFullSweep makes KindCollectGarbage check every object.
 	IsFullSweep bool `json:",omitzero"`
@@ -247,6 +253,13 @@ type Response struct {
 	RunIndex int `json:",omitzero"`
 	// Reads holds the entries that each step returned in the last run.
 	Reads [][]Entry `json:",omitzero"`
+	// SnapshotTimestamp is the result of KindOpenSnapshot.
+	SnapshotTimestamp uint64 `json:",omitzero"`
+	// FeedCursors has the cursor after Batches, or the results of KindDivideFeed.
+	Batches     []FeedBatch `json:",omitzero"`
+	FeedCursors []string    `json:",omitzero"`
+	// HasSmallCache means that a transaction may exceed a batch of an ordered feed.
+	HasSmallCache bool `json:",omitzero"`
 	// IsWideListing marks a listing of so many partitions that it may follow timestamp order.
 	IsWideListing bool `json:",omitzero"`
 	// ClockID, if set, is equal for the calls of one process, and for those of processes whose clocks agree.

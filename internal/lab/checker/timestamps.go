@@ -39,3 +39,22 @@ func (c *checker) checkTimestampOrder() {
 		}
 	}
 }
+
+func (c *checker) checkSnapshotHandles() {
+	for _, operation := range c.operations {
+		if operation.Request.Kind == KindOpenSnapshot && operation.Response.Status == StatusOK {
+			c.checkPresentTimestamp(operation, c.keys, operation.Response.SnapshotTimestamp, RuleSnapshot)
+		}
+	}
+}
+
+// checkPresentTimestamp checks that timestamp is at or above every commit to keys that was known when operation began.
+func (c *checker) checkPresentTimestamp(operation *Operation, keys []string, timestamp uint64, rule Rule) {
+	for _, key := range keys {
+		for _, v := range c.versions[key][findVersion(c.versions[key], timestamp)+1:] {
+			if v.writer.knownTime < operation.Start {
+				c.addViolation(rule, listOperations(operation, v.writer.operation), "timestamp %d is below %+v, which was known to be committed", timestamp, v.Entry)
+			}
+		}
+	}
+}

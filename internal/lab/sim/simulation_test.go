@@ -64,6 +64,7 @@ var requiredCounters = map[uint64][]string{
 		"library/combining:bypassed", "library/attempts:locked", "library/intents:aborted", "library/intents:abandoned",
 		"library/retries:second_pass", "library/retries:snapshot", "library/retries:stale_read",
 		"library/maintenance:merge", "library/maintenance:renamed", "fault/kill_after_freeze", "fault/remerge", "fault/reordered_reply",
+		"open_snapshot/ok", checker.CounterFeedChange, checker.CounterResumedFeed, checker.CounterDividedFeed, checker.CounterCompleteFeed,
 		counterFrozenWithValues, counterAbsorberWithIntents,
 		"fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, counterInboxes, "library/peer.health:unreachable", "library/peer.health:resigned",
 		"library/owner:read", "library/owner:request", "library/owner:relayed", "library/owner:bypassed",
@@ -71,7 +72,7 @@ var requiredCounters = map[uint64][]string{
 	},
 	1000: {
 		"transaction/closure_error", "transaction/duplicate", "transaction/schema_error", "wait_for_change/ok",
-		"build_index/ok", "drop_index/ok", "verify_indexes/ok",
+		"build_index/ok", "drop_index/ok", "verify_indexes/ok", checker.CounterJoinedFeed,
 		checker.CounterUnacknowledgedCommit, checker.CounterReplay, checker.CounterFinalFailure, "transaction/key_reused",
 		"library/combining:moved", "library/combining:early", "library/attempts:chained", "library/attempts:unlocked_read",
 		"library/attempts:repaired", "library/attempts:waiting", "library/intents:pushed", "library/retries:split", "fault/kill_after_absorb",

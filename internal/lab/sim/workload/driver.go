@@ -35,6 +35,7 @@ type Driver struct {
 	cluster       Cluster
 	instanceCount int
 	startTime     time.Time
+	seed          uint64
 
 	mutex         sync.Mutex
 	random        Random
@@ -46,7 +47,7 @@ type Driver struct {
 
 // NewDriver returns a Driver for the instances 0 to instanceCount-1 of cluster.
 func NewDriver(cluster Cluster, instanceCount int, seed uint64) *Driver {
-	return &Driver{cluster: cluster, instanceCount: instanceCount, startTime: time.Now(), random: NewRandom(seed, streamDriver)}
+	return &Driver{cluster: cluster, instanceCount: instanceCount, startTime: time.Now(), seed: seed, random: NewRandom(seed, streamDriver)}
 }
 
 // GetHistory returns the completed operations in the order of their responses.
@@ -64,7 +65,16 @@ func (d *Driver) RunProfile(ctx context.Context, profile *Profile) {
 	}
 	d.mutex.Lock()
 	d.generators = append(d.generators, g)
+	g.consumerGroups = d.drawConsumerGroupsLocked(g)
 	d.mutex.Unlock()
+
+	var consumers sync.WaitGroup
+	defer consumers.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for _, group := range g.consumerGroups {
+		consumers.Go(func() { group.runConsumers(ctx) })
+	}
 
 	var clients sync.WaitGroup
 	for range profile.clientCount {
@@ -116,29 +126,30 @@ func (d *Driver) completeOperation(g *generator, operation *checker.Operation) {
 }
 
 // RunRequest runs and records a request that belongs to no profile.
-func (d *Driver) RunRequest(instanceIndex int, request checker.Request) checker.Status {
+func (d *Driver) RunRequest(instanceIndex int, request checker.Request) *checker.Operation {
 	d.mutex.Lock()
 	operation := d.beginOperationLocked(instanceIndex, request)
 	d.mutex.Unlock()
 	d.completeOperation(nil, operation)
-	return operation.Response.Status
+	return operation
 }
 
 // RunRequiredRequest runs a request that must be answered.
-func (d *Driver) RunRequiredRequest(instanceIndex int, request checker.Request) {
+func (d *Driver) RunRequiredRequest(instanceIndex int, request checker.Request) *checker.Operation {
 	request.Timeout = cmp.Or(request.Timeout, requiredTimeout)
 	for startTime := time.Now(); ; time.Sleep(retryInterval) {
 		request.IsRequired = time.Since(startTime) >= recoveryTime
+		operation := d.RunRequest(instanceIndex, request)
 		// A lost response or an unexpected error is a violation already, unless the run was interrupted.
-		if status := d.RunRequest(instanceIndex, request); request.IsRequired || status != checker.StatusRefused && status != checker.StatusUnknown {
-			return
+		if status := operation.Response.Status; request.IsRequired || status != checker.StatusRefused && status != checker.StatusUnknown {
+			return operation
 		}
 	}
 }
 
 // RunRecovery checks liveness after the profiles and the faults have ended. For
 // each profile, the instances concurrently commit transactions that together
-// read and write every key, and a waiter has to notice one of them.
+// read and write every key, and a waiter and a feed have to notice one of them.
 func (d *Driver) RunRecovery() {
 	var group errgroup.Group
 	group.SetLimit(finalReadConcurrency)
@@ -156,7 +167,7 @@ func (d *Driver) RunRecovery() {
 	_ = group.Wait() // No function returns an error.
 }
 
-// generateRecoveryRequests returns a transaction for each instance, a waiter and an index build.
+// generateRecoveryRequests returns a transaction for each instance, a waiter, a feed and an index build.
 func (g *generator) generateRecoveryRequests(instanceCount int) []checker.Request {
 	requests := slices.Repeat([]checker.Request{{Kind: checker.KindTransaction}}, instanceCount)
 	requests[0].Steps = []checker.Step{{Action: checker.ActionGetRange, Query: checker.Query{Prefix: g.prefix}}}
@@ -181,13 +192,18 @@ func (g *generator) generateRecoveryRequests(instanceCount int) []checker.Reques
 	requests = append(requests, checker.Request{
 		Kind: checker.KindWaitUntil, Steps: []checker.Step{{Action: checker.ActionGet, Keys: []string{recoveryKey}}},
 	})
+	if len(g.consumerGroups) > 0 {
+		requests = append(requests, checker.Request{Kind: checker.KindFollowFeed, Feed: &checker.FeedRequest{
+			Query: checker.Query{Prefix: g.prefix}, IsOrdered: g.consumerGroups[0].selection.IsOrdered, LastKey: recoveryKey,
+		}})
+	}
 	if g.tableRate > 0 && g.schemaChangeRate > 0 {
 		requests = append(requests, g.newTableRequest(checker.KindBuildIndex, checker.IndexOnlineGroup))
 	}
 	return requests
 }
 
-// ReadFinalState resolves every token, collects garbage, continues open cursors,
+// ReadFinalState resolves every token, collects garbage, continues open cursors and feeds,
 // reads the history of every key and verifies the database, on one instance.
 // No other instance may be running, and no PUT in flight.
 func (d *Driver) ReadFinalState(instanceIndex int) {
@@ -218,6 +234,7 @@ func (d *Driver) ReadFinalState(instanceIndex int) {
 	runRequests(tokens)
 	runRequests([]checker.Request{{Kind: checker.KindCollectGarbage, IsFullSweep: true, Timeout: finalAdminTimeout}})
 	runRequests(listings)
+	runRequests(d.listFinalFeedRequests(instanceIndex))
 	for _, key := range checker.GetWrittenKeys(d.GetHistory()) {
 		histories = append(histories, checker.Request{Kind: checker.KindScanHistory, Steps: []checker.Step{{Key: key}}, IsFinal: true})
 	}

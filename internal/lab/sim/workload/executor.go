@@ -83,7 +83,24 @@ func (e *execution) callAPI(ctx context.Context) error {
 	switch request.Kind {
 	case checker.KindTransaction:
 		return e.runTransaction(ctx)
+	case checker.KindOpenSnapshot:
+		snapshot, err := e.db.OpenSnapshot(ctx)
+		if err == nil {
+			e.response.SnapshotTimestamp = uint64(snapshot.GetTimestamp())
+		}
+		return err
+	case checker.KindFollowFeed:
+		return e.followFeed(ctx)
+	case checker.KindDivideFeed:
+		return e.divideFeed(ctx)
 	case checker.KindReadTransaction:
+		if request.AsOf != 0 && request.ID%2 == 0 {
+			snapshot, err := e.db.OpenSnapshotAt(ctx, ledger.Timestamp(request.AsOf))
+			if err != nil {
+				return err
+			}
+			return e.runSteps(ctx, snapshot, nil)
+		}
 		return e.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error { return e.runSteps(ctx, tx, nil) }, options...)
 	case checker.KindWaitUntil:
 		return e.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {

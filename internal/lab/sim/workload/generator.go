@@ -44,6 +44,7 @@ type generator struct {
 	idempotentRequests []checker.Request
 	// tokens and cursors are the requests that continue earlier ones.
 	tokens, cursors []checker.Request
+	consumerGroups  []*consumerGroup
 }
 
 type generateFunction func(*generator) checker.Request
