@@ -51,6 +51,7 @@ func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delive
 	head.PutHead(e, excerpt)
 	e.PutRange(excerpt.Excerpt.IntentKeys)
 	head.PutAttempt(e, extent.Attempt)
+	e.PutBool(excerpt.Excerpt.HasAllStatuses)
 	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
 	codec.PutList(e, s.host.HastenResolves(view, excerpt.Intents), head.PutStatus)
 	keys := extent.Keys.IntersectRange(view.Keys)
@@ -92,7 +93,7 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 	view.Head = head.GetHead(d, start)
 	var statuses []head.Status
 	if isExcerpt {
-		view.Excerpt = &head.Excerpt{IntentKeys: d.GetRange(), Attempt: head.GetAttempt(d)}
+		view.Excerpt = &head.Excerpt{IntentKeys: d.GetRange(), Attempt: head.GetAttempt(d), HasAllStatuses: d.GetBool()}
 		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
 		s.decodeRoots(d, view.Head)
 	} else {

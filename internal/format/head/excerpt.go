@@ -36,6 +36,8 @@ type Excerpt struct {
 	IntentKeys keyrange.Range
 	// Attempt is that of the Extent.
 	Attempt Attempt
+	// HasAllStatuses is set for an Extent of all keys.
+	HasAllStatuses bool
 }
 
 // HasIntentsIn reports whether h has every intent of its revision that writes in keys.
@@ -45,7 +47,7 @@ func (h *Head) HasIntentsIn(keys keyrange.Range) bool {
 
 // HasStatusOf reports whether h has the status of attempt if its revision does.
 func (h *Head) HasStatusOf(attempt Attempt) bool {
-	if h.Excerpt == nil || h.Excerpt.Attempt == attempt {
+	if h.Excerpt == nil || h.Excerpt.Attempt == attempt || h.Excerpt.HasAllStatuses {
 		return true
 	}
 	in := h.FindIntent(attempt.ID)
@@ -58,7 +60,7 @@ const OmittedState = "\x00"
 // MakeExcerpt returns the excerpt of a complete head for extent. The caller sets its roots.
 func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part := *h
-	part.Excerpt = &Excerpt{Attempt: extent.Attempt}
+	part.Excerpt = &Excerpt{Attempt: extent.Attempt, HasAllStatuses: extent.Keys == keyrange.Range{}}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
 	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Samples = nil, nil, nil, nil, nil, nil
 	part.Purges = nil
@@ -78,13 +80,16 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 			part.Excerpt.omitIntent(in, extent.Keys)
 		}
 	}
-	if len(part.Intents) > 0 {
+	switch {
+	case part.Excerpt.HasAllStatuses:
+		part.Statuses = h.Statuses
+	case len(part.Intents) > 0:
 		for index := range h.Statuses {
 			if status := &h.Statuses[index]; part.HasStatusOf(status.Attempt) {
 				part.Statuses = append(part.Statuses, *status)
 			}
 		}
-	} else if extent.Attempt != (Attempt{}) {
+	case extent.Attempt != Attempt{}:
 		if status := h.findStatus(extent.Attempt); status != nil {
 			part.Statuses = []Status{*status}
 		}
