@@ -38,7 +38,7 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	d.count++
 	isDue := d.count > maxDeferredCount || d.isDraining
 	d.mutex.Unlock()
-	if isDue {
+	if h.turns.NoticeRequest(p, view); isDue {
 		h.enqueueRequests(view.Keys.Start, view)
 	}
 }

@@ -132,14 +132,15 @@ func (c *call) passTurn(commit *head.Request) {
 	}
 }
 
-// releaseTurn ends the turn of an attempt, unless its Commit has.
-func (c *call) releaseTurn() {
+// releaseTurn ends the turn of an attempt, unless its Commit has or its Resolve will.
+func (c *call) releaseTurn(a *attempt) {
 	m := &c.membership
 	m.turnDuration = cmp.Or(m.passedAt, time.Now()).Sub(m.startedAt)
 	if !m.grant.IsGranted {
 		return
 	}
-	if m.passedAt.IsZero() || m.grant.View == nil {
+	hasResolve := a.status.State == head.StateCommitted && slices.ContainsFunc(a.prewritten, func(p *part) bool { return c.writesTurnKey(p.writes) })
+	if m.passedAt.IsZero() && !hasResolve || m.grant.View == nil {
 		c.partitions.ReleaseTurn(m.grant, m.key, m.transaction)
 	}
 	if m.isSuspended || !c.previous.isRewritten[m.key] {

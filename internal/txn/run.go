@@ -136,7 +136,7 @@ func (r *Runner) newCall(idempotency *Idempotency) *call {
 // runAttempt also returns the time that run spent outside reads.
 func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
 	defer func() { // Also after a panic in run.
-		c.releaseTurn()
+		c.releaseTurn(a)
 		if _, isCrash := errors.AsType[crashError](err); !isCrash {
 			a.resolveAttempt()
 		}

@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// queuedWrite is the version that a queued Commit is expected to add.
+// queuedWrite is the version that a queued Commit or Resolve is expected to add.
 type queuedWrite struct {
 	entry   tree.Entry
 	pending *delivery.Pending
@@ -21,7 +21,7 @@ func (c *chain) findLastWrite() (last queuedWrite, found bool) {
 	committedCount := 0
 	for index, write := range c.queued {
 		p := write.pending
-		if isDone := background.IsClosed(p.Done); isDone && p.Result.Status.State == head.StateCommitted {
+		if isDone := background.IsClosed(p.Done); isDone && (p.Result.Status.State == head.StateCommitted || p.Request.Kind == head.KindResolve) {
 			committedCount = index + 1
 		} else if isDone || background.IsClosed(p.Cancelled) {
 			c.queued = slices.Delete(c.queued, index, len(c.queued))
@@ -32,6 +32,26 @@ func (c *chain) findLastWrite() (last queuedWrite, found bool) {
 		return last, false
 	}
 	return c.queued[len(c.queued)-1], true
+}
+
+// noticeResolve ends the turns of a committed transaction on the keys of its intent in view, and offers the intent's versions to the next holders.
+func (t *Table) noticeResolve(p *delivery.Pending, view *delivery.View) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	status := p.Request.Status
+	if len(t.chains) == 0 || view == nil || status.State != head.StateCommitted {
+		return
+	}
+	in := view.FindIntent(status.ID)
+	if in == nil {
+		return
+	}
+	for _, entry := range in.GetEntries(view.Keys, status.Timestamp) {
+		if c := t.chains[entry.Key]; c != nil && c.holder != nil && c.holder.Transaction == status.ID {
+			c.queued = []queuedWrite{{entry, p}}
+			t.passTurnLocked(entry.Key, c)
+		}
+	}
 }
 
 // addWrites predicts the effect of writes, which are those of p to the chain's key. It

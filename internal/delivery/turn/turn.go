@@ -186,9 +186,12 @@ func (t *Table) passTurnLocked(key string, c *chain) {
 	})
 }
 
-// NoticeRequest must see the requests to a head in the order of its queue. A Commit ends
+// NoticeRequest must see the requests to a head in the order of its queue. A Commit or Resolve ends
 // the turns of its transaction on the keys that it writes. view is a complete view of the head, or nil.
 func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
+	if p.Request.Kind == head.KindResolve {
+		t.noticeResolve(p, view)
+	}
 	if p.Request.Kind != head.KindCommit {
 		return
 	}
