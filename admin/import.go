@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -71,9 +72,9 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	if job.offset, err = input.Seek(0, io.SeekCurrent); err != nil {
 		return report, fmt.Errorf("the input is read twice, so it must be seekable: %w", err)
 	}
-	err = useClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
+	err = storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
 		// This also reports an unusable store before a long input is read.
-		exists, err := checkDatabaseExists(ctx, client)
+		exists, err := directory.CheckDatabaseExists(ctx, client)
 		if err != nil {
 			return err
 		}
@@ -85,8 +86,9 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		if report.RecordCount = job.recordCount; report.RecordCount == 0 {
 			return nil
 		}
+		load := bulk.Load{Client: client, Digest: job.digest}
 		if exists {
-			if report.IsBulkLoad, err = job.hasCreatedDatabase(ctx, client); report.IsBulkLoad {
+			if report.IsBulkLoad, err = load.HasCreatedDatabase(ctx); report.IsBulkLoad {
 				report.ResumedCount = job.recordCount
 			}
 			return err
@@ -94,7 +96,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 		if report.IsBulkLoad = job.isSorted; !report.IsBulkLoad {
 			return nil
 		}
-		return job.loadDatabase(ctx, client)
+		return job.loadDatabase(ctx, load)
 	})
 	if err != nil || report.IsBulkLoad || report.RecordCount == 0 {
 		return report, err
@@ -108,12 +110,6 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	}
 	report.ResumedCount, err = job.commitRecords(ctx, db)
 	return report, cmp.Or(err, db.Close(ctx))
-}
-
-func checkDatabaseExists(ctx context.Context, client *storeio.Client) (bool, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.Settings.OperationTimeout)
-	defer cancel()
-	return directory.CheckDatabaseExists(ctx, client)
 }
 
 // importJob is the input of one ImportRecords call.

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
@@ -26,7 +27,7 @@ const (
 	maxWindowInlineSize = 384 << 10
 	maxInlineRecordSize = 4 << 10
 
-	// The stored progress counts records in the order of the input, or in that of readSortedRuns.
+	// The stored progress counts records in the order of the input, or in key order.
 	progressKeyPrefix       = keyrange.IdempotencyNamespace + "import/1/"
 	sortedProgressKeyPrefix = keyrange.IdempotencyNamespace + "import/2/"
 	maxTryCount             = 5
@@ -52,14 +53,22 @@ type batch struct {
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCount int64, err error) {
 	c := &committer{engine: engine.UnwrapHandle(db), progressKey: progressKeyPrefix + string(j.digest[:])}
-	readInput := j.rereadInput
+	readInput, needsSort := j.rereadInput, false
 	// An import that the first release began continues in the order of the input.
 	if err = c.loadProgress(ctx); err == nil && c.storedCount == 0 && !j.isSorted {
-		c.progressKey, readInput = sortedProgressKeyPrefix+string(j.digest[:]), j.readSortedRuns
+		c.progressKey, needsSort = sortedProgressKeyPrefix+string(j.digest[:]), true
 		err = c.loadProgress(ctx)
 	}
 	if resumedCount = c.storedCount; err != nil || resumedCount == j.recordCount {
 		return resumedCount, err
+	}
+	if needsSort {
+		var sorter bulk.Sorter
+		defer sorter.Close()
+		if err := j.sortInput(ctx, &sorter); err != nil {
+			return resumedCount, err
+		}
+		readInput = sorter.VisitEntries
 	}
 	if !j.options.Overwrite {
 		c.conflicts = &conflictChecker{reader: c.engine.GetReader(), progressKey: c.progressKey, ownTransactions: map[tree.TransactionID]bool{}}

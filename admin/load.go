@@ -3,10 +3,8 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"iter"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
@@ -19,10 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	defaultStatusPartitionCount = 16
-	maxStatusPartitionCount     = 1 << 20
-)
+const maxStatusPartitionCount = 1 << 20
 
 // A LoadPlan fixes the ID and the partitions of a database that is built without
 // transactions. Nothing is visible before CreateDatabase. The plan can be encoded
@@ -56,7 +51,7 @@ func NewLoadPlan(boundaries []string, statusPartitionCount int) (*LoadPlan, erro
 	if statusPartitionCount < 0 || statusPartitionCount > maxStatusPartitionCount {
 		return nil, fmt.Errorf("%w: statusPartitionCount=%d is outside [0, %d]", ledger.ErrInvalidArgument, statusPartitionCount, maxStatusPartitionCount)
 	}
-	plan := &LoadPlan{StatusPartitionCount: cmp.Or(statusPartitionCount, defaultStatusPartitionCount)}
+	plan := &LoadPlan{StatusPartitionCount: cmp.Or(statusPartitionCount, bulk.DefaultStatusPartitionCount)}
 	config.NewConfig().FillRandom(plan.DatabaseID[:])
 	previous := ""
 	for _, boundary := range boundaries {
@@ -103,7 +98,7 @@ func (p *LoadPlan) LoadPartition(ctx context.Context, store objectstore.Store, i
 	if index < 0 || index >= p.GetPartitionCount() {
 		return fmt.Errorf("%w: index=%d, the plan has %d partitions", ledger.ErrInvalidArgument, index, p.GetPartitionCount())
 	}
-	return useClient(ctx, store, options, func(client *storeio.Client) error {
+	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
 		writer := bulk.NewWriter(ctx, client, storeio.NewNames(p.DatabaseID), p.getInternalRange(index))
 		defer writer.Close()
 		loadTime, previousKey := client.Settings.GetWallMicros(), ""
@@ -163,7 +158,7 @@ func checkSizes(keySize, maxKeySize, valueSize int) error {
 // ErrInvalidArgument if a partition is not loaded, and ErrKeyExists if the store
 // holds another database. It can be repeated.
 func (p *LoadPlan) CreateDatabase(ctx context.Context, store objectstore.Store, options ...ledger.Option) error {
-	return useClient(ctx, store, options, func(client *storeio.Client) error {
+	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
 		if err := directory.ProbeStore(ctx, client); err != nil {
 			return err
 		}
@@ -176,7 +171,7 @@ func (p *LoadPlan) CreateDatabase(ctx context.Context, store objectstore.Store, 
 		for _, object := range objects {
 			isStored[object.Name] = true
 		}
-		starts := append(getStatusStarts(p.StatusPartitionCount), keyrange.IdempotencyNamespace)
+		starts := append(bulk.GetStatusStarts(p.StatusPartitionCount), keyrange.IdempotencyNamespace)
 		for index := range p.GetPartitionCount() {
 			start := p.getInternalRange(index).Start
 			if starts = append(starts, start); !isStored[names.GetHeadName(head.GetID(start))] {
@@ -185,27 +180,4 @@ func (p *LoadPlan) CreateDatabase(ctx context.Context, store objectstore.Store, 
 		}
 		return directory.CreateDatabase(ctx, client, names.ID, append(starts, keyrange.TableNamespace), isStored)
 	})
-}
-
-// getStatusStarts returns the start keys of the partitions below the idempotency namespace.
-func getStatusStarts(count int) []string {
-	starts := []string{"", keyrange.StatusNamespace}
-	for index := 1; index < count; index++ {
-		position := uint32(uint64(index) << 32 / uint64(count))
-		starts = append(starts, string(binary.BigEndian.AppendUint32([]byte(keyrange.StatusNamespace), position)[:4]))
-	}
-	return slices.DeleteFunc(starts, func(start string) bool { return !head.IsValidSeparator(start) })
-}
-
-// useClient calls work with a client of store, and closes the client.
-func useClient(ctx context.Context, store objectstore.Store, options []ledger.Option, work func(*storeio.Client) error) error {
-	settings, err := config.BuildConfig(options)
-	if err != nil {
-		return err
-	}
-	client, err := storeio.NewClient(store, settings)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(work(client), client.Close(ctx))
 }

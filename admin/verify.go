@@ -73,7 +73,7 @@ func VerifyDatabase(ctx context.Context, store objectstore.Store, options Verify
 		nodeSlots: semaphore.NewWeighted(maxVerifiedNodeCount), valueSlots: semaphore.NewWeighted(maxVerifiedValueCount),
 		progress: newProgressCounter(options.OnProgress, "objects verified", 0), faults: map[string]string{},
 	}
-	err := useClient(ctx, store, []ledger.Option{ledger.WithoutCreate()}, func(client *storeio.Client) error {
+	err := storeio.UseClient(ctx, store, []ledger.Option{ledger.WithoutCreate()}, func(client *storeio.Client) error {
 		openContext, cancel := context.WithTimeout(ctx, client.Settings.OperationTimeout)
 		defer cancel()
 		dir, err := directory.OpenDirectory(openContext, client)

@@ -140,6 +140,13 @@ func (e indexEntry) checkSize() error {
 	return nil
 }
 
+func checkEntrySizes(entries []indexEntry) (err error) {
+	for _, entry := range entries {
+		err = cmp.Or(err, entry.checkSize())
+	}
+	return err
+}
+
 func (e indexEntry) newUniquenessError() error {
 	return &UniquenessError{Table: e.index.table.name, Index: e.index.name, Value: describeKey(e.value)}
 }

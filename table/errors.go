@@ -49,3 +49,6 @@ func describeKey(encoded string) tuple.Tuple {
 	}
 	return elements
 }
+
+// describeKey is the function describeKey for an internal key.
+func (l layout) describeKey(key string) tuple.Tuple { return describeKey(l.getTupleKey(key)) }

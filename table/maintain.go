@@ -92,7 +92,11 @@ func (s *runState) finishWrites() error {
 		return err
 	}
 	for _, change := range s.changes {
-		writeManifest(s.Transaction, change.old, change.getFinalManifest())
+		var final manifest
+		if !change.final.IsTombstone() {
+			final = change.bound.newManifest(change.finalEntries)
+		}
+		writeManifest(s.Transaction, change.old, final)
 	}
 	return nil
 }
@@ -140,17 +144,6 @@ func (s *runState) keepUnknownFields(change *recordChange) error {
 	return nil
 }
 
-// getFinalManifest returns the manifest that lists c.finalEntries. A dropping index has no section:
-// it may never have been fenced in, and a writer that does not know it would orphan the manifest.
-func (c *recordChange) getFinalManifest() (final manifest) {
-	for _, index := range c.bound.indexes {
-		if !c.final.IsTombstone() && (index.stored.State == IndexBuilding || index.stored.State == IndexReady) {
-			final = final.setSection(index, c.finalEntries)
-		}
-	}
-	return final
-}
-
 // writeEntries replaces the entries of every changed record. Only a unique
 // value that none of these records had before is conditional.
 func (s *runState) writeEntries() error {
@@ -196,13 +189,10 @@ func (s *runState) listAddedEntries() (added []indexEntry, err error) {
 		s.addedEntries = make(map[string]indexEntry, len(added))
 	}
 	for _, entry := range added {
-		if err := entry.checkSize(); err != nil {
-			return nil, err
-		}
 		if _, isDuplicate := s.addedEntries[entry.key]; isDuplicate {
 			return nil, entry.newUniquenessError()
 		}
 		s.addedEntries[entry.key] = entry
 	}
-	return added, nil
+	return added, checkEntrySizes(added)
 }

@@ -30,6 +30,17 @@ type manifestSection struct {
 	values   []string
 }
 
+// newManifest returns the manifest of a record that has entries. A dropping index has no section:
+// it may never have been fenced in, and a writer that does not know it would orphan the manifest.
+func (t *boundTable) newManifest(entries []indexEntry) (m manifest) {
+	for _, index := range t.indexes {
+		if index.stored.State == IndexBuilding || index.stored.State == IndexReady {
+			m = m.setSection(index, entries)
+		}
+	}
+	return m
+}
+
 func (m manifest) findSection(index *boundIndex) int {
 	return slices.IndexFunc(m, func(section manifestSection) bool { return section.indexID == index.stored.ID })
 }

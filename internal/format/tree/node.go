@@ -40,6 +40,15 @@ const minTransientSize = 128 << 10
 
 // EncodeNode returns the stored form of n.
 func EncodeNode(n *Node) []byte {
+	payload := EncodePayload(n)
+	if n.Height > 1 && len(payload) >= minTransientSize {
+		return codec.SealTransientEnvelope(codec.KindNode, payload)
+	}
+	return codec.SealEnvelope(codec.KindNode, payload)
+}
+
+// EncodePayload is EncodeNode without the envelope and its compression.
+func EncodePayload(n *Node) []byte {
 	const encodedPointerSize = 64
 	e := codec.Encoder{Bytes: make([]byte, 0, n.getStringSize()+32*len(n.Entries)+encodedPointerSize*(len(n.Children)+1))}
 	PutNodeID(&e, n.ID)
@@ -47,10 +56,7 @@ func EncodeNode(n *Node) []byte {
 	e.PutByte(byte(n.Height))
 	PutRoot(&e, n.Children)
 	PutEntries(&e, n.Entries)
-	if n.Height > 1 && len(e.Bytes) >= minTransientSize {
-		return codec.SealTransientEnvelope(codec.KindNode, e.Bytes)
-	}
-	return codec.SealEnvelope(codec.KindNode, e.Bytes)
+	return e.Bytes
 }
 
 // DecodeNode reads what EncodeNode wrote for the node id. The error is

@@ -2,6 +2,12 @@ package mutation
 
 // tableMutations break the checks of package table.
 var tableMutations = []Mutation{
+	{"bulk-load-ignores-duplicates", "table", "TestBulkLoadOfInvalidRecordWritesNothing", []Edit{
+		{"table/bulk_load.go", `entry.Key == previousKey`, `entry.Key < previousKey`},
+	}},
+	{"bulk-load-writes-no-manifest", "table", "TestBulkLoadedTablesAcceptReadsAndWrites", []Edit{
+		{"table/bulk_load.go", `encodedManifest != ""`, `false`},
+	}},
 	{"versioned-index-skips-entries", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
 		{"table/maintain.go", ` && entry.index.stored.Versioning == versioningOff`, ``},
 	}},

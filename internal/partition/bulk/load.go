@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	maxPutCount = 128
+	// At 50 ms each, maxPutCount PUTs stay below the 3,500 per second that S3 takes for a partition's prefix.
+	maxPutCount = 170
 	// firstRevision keeps loaded objects, which are spread over one epoch per stripe, out of the
 	// epochs that sweeps list.
 	firstRevision = storeio.StripeCount * storeio.EpochSize
@@ -49,7 +50,9 @@ func NewWriter(ctx context.Context, client *storeio.Client, names storeio.Names,
 	w.head.Revision, w.head.LowWatermark, w.head.SweptRevision = firstRevision, firstRevision, firstRevision
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	w.puts.SetLimit(maxPutCount)
-	newNodeID := func(node *tree.Node) tree.ObjectID { return w.createID(func() []byte { return tree.EncodeNode(node) }) }
+	newNodeID := func(node *tree.Node) tree.ObjectID {
+		return w.createID(func() []byte { return tree.EncodePayload(node) })
+	}
 	storeNode := func(node *tree.Node) error {
 		return w.startPut(node.ID, func() []byte { return tree.EncodeNode(node) })
 	}
@@ -58,9 +61,9 @@ func NewWriter(ctx context.Context, client *storeio.Client, names storeio.Names,
 	return w
 }
 
-// EnableResume makes w name its objects by content and skip those that are stored.
+// enableResume makes w name its objects by content and skip those that are stored.
 // Every Writer of the partition must then receive the same versions.
-func (w *Writer) EnableResume() error {
+func (w *Writer) enableResume() error {
 	objects, err := w.client.ListObjects(w.ctx, w.names.GetObjectPrefix(head.GetID(w.head.Keys.Start)))
 	w.storedNames = make(map[string]bool, len(objects))
 	for _, object := range objects {

@@ -60,6 +60,8 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 
 // CheckDatabaseExists reports whether the store holds a database.
 func CheckDatabaseExists(ctx context.Context, client *storeio.Client) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.Settings.OperationTimeout)
+	defer cancel()
 	_, err := findDescriptor(ctx, client)
 	if errors.Is(err, failure.ErrDatabaseNotFound) {
 		return false, nil

@@ -1,0 +1,121 @@
+package bulk
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// DefaultStatusPartitionCount is the count of dedicated status objects in a loaded database.
+const DefaultStatusPartitionCount = 16
+
+// GetStatusStarts returns the start keys of the partitions below the idempotency namespace.
+func GetStatusStarts(count int) []string {
+	starts := []string{"", keyrange.StatusNamespace}
+	for index := 1; index < count; index++ {
+		position := uint32(uint64(index) << 32 / uint64(count))
+		starts = append(starts, string(binary.BigEndian.AppendUint32([]byte(keyrange.StatusNamespace), position)[:4]))
+	}
+	return slices.DeleteFunc(starts, func(start string) bool { return !head.IsValidSeparator(start) })
+}
+
+// Load is a resumable load of a whole database from the input that has Digest.
+type Load struct {
+	Client *storeio.Client
+	Digest [sha256.Size]byte
+}
+
+// loadRecord fixes the random choices of a Load. Every attempt therefore
+// writes the same objects, and an interrupted one leaves no garbage.
+type loadRecord struct {
+	databaseID storeio.DatabaseID
+	loadTime   uint64
+}
+
+func (l Load) getRecordName() string { return "imports/" + hex.EncodeToString(l.Digest[:]) }
+
+func (l Load) readRecord(ctx context.Context) (record loadRecord, err error) {
+	object, err := l.Client.GetObject(ctx, l.getRecordName(), objectstore.NoETag)
+	if err != nil {
+		return record, err
+	}
+	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
+	if err == nil {
+		d.GetFixed(record.databaseID[:])
+		record.loadTime = d.GetUint()
+		err = d.FinishDecoding()
+	}
+	if err != nil {
+		return record, &failure.ObjectError{Name: l.getRecordName(), Err: err}
+	}
+	return record, nil
+}
+
+// createRecord returns the record of the first attempt.
+func (l Load) createRecord(ctx context.Context) (loadRecord, error) {
+	var databaseID storeio.DatabaseID
+	l.Client.Settings.FillRandom(databaseID[:])
+	var e codec.Encoder
+	e.PutFixed(databaseID[:])
+	e.PutUint(l.Client.Settings.GetWallMicros())
+	if err := l.Client.CreateObject(ctx, l.getRecordName(), codec.SealEnvelope(codec.KindImport, e.Bytes)); err != nil {
+		return loadRecord{}, err
+	}
+	return l.readRecord(ctx)
+}
+
+// HasCreatedDatabase reports whether the existing database is the result of l.
+func (l Load) HasCreatedDatabase(ctx context.Context) (bool, error) {
+	record, err := l.readRecord(ctx)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	dir, err := directory.OpenDirectory(ctx, l.Client)
+	return err == nil && dir.Names.ID == record.databaseID, err
+}
+
+// CreateDatabase passes a Writer for each of starts, which ascend from the idempotency namespace, to addVersions.
+// It stores no head unless that succeeds. It returns ErrKeyExists if the store holds another database by then.
+func (l Load) CreateDatabase(ctx context.Context, starts []string, addVersions func(writers []*Writer, loadTime uint64) error) error {
+	if err := directory.ProbeStore(ctx, l.Client); err != nil {
+		return err
+	}
+	record, err := l.createRecord(ctx)
+	if err != nil {
+		return err
+	}
+	names, writers, isStored := storeio.NewNames(record.databaseID), make([]*Writer, len(starts)), map[string]bool{}
+	for index, end := range slices.Concat(starts[1:], []string{""}) {
+		writers[index] = NewWriter(ctx, l.Client, names, keyrange.Range{Start: starts[index], End: end})
+		defer writers[index].Close()
+		isStored[names.GetHeadName(head.GetID(starts[index]))] = true
+	}
+	callWriters := func(method func(*Writer) error) error {
+		return background.RunParallel(ctx, len(writers), func(_ context.Context, index int) error { return method(writers[index]) })
+	}
+	if err := callWriters((*Writer).enableResume); err != nil {
+		return err
+	}
+	if err := addVersions(writers, record.loadTime); err != nil {
+		return err
+	}
+	if err := callWriters((*Writer).FinishPartition); err != nil {
+		return err
+	}
+	return directory.CreateDatabase(ctx, l.Client, names.ID, append(GetStatusStarts(DefaultStatusPartitionCount), starts...), isStored)
+}

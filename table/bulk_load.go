@@ -1,0 +1,263 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// maxSortWidth bounds the runs that a BulkLoad indexes and sorts at once.
+const maxSortWidth = 4
+
+// BulkLoadOptions configures NewBulkLoad. The zero value is valid.
+type BulkLoadOptions struct {
+	// TemporaryDirectory needs room for all records and index entries, or for twice that above 1 GiB. The default is os.TempDir.
+	TemporaryDirectory string
+}
+
+// BulkLoad builds a new database from the records of any tables, in any order, without transactions and in
+// bounded memory. Call Table.StageRecord for each record, and then CreateDatabase. It is safe for concurrent use.
+type BulkLoad struct {
+	options BulkLoadOptions
+	sorts   errgroup.Group
+	// failure ends with the first error, which every later call returns.
+	failure       context.Context
+	recordFailure context.CancelCauseFunc
+
+	mutex   sync.Mutex
+	catalog *catalog
+	tables  map[*tableDeclaration]*boundTable
+	// sorters has the content of each partition, by its start key: a group, a table outside groups or an index.
+	sorters map[string]*bulk.Sorter
+	run     []stagedRecord
+	runSize int
+}
+
+type stagedRecord struct {
+	table      *boundTable
+	key, value string
+}
+
+// NewBulkLoad returns an empty load. The caller must call Close.
+func NewBulkLoad(options BulkLoadOptions) *BulkLoad {
+	l := &BulkLoad{
+		options: options, catalog: &catalog{Format: catalogFormat, Version: 1, Tables: map[string]*storedTable{}},
+		tables: map[*tableDeclaration]*boundTable{}, sorters: map[string]*bulk.Sorter{},
+	}
+	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
+	l.sorts.SetLimit(maxSortWidth)
+	return l
+}
+
+// StageRecord adds a record to load, with its entries in the declared indexes. It does not retain value.
+// An error fails the whole load. It may concern an earlier record, because index functions run in the background.
+func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
+	write, err := t.listing.records.encodeWrite(head.OperationInsert, key, value)
+	if err == nil {
+		err = load.addRecord(t.declaration, write)
+	}
+	if err != nil {
+		load.recordFailure(err)
+	}
+	return context.Cause(load.failure)
+}
+
+func (l *BulkLoad) addRecord(d *tableDeclaration, write head.Write) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	table, err := l.bindTable(d)
+	if err = cmp.Or(l.failure.Err(), err); err != nil {
+		return err
+	}
+	l.run = append(l.run, stagedRecord{table, write.Key, write.Value})
+	if l.runSize += (&tree.Entry{Key: write.Key, Value: write.Value}).GetSize(); l.runSize >= bulk.RunSize {
+		l.startSort()
+	}
+	return nil
+}
+
+func (l *BulkLoad) bindTable(d *tableDeclaration) (*boundTable, error) {
+	if table := l.tables[d]; table != nil {
+		return table, nil
+	}
+	if l.catalog.Tables[d.name] == nil {
+		l.catalog.addTable(d)
+	}
+	table, err := l.catalog.bindTable(d)
+	if err != nil {
+		return nil, err
+	}
+	if len(table.unbuiltIndexes) > 0 {
+		return nil, fmt.Errorf("%w: earlier records were staged without %v", ErrSchemaMismatch, table.unbuiltIndexes[0].indexDeclaration)
+	}
+	addSorter := func(start string) {
+		l.sorters[start] = cmp.Or(l.sorters[start], &bulk.Sorter{Directory: l.options.TemporaryDirectory})
+	}
+	addSorter(table.prefix)
+	for _, index := range table.indexes {
+		addSorter(index.prefix)
+	}
+	l.tables[d] = table
+	return table, nil
+}
+
+func (l *BulkLoad) startSort() {
+	records, sorters := l.run, maps.Clone(l.sorters)
+	l.run, l.runSize = make([]stagedRecord, 0, len(records)), 0
+	l.sorts.Go(func() error {
+		err := sortRecords(records, sorters)
+		if err != nil {
+			l.recordFailure(err)
+		}
+		return err
+	})
+}
+
+// sortRecords adds records, their manifests and their entries to sorters.
+func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error {
+	runs, size := map[string][]tree.Entry{}, 0
+	addEntry := func(start string, entry tree.Entry) {
+		runs[start], size = append(runs[start], entry), size+entry.GetSize()
+	}
+	for position, staged := range records {
+		table, record := staged.table, tree.Entry{Key: staged.key, Value: staged.value}
+		entries, err := table.computeEntries(table.indexes, record)
+		if err = cmp.Or(err, checkEntrySizes(entries)); err != nil {
+			return err
+		}
+		encodedManifest := encodeManifest(table.newManifest(entries))
+		if valueSize := max(len(record.Value), len(encodedManifest)); valueSize > ledger.MaxValueSize {
+			return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
+				ledger.ErrTooLarge, table.describeKey(record.Key), table.name, valueSize, ledger.MaxValueSize)
+		}
+		if addEntry(table.prefix, record); encodedManifest != "" {
+			addEntry(table.prefix, tree.Entry{Key: record.Key + manifestSuffix, Value: encodedManifest})
+		}
+		for _, entry := range entries {
+			addEntry(entry.index.prefix, tree.Entry{Key: entry.key, Value: entry.getStoredValue()})
+		}
+		if size >= 4*bulk.RunSize || position == len(records)-1 {
+			for start, run := range runs {
+				if err := sorters[start].AddRun(run); err != nil {
+					return err
+				}
+			}
+			runs, size = map[string][]tree.Entry{}, 0
+		}
+	}
+	return nil
+}
+
+// CreateDatabase stores the staged records as a database, which appears atomically. All have one timestamp, at which
+// the history starts. If two have the same key or unique value, it returns a *UniquenessError and writes nothing. It returns
+// ledger.ErrKeyExists if store has another database. After any other error, or a crash, a call with the same records resumes.
+func (l *BulkLoad) CreateDatabase(ctx context.Context, store objectstore.Store, options ...ledger.Option) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.startSort()
+	if err := cmp.Or(l.sorts.Wait(), context.Cause(l.failure)); err != nil {
+		return err
+	}
+	sorters := map[string]*bulk.Sorter{keyrange.IdempotencyNamespace: {}, keyrange.UserNamespace: {}, keyrange.TableNamespace: {}}
+	defer sorters[keyrange.TableNamespace].Close()
+	maps.Copy(sorters, l.sorters)
+	encodedCatalog, err := json.Marshal(l.catalog)
+	if err = cmp.Or(err, sorters[keyrange.TableNamespace].AddRun([]tree.Entry{{Key: catalogKey, Value: string(encodedCatalog)}})); err != nil {
+		return err
+	}
+	starts := slices.Sorted(maps.Keys(sorters))
+	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
+		exists, err := directory.CheckDatabaseExists(ctx, client)
+		if err != nil {
+			return err
+		}
+		digests := make([][]byte, len(starts))
+		err = background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
+			digests[index], err = l.checkPartition(ctx, sorters[starts[index]])
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		load := bulk.Load{Client: client, Digest: sha256.Sum256(slices.Concat(digests...))}
+		if !exists {
+			return writePartitions(ctx, load, starts, sorters)
+		}
+		if isOwn, err := load.HasCreatedDatabase(ctx); err != nil || isOwn {
+			return err
+		}
+		return fmt.Errorf("%w: the store has a database, and a bulk load needs a location without one", ledger.ErrKeyExists)
+	})
+}
+
+// checkPartition returns the digest of the entries of sorter, or a *UniquenessError if two have one key.
+func (l *BulkLoad) checkPartition(ctx context.Context, sorter *bulk.Sorter) ([]byte, error) {
+	hash, previousKey := sha256.New(), ""
+	var e codec.Encoder
+	err := sorter.VisitEntries(ctx, func(entry tree.Entry) error {
+		if entry.Key == previousKey {
+			return l.newUniquenessError(entry)
+		}
+		previousKey, e.Bytes = entry.Key, e.Bytes[:0]
+		e.PutString(entry.Key)
+		e.PutString(entry.Value)
+		hash.Write(e.Bytes)
+		return nil
+	})
+	return hash.Sum(nil), err
+}
+
+func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
+	for _, table := range l.tables {
+		for _, index := range table.indexes {
+			if index.getAllKeys().ContainsKey(duplicate.Key) {
+				err = index.parseEntry(duplicate).newUniquenessError()
+			}
+		}
+		if table.getAllKeys().ContainsKey(duplicate.Key) && table.getPattern().MatchesKey(duplicate.Key) {
+			err = &UniquenessError{Table: table.name, Value: table.describeKey(duplicate.Key)}
+		}
+	}
+	return err
+}
+
+func writePartitions(ctx context.Context, load bulk.Load, starts []string, sorters map[string]*bulk.Sorter) error {
+	return load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
+		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
+			writers[index].SetHistoryBounds(head.HistoryFloors{{Timestamp: loadTime}}, loadTime)
+			return sorters[starts[index]].VisitEntries(ctx, func(entry tree.Entry) error {
+				entry.Timestamp, entry.Transaction = loadTime, tree.TransactionID(load.Digest[:])
+				return writers[index].AddVersion(entry)
+			})
+		})
+	})
+}
+
+// Close removes the temporary files. Later calls return ledger.ErrClosed.
+func (l *BulkLoad) Close() {
+	l.recordFailure(ledger.ErrClosed)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	_ = l.sorts.Wait() // CreateDatabase reports it.
+	for _, sorter := range l.sorters {
+		sorter.Close()
+	}
+}

@@ -1,0 +1,43 @@
+package table_test
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// A migration loads a new database, and then pages through a table with one record for each org.
+func ExampleBulkLoad() {
+	ctx, store := context.Background(), memstore.NewStore()
+	plans := table.NewTable[string, string]("plans", table.InGroup(Orgs))
+
+	load := table.NewBulkLoad(table.BulkLoadOptions{})
+	defer load.Close()
+	for _, org := range []string{"initech", "acme", "globex"} {
+		checkError(plans.StageRecord(load, org, "gold"))
+		checkError(Members.StageRecord(load, MemberKey{org, "ada"}, Member{Email: "ada@" + org + ".test"}))
+	}
+	checkError(load.CreateDatabase(ctx, store))
+
+	db := checkResult(ledger.OpenDatabase(ctx, store, ledger.WithoutCreate()))
+	defer db.Close(ctx)
+	fmt.Println(checkResult(MembersByEmail.LoadRecord(ctx, db, "ada@globex.test")).Key)
+	for query, hasMore := (table.Query{Limit: 1000}), true; hasMore; {
+		page := checkResult(plans.LoadRange(ctx, db, query))
+		for _, plan := range page {
+			fmt.Println(plan.Key, plan.Value)
+			query.After = plan.Position
+		}
+		hasMore = len(page) == query.Limit
+	}
+	// Output:
+	// {globex ada}
+	// acme gold
+	// globex gold
+	// initech gold
+}
+
+func checkError(err error) { checkResult(0, err) }
