@@ -45,6 +45,8 @@ type ownedHead struct {
 	weight, seconds float64
 	// peakDemand decays more slowly. The head stores it for its next owner.
 	peakDemand float64
+	// previousPeak is the peak at the last attempt to merge.
+	previousPeak float64
 	// revision is that of the last operation, and minRevision a bound for the next PUT.
 	revision, minRevision uint64
 	// spans has the keys of recent operations, sampled in proportion to their demand.
@@ -66,7 +68,7 @@ func (m *Manager) getOwnedHeadLocked(h *head.Head) *ownedHead {
 	owned := m.layout.heads[h.Keys.Start]
 	if owned == nil || owned.keys != h.Keys && owned.revision < h.Revision {
 		owned = &ownedHead{keys: cloneRange(h.Keys), peakDemand: float64(h.Load.PeakDemand), mergeProgress: m.Settings.GetRandomFraction() - 0.5}
-		m.layout.heads[owned.keys.Start] = owned
+		m.layout.heads[owned.keys.Start], owned.previousPeak = owned, owned.peakDemand
 	}
 	owned.revision = max(owned.revision, h.Revision)
 	return owned
@@ -141,7 +143,8 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 				return m.splitOwnedHead(ctx, view, separators)
 			})
 		default:
-			if owned.mergeProgress = m.Settings.GetRandomFraction() - 0.5; paysToMerge && demand < target && len(start) > len(keyrange.UserNamespace) {
+			isMergeable := policy.IsMergeable(demand, owned.previousPeak, target)
+			if owned.mergeProgress, owned.previousPeak = m.Settings.GetRandomFraction()-0.5, demand; paysToMerge && isMergeable && len(start) > len(keyrange.UserNamespace) {
 				m.startLayoutTaskLocked("merge", owned, func(ctx context.Context, view *View) error { return m.mergeOwnedHead(ctx, view, demand) })
 			}
 		}

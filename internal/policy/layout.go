@@ -34,6 +34,12 @@ func PaysToMerge(totalDemand float64, roundTrip time.Duration) bool {
 	return totalDemand*roundTrip.Seconds() >= 0.5
 }
 
+// IsMergeable reports whether a head with peakDemand should look for a neighbor. While the
+// load rises, as after an import, it would soon split again. A small demand is too noisy to show that.
+func IsMergeable(peakDemand, previousPeak, targetDemand float64) bool {
+	return peakDemand < min(targetDemand, previousPeak+targetDemand/16)
+}
+
 // CountOwnedPieces returns the count of heads into which one with demand should split, or 1.
 func CountOwnedPieces(demand, targetDemand float64) int {
 	if demand < splitRatio*targetDemand {

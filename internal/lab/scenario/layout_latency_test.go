@@ -49,12 +49,12 @@ func requireRoundTrips(t *testing.T, latencies []time.Duration, maxCount int) {
 	}
 }
 
-// A request to a busy head takes up to two round trips. The upper head is thousands of revisions behind, and always has intents.
+// A request to a busy head takes up to two round trips. The upper head is 200 revisions behind, and always has intents.
 func TestMergeOfBusyHeadsDelaysWritesByThreeRoundTripsAtMost(t *testing.T) {
 	runScenario(t, []string{"b"}, func(c *cluster) {
 		f := c.openFleet(3, withOwnerLayout(250), withDedicatedStatus)
 		runOpenLoop(f.members, scenario.RoundTrip, 10*time.Second, putKeysBelow("a"))
-		latencies := runOpenLoop(f.members, 20*time.Millisecond, 8*time.Second, putKeysBelow("a", "b"))
+		latencies := runOpenLoop(f.members, 20*time.Millisecond, 14*time.Second, putKeysBelow("a", "b"))
 		requireEqual(c.t, "partition count", c.countUserPartitions(), 1)
 		requireEqual(c.t, "aborted attempts", f.sumCounters("retries:aborted"), 0)
 		requireRoundTrips(c.t, latencies, 2+2+3)
