@@ -29,13 +29,14 @@ type layout struct {
 	heads map[string]*ownedHead
 
 	delegations background.SharedCalls[head.Link, struct{}]
-	// created has the start keys of the latest delegations that succeeded.
-	created *lru.Cache[string, struct{}]
+	// created has the start keys of the latest delegations that succeeded, and unwritten those of the heads that this instance has only created.
+	created, unwritten *lru.Cache[string, struct{}]
 }
 
 func newLayout() *layout {
 	created, _ := lru.New[string, struct{}](policy.MaxPieceCount) // New fails only for a size below 1.
-	return &layout{heads: map[string]*ownedHead{}, created: created}
+	unwritten, _ := lru.New[string, struct{}](policy.MaxPieceCount)
+	return &layout{heads: map[string]*ownedHead{}, created: created, unwritten: unwritten}
 }
 
 // ownedHead is the demand for a head since its range or its owner last changed. See package policy.

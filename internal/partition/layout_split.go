@@ -7,9 +7,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -76,9 +78,18 @@ func (m *Manager) createOwnedHead(ctx context.Context, link head.Link) error {
 	}
 	view.Sequence, view.RequestedAt = m.GetSequence(), time.Now()
 	if view.ETag, err = m.Store.PutIdempotently(ctx, m.GetHeadName(link.Start), object.Body, objectstore.NoETag); err == nil {
+		m.layout.unwritten.Add(strings.Clone(link.Start), struct{}{})
 		m.storeView(view)
 	} else if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return nil
 	}
 	return err
+}
+
+// gatherReroutedRequests briefly delays the first PUT of a split's new head. The requests that have waited for
+// its creation arrive together, and all but the first would otherwise wait for another round trip.
+func (m *Manager) gatherReroutedRequests(ctx context.Context, start string) {
+	if m.layout.unwritten.Remove(start) {
+		_ = background.SleepFor(ctx, m.Store.GetDelay(policy.RerouteDelay)) // The queue checks ctx.
+	}
 }

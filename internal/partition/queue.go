@@ -70,6 +70,7 @@ func (q *queue) offerViewLocked(view *View) {
 }
 
 func (q *queue) serveRequests(ctx context.Context) {
+	q.manager.gatherReroutedRequests(ctx, q.start)
 	for {
 		view, requests := q.takeRequests()
 		if len(requests) == 0 {

@@ -25,6 +25,8 @@ const (
 	FlushPauseTimeout = Timeout(4 * time.Second)
 	// MergePreparationTimeout leaves the rest of FlushPauseTimeout for the Freeze and the Absorb.
 	MergePreparationTimeout = Timeout(3 * time.Second)
+	// RerouteDelay is how long the owner of a new head waits for more requests before its first PUT.
+	RerouteDelay = Interval(4 * time.Millisecond)
 	// OwnerLossTimeout is how long an instance in peer mode has no owner before it splits heads for racing writers.
 	OwnerLossTimeout = 10 * time.Second
 )

@@ -2,7 +2,7 @@ package scenario_test
 
 import (
 	"context"
-	"fmt"
+	"encoding/base64"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,9 +12,11 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 // slowUploads is a store whose PUTs transfer 50 MB per second.
@@ -27,52 +29,86 @@ func (s slowUploads) PutObject(ctx context.Context, name string, body []byte, ex
 	return s.Store.PutObject(ctx, name, body, expectedETag)
 }
 
-// measureNeighbors returns the p99 latency of 100 commits per second to 99 orgs, in the 5 s
-// in which another org of their head makes transactionCount commits of transactionSize bytes at once.
-func measureNeighbors(t *testing.T, transactionCount, transactionSize int) time.Duration {
-	const valueSize, commitCount, warmUpCount = 4000, 500, 200
-	latencies := make([]time.Duration, warmUpCount+commitCount)
-	synctest.Test(t, func(t *testing.T) {
-		t.Cleanup(func() { time.Sleep(time.Second) }) // Uploads outlast the instances.
-		f := newCluster(t, slowUploads{memstore.NewStore()}).openFleet(4)
-		var group sync.WaitGroup
-		commit := func(m *member, run closure) {
-			if _, err := m.RunTransaction(t.Context(), run); err != nil {
-				t.Error(err)
-			}
-		}
-		for index := range latencies {
-			group.Go(func() {
-				startedAt := time.Now()
-				commit(f.members[index%3], putValues(fmt.Sprintf("org/%02d/%d=%s", (51+index%99)%100, index, mediumValue)))
-				latencies[index] = time.Since(startedAt)
-			})
-			for number := 0; index == warmUpCount && number < transactionCount; number++ {
-				values := make([]byte, transactionSize)
-				_, _ = rand.NewChaCha8([32]byte{byte(number)}).Read(values) // It never fails.
-				group.Go(func() {
-					commit(f.members[3], func(tx *ledger.Tx) error {
-						for offset := 0; offset+valueSize <= len(values); offset += valueSize {
-							tx.PutValue(fmt.Sprintf("org/50/%d/%d", offset, number), values[offset:offset+valueSize])
-						}
-						return nil
-					})
-				})
-			}
-			time.Sleep(10 * time.Millisecond)
-		}
-		group.Wait()
-	})
-	return slices.Sorted(slices.Values(latencies[warmUpCount:]))[commitCount*99/100]
+type orgKey struct{ Org, ID int }
+
+// noisyOrg shares its head with 99 others.
+const noisyOrg = 50
+
+// tenantSchema has two tables of one group. Only noisyOrg has agents.
+type tenantSchema struct {
+	events, agents *table.Table[orgKey, string]
+	usage          *table.Counter[int]
 }
 
-func TestLargeWritesOfOneOrgDoNotStallItsNeighbors(t *testing.T) {
-	baseline := measureNeighbors(t, 0, 0)
-	for transactionCount, transactionSize := range map[int]int{1: 15 << 20, 12: 400 << 10} {
-		latency := measureNeighbors(t, transactionCount, transactionSize)
-		// The commits above the split wait for the creation of their new head.
-		if limit := baseline + 3*scenario.RoundTrip; latency > limit {
-			t.Errorf("transactionCount=%d transactionSize=%d: p99=%v, expected at most %v", transactionCount, transactionSize, latency, limit)
+func newTenantSchema() tenantSchema {
+	inOrg := table.InGroup(table.NewGroup[int]("orgs"))
+	return tenantSchema{table.NewTable[orgKey, string]("events", inOrg), table.NewTable[orgKey, string]("agents", inOrg), table.NewCounter[int]("usage", inOrg)}
+}
+
+// putAgents returns a closure that writes count random values of about size bytes.
+func (s tenantSchema) putAgents(firstID, count, size int) closure {
+	return func(tx *ledger.Tx) error {
+		random, value := rand.NewChaCha8([32]byte{byte(firstID)}), make([]byte, size*3/4)
+		for index := range count {
+			_, _ = random.Read(value) // It never fails.
+			s.agents.PutRecord(tx, orgKey{noisyOrg, firstID + index}, base64.StdEncoding.EncodeToString(value))
 		}
+		return nil
+	}
+}
+
+// disturbance is the work of noisyOrg on its own instance.
+type disturbance func(m *member, s tenantSchema)
+
+// measureNeighbors returns the p99 latency of 100 commits per second to the other orgs, in the 5 s from the start of disturb.
+func measureNeighbors(t *testing.T, disturb disturbance) (p99 time.Duration) {
+	synctest.Test(t, func(t *testing.T) {
+		t.Cleanup(func() { time.Sleep(time.Second) }) // Uploads outlast the instances.
+		f, s := newCluster(t, slowUploads{memstore.NewStore()}).openFleet(4), newTenantSchema()
+		putEvent := func(index int) closure {
+			return func(tx *ledger.Tx) error {
+				s.events.PutRecord(tx, orgKey{(noisyOrg + 1 + index*37%99) % 100, index}, mediumValue)
+				return nil
+			}
+		}
+		owner, _ := f.members[0].getMesh().FindOwner(peer.HashHead(keyrange.TableNamespace))
+		noisyIndex := slices.IndexFunc(f.members, func(m *member) bool { return m.getMesh().GetSelf() != owner })
+		noisy, others := f.members[noisyIndex], slices.Delete(slices.Clone(f.members), noisyIndex, noisyIndex+1)
+		noisy.commitTransaction(joinClosures(putEvent(0), s.putAgents(0, 3000, 40)))
+		runOpenLoop(others, 10*time.Millisecond, 2*time.Second, putEvent)
+		var group sync.WaitGroup
+		group.Go(func() { disturb(noisy, s) })
+		latencies := runOpenLoop(others, 10*time.Millisecond, 5*time.Second, putEvent)
+		group.Wait()
+		p99 = latencies[len(latencies)*99/100]
+	})
+	return p99
+}
+
+func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
+	baseline := measureNeighbors(t, func(*member, tenantSchema) {})
+	for name, disturb := range map[string]disturbance{
+		"largest transaction": func(m *member, s tenantSchema) { m.commitTransaction(s.putAgents(0, 4000, 4000)) },
+		"large transactions": func(m *member, s tenantSchema) {
+			runOpenLoop([]*member{m}, time.Microsecond, 12*time.Microsecond, func(index int) closure { return s.putAgents(index*100, 100, 4000) })
+		},
+		"hot key": func(m *member, s tenantSchema) {
+			runOpenLoop([]*member{m}, time.Millisecond, 4*time.Second, func(int) closure {
+				return func(tx *ledger.Tx) error {
+					s.usage.AddValue(tx, noisyOrg, 1)
+					return nil
+				}
+			})
+		},
+		"dead writer": func(m *member, s tenantSchema) {
+			m.pauseBeforeFlip(joinClosures(s.putAgents(0, 200, 4000), putValues(formatKeys("status/%d=1", 300)...)))
+			m.killMember()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if p99 := measureNeighbors(t, disturb); p99 > baseline*3/2 {
+				t.Errorf("p99=%v, expected at most 1.5 times %v", p99, baseline)
+			}
+		})
 	}
 }
