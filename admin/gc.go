@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -49,7 +50,7 @@ type GCReport struct {
 func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCReport, error) {
 	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	c := &collection{
-		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), isFull: options.Full,
+		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), remover: removal.NewRemover(engine.UnwrapHandle(db)), isFull: options.Full,
 		progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
 	}
 	err := engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
@@ -72,6 +73,7 @@ func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCRe
 type collection struct {
 	manager  *partition.Manager
 	sweeper  *sweep.Sweeper
+	remover  removal.Remover
 	isFull   bool
 	progress *progressCounter
 
@@ -81,9 +83,12 @@ type collection struct {
 	sweptNames map[string]bool
 }
 
-// sweepHead sweeps the head at start, after the rest of a merge that it is in.
+// sweepHead sweeps the head at start, after the rest of a compaction or merge that it is in.
 func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, error) {
 	view, err := c.manager.LoadHead(ctx, start, c.manager.RequireFresh())
+	if err == nil && view.Keys.Start == start && view.IsActive() {
+		view, err = c.remover.FinishCompaction(ctx, view)
+	}
 	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
 		view, err = c.manager.RetireHead(ctx, start)
 	}

@@ -161,7 +161,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
-	if err := r.forgetRequests(ctx, getAllRanges(purges)); err != nil {
+	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests); err != nil {
 		return err
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
@@ -185,25 +185,23 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	return nil
 }
 
-// forgetRequests makes the heads of keys drop their present statuses and results, which hold keys. A committed
+// forgetRequests makes view's head drop its present statuses and results, which hold keys. A committed
 // status becomes a commit record, which a purge can remove. Running requests get their usual time to finish.
-func (r Remover) forgetRequests(ctx context.Context, keys keyrange.Set) error {
-	return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		if err := background.SleepFor(ctx, r.partitions.Store.GetDelay(policy.Timeout(r.partitions.Settings.ResultRetention))); err != nil {
-			return nil, err
+func (r Remover) forgetRequests(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+	if err := background.SleepFor(ctx, r.partitions.Store.GetDelay(policy.Timeout(r.partitions.Settings.ResultRetention))); err != nil {
+		return nil, err
+	}
+	request := &head.Request{Kind: head.KindForget, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: &head.Edit{}}
+	for _, status := range view.Statuses {
+		if !part.ContainsKey(status.PrimaryKey) {
+			continue
 		}
-		request := &head.Request{Kind: head.KindForget, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: &head.Edit{}}
-		for _, status := range view.Statuses {
-			if !part.ContainsKey(status.PrimaryKey) {
-				continue
-			}
-			if request.BaseRevision = max(request.BaseRevision, status.BaseRevision); status.State == head.StatePending {
-				if _, _, err := r.resolver.AbortAttempt(ctx, status.Attempt); err != nil {
-					return nil, err
-				}
+		if request.BaseRevision = max(request.BaseRevision, status.BaseRevision); status.State == head.StatePending {
+			if _, _, err := r.resolver.AbortAttempt(ctx, status.Attempt); err != nil {
+				return nil, err
 			}
 		}
-		result, err := r.partitions.SubmitRequest(ctx, view, request)
-		return result.View, err
-	})
+	}
+	result, err := r.partitions.SubmitRequest(ctx, view, request)
+	return result.View, err
 }

@@ -33,6 +33,16 @@ func (r Remover) expireValues(ctx context.Context, policy *Policy, cutoff uint64
 			return nil, err
 		}
 		defer slots.Release(1)
+		// In an idle head, a committed value can still be an intent.
+		if intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return in.MinTimestamp > cutoff || !in.HasWriteIn(part[0]) }); len(intents) > 0 {
+			_, err := r.resolveIntents(ctx, view, part[0].Start, intents)
+			if err == nil {
+				view, err = r.partitions.LoadHead(ctx, part[0].Start, r.partitions.RequireFresh())
+			}
+			if err != nil {
+				return nil, err
+			}
+		}
 		for rest, current := part[0], view; !rest.IsEmpty(); {
 			var keys []string
 			err := r.partitions.ReadTrees(ctx, current, rest.Start, func(owner *partition.View) (err error) {

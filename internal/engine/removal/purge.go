@@ -54,9 +54,10 @@ func getAllRanges(purges []head.Purge) keyrange.Set {
 // settleCommits makes every commit that purges can select a version: it keeps later commits
 // above their timestamps, and resolves the intents of earlier ones. If they remove commit
 // records, it resolves the intents that depend on those, or hold a key of theirs, in all other heads too.
+// If they erase keys, any head drops its rejections of those, which it may have inherited in a split.
 func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	keys, timestamp := getAllRanges(purges), uint64(0)
-	searched := keys
+	searched, erasesKeys := keys, slices.ContainsFunc(purges, erasesKeys)
 	for _, purge := range purges {
 		if timestamp = max(timestamp, purge.MaxEndTimestamp); purge.MaxStatusTimestamp != 0 {
 			searched = keyrange.Set{{}}
@@ -73,8 +74,19 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			return !keys.OverlapsRange(view.Keys) && !keys.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, keys.ContainsKey) &&
 				!slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) })
 		})
-		return r.resolveIntents(ctx, view, part[0].Start, intents)
+		view, err := r.resolveIntents(ctx, view, part[0].Start, intents)
+		if err != nil || !erasesKeys || !hasRejectionOf(view, keys) {
+			return view, err
+		}
+		return r.forgetRequests(ctx, view, part.IntersectRange(view.Keys))
 	})
+}
+
+func erasesKeys(purge head.Purge) bool { return purge.Removal == head.RemovalErased }
+
+func hasRejectionOf(view *partition.View, keys keyrange.Set) bool {
+	return slices.ContainsFunc(view.Results, func(result head.Result) bool { return keys.ContainsKey(result.Rejection.Key) }) ||
+		slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return keys.ContainsKey(status.Rejection.Key) })
 }
 
 // resolveIntents waits for the attempts of intents, as the youngest transaction would, and resolves them in key's head.
@@ -132,11 +144,25 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 			}
 			view, code = result.View, result.Code
 		}
-		last, err := r.waitForMaintenance(ctx, view, key, func(view *partition.View) bool { return !view.HasPurge(purge.ID) })
+		// The purge of an interrupted erasure lists the same keys.
+		awaited := slices.DeleteFunc(slices.Clone(view.Purges), func(other head.Purge) bool {
+			return other.ID != purge.ID && (!erasesKeys(purge) || !slices.ContainsFunc(other.Ranges, part.OverlapsRange))
+		})
+		last, err := r.waitForMaintenance(ctx, view, key, func(view *partition.View) bool {
+			return !slices.ContainsFunc(awaited, func(other head.Purge) bool { return view.HasPurge(other.ID) })
+		})
 		if err == nil && view.Keys.End != "" && last.Keys.EndsAfter(view.Keys.End) {
 			last = view // Keys that left before the request applied may have returned without the purge.
 		}
 		return last, err
+	})
+}
+
+// FinishCompaction returns when view's head has finished the range deletions and purges that view lists.
+func (r Remover) FinishCompaction(ctx context.Context, view *partition.View) (*partition.View, error) {
+	return r.waitForMaintenance(ctx, view, view.Keys.Start, func(current *partition.View) bool {
+		return !slices.ContainsFunc(view.Purges, func(purge head.Purge) bool { return current.HasPurge(purge.ID) }) &&
+			!slices.ContainsFunc(current.RangeDeletions, func(d head.RangeDeletion) bool { return d.Revision <= view.Revision })
 	})
 }
 

@@ -47,3 +47,28 @@ func TestSplitsLeaveNoIndexValueInStartKeys(t *testing.T) {
 		d.requireSecretCount(0)
 	}, withSmallNodes, withEarlySplits)
 }
+
+func (d *database) splitHead(separator string) {
+	d.t.Helper()
+	manager := engine.UnwrapHandle(d.db).GetResolver().Partitions
+	view, err := manager.LoadHead(d.t.Context(), separator, manager.RequireFresh())
+	d.requireError(err, nil)
+	d.requireError(manager.SplitHead(d.t.Context(), view, []string{separator}), nil)
+}
+
+// An owner stores the rejection of a duplicate, which names the entry. A split copies it to a head that never owns that entry.
+func TestErasureRemovesRejectionsThatOtherHeadsHaveInherited(t *testing.T) {
+	runInPeerMode(t, func(t *testing.T, d *database) {
+		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
+		d.splitHead(head.IndexEntryPrefix)
+		time.Sleep(time.Minute)
+		_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			members.InsertRecord(tx, memberKey{"acme", 2}, member{Email: "secret@test"})
+			return nil
+		})
+		d.requireError(err, ledger.ErrKeyExists)
+		d.splitHead(keyrange.ForPrefix(head.IndexEntryPrefix).End)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireSecretCount(0)
+	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+}

@@ -47,9 +47,10 @@ var (
 // database reports its store's time, and has the standard latency without faults.
 type database struct {
 	*ledgertest.Database
-	t       *testing.T
-	options []ledger.Option
-	db      *ledger.DB
+	t         *testing.T
+	options   []ledger.Option
+	db        *ledger.DB
+	usesPeers bool
 }
 
 func withSmallNodes(settings *config.Config) {
@@ -67,8 +68,23 @@ func runInDatabase(t *testing.T, script func(t *testing.T, d *database), options
 	})
 }
 
-func (d *database) openInstance() *ledgertest.Instance {
-	instance, standard := d.OpenInstance(d.options...), faultstore.GetStandardProfile()
+func runInPeerMode(t *testing.T, script func(t *testing.T, d *database), options ...ledger.Option) {
+	t.Helper()
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.usesPeers = true
+		d.db = d.openInstance().DB
+		d.openInstance()
+		script(t, d)
+	}, options...)
+}
+
+func (d *database) openInstance() (instance *ledgertest.Instance) {
+	if d.usesPeers {
+		instance = d.OpenPeers(1, d.options...)[0].Instance
+	} else {
+		instance = d.OpenInstance(d.options...)
+	}
+	standard := faultstore.GetStandardProfile()
 	instance.SetProfile(faultstore.Profile{MinLatency: standard.MinLatency, MaxLatency: standard.MaxLatency})
 	return instance
 }
@@ -149,40 +165,43 @@ func (d *database) startWriters(org string, instanceCount int) (stop func() time
 }
 
 func TestErasureUnderLoadLeavesNothingInAnyObject(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		const writerCount = 6
-		ctx, ada, stop := t.Context(), memberKey{"acme", 1}, d.startWriters("acme", writerCount)
-		time.Sleep(3 * time.Second)
-		first := d.putMember(ada, member{"secret1@test", "secret2@test", "secret3@test" + strings.Repeat(".", 5000)})
-		for index := range 8 {
-			d.commitWrites(func(tx *ledger.Tx) {
-				members.PutRecord(tx, memberKey{"acme2", index % 4}, member{Email: fmt.Sprintf("secret%dtenant@test", index)})
-				events.AppendRecord(tx, "acme2", "secretevent@test")
-				seats.AddValue(tx, "acme2", 1)
-				tx.SetResult([]byte("secretresult@test"))
-			}, ledger.WithIdempotencyKey(fmt.Sprint(index, "secretkey@test")), orgs.WithIdempotencyParent("acme2"))
-		}
-		d.putMember(ada, member{"secret4@test", "secret5@test", ""})
-		if d.db.GetStats().Counters["combining:posted"] == 0 {
-			t.Fatal("no request went through an outbox")
-		}
-		d.requireSecretCount(16)
-		eraser := d.openInstance().DB
-		d.requireError(orgs.EraseParent(ctx, eraser, "acme2"), nil)
-		d.requireSecretCount(5)
-		d.requireError(members.EraseHistory(ctx, eraser, ada), nil)
-		d.requireSecretCount(2)
-		_, err := membersByEmail.LoadRecord(ctx, d.db, "secret4@test")
-		d.requireError(err, nil)
-		d.requireError(members.EraseRecord(ctx, eraser, ada), nil)
-		d.requireSecretCount(0)
+	t.Run("store-only", func(t *testing.T) { runInDatabase(t, eraseUnderLoad, withSmallNodes) })
+	t.Run("peers", func(t *testing.T) { runInPeerMode(t, eraseUnderLoad, withSmallNodes) })
+}
 
-		_, err = membersByEmail.LoadRecord(ctx, d.db, "secret1@test", ledger.AsOf(first.Timestamp))
-		d.requireError(err, ledger.ErrHistoryUnavailable)
-		d.putMember(memberKey{"globex", 1}, member{Email: "secret4@test"})
-		stop()
-		d.requireIntact(writerCount + 1)
-	}, withSmallNodes)
+func eraseUnderLoad(t *testing.T, d *database) {
+	const writerCount = 6
+	ctx, ada, stop := t.Context(), memberKey{"acme", 1}, d.startWriters("acme", writerCount)
+	time.Sleep(3 * time.Second)
+	first := d.putMember(ada, member{"secret1@test", "secret2@test", "secret3@test" + strings.Repeat(".", 5000)})
+	for index := range 8 {
+		d.commitWrites(func(tx *ledger.Tx) {
+			members.PutRecord(tx, memberKey{"acme2", index % 4}, member{Email: fmt.Sprintf("secret%dtenant@test", index)})
+			events.AppendRecord(tx, "acme2", "secretevent@test")
+			seats.AddValue(tx, "acme2", 1)
+			tx.SetResult([]byte("secretresult@test"))
+		}, ledger.WithIdempotencyKey(fmt.Sprint(index, "secretkey@test")), orgs.WithIdempotencyParent("acme2"))
+	}
+	d.putMember(ada, member{"secret4@test", "secret5@test", ""})
+	if !d.usesPeers && d.db.GetStats().Counters["combining:posted"] == 0 {
+		t.Fatal("no request went through an outbox")
+	}
+	d.requireSecretCount(16)
+	eraser := d.openInstance().DB
+	d.requireError(orgs.EraseParent(ctx, eraser, "acme2"), nil)
+	d.requireSecretCount(5)
+	d.requireError(members.EraseHistory(ctx, eraser, ada), nil)
+	d.requireSecretCount(2)
+	_, err := membersByEmail.LoadRecord(ctx, d.db, "secret4@test")
+	d.requireError(err, nil)
+	d.requireError(members.EraseRecord(ctx, eraser, ada), nil)
+	d.requireSecretCount(0)
+
+	_, err = membersByEmail.LoadRecord(ctx, d.db, "secret1@test", ledger.AsOf(first.Timestamp))
+	d.requireError(err, ledger.ErrHistoryUnavailable)
+	d.putMember(memberKey{"globex", 1}, member{Email: "secret4@test"})
+	stop()
+	d.requireIntact(writerCount + 1)
 }
 
 func TestInterruptedErasureCanBeRepeated(t *testing.T) {

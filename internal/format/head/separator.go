@@ -35,7 +35,8 @@ func cutAfterTerminator(key string, length int) string {
 func holdsIndexValue(key string) bool {
 	rest, isEntry := strings.CutPrefix(key, IndexEntryPrefix)
 	_, rest, _ = tuple.CutElements(rest, 1)
-	for element := ""; isEntry; {
+	for isEntry {
+		var element string
 		if element, rest, isEntry = tuple.CutElements(rest, 1); isEntry && len(element) > maxSharedElementSize {
 			return true
 		}

@@ -45,10 +45,16 @@ type RemovalCall struct {
 	Status Status
 	// IsUnavailable means that the error was ErrHistoryUnavailable.
 	IsUnavailable bool
-	Keys          keyrange.Range
+	// HasExistingKey means that the error was ErrKeyExists.
+	HasExistingKey bool
+	Keys           keyrange.Range
 	// Timestamp is that of a read, or 0, or the cutoff of a removal or an expiry.
 	Timestamp uint64
-	Steps     []RemovalStep
+	// A trim expires the values up to ExpiryTimestamp, and removes no value above MaxValueTimestamp.
+	ExpiryTimestamp, MaxValueTimestamp uint64
+	// StoredValues names an object for each value that the store held when an erasure returned, except in late uploads.
+	StoredValues map[string]string
+	Steps        []RemovalStep
 	// Entries is what the call read in Keys. A write reads after its steps.
 	Entries []ledger.Entry
 	// CommitTimestamps is from a key that each transaction also writes, and that is never removed.
@@ -89,16 +95,19 @@ func CheckRemovals(calls []*RemovalCall, storedValues map[string]string) []Viola
 		m.applyCommit(call)
 	}
 	for _, call := range calls {
+		if call.IsUnavailable && !m.needsRemovedVersion(call) {
+			m.addViolation(call, "found the history unavailable without a removal of a version that it needs")
+		}
 		switch {
-		case call.IsUnavailable:
-			if call.Timestamp == 0 || !m.hasRemoval(call.Keys, call.Timestamp+1, func(removal *RemovalCall) bool { return !removal.StartTime.After(call.EndTime) }) {
-				m.addViolation(call, "found the history unavailable without a removal above its timestamp")
-			}
+		case call.Kind == RemovalHistory:
+			m.checkHistory(call)
+		case call.HasExistingKey:
+			m.checkRefusedInsert(call)
 		case call.Status != StatusOK:
 		case call.Kind == RemovalRead:
 			m.checkRead(call)
-		case call.Kind == RemovalHistory:
-			m.checkHistory(call)
+		case call.isRemoval():
+			m.checkRemoval(call)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
@@ -167,7 +176,12 @@ func (m *removalModel) applyCommit(call *RemovalCall) {
 			}
 		}
 	}
-	for _, key := range listKeys() {
+	m.checkKeys(call)
+	keys := listKeys()
+	for _, entry := range call.Entries {
+		keys = append(keys, entry.Key)
+	}
+	for _, key := range slices.Compact(slices.Sorted(slices.Values(keys))) {
 		if actual := findValue(call.Entries, key); call.Keys.End != "" && call.Keys.ContainsKey(key) && actual != getValue(key) {
 			m.addViolation(call, "committed after reading %q=%q, expected %q", key, actual, getValue(key))
 		}
@@ -184,84 +198,72 @@ func findValue(entries []ledger.Entry, key string) string {
 	return ""
 }
 
-// hasRemoval reports whether a call that accept selects may remove versions of keys that end at endTimestamp.
-func (m *removalModel) hasRemoval(keys keyrange.Range, endTimestamp uint64, accept func(*RemovalCall) bool) bool {
-	return slices.ContainsFunc(m.calls, func(call *RemovalCall) bool {
-		isRemoval := call.Kind == RemovalStub || call.Kind == RemovalErase || call.Kind == RemovalTrim
-		return isRemoval && call.Keys.OverlapsRange(keys) && call.Timestamp >= endTimestamp && accept(call)
-	})
+func (c *RemovalCall) isRemoval() bool {
+	return c.Kind == RemovalStub || c.Kind == RemovalErase || c.Kind == RemovalTrim
+}
+
+// mayPrecedeCall reports whether other can see an effect of c.
+func (c *RemovalCall) mayPrecedeCall(other *RemovalCall) bool {
+	return !c.StartTime.After(other.EndTime)
+}
+
+// selectsVersion reports whether removal covers a version of key.
+func (m *removalModel) selectsVersion(removal *RemovalCall, key string, index int) bool {
+	versions := m.versions[key]
+	if !removal.isRemoval() || !removal.Keys.ContainsKey(key) {
+		return false
+	}
+	if versions[index].value == "" {
+		return versions[index].timestamp <= removal.Timestamp
+	}
+	return index+1 < len(versions) && versions[index+1].timestamp <= removal.Timestamp && (removal.Kind != RemovalTrim || versions[index].timestamp <= removal.MaxValueTimestamp)
 }
 
 // isRemovable reports whether a call that accept selects may remove a version of key.
 func (m *removalModel) isRemovable(key string, index int, accept func(*RemovalCall) bool) bool {
-	if m.versions[key][index].value != "" {
-		index++
-	}
-	return index < len(m.versions[key]) && m.hasRemoval(keyrange.ForKey(key), m.versions[key][index].timestamp, accept)
+	return slices.ContainsFunc(m.calls, func(call *RemovalCall) bool { return m.selectsVersion(call, key, index) && accept(call) })
 }
 
-// isErased reports whether an erasure of a version of key had returned before reader began, or at all if that is nil.
+// isErased reports whether an erasure of a value of key had returned before reader began, or at all if that is
+// nil. For a history, which reads no cached head, a trim counts too.
 func (m *removalModel) isErased(key string, index int, reader *RemovalCall) bool {
 	return m.versions[key][index].value != "" && m.isRemovable(key, index, func(call *RemovalCall) bool {
-		return call.Kind != RemovalTrim && call.Status == StatusOK && (reader == nil || call.EndTime.Before(reader.StartTime))
+		if reader == nil {
+			return call.Status == StatusOK && call.Kind != RemovalTrim
+		}
+		return call.Status == StatusOK && call.EndTime.Before(reader.StartTime) && (call.Kind != RemovalTrim || reader.Kind == RemovalHistory)
 	})
 }
 
-// checkRead checks a read at a timestamp exactly, and a current read key by key.
-func (m *removalModel) checkRead(call *RemovalCall) {
-	for _, entry := range call.Entries {
-		if entry.Exists && len(m.versions[entry.Key]) == 0 {
-			m.addViolation(call, "read %q, which no commit wrote", entry.Key)
+// checkRemoval requires that a call that has succeeded has done all of its work.
+func (m *removalModel) checkRemoval(call *RemovalCall) {
+	for _, key := range m.listKeys(call.Keys) {
+		for index, version := range m.versions[key] {
+			if name, isStored := call.StoredValues[version.value]; isStored && m.selectsVersion(call, key, index) {
+				m.addViolation(call, "returned while object %q held %q", name, version.value)
+			}
 		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(m.versions)) {
-		actual, count, maxCount := findValue(call.Entries, key), m.countAcknowledged(key, call), len(m.versions[key])
-		if call.Timestamp != 0 {
-			count, maxCount = m.countVersions(key, call.Timestamp), m.countVersions(key, call.Timestamp)
-		}
-		expected := m.getVersion(key, count).value
-		for count <= maxCount && m.getVersion(key, count).value != actual {
-			count++
-		}
-		switch {
-		case !call.Keys.ContainsKey(key):
-		case count > maxCount:
-			m.addViolation(call, "read %q=%q, expected %q", key, actual, expected)
-		case count > 0 && m.isErased(key, count-1, call):
-			m.addViolation(call, "read %q=%q after its erasure", key, actual)
+		count := m.countAcknowledged(key, call)
+		if last := m.getVersion(key, count); last.value != "" && last.timestamp <= call.ExpiryTimestamp && m.countStarted(key, call) == count {
+			m.addViolation(call, "did not expire the version %d of %q", last.timestamp, key)
 		}
 	}
 }
 
-// checkHistory requires consecutive versions, and a mark wherever one is missing.
-func (m *removalModel) checkHistory(call *RemovalCall) {
-	key, entries, index := call.Keys.Start, call.Entries, 0
-	if len(entries) > 0 && entries[0].Removal == ledger.RemovalGap {
-		entries, index = entries[1:], m.countVersions(key, uint64(entries[0].Timestamp))
-	}
-	if index > 0 && !m.isRemovable(key, index-1, func(removal *RemovalCall) bool { return removal.Kind != RemovalStub }) {
-		m.addViolation(call, "lacks version %d, which nothing may remove", m.versions[key][index-1].timestamp)
-	}
-	for _, entry := range entries {
-		if index++; index > len(m.versions[key]) || m.getVersion(key, index).timestamp != uint64(entry.Timestamp) {
-			m.addViolation(call, "has version %d at index %d, expected the versions %v", entry.Timestamp, index-1, m.versions[key])
+// checkRefusedInsert requires that a key that call inserts had a value during the call, or from one of its earlier steps.
+func (m *removalModel) checkRefusedInsert(call *RemovalCall) {
+	for index, insert := range call.Steps {
+		key := insert.Keys.Start
+		candidates := m.versions[key][max(m.countAcknowledged(key, call), 1)-1 : m.countStarted(key, call)]
+		mayExist := slices.ContainsFunc(candidates, func(version modelVersion) bool { return version.value != "" })
+		for _, step := range call.Steps[:index] {
+			if step.Keys.Start == key || step.IsRange && step.Keys.ContainsKey(key) {
+				mayExist = step.Value != ""
+			}
+		}
+		if insert.IsInsert && mayExist {
 			return
 		}
-		var isValid bool
-		expected := m.getVersion(key, index)
-		if entry.Removal == ledger.RemovalErased {
-			isValid = expected.value != "" && m.isRemovable(key, index-1, func(removal *RemovalCall) bool {
-				// An external value that any removal takes during the scan is reported as a stub too.
-				return removal.Kind == RemovalStub || removal.StartTime.Before(call.EndTime)
-			})
-		} else {
-			isValid = string(entry.Value) == expected.value && !m.isErased(key, index-1, call) && (entry.Removal == ledger.RemovalExpired) == (expected.writer.Kind == RemovalExpire)
-		}
-		if !isValid {
-			m.addViolation(call, "has value %q and removal %q for the version %d=%q", entry.Value, entry.Removal, expected.timestamp, expected.value)
-		}
 	}
-	if expected := m.countAcknowledged(key, call); index < expected {
-		m.addViolation(call, "ends after %d versions, expected at least %d", index, expected)
-	}
+	m.addViolation(call, "got ErrKeyExists, and none of its inserted keys had a value")
 }

@@ -4,6 +4,18 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
+		{"internal/engine/removal/purge.go", `!hasRejectionOf(view, keys)`, `true`},
+	}},
+	{"erasure-keeps-earlier-purge", removalTests, "TestErasureWaitsForPurgeOfInterruptedErasure", []Edit{
+		{"internal/engine/removal/purge.go", `(!erasesKeys(purge) ||`, `(true ||`},
+	}},
+	{"expiry-ignores-intents", removalTests, "TestPassExpiresValueThatIsStillAnIntent", []Edit{
+		{"internal/engine/removal/expiry.go", `len(intents) > 0`, `len(intents) < 0`},
+	}},
+	{"gc-leaves-compaction", removalTests, "TestGarbageCollectionFinishesPurgeOfDeadInstance", []Edit{
+		{"admin/gc.go", `view, err = c.remover.FinishCompaction(ctx, view)`, ``},
+	}},
 	{"start-key-holds-index-value", removalTests, "TestSplitsLeaveNoIndexValueInStartKeys", []Edit{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
@@ -71,7 +83,7 @@ var removalMutations = []Mutation{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == owner && posted.serial <= lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
-		{"internal/engine/removal/erase.go", `r.forgetRequests(ctx, getAllRanges(purges))`, `ctx.Err()`},
+		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests)`, `ctx.Err()`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
 		{"table/range_erase.go", `collector.takePurges(), []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, collector.takePurges()`},

@@ -22,6 +22,11 @@ type Report struct {
 
 // SearchStore decompresses every object, referenced or not, and finds the matches of pattern.
 func SearchStore(ctx context.Context, store objectstore.Store, pattern *regexp.Regexp) (Report, error) {
+	return SearchObjects(ctx, store, pattern, func(objectstore.ObjectInfo) bool { return true })
+}
+
+// SearchObjects is SearchStore for the objects that include accepts.
+func SearchObjects(ctx context.Context, store objectstore.Store, pattern *regexp.Regexp, include func(objectstore.ObjectInfo) bool) (Report, error) {
 	report := Report{ObjectNames: map[string]string{}}
 	for token := ""; ; {
 		page, err := store.ListObjects(ctx, "", token)
@@ -29,6 +34,9 @@ func SearchStore(ctx context.Context, store objectstore.Store, pattern *regexp.R
 			return report, err
 		}
 		for _, info := range page.Objects {
+			if !include(info) {
+				continue
+			}
 			object, err := store.GetObject(ctx, info.Name, objectstore.NoETag)
 			if err != nil {
 				return report, err

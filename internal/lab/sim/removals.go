@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,11 +23,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
 	removalKeyCount  = 12
 	removalCallCount = 90
+	// layoutTimeout is that of a split or a merge.
+	layoutTimeout = time.Minute
 )
 
 var valuePattern = regexp.MustCompile(`<v[0-9.]+>`)
@@ -74,8 +78,7 @@ func (s *removalRun) runClients() {
 	clients.Wait()
 }
 
-// readFinalState reads every history and witness on a cold instance. It also collects what
-// processes uploaded after an erasure and just before they were killed.
+// readFinalState reads every history and witness on a cold instance.
 func (s *removalRun) readFinalState(reader *process) {
 	for index := range removalKeyCount {
 		s.runCall(s.instanceCount, &checker.RemovalCall{Kind: checker.RemovalHistory, Keys: keyrange.ForKey(formatRemovalKey(index))}, readHistory)
@@ -87,6 +90,11 @@ func (s *removalRun) readFinalState(reader *process) {
 			call.CommitTimestamps = append(call.CommitTimestamps, uint64(version.Timestamp))
 		}
 	}
+	s.collectAndVerify(ctx, reader)
+}
+
+// collectAndVerify collects what processes uploaded after an erasure and just before they were killed, and verifies the database.
+func (s *simulation) collectAndVerify(ctx context.Context, reader *process) {
 	if s.counters[counterFaultPrefix+"kill"]+s.counters[counterFaultPrefix+"late_request"]+s.counters[counterFaultPrefix+"pause"] > 0 {
 		_, err := admin.CollectGarbage(ctx, reader.db, admin.GCOptions{Full: true})
 		s.reportError("garbage collection", err)
@@ -97,7 +105,25 @@ func (s *removalRun) readFinalState(reader *process) {
 	}
 }
 
-func (s *removalRun) reportError(subject string, err error) {
+// searchAfterErasure calls erase, and returns the values that the store then holds. It ignores
+// the nodes, values and outboxes that were written meanwhile, as a paused process may do.
+func (s *simulation) searchAfterErasure(erase func() error) (map[string]string, error) {
+	ctx, isOld := context.Background(), map[objectstore.ObjectInfo]bool{}
+	_, listErr := remnants.SearchObjects(ctx, s.store, valuePattern, func(info objectstore.ObjectInfo) bool {
+		isOld[info] = true
+		return false
+	})
+	if err := erase(); err != nil {
+		return nil, err
+	}
+	stored, err := remnants.SearchObjects(ctx, s.store, valuePattern, func(info objectstore.ObjectInfo) bool {
+		return isOld[info] || !strings.Contains(info.Name, "/objects/") && !strings.Contains(info.Name, "/outboxes/")
+	})
+	s.reportError("search of the store", errors.Join(listErr, err))
+	return stored.ObjectNames, nil
+}
+
+func (s *simulation) reportError(subject string, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
@@ -148,7 +174,7 @@ func (s *removalRun) runRandomCall(r workload.Random) {
 		}
 		s.runCall(instanceIndex, call, s.removeVersions)
 	default:
-		request := &checker.Request{ID: r.IntN(1000), Kind: workload.DrawElement(r, checker.KindSplit, checker.KindMerge), SplitKey: makeInternalRange(call.Keys).Start}
+		request := &checker.Request{ID: r.IntN(1000), Kind: workload.DrawElement(r, checker.KindSplit, checker.KindMerge), SplitKey: makeInternalRange(call.Keys).Start, Timeout: layoutTimeout}
 		if response := s.ExecuteRequest(instanceIndex, request); response.Status == checker.StatusUnexpectedError {
 			s.reportError(string(request.Kind), errors.New(response.Error))
 		}
@@ -171,7 +197,7 @@ func (s *removalRun) runCall(instanceIndex int, call *checker.RemovalCall, execu
 	case errors.Is(err, ledger.ErrHistoryUnavailable):
 		call.Status, call.IsUnavailable = checker.StatusRefused, true
 	case errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrKeyExists):
-		call.Status = checker.StatusRefused
+		call.Status, call.HasExistingKey = checker.StatusRefused, errors.Is(err, ledger.ErrKeyExists)
 	default:
 		s.reportError(fmt.Sprintf("call %d (%s)", call.ID, call.Kind), err)
 	}
@@ -208,7 +234,9 @@ func (s *removalRun) commitSteps(ctx context.Context, db *ledger.DB, call *check
 		return readKeys(tx, call)
 	})
 	if unknown, isUnknown := errors.AsType[*ledger.UnknownOutcomeError](err); isUnknown {
-		if _, isCommitted, tokenErr := db.ResolveToken(ctx, unknown.Token); tokenErr == nil && !isCommitted {
+		if _, isCommitted, tokenErr := db.ResolveToken(ctx, unknown.Token); tokenErr == nil && isCommitted {
+			return nil
+		} else if tokenErr == nil {
 			err = ledger.ErrRetryable
 		}
 	}
@@ -262,17 +290,20 @@ func (s *removalRun) removeVersions(ctx context.Context, db *ledger.DB, call *ch
 		if call.Timestamp, err = remover.GetTimestamp(ctx, keys); err != nil {
 			return err
 		}
-		if call.Kind == checker.RemovalStub {
-			return remover.EraseVersions(ctx, []head.Purge{removal.NewStubPurge(call.Timestamp, keys.Start)})
-		}
-		if call.Kind == checker.RemovalErase {
-			return remover.EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(call.Timestamp, keys, keys)})
+		if call.Kind != checker.RemovalTrim {
+			purge := removal.NewKeyPurge(call.Timestamp, keys, keys)
+			if call.Kind == checker.RemovalStub {
+				purge = removal.NewStubPurge(call.Timestamp, keys.Start)
+			}
+			call.StoredValues, err = s.searchAfterErasure(func() error { return remover.EraseVersions(ctx, []head.Purge{purge}) })
+			return err
 		}
 		now := time.UnixMicro(int64(call.Timestamp)).Add(removal.MinAge)
 		policy := &removal.Policy{Keys: keys, MaxAge: time.Duration(1+call.ID%3) * removal.MinAge, HistoryAge: time.Duration(call.ID%2) * removal.MinAge}
+		call.ExpiryTimestamp, call.MaxValueTimestamp = uint64(now.Add(-policy.MaxAge).UnixMicro()), uint64(now.Add(-cmp.Or(policy.HistoryAge, policy.MaxAge)).UnixMicro())
 		policy.ExpireKey = func(run *engine.Run, key string) {
 			expiry := s.addCall(&checker.RemovalCall{
-				Kind: checker.RemovalExpire, Timestamp: uint64(now.Add(-policy.MaxAge).UnixMicro()),
+				Kind: checker.RemovalExpire, Timestamp: call.ExpiryTimestamp,
 				Steps: []checker.RemovalStep{{Keys: keyrange.ForKey(strings.TrimPrefix(key, keyrange.UserNamespace))}},
 			})
 			run.Transaction.AddWrite(head.Write{Operation: head.OperationExpire, Key: key})

@@ -10,28 +10,41 @@ import (
 // baseRemovalSeed is the first seed that runs RunRemovalSeed.
 const baseRemovalSeed = 1_000_000_000_000
 
+// baseTenantSeed is the first seed that runs RunTenantSeed.
+const baseTenantSeed = 5 * baseRemovalSeed
+
 // TestRemovals is TestSimulation for range deletion, erasure and expiry.
 func TestRemovals(t *testing.T) {
-	b := &batch{baseSeed: baseRemovalSeed, counters: map[string]uint64{}}
+	runRemovalSeeds(t, baseRemovalSeed, 1, "removal/write/committed", "removal/expire/committed", "removal/read/ok", "removal/history/ok",
+		"removal/unavailable", "removal/stub/ok", "removal/erase/ok", "removal/trim/ok")
+}
+
+// TestTenants is TestSimulation for the erasure and expiry of indexed records, and the operations on parents.
+// It runs a third of the seeds.
+func TestTenants(t *testing.T) {
+	runRemovalSeeds(t, baseTenantSeed, 3, "tenant/write", "tenant/erase_record", "tenant/erase_history", "tenant/delete_parent", "tenant/erase_parent",
+		"tenant/restore", "tenant/import", "tenant/expired", "tenant/uniqueness_error")
+}
+
+// runRemovalSeeds also requires that the counters with requiredNames have risen.
+func runRemovalSeeds(t *testing.T, baseSeed, seedCost uint64, requiredNames ...string) {
+	b := &batch{baseSeed: baseSeed, seedCost: seedCost, counters: map[string]uint64{}}
 	var workers sync.WaitGroup
 	for range *workerCount {
 		workers.Go(func() { b.runSeeds(t) })
 	}
 	workers.Wait()
 	t.Logf("%d seeds: %d failed", b.completedCount, b.failureCount.Load())
-	if t.Failed() || b.completedCount < defaultSeedCount {
+	if t.Failed() || b.completedCount*seedCost < defaultSeedCount {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(b.counters)) {
 		t.Logf("%12d %s", b.counters[name], name)
 	}
-	for _, name := range []string{
-		"removal/write/committed", "removal/expire/committed", "removal/read/ok", "removal/history/ok", "removal/unavailable",
-		"removal/stub/ok", "removal/erase/ok", "removal/trim/ok", "fault/pause", "fault/kill", "fault/flip_delay",
-		"library/maintenance:compaction", "library/maintenance:split", "library/maintenance:merge",
-	} {
-		if b.counters[name] < b.completedCount/2 {
-			t.Errorf("counter %q is %d after %d seeds, expected at least half as many", name, b.counters[name], b.completedCount)
+	for _, name := range append(requiredNames, "fault/pause", "fault/kill", "fault/flip_delay",
+		"library/maintenance:compaction", "library/maintenance:split", "library/maintenance:merge") {
+		if b.counters[name] < b.completedCount/2/seedCost {
+			t.Errorf("counter %q is %d after %d seeds, expected at least %d", name, b.counters[name], b.completedCount, b.completedCount/2/seedCost)
 		}
 	}
 }

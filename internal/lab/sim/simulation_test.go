@@ -91,6 +91,8 @@ type batch struct {
 	nextSeedOffset, failureCount atomic.Uint64
 	// baseSeed selects the workload.
 	baseSeed uint64
+	// seedCost, if set, is how many of -seeds each seed counts for.
+	seedCost uint64
 
 	mutex                          sync.Mutex
 	counters                       map[string]uint64
@@ -152,7 +154,7 @@ func (b *batch) runSeeds(t *testing.T) {
 	defer w.stopProcess()
 	for b.failureCount.Load() < *maxFailureCount {
 		offset := b.nextSeedOffset.Add(1) - 1
-		if offset >= *seedCount {
+		if offset*max(b.seedCost, 1) >= *seedCount {
 			return
 		}
 		seed := b.baseSeed + *firstSeed + offset
@@ -266,7 +268,9 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 		traceWriter = &trace
 	}
 	runSeed := RunSeed
-	if seed >= baseRemovalSeed {
+	if seed >= baseTenantSeed && seed < baseTenantSeed+baseRemovalSeed {
+		runSeed = RunTenantSeed
+	} else if seed >= baseRemovalSeed {
 		runSeed = RunRemovalSeed
 	}
 	result := runSeed(t, seed, workload.Fleet(*fleetName), traceWriter)

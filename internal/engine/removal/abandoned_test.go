@@ -1,0 +1,103 @@
+package removal_test
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// limitedStore rejects the PUTs of heads after remainingCount of them.
+type limitedStore struct {
+	objectstore.Store
+	remainingCount atomic.Int64
+}
+
+func (s *limitedStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if strings.Contains(name, "/heads/") && s.remainingCount.Add(-1) < 0 {
+		return objectstore.NoETag, objectstore.ErrRejected
+	}
+	return s.Store.PutObject(ctx, name, body, expectedETag)
+}
+
+// openLimitedInstance returns an instance that writes headPutCount revisions, as if it died then.
+func (d *database) openLimitedInstance(headPutCount int64) *ledger.DB {
+	d.t.Helper()
+	store := &limitedStore{Store: d.GetStore()}
+	store.remainingCount.Store(headPutCount)
+	db, err := ledger.OpenDatabase(d.t.Context(), store, append(slices.Clip(d.options), ledger.WithLogger(slog.New(slog.DiscardHandler)))...)
+	d.requireError(err, nil)
+	d.t.Cleanup(func() { d.requireError(db.Close(context.Background()), nil) })
+	return db
+}
+
+// abandonPurge adds a purge of keys to their head, on which no instance works.
+func (d *database) abandonPurge(timestamp ledger.Timestamp, keys ...keyrange.Range) {
+	d.t.Helper()
+	manager := engine.UnwrapHandle(d.openLimitedInstance(1)).GetResolver().Partitions
+	view, err := manager.LoadHead(d.t.Context(), keys[0].Start, manager.RequireFresh())
+	d.requireError(err, nil)
+	edit := &head.Edit{Purge: removal.NewKeyPurge(uint64(timestamp), keyrange.ForPrefix(head.IndexEntryPrefix), keys...)}
+	_, err = manager.SubmitRequest(d.t.Context(), view, &head.Request{Kind: head.KindPurge, BaseRevision: view.Revision, RoutingKey: keys[0].Start, Edit: edit})
+	d.requireError(err, nil)
+}
+
+func makeEmailEntryRange(email string) keyrange.Range {
+	encoded, _ := tuple.EncodeTuple(tuple.Tuple{1, email})
+	return keyrange.ForKey(head.IndexEntryPrefix + encoded)
+}
+
+// The abandoned purge needs many steps before it reaches the entry, and the erasure needs one.
+func TestErasureWaitsForPurgeOfInterruptedErasure(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.insertMembers("acme", 3000)
+		commit := d.putMember(memberKey{"globex", 1}, member{Email: "secret@test"})
+		d.abandonPurge(commit.Timestamp, keyrange.Range{Start: head.IndexEntryPrefix, End: makeEmailEntryRange("g").Start}, makeEmailEntryRange("secret@test"))
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"globex", 1}), nil)
+		d.requireSecretCount(0)
+	}, withSmallNodes, func(settings *config.Config) { settings.CompactionLeafCount = 1 })
+}
+
+func TestGarbageCollectionFinishesPurgeOfDeadInstance(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.abandonPurge(d.putMember(memberKey{"acme", 1}, member{}).Timestamp, makeEmailEntryRange("secret@test"))
+		time.Sleep(time.Minute)
+		d.requireSecretCount(1)
+		_, err := admin.CollectGarbage(t.Context(), d.db, admin.GCOptions{})
+		d.requireError(err, nil)
+		d.requireSecretCount(0)
+	})
+}
+
+func TestPassExpiresValueThatIsStillAnIntent(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		writer, keys := d.openLimitedInstance(2), keyrange.ForKey(keyrange.UserNamespace+"a")
+		_, err := writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			tx.InsertValue("a", nil)
+			return nil
+		})
+		time.Sleep(2 * time.Hour)
+		manager := engine.UnwrapHandle(d.db).GetResolver().Partitions
+		view, loadErr := manager.LoadHead(t.Context(), keys.Start, manager.RequireFresh())
+		if d.requireError(errors.Join(err, loadErr), nil); len(view.Intents) != 1 {
+			t.Fatalf("intentCount=%d, expected 1", len(view.Intents))
+		}
+		d.requireError(removal.NewRemover(engine.UnwrapHandle(d.db)).ApplyPolicy(t.Context(), &removal.Policy{Keys: keys, MaxAge: time.Hour}), nil)
+		_, err = d.db.GetValue(t.Context(), "a")
+		d.requireError(err, ledger.ErrNotFound)
+	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+}

@@ -1,0 +1,316 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// memberState has the members of one tenant, by number.
+type memberState map[int]tenantMember
+
+// tenantSnapshot is an earlier state. Its members in isErased have had their values of that time erased.
+type tenantSnapshot struct {
+	timestamp ledger.Timestamp
+	members   memberState
+	isErased  map[int]bool
+}
+
+// tenantClient is the only writer of one tenant. It repeats each call until that has a result, so it knows the exact state.
+type tenantClient struct {
+	*simulation
+	name   string
+	random workload.Random
+
+	members   memberState
+	snapshots []tenantSnapshot
+	// sessionToken is that of the last session, which was written at sessionTimestamp.
+	sessionToken     string
+	sessionTimestamp ledger.Timestamp
+	// values has the secrets that each member has had, and under sessionNumber those of the sessions.
+	values       map[int][]string
+	erasedValues []string
+	hasFailed    bool
+}
+
+const sessionNumber = -1
+
+var withoutSessions = []string{tenantSessions.GetName()}
+
+func (c *tenantClient) addViolation(format string, arguments ...any) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasFailed, c.violations = true, append(c.violations, checker.Violation{Rule: checker.RuleRemoval, Message: "tenant " + c.name + ": " + fmt.Sprintf(format, arguments...)})
+}
+
+func (c *tenantClient) countEvent(name string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.counters["tenant/"+name]++
+}
+
+func (c *tenantClient) runCalls() {
+	var layoutChanges sync.WaitGroup
+	defer layoutChanges.Wait()
+	var boundaries []string
+	for index := 0; index < tenantCallCount && !c.hasFailed; index++ {
+		r := c.random
+		boundaries = append(boundaries, drawTenantBoundary(r))
+		for _, request := range []*checker.Request{
+			{Kind: checker.KindSplit, SplitKey: boundaries[index], IsExactSplit: true, Timeout: layoutTimeout},
+			{Kind: checker.KindMerge, SplitKey: workload.DrawElement(r, boundaries...), ID: r.IntN(1000), Timeout: layoutTimeout},
+		}[:r.DrawInt(1, 2)] {
+			instanceIndex, delay := r.IntN(c.instanceCount), r.DrawDuration(time.Microsecond, 3*time.Second)
+			layoutChanges.Go(func() {
+				time.Sleep(delay)
+				if response := c.ExecuteRequest(instanceIndex, request); response.Status == checker.StatusUnexpectedError {
+					c.reportError(string(request.Kind), errors.New(response.Error))
+				}
+			})
+		}
+		if len(c.snapshots) == 0 {
+			c.writeMembers()
+		} else {
+			workload.DrawElement(r, c.writeMembers, c.writeMembers, c.writeMembers, c.eraseMember, c.eraseMember, c.deleteParent, c.eraseParent, c.restoreParent, c.restoreParent, c.importParent)()
+		}
+		c.checkState()
+	}
+}
+
+// repeatCall runs call on random instances until it succeeds, or fails on a unique value.
+func (c *tenantClient) repeatCall(name string, call func(context.Context, *ledger.DB) error) (isApplied bool) {
+	var err error
+	for tryCount := range 2 * maxFaultyTryCount {
+		if tryCount == maxFaultyTryCount {
+			c.countEvent("early_end_of_faults")
+			c.stopFaults()
+		}
+		p := c.getProcess(c.random.IntN(c.instanceCount))
+		<-p.opened
+		if p.waitWhilePaused(); p.openErr != nil {
+			continue
+		}
+		_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
+		c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
+		err = call(p.lifetime, p.db)
+		c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
+		if err == nil {
+			c.countEvent(name)
+			return true
+		}
+		if conflict, isConflict := errors.AsType[*table.UniquenessError](err); isConflict && !valuePattern.MatchString(conflict.Error()) {
+			c.countEvent("uniqueness_error")
+			return false
+		}
+		if p.lifetime.Err() == nil && !errors.Is(err, ledger.ErrRetryable) && !errors.Is(err, ledger.ErrUnknownOutcome) {
+			break
+		}
+		time.Sleep(c.random.DrawDuration(time.Millisecond, time.Second))
+	}
+	c.addViolation("%s: %v", name, err)
+	return false
+}
+
+func (c *tenantClient) drawSecret(number int) string {
+	secret := fmt.Sprintf("<v%d>", c.random.Uint64()>>1)
+	c.values[number] = append(c.values[number], secret)
+	return secret
+}
+
+// writeMembers also replaces the session, and sometimes passes a shared email from one member to another.
+func (c *tenantClient) writeMembers() {
+	next, token, r := maps.Clone(c.members), c.drawSecret(sessionNumber), c.random
+	for range r.DrawInt(1, tenantMemberCount) {
+		number := r.IntN(tenantMemberCount)
+		if next[number] = (tenantMember{c.drawSecret(number), c.drawSecret(number)}); r.DrawBool(0.15) {
+			delete(next, number)
+		} else if old, exists := c.members[number]; exists && r.DrawBool(0.5) {
+			next[number] = tenantMember{old.Email, next[number].Team}
+		}
+	}
+	if email, number := fmt.Sprint("shared", r.IntN(sharedEmailCount)), r.IntN(tenantMemberCount); r.DrawBool(0.4) {
+		maps.DeleteFunc(next, func(_ int, member tenantMember) bool { return member.Email == email })
+		next[number] = tenantMember{email, c.drawSecret(number)}
+	}
+	var commit ledger.Commit
+	key := ledger.WithIdempotencyKey(fmt.Sprint(r.Uint64()))
+	isApplied := c.repeatCall("write", func(ctx context.Context, db *ledger.DB) (err error) {
+		commit, err = db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			for number := range tenantMemberCount {
+				if member, exists := next[number]; member != c.members[number] && exists {
+					tenantMembers.PutRecord(tx, tenantKey{c.name, number}, member)
+				} else if member != c.members[number] {
+					tenantMembers.DeleteRecord(tx, tenantKey{c.name, number})
+				}
+			}
+			tenantSessions.PutRecord(tx, c.name, token)
+			return nil
+		}, key)
+		return err
+	})
+	if isApplied {
+		c.members, c.sessionToken, c.sessionTimestamp = next, token, commit.Timestamp
+		c.snapshots = append(c.snapshots, tenantSnapshot{commit.Timestamp, maps.Clone(next), map[int]bool{}})
+	}
+}
+
+func (c *tenantClient) requireErased(objectNames map[string]string, values []string) {
+	for _, value := range values {
+		if name, isStored := objectNames[value]; isStored {
+			c.addViolation("object %q holds %q after its erasure", name, value)
+		}
+	}
+}
+
+func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB) error) {
+	c.erasedValues = append(c.erasedValues, values...)
+	c.repeatCall(name, func(ctx context.Context, db *ledger.DB) error {
+		objectNames, err := c.searchAfterErasure(func() error { return erase(ctx, db) })
+		c.requireErased(objectNames, values)
+		return err
+	})
+}
+
+func (c *tenantClient) eraseMember() {
+	number, name, erase := c.random.IntN(tenantMemberCount), "erase_history", tenantMembers.EraseHistory
+	if c.random.DrawBool(0.5) {
+		name, erase = "erase_record", tenantMembers.EraseRecord
+		delete(c.members, number)
+	}
+	key, kept := tenantKey{c.name, number}, c.members[number]
+	var current table.Record[tenantKey, tenantMember]
+	if kept != (tenantMember{}) {
+		c.repeatCall("read", func(ctx context.Context, db *ledger.DB) (err error) {
+			current, err = tenantMembers.LoadRecord(ctx, db, key)
+			return err
+		})
+	}
+	erased := slices.DeleteFunc(slices.Clone(c.values[number]), func(value string) bool { return value == kept.Email || value == kept.Team })
+	c.eraseValues(name, erased, func(ctx context.Context, db *ledger.DB) error { return erase(ctx, db, key) })
+	for _, snapshot := range c.snapshots {
+		if _, existed := snapshot.members[number]; existed && (!current.Exists || current.Timestamp > snapshot.timestamp) {
+			snapshot.isErased[number] = true
+		}
+	}
+}
+
+func (c *tenantClient) deleteParent() {
+	c.repeatCall("delete_parent", func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) })
+	c.members, c.sessionToken = memberState{}, ""
+}
+
+func (c *tenantClient) eraseParent() {
+	erased := slices.Concat(slices.Collect(maps.Values(c.values))...)
+	slices.Sort(erased)
+	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB) error { return tenants.EraseParent(ctx, db, c.name) })
+	c.members, c.sessionToken, c.snapshots, c.values = memberState{}, "", nil, map[int][]string{}
+}
+
+func (c *tenantClient) restoreParent() {
+	snapshot := workload.DrawElement(c.random, c.snapshots...)
+	expected := maps.Clone(snapshot.members)
+	for number := range snapshot.isErased {
+		if delete(expected, number); c.members[number] != (tenantMember{}) {
+			expected[number] = c.members[number]
+		}
+	}
+	c.replaceMembers("restore", expected, func(ctx context.Context, db *ledger.DB) error {
+		_, err := tenants.RestoreParent(ctx, db, c.name, snapshot.timestamp, table.RestoreOptions{Exclude: withoutSessions})
+		if len(snapshot.members) == 0 && errors.Is(err, ledger.ErrNotFound) {
+			maps.Copy(expected, c.members)
+			return nil
+		}
+		return err
+	})
+}
+
+func (c *tenantClient) importParent() {
+	snapshot := workload.DrawElement(c.random, c.snapshots...)
+	var export bytes.Buffer
+	c.repeatCall("export", func(ctx context.Context, db *ledger.DB) error {
+		export.Reset()
+		_, err := tenants.ExportParent(ctx, db, c.name, &export, table.ExportOptions{AsOf: snapshot.timestamp, Exclude: withoutSessions})
+		switch {
+		case len(snapshot.isErased) == 0:
+		case err == nil:
+			return errors.New("the export of an erased version has succeeded")
+		case errors.Is(err, ledger.ErrHistoryUnavailable):
+			return nil
+		}
+		return err
+	})
+	if len(snapshot.isErased) == 0 {
+		c.replaceMembers("import", maps.Clone(snapshot.members), func(ctx context.Context, db *ledger.DB) error {
+			_, err := tenants.ImportParent(ctx, db, c.name, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+			return err
+		})
+	}
+}
+
+// replaceMembers runs a restore or an import. If another tenant takes a value meanwhile, some of its transactions may
+// have committed, or may still do so. An erasure then leads back to a known state.
+func (c *tenantClient) replaceMembers(name string, expected memberState, call func(context.Context, *ledger.DB) error) {
+	if c.repeatCall(name, call) {
+		c.members = expected
+	} else {
+		time.Sleep(time.Minute)
+		c.eraseParent()
+	}
+}
+
+// checkState compares the tenant's records, and its entries in every index, with the model. It reads them in one transaction.
+func (c *tenantClient) checkState() {
+	var states []memberState
+	var tokens []string
+	isRead := !c.hasFailed && c.repeatCall("read", func(ctx context.Context, db *ledger.DB) error {
+		return db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error {
+			states, tokens = []memberState{{}, {}, {}}, make([]string, 2)
+			for index, getRange := range []func(ledger.Reader, table.Query) ([]table.Record[tenantKey, tenantMember], error){tenantMembers.GetRange, membersByEmail.GetRange, membersByTeam.GetRange} {
+				records, err := getRange(tx, table.Query{})
+				if err != nil {
+					return err
+				}
+				for _, record := range records {
+					if _, isRepeated := states[index][record.Key.Number]; record.Key.Tenant == c.name && isRepeated {
+						return fmt.Errorf("listing %d has %v twice", index, record.Key)
+					} else if record.Key.Tenant == c.name {
+						states[index][record.Key.Number] = record.Value
+					}
+				}
+			}
+			for index, getRange := range []func(ledger.Reader, table.Query) ([]table.Record[string, string], error){tenantSessions.GetRange, sessionsByToken.GetRange} {
+				records, err := getRange(tx, table.Query{})
+				if err != nil {
+					return err
+				}
+				for _, record := range records {
+					if record.Key == c.name {
+						tokens[index] += record.Value
+					}
+				}
+			}
+			return nil
+		})
+	})
+	switch {
+	case !isRead:
+	case slices.ContainsFunc(states, func(state memberState) bool { return !maps.Equal(state, c.members) }):
+		c.addViolation("the table and its indexes have %v, expected %v in each", states, c.members)
+	case tokens[0] == c.sessionToken && tokens[1] == c.sessionToken:
+	case tokens[0]+tokens[1] == "" && time.Since(c.sessionTimestamp.GetTime()) >= sessionMaxAge:
+		c.sessionToken = ""
+		c.countEvent("expired")
+	default:
+		c.addViolation("the session and its entry are %q, expected %q, which is %v old", tokens, c.sessionToken, time.Since(c.sessionTimestamp.GetTime()))
+	}
+}
