@@ -70,12 +70,12 @@ func runMeasurement(t *testing.T, name string, measure func(*testing.T)) {
 }
 
 func TestMeasureCatchingUp(t *testing.T) {
-	for _, recordCount := range []int{1_000_000, 10_000_000} {
+	for _, recordCount := range []int{500_000, 5_000_000} {
 		runMeasurement(t, fmt.Sprint("records=", recordCount), func(t *testing.T) {
 			database := loadDatabase(t, 10, recordCount)
 			writer, indexes := database.OpenInstance().DB, rand.New(rand.NewPCG(1, 1)).Perm(recordCount)
 			options := ledger.FeedOptions{Until: writeKeys(t, writer, 0)}
-			for _, changeCount := range []int{100, 10_000, 500_000} {
+			for _, changeCount := range []int{100, 10_000, 200_000} {
 				options.After = options.Until
 				for chunk := range slices.Chunk(indexes[:changeCount], 1000) {
 					time.Sleep(time.Second)

@@ -150,12 +150,18 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 		statuses[index], err = r.Resolver.GetStatus(ctx, view, &older[index].Owner)
 		return err
 	})
+	var resolves []*head.Request
 	for _, status := range statuses {
 		if status.State == head.StatePending {
 			s.isBusy = true // Its commit changes only another head.
-		} else {
-			timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
+			continue
 		}
+		timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
+		resolves = append(resolves, &head.Request{Kind: head.KindResolve, RoutingKey: s.keys.Start, Status: status})
+	}
+	if err == nil && timestamp > view.Clock && view.Excerpt == nil {
+		// The PUT that the clock needs saves that of the resolution. An owner adds its deferred Resolves itself.
+		err = r.Partitions.SubmitBatch(ctx, view, resolves)
 	}
 	return timestamp, err
 }

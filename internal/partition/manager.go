@@ -188,6 +188,9 @@ func (m *Manager) observeClocks(h *head.Head) {
 
 // storeView caches view unless a later revision is cached, and returns the later of the two.
 func (m *Manager) storeView(view *View) *View {
+	if m.Peers != nil {
+		defer m.Peers.NoticeRevision(view.Keys.Start)
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	cached, _ := m.views.getValue(view.Keys.Start)

@@ -8,6 +8,6 @@ const (
 	SubscriptionRenewal = 2 * time.Second
 	// SubscriptionExpiry is how long an owner keeps subscriptions that are not renewed.
 	SubscriptionExpiry = 3 * SubscriptionRenewal
-	// NotificationInterval is the time between an owner's comparisons of its cached head with the subscriptions.
+	// NotificationInterval is the shortest time between an owner's comparisons of its cached head with the subscriptions.
 	NotificationInterval = 50 * time.Millisecond
 )

@@ -27,6 +27,8 @@ type watchedHead struct {
 	members map[mesh.MemberID]*memberWatches
 	// added has the watches that no revision has been compared with.
 	added []*watch
+	// wake has a value after an addition, and after a revision has been cached.
+	wake chan struct{}
 }
 
 type memberWatches struct {
@@ -65,7 +67,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	defer s.notifier.mutex.Unlock()
 	h := s.notifier.heads[start]
 	if h == nil {
-		h = &watchedHead{members: map[mesh.MemberID]*memberWatches{}}
+		h = &watchedHead{members: map[mesh.MemberID]*memberWatches{}, wake: make(chan struct{}, 1)}
 		s.notifier.heads[start] = h
 		s.Tasks.StartGoroutine(func(ctx context.Context) { s.watchHead(markRead(ctx), start, h) })
 	}
@@ -84,6 +86,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 			delete(member.hasFired, w.id)
 		} else {
 			w.member, member.hasFired[w.id], h.added = member, false, append(h.added, w)
+			background.NotifyChannel(h.wake)
 		}
 	}
 	var firedIDs []uint64
@@ -98,12 +101,26 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	return nil
 }
 
+// NoticeRevision reports that the head at start has a new revision in the cache.
+func (s *Service) NoticeRevision(start string) {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	if h := s.notifier.heads[start]; h != nil {
+		background.NotifyChannel(h.wake)
+	}
+}
+
 // watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of others by one GET per getMaxAge.
 func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 	// waiting is ordered by start key, and unchanged up to revision.
 	var waiting []*watch
 	var revision uint64
+	var reloadAt time.Time
 	for prunedAt := time.Now(); background.SleepFor(ctx, policy.NotificationInterval) == nil; {
+		if background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) != nil {
+			return
+		}
+		reloadAt = time.Now().Add(policy.SubscriptionRenewal)
 		if time.Since(prunedAt) > policy.SubscriptionRenewal {
 			if prunedAt = time.Now(); !s.pruneWatches(start, h, &waiting) {
 				return
@@ -118,7 +135,8 @@ func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 		}
 		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
 		var changed []*watch
-		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: s.getMaxAge(added, waiting)}); err != nil {
+		maxAge := s.getMaxAge(added, waiting)
+		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: maxAge}); err != nil {
 			changed = slices.Concat(waiting, added) // The subscribers meet the error themselves.
 		} else {
 			if view.Revision != revision {
@@ -127,7 +145,7 @@ func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
 			for index := range added {
 				changed = append(changed, s.selectChanged(stepContext, view, added[index:index+1], 0)...)
 			}
-			revision = view.Revision
+			revision, reloadAt = view.Revision, view.RequestedAt.Add(maxAge)
 		}
 		cancel()
 		if waiting = append(waiting, added...); len(added) > 0 {

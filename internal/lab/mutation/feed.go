@@ -10,7 +10,7 @@ var feedMutations = []Mutation{
 	{"feed-skips-push", scenarios, "TestCheckpointPushesPendingWriter", []Edit{
 		{"internal/read/changes.go", `p.view.HistoryFloors = nil`, `p.view.HistoryFloors, p.view.Intents = nil, nil`},
 	}},
-	{"feed-omits-committed-intents", scenarios, "TestFeedDeliversCommitThatStaysAnIntent", []Edit{
+	{"feed-omits-committed-intents", scenarios, "TestFeedReadsCommittedIntentBelowClock", []Edit{
 		{"internal/read/changes.go", `sources.addEntries(tree.SelectEntries(committed, keys))`, ``},
 	}},
 	{"feed-skips-subtrees-of-range-deletion", scenarios, "TestFeedDeliversCommitThatStaysAnIntent", []Edit{

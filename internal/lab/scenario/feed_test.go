@@ -88,11 +88,19 @@ func TestFeedDeliversCommitThatStaysAnIntent(t *testing.T) {
 		getBatches := c.openInstance().startFeed(ledger.FeedOptions{})
 		c.commitWithoutResolving(putValues("a=1"), withDedicatedStatus, withLongExpiry)
 		requireEqual(c.t, "changes", formatEntries(getBatches(2*time.Second).Changes), "a=1")
+		requireEqual(c.t, "intent count", c.countIntents(), 0)
 		c.operator.commitValues("b1=1", "b2=1")
 		c.flushHead("b1")
 		getBatches(time.Second)
 		c.commitWithoutResolving(deleteRange("b", "c"), withDedicatedStatus, withLongExpiry)
 		requireEqual(c.t, "deletions", formatEntries(getBatches(2*time.Second).Changes), "b1=<absent> b2=<absent>")
+	})
+}
+
+func TestFeedReadsCommittedIntentBelowClock(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.commitWithoutResolving(putValues("a=1"), withDedicatedStatus, withLongExpiry)
+		c.openInstance().requireFeed(ledger.FeedOptions{Until: c.operator.commitValues("b=1").Timestamp}, "a=1 b=1")
 	})
 }
 
