@@ -41,3 +41,11 @@ const (
 func GetOwnerBackoff(refusedCount int) Timeout {
 	return Timeout(150*time.Millisecond) << (2 * min(refusedCount, 2))
 }
+
+// A fleet that is short of CPU as a whole.
+const (
+	// CommonLagMemory is how long an instance sends no pings to compare its lag, after its peers were as slow.
+	CommonLagMemory = 5 * time.Second
+	// ConnectLagFactor times the lag separates two handshakes that no call needs, so that they use only idle CPU time.
+	ConnectLagFactor = 16
+)

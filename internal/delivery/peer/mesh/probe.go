@@ -147,7 +147,8 @@ func (m *Mesh) connectMembers(ctx context.Context, current *view) {
 			continue
 		}
 		startedAt := time.Now()
-		if m.pingPeer(ctx, p); background.SleepFor(ctx, min(time.Since(startedAt), maxPingTimeout)) != nil {
+		m.pingPeer(ctx, p)
+		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*time.Duration(m.service.lag.Load()), maxPingTimeout)) != nil {
 			return
 		}
 	}

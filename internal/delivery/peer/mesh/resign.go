@@ -52,7 +52,7 @@ func (m *Mesh) Resign() {
 // starves each of its owners in turn keeps one.
 func (m *Mesh) monitorLag(ctx context.Context) {
 	var hold holdTimer
-	var heldUntil time.Time
+	var heldUntil, equalAt time.Time
 	var lag time.Duration
 	var terms [policy.LagSampleCount]time.Duration
 	for slowRoundCount := 0; ctx.Err() == nil; {
@@ -64,8 +64,10 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 		isStarved := m.service.isStarved.Load()
 		peerLag, isCompared := time.Duration(0), false
 		if lag >= m.Settings.MaxSchedulingDelay {
-			if peerLag, isCompared = m.sampleMedianLag(); !isCompared {
+			if peerLag, isCompared = m.sampleMedianLag(); !isCompared && time.Since(equalAt) > policy.CommonLagMemory {
 				m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
+			} else if lag < policy.CPULimitLagRatio*peerLag {
+				equalAt = time.Now()
 			}
 		}
 		if slowRoundCount++; lag < max(m.Settings.MaxSchedulingDelay, policy.CPULimitLagRatio*peerLag) {
