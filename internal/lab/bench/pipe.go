@@ -7,11 +7,13 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 // maxPendingRequestCount bounds the memory and the goroutines of an overloaded
 // instance. It exceeds 5 s of operations at five times an instance's rate in fleet.
+// The waits of agents do not count.
 const maxPendingRequestCount = 4096
 
 var errPipeClosed = errors.New("the pipe to the instance is closed")
@@ -54,7 +56,8 @@ func writeMessages[Message any](output io.Writer, messages <-chan *Message, stop
 // pipeClient sends requests to serveRequests. It never blocks on the pipe, so a
 // stalled instance cannot delay the driver.
 type pipeClient struct {
-	requests chan *requestMessage
+	waitCount atomic.Int64
+	requests  chan *requestMessage
 	// closed is closed when the responses have ended.
 	closed chan struct{}
 
@@ -89,6 +92,10 @@ func startPipeClient(input io.Reader, output io.Writer, closePipes func()) *pipe
 
 func (c *pipeClient) sendRequest(ctx context.Context, request Request) (Response, error) {
 	message := &requestMessage{Operation: request.Operation, Deadline: time.Now().Add(request.Timeout).UnixNano()}
+	if _, isWait := request.Operation.(watchOperation); isWait {
+		c.waitCount.Add(1)
+		defer c.waitCount.Add(-1)
+	}
 	responses := c.addRequest(message)
 	if responses == nil {
 		return Response{ErrorClass: classNoInstance, ErrorText: "the instance has too many pending requests"}, nil
@@ -111,7 +118,7 @@ func (c *pipeClient) sendRequest(ctx context.Context, request Request) (Response
 func (c *pipeClient) addRequest(message *requestMessage) chan *Response {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if max(len(c.pending), len(c.requests)) == maxPendingRequestCount {
+	if max(len(c.pending)-int(c.waitCount.Load()), len(c.requests)) >= maxPendingRequestCount {
 		return nil
 	}
 	c.lastSequence++

@@ -17,8 +17,11 @@ const (
 // peerBytePrice is in US dollars per million bytes between instances.
 const peerBytePrice = 0.013 / 1000
 
-// The millions of commits and reads in 30 days of the full load of fleet.
-const monthlyCommitMillions, monthlyReadMillions = 2.592 * 6000, 2.592 * 80000
+// The millions of seconds in 30 days, and of commits and reads at the full load of fleet.
+const (
+	monthlySecondMillions                      = 2.592
+	monthlyCommitMillions, monthlyReadMillions = monthlySecondMillions * 6000, monthlySecondMillions * 80000
+)
 
 // ScanOperation is the operation whose rate counts entries.
 const ScanOperation = "scan"
@@ -168,6 +171,11 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(),
 	}
 	r.USDPerMonth = math.Round(monthlyCommitMillions*r.USDPerMillionCommits + monthlyReadMillions*r.USDPerMillionReads)
+	if r.Workload == "watch" {
+		// Waits have no rate of reads, so this scales all that the run has spent.
+		microdollars := (putCount+listCount)*writePrice + getCount*getPrice + p.Sums[SumPeerBytes]*peerBytePrice
+		r.USDPerMonth = math.Round(computeRatio(monthlySecondMillions*microdollars, r.DurationSeconds*r.Scale))
+	}
 	var operationCount int64
 	for name, totals := range p.Operations {
 		operation := totals.summarizeOperation(r.DurationSeconds)

@@ -61,7 +61,7 @@ func (r *Report) FormatText() string {
 func (f *Figures) formatFigures() string {
 	var text strings.Builder
 	text.WriteString(f.FormatOperations())
-	fmt.Fprintf(&text, "At these prices, the full load of fleet costs $%.0f per month\n", f.USDPerMonth)
+	fmt.Fprintf(&text, "At these prices, the full load costs $%.0f per month\n", f.USDPerMonth)
 	fmt.Fprintf(&text, "Instances: peak RSS %.0f MiB, %.0f µs of CPU per operation, first read p50 %.0f ms, max %.0f ms\n",
 		f.PeakRSSMiB, f.CPUMicroseconds, f.FirstRead.P50, f.FirstRead.Max)
 	fmt.Fprintf(&text, "Generator lag: p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", f.GeneratorLag.P50, f.GeneratorLag.P99, f.GeneratorLag.Max)
