@@ -55,7 +55,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddGroup(&cobra.Group{ID: dataGroupID, Title: "Data commands:"})
 	root.AddCommand(newPutCommand(), newInsertCommand(), newAddCommand(), newAppendCommand(), newDeleteCommand(), newEraseCommand(), newCommitCommand())
-	root.AddCommand(newGetCommand(), newListCommand(), newHistoryCommand(), newResolveCommand(), newTableCommand())
+	root.AddCommand(newGetCommand(), newListCommand(), newHistoryCommand(), newWatchCommand(), newResolveCommand(), newTableCommand())
 
 	addAdminCommands(root)
 	root.AddCommand(newStoreCommand())
