@@ -18,7 +18,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
-	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 
 const (
@@ -31,7 +30,7 @@ const (
 
 func main() {
 	root := &cobra.Command{Use: "fleetapi", Short: "Nuvola's control plane API, on Ledger", SilenceUsage: true}
-	root.AddCommand(newDevCommand(), newServeCommand(), newTokenCommand(), newLoadCommand())
+	root.AddCommand(newDevCommand(), newServeCommand(), newTokenCommand(), newWebhookCommand(), newLoadCommand())
 
 	ctx, stopSignalHandling := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := root.ExecuteContext(ctx)
@@ -68,62 +67,33 @@ func newTokenCommand() *cobra.Command {
 	}
 }
 
-type serveOptions struct {
-	storeURL, address string
-	// peerAddress is empty in store-only mode.
-	peerAddress, advertisedAddress string
-}
-
 func newServeCommand() *cobra.Command {
-	var options serveOptions
+	var options databaseOptions
+	var address string
 	command := &cobra.Command{
 		Use:   "serve --store URL",
 		Short: "Run one instance, which prints its URL when it is ready",
 		Args:  cobra.NoArgs,
-		RunE:  func(command *cobra.Command, _ []string) error { return serveInstance(command, options) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			authenticator, err := loadAuthenticator()
+			if err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", address)
+			if err != nil {
+				return err
+			}
+			defer listener.Close()
+			return runWithDatabase(command.Context(), options, func(db *ledger.DB) error { return serveRequests(command, listener, db, authenticator) })
+		},
 	}
-	command.Flags().StringVar(&options.storeURL, "store", "", "store `URL`: s3://bucket/prefix or file:///directory")
-	command.Flags().StringVar(&options.address, "listen", "127.0.0.1:8081", "`HOST:PORT` to listen on")
-	command.Flags().StringVar(&options.peerAddress, "peer-listen", "", "`HOST:PORT` to listen on for other instances, which enables peer mode")
-	command.Flags().StringVar(&options.advertisedAddress, "peer-advertise", "", "`HOST:PORT` at which other instances reach this one (default: that of --peer-listen)")
+	options.addFlags(command)
+	command.Flags().StringVar(&address, "listen", "127.0.0.1:8081", "`HOST:PORT` to listen on")
 	return command
 }
 
-func serveInstance(command *cobra.Command, options serveOptions) error {
-	if options.peerAddress == "" && options.advertisedAddress != "" {
-		return errors.New("--peer-advertise requires --peer-listen")
-	}
+func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
-	authenticator, err := loadAuthenticator()
-	if err != nil {
-		return err
-	}
-	store, err := storeurl.OpenStore(ctx, options.storeURL)
-	if err != nil {
-		return err
-	}
-	listener, err := net.Listen("tcp", options.address)
-	if err != nil {
-		return err
-	}
-	defer listener.Close()
-	databaseOptions := []ledger.Option{ledger.WithOperationTimeout(service.RequestTimeout)}
-	if options.peerAddress != "" {
-		peerListener, err := net.Listen("tcp", options.peerAddress)
-		if err != nil {
-			return err
-		}
-		defer peerListener.Close()
-		databaseOptions = append(databaseOptions, ledger.WithPeers(peerListener, options.advertisedAddress))
-	}
-	// Opening may create the database, so it gets more time than a request.
-	openContext, cancelOpen := context.WithTimeout(ctx, time.Minute)
-	defer cancelOpen()
-	db, err := ledger.OpenDatabase(openContext, store, databaseOptions...)
-	if err != nil {
-		return err
-	}
-
 	server := &http.Server{
 		Handler:           service.NewService(ctx, db, authenticator, slog.Default()),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
@@ -137,5 +107,5 @@ func serveInstance(command *cobra.Command, options serveOptions) error {
 	}
 	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
-	return errors.Join(err, server.Shutdown(shutdownContext), db.Close(shutdownContext))
+	return errors.Join(err, server.Shutdown(shutdownContext))
 }

@@ -32,23 +32,29 @@ func (s *Service) pollConfig(c *call) (response, error) {
 		active.Config = config.Value
 		return err
 	}
-	if err := s.db.RunReadTransaction(c.Context(), readConfig); err != nil {
-		return response{}, err
-	}
-
-	if unchanged := active; unchanged.Config == nil && waitSeconds > 0 {
+	var unchanged configResponse
+	hasAnswer := false
+	if waitSeconds > 0 {
 		ctx, cancel := context.WithTimeout(c.Context(), time.Duration(waitSeconds)*time.Second)
 		defer cancel()
 		defer context.AfterFunc(s.shutdown, cancel)()
 		err := s.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
 			err := readConfig(tx)
+			if err == nil && active.Config == nil {
+				unchanged = active // The run has read one key, which needs no validation.
+			}
 			return active.Config != nil, err
 		})
 		if err != nil && ctx.Err() == nil {
 			return response{}, err
 		}
-		if err != nil {
-			active = unchanged // The reads of an interrupted run were not validated.
+		if hasAnswer = err == nil; !hasAnswer {
+			active, hasAnswer = unchanged, unchanged.Version != ""
+		}
+	}
+	if !hasAnswer {
+		if err := s.db.RunReadTransaction(c.Context(), readConfig); err != nil {
+			return response{}, err
 		}
 	}
 

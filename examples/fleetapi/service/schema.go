@@ -22,6 +22,8 @@ var (
 	// slugs gives config versions names that are unique across all orgs.
 	slugs          = table.NewTable[string, versionKey]("slugs")
 	membersByEmail = table.NewUniqueIndex(members, "email", func(_ memberKey, value member) string { return normalizeEmail(value.Email) })
+
+	webhookCursors = table.NewTableWithCodec[string]("webhook-cursors", table.BytesCodec[string]{})
 )
 
 func normalizeEmail(email string) string { return strings.ToLower(email) }
