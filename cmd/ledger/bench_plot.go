@@ -16,6 +16,7 @@ import (
 func newBenchPlotCommand() *cobra.Command {
 	var operationName string
 	var phaseNames []string
+	var showsBills bool
 	command := &cobra.Command{
 		Use:   "plot REPORT...",
 		Short: "Print an SVG plot of one report's timeline, or of latency against load in several reports or phases",
@@ -41,7 +42,9 @@ func newBenchPlotCommand() *cobra.Command {
 				}
 			}
 			plot := report.PlotTimeline(&reports[0], operationName)
-			if len(reports) > 1 || len(phaseNames) > 0 {
+			if showsBills {
+				plot = report.PlotBills(reports, operationName)
+			} else if len(reports) > 1 || len(phaseNames) > 0 {
 				periods, err := selectPeriods(reports, phaseNames)
 				if err != nil {
 					return err
@@ -54,6 +57,8 @@ func newBenchPlotCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&operationName, "operation", "publish", "`NAME` of the operation to plot")
 	command.Flags().StringSliceVar(&phaseNames, "phases", nil, "plot latency against load, with a point for each of these phase `NAMES`")
+	command.Flags().BoolVar(&showsBills, "bills", false, "plot latency against the monthly bill, with a point for each report")
+	command.MarkFlagsMutuallyExclusive("bills", "phases")
 	return command
 }
 

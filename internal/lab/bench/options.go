@@ -194,10 +194,14 @@ func (o *Options) getOverrides() []string {
 	return append([]string{fmt.Sprintf("DedicatedStatus=%t", o.StatusPlacement == statusDedicated)}, o.Overrides...)
 }
 
-func (o *Options) getStatusPlacement() string {
+func (o *Options) getSettings() *config.Config {
 	settings := config.NewConfig()
 	_ = applyOverrides(settings, o.getOverrides()) // validateFields has accepted them.
-	if settings.DedicatedStatus {
+	return settings
+}
+
+func (o *Options) getStatusPlacement() string {
+	if o.getSettings().DedicatedStatus {
 		return statusDedicated
 	}
 	return statusColocated

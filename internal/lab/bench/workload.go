@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 	"github.com/nuvola-fleet/ledger/table"
@@ -90,8 +89,8 @@ func selectWorkload(options *Options) (workload, error) {
 	return selected, options.validateFields()
 }
 
-// The owners of the full fleet merge to about these counts of partitions. See journal/layout-by-cost.md.
-const ownedOrgPartitionCount, ownedSlugPartitionCount = 70, 30
+// The owners of the full fleet merge to about these counts of partitions, times the target demand. See journal/layout-by-cost.md.
+const ownedOrgCapacity, ownedSlugCapacity = 70 * 250, 30 * 250
 
 // getOrgDataset returns the dataset with orgs, slugs and the index. Without
 // --records it has recordsPerOrg records per org, or the minimum if that is 0.
@@ -102,11 +101,10 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
 		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
 	}
-	if o.UsesPeers && o.OrgPartitionCount == 0 {
-		parameters.OrgPartitionCount = o.scaleCount(ownedOrgPartitionCount)
-		parameters.SlugPartitionCount = cmp.Or(o.SlugPartitionCount, o.scaleCount(ownedSlugPartitionCount))
+	if target := o.getSettings().TargetDemand; o.UsesPeers && o.OrgPartitionCount == 0 && target >= 1 {
+		parameters.OrgPartitionCount = o.scaleCount(int(ownedOrgCapacity / target))
 		if o.SlugPartitionCount == 0 {
-			parameters.TargetDemand = config.NewConfig().TargetDemand
+			parameters.SlugPartitionCount, parameters.TargetDemand = o.scaleCount(int(ownedSlugCapacity/target)), target
 		}
 	}
 	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {

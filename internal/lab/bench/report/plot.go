@@ -28,7 +28,8 @@ type panel struct {
 	// rows[i][j] is the value of series j at xValues[i].
 	rows [][]float64
 	// phases are marked at their start, in seconds on the x axis.
-	phases []PhaseReport
+	phases      []PhaseReport
+	marksPoints bool
 }
 
 func (p *panel) addRow(x float64, values ...float64) {
@@ -70,6 +71,17 @@ func PlotLoad(r *Report, periods []PhaseReport, name string) string {
 		rate.addRow(getOfferedRate(p), operation.RatePerS)
 	}
 	return renderPanels(latency, rate)
+}
+
+// PlotBills returns an SVG image of an operation's latency against the monthly bill, with one point for each report.
+func PlotBills(reports []Report, name string) string {
+	latency := newLatencyPanel(&reports[0], name, "$1,000 per month at full load", "p50", "p99", "p99.9")
+	latency.marksPoints = true
+	for _, r := range slices.SortedFunc(slices.Values(reports), func(a, b Report) int { return cmp.Compare(a.USDPerMonth, b.USDPerMonth) }) {
+		operation := r.Operations[name]
+		latency.addRow(r.USDPerMonth/1000, clipLatency(operation.P50), clipLatency(operation.P99), clipLatency(operation.P999))
+	}
+	return renderPanels(latency)
 }
 
 func renderPanels(panels ...panel) string {
@@ -126,6 +138,9 @@ func (p *panel) renderPanel(svg *strings.Builder) {
 			fmt.Fprintf(svg, "%.1f,%.1f ", getX(x), getY(p.rows[index][series]))
 		}
 		svg.WriteString(`"/>` + "\n")
+		for index := 0; p.marksPoints && index < len(p.xValues); index++ {
+			fmt.Fprintf(svg, `<circle cx="%.1f" cy="%.1f" r="3" fill="%s"/>`+"\n", getX(p.xValues[index]), getY(p.rows[index][series]), seriesColors[series])
+		}
 		writeText(right+12, top+float64(16*series+4), "start", seriesColors[series], name)
 	}
 }

@@ -122,6 +122,9 @@ func TestPlotsAreWellFormedSVG(t *testing.T) {
 	if !strings.Contains(PlotTimeline(result, "publish"), "c&lt;d") {
 		t.Error("the timeline does not mark the phase")
 	}
+	if svg := PlotBills([]Report{*result, *result}, "publish"); strings.Count(svg, "<circle") != 6 || strings.Contains(svg, "NaN") {
+		t.Errorf("expected 3 finite points per report in %s", svg)
+	}
 	for _, svg := range []string{PlotTimeline(result, "publish"), PlotLoad(result, result.GetPeriods(), "publish")} {
 		var image struct {
 			Lines []struct{} `xml:"g>polyline"`
