@@ -162,3 +162,16 @@ func TestErasureAbortsHoldThatMergeHasMoved(t *testing.T) {
 		requireNoError(c.t, sweep.NewSweeper(manager, 1).SweepRanges(ctx, keyrange.Set{keyrange.ForKey(write.Key)}))
 	})
 }
+
+// The head of a is swept as the parent of that of d, and the erasure leaves its intents alone.
+func TestErasureDoesNotWaitForIntentOfOtherKeyInFormerOwner(t *testing.T) {
+	runScenario(t, []string{"d", "b"}, func(c *cluster) {
+		c.operator.commitValues("d=secret")
+		paused := c.openInstance(withLongExpiry, withDedicatedStatus).pauseBeforeFlip(putValues("a=" + largeValue))
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Minute)
+		defer cancel()
+		c.requireErasure(func() error { return c.operator.EraseKey(ctx, "d") })
+		paused.resumeFlip().requireCommit()
+		c.requireValues("a=" + largeValue)
+	})
+}

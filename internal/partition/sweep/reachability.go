@@ -99,7 +99,11 @@ func (p *pass) checkValue(ctx context.Context, id tree.ObjectID, value head.Exte
 	}
 	liveKeys, historyKeys := value.GetVersionRanges()
 	err = p.readOwner(ctx, liveKeys.Start, freshness, func(owner *partition.View) (err error) {
-		if blocker = nil; id.BaseRevision >= owner.GetReclaimHorizon() || slices.ContainsFunc(owner.Intents, isTentative) {
+		hasIntent := slices.ContainsFunc(owner.Intents, isTentative)
+		if isInstalled = hasIntent && p.endRevision != 0; isInstalled {
+			return nil // An erasure has resolved the earlier intents on its keys. Another may stay for ever.
+		}
+		if blocker = nil; id.BaseRevision >= owner.GetReclaimHorizon() || hasIntent {
 			blocker = owner
 		}
 		if isInstalled, err = p.findEntry(ctx, owner.Live, owner.LiveRoot, liveKeys, isVersion); !isInstalled && err == nil {
