@@ -112,7 +112,7 @@ func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
 	return cached.eTag
 }
 
-// maxOutstandingNodeSize bounds the bytes in one edit's unanswered PUTs. They have one prefix, and so may share a server.
+// maxOutstandingNodeSize bounds the bytes in one edit's unanswered PUTs. Most have one prefix, and so may share a server.
 const maxOutstandingNodeSize = 1 << 20
 
 // putNodes stores new nodes in parallel. spares has the slots that they reuse.
@@ -125,6 +125,9 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 			return err
 		}
 		defer outstanding.Release(size)
+		if len(body) > o.client.Settings.NodeBufferSize {
+			ctx = storeio.WithLateHedges(ctx)
+		}
 		eTag, err := o.putNode(ctx, node, body, spares[node.ID.ReusedSlot].eTag)
 		if err == nil {
 			o.client.Telemetry.CountEvent(telemetry.MaintenanceNodeWritten)

@@ -51,6 +51,9 @@ type exchange struct {
 }
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration, repeats *repeatBudget) *exchange {
+	if ctx.Value(lateHedgesKey{}) != nil {
+		hedgeDelay *= policy.OverdueHedgeDelayCount
+	}
 	requestContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	c.exchangeCount.Add(1)
 	return &exchange{

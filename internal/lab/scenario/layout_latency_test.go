@@ -112,3 +112,13 @@ func TestDemandThatFallsBrieflyMergesNothingEvenUnderNewOwners(t *testing.T) {
 		requireEqual(c.t, "partition count after 45 s", c.countUserPartitions(), 1)
 	})
 }
+
+func TestSlowPutOfLargeNodeIsNotHedged(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		flusher := c.openInstance(func(settings *config.Config) { settings.NodeBufferSize = 1 })
+		flusher.commitValues("a=1")
+		flusher.DelayReplies(matchObjectPut, 3*scenario.RoundTrip)
+		requireNoError(c.t, flusher.flushView(flusher.loadView(makeInternalKey("a"))))
+		requireEqual(c.t, "node PUT count", len(flusher.GetRequests(matchObjectPut)), 1)
+	})
+}
