@@ -7,6 +7,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -60,7 +61,7 @@ func buildIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, opti
 		if index.stored.State == IndexReady && isResumed {
 			return nil // The last fence only spares writers the reads that an incomplete index needs.
 		}
-		if err := raiseFence(ctx, e, d.table.prefix, c.Version); err != nil || index.stored.State == IndexReady {
+		if err := raiseFence(ctx, e, d.table.prefix, d.table.name, c.Version); err != nil || index.stored.State == IndexReady {
 			return err
 		}
 		c, err = advanceBuild(ctx, e, index, options)
@@ -128,7 +129,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 		return reclaimDroppedIndexes(ctx, e, c)
 	}
 	// A unique lookup may read only the partition of its record.
-	if err := raiseFence(ctx, e, d.prefix, c.Version); err != nil {
+	if err := raiseFence(ctx, e, d.prefix, d.name, c.Version); err != nil {
 		return err
 	}
 	maxClock, err := closeIndex(ctx, e, getEntryPrefix(dropped.ID), c.Version)
@@ -154,7 +155,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 // closeIndex fences the entries under prefix. It returns the highest timestamp at
 // which a snapshot can still read them from a cached head that lacks the fence.
 func closeIndex(ctx context.Context, e *engine.Engine, prefix string, version uint64) (maxClock uint64, err error) {
-	if err := raiseFence(ctx, e, prefix, version); err != nil {
+	if err := raiseFence(ctx, e, prefix, "", version); err != nil {
 		return 0, err
 	}
 	err = runStep(ctx, e, func(ctx context.Context) error {
@@ -225,8 +226,10 @@ func editTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit 
 	return c, err
 }
 
-func raiseFence(ctx context.Context, e *engine.Engine, prefix string, version uint64) error {
-	return runStep(ctx, e, func(ctx context.Context) error { return e.RaiseFence(ctx, prefix, version) })
+func raiseFence(ctx context.Context, e *engine.Engine, prefix, subject string, version uint64) error {
+	return runStep(ctx, e, func(ctx context.Context) error {
+		return e.RaiseFence(ctx, head.Fence{Prefix: prefix, Subject: subject, Version: version})
+	})
 }
 
 // settleIntents returns when every attempt that had a write intent in keys is

@@ -71,7 +71,7 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 		return nil
 	}
 	for _, index := range table.indexes {
-		if err := raiseFence(ctx, e, index.prefix, c.Version); err != nil {
+		if err := raiseFence(ctx, e, index.prefix, "", c.Version); err != nil {
 			return err
 		}
 	}
@@ -94,7 +94,7 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 
 // stopEarlierWriters returns when no write to t can commit with an earlier catalog.
 func (t *boundTable) stopEarlierWriters(ctx context.Context, e *engine.Engine) error {
-	if err := raiseFence(ctx, e, t.prefix, t.catalog.Version); err != nil {
+	if err := raiseFence(ctx, e, t.prefix, "", t.catalog.Version); err != nil {
 		return err
 	}
 	return settleIntents(ctx, e, t.getAllKeys())

@@ -52,7 +52,7 @@ func (s *runState) bindTable(d *tableDeclaration) (*boundTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.requireFence(d.prefix, table.catalog.Version)
+	s.requireFence(d.prefix, d.name, table.catalog.Version)
 	s.Transaction.RequireCommitAfter(table.catalog.timestamp)
 	s.tables = append(s.tables, table)
 	return table, nil

@@ -191,7 +191,7 @@ func (r *recordRange) deleteBatch(run *engine.Run, keys keyrange.Range) error {
 				run.Transaction.AddAuxiliaryWrite(head.Write{Operation: head.OperationDelete, Key: key})
 			}
 		}
-		getRunState(run).requireFence(table.prefix, table.catalog.Version)
+		getRunState(run).requireFence(table.prefix, "", table.catalog.Version)
 		run.Transaction.RequireCommitAfter(table.catalog.timestamp)
 	}
 	return nil

@@ -81,8 +81,8 @@ func (s *runState) recordFailure(err error) error {
 	return err
 }
 
-func (s *runState) requireFence(prefix string, version uint64) {
-	s.Source.RequireFence(prefix, version)
+func (s *runState) requireFence(prefix, subject string, version uint64) {
+	s.Source.RequireFence(head.Fence{Prefix: prefix, Subject: subject, Version: version})
 	if s.fenceVersion == 0 || version < s.fenceVersion {
 		s.fenceVersion = version
 	}
@@ -167,7 +167,7 @@ func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 	case s.mayPrecedeBackfill(index):
 		return nil, s.recordFailure(engine.ErrRerun)
 	}
-	s.requireFence(index.prefix, index.catalog.Version)
+	s.requireFence(index.prefix, "", index.catalog.Version)
 	return index, nil
 }
 
@@ -212,7 +212,7 @@ func (s *runState) followHint(index *boundIndex, value string) ([]tree.Entry, er
 	if err != nil || hints[0].IsTombstone() {
 		return nil, err
 	}
-	s.requireFence(index.table.prefix, index.catalog.Version)
+	s.requireFence(index.table.prefix, index.table.name, index.catalog.Version)
 	key := index.getRecordKey(hints[0])
 	versions, err := s.Source.GetEntries(s.Context, key)
 	if err != nil || versions[0].IsTombstone() {

@@ -166,14 +166,14 @@ type Source interface {
 	// GetEntries returns one entry per key. A tombstone means that the key has no value.
 	GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error)
 	GetRange(ctx context.Context, scan read.Scan) ([]tree.Entry, error)
-	RequireFence(prefix string, version uint64)
+	RequireFence(fence head.Fence)
 }
 
-// RaiseFence makes every partition of prefix refuse transactions that declare a
-// version below version. Writes that are intents already may still commit.
+// RaiseFence makes every partition of fence.Prefix refuse transactions that declare a
+// lower version. Writes that are intents already may still commit.
 // Earlier reads do not, because later writers may no longer conflict with them.
-func (e *Engine) RaiseFence(ctx context.Context, prefix string, version uint64) error {
-	return e.raiseFenceIn(ctx, keyrange.ForPrefix(prefix), head.Fence{Prefix: prefix, Version: version})
+func (e *Engine) RaiseFence(ctx context.Context, fence head.Fence) error {
+	return e.raiseFenceIn(ctx, keyrange.ForPrefix(fence.Prefix), fence)
 }
 
 func (e *Engine) raiseFenceIn(ctx context.Context, keys keyrange.Range, fence head.Fence) error {

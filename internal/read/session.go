@@ -118,12 +118,11 @@ func (s *Session) recordFailure(err error) error {
 	return err
 }
 
-// RequireFence makes later reads, and the commit, fail with ErrFenced in
-// partitions where the fence of prefix is above version.
-func (s *Session) RequireFence(prefix string, version uint64) {
+// RequireFence makes later reads, and the commit, fail with ErrFenced in the heads that have raised fence.
+func (s *Session) RequireFence(fence head.Fence) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if fence := (head.Fence{Prefix: prefix, Version: version}); !slices.Contains(s.Fences, fence) {
+	if !slices.Contains(s.Fences, fence) {
 		s.Fences = append(s.Fences, fence)
 	}
 }

@@ -60,9 +60,9 @@ type Transaction struct {
 
 func (t *Transaction) addReadDuration(startedAt time.Time) { t.readDuration += time.Since(startedAt) }
 
-// RequireFence makes reads and the commit fail with ErrFenced where the fence of prefix is above version.
-func (t *Transaction) RequireFence(prefix string, version uint64) {
-	t.session.RequireFence(prefix, version)
+// RequireFence makes reads and the commit fail with ErrFenced where a head has raised fence.
+func (t *Transaction) RequireFence(fence head.Fence) {
+	t.session.RequireFence(fence)
 }
 
 // RequireCommitAfter makes the commit timestamp exceed timestamp, as if the transaction had read a version from then.

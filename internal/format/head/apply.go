@@ -69,7 +69,7 @@ func (h *Head) isSatisfied(r *Request) bool {
 	case KindAdvanceClock:
 		return h.Clock >= r.MinTimestamp
 	case KindRaiseFence:
-		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence.Prefix) < fence.Version })
+		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence) < fence.Version })
 	case KindFreeze:
 		return !h.acceptsFreeze(r)
 	case KindForget:
@@ -288,20 +288,4 @@ func (h *Head) evaluateKey(ctx context.Context, r *Request, writes []Write, envi
 
 func (r *Request) hasReadOf(key string) bool {
 	return slices.ContainsFunc(r.Reads, func(read Read) bool { return read.Keys.ContainsKey(key) })
-}
-
-func (h *Head) getFenceVersion(prefix string) uint64 {
-	for _, fence := range h.Fences {
-		if fence.Prefix == prefix {
-			return fence.Version
-		}
-	}
-	return 0
-}
-
-func (h *Head) raiseFences(fences []Fence) {
-	for _, fence := range fences {
-		fence.Version = max(fence.Version, h.getFenceVersion(fence.Prefix))
-		h.Fences = append(slices.DeleteFunc(h.Fences, func(other Fence) bool { return other.Prefix == fence.Prefix }), fence)
-	}
 }

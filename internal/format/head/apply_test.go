@@ -133,10 +133,10 @@ func TestEditForAnotherHeadIsRejected(t *testing.T) {
 
 func TestRequestBelowFenceIsRejected(t *testing.T) {
 	w := newWriter(t)
-	w.storeRequest(&Request{Kind: KindRaiseFence, Fences: []Fence{{"k", 2}}})
+	w.storeRequest(&Request{Kind: KindRaiseFence, Fences: []Fence{{"k", 2, ""}}})
 	for version, expected := range []Reason{ReasonFenced, ReasonFenced, ReasonNone} {
 		commit := w.makeRequest(KindCommit, "key")
-		commit.Fences = []Fence{{"k", uint64(version)}}
+		commit.Fences = []Fence{{"k", uint64(version), ""}}
 		if reason := w.storeRequest(commit).Rejection.Reason; reason != expected {
 			t.Errorf("version=%d: reason=%d, expected %d", version, reason, expected)
 		}

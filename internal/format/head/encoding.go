@@ -199,9 +199,16 @@ func getStatus(d *codec.Decoder, clock uint64) Status {
 func putFence(e *codec.Encoder, fence Fence) {
 	e.PutString(fence.Prefix)
 	e.PutUint(fence.Version)
+	e.PutString(fence.Subject)
 }
 
-func getFence(d *codec.Decoder) Fence { return Fence{d.GetString(), d.GetUint()} }
+func getFence(d *codec.Decoder) Fence {
+	fence := Fence{Prefix: d.GetString(), Version: d.GetUint()}
+	if d.GetVersion() >= 2 {
+		fence.Subject = d.GetString()
+	}
+	return fence
+}
 
 func putLock(e *codec.Encoder, lock Lock) {
 	e.PutRange(lock.Keys)

@@ -21,7 +21,7 @@ func (w *writer) storeSampleRequests() (requests []*Request) {
 	store(w.makeRequest(KindCommit, "a"))
 	store(w.makeRequest(KindCommit, "a"))
 	store(w.makeRequest(KindHold, "b"))
-	store(&Request{Kind: KindRaiseFence, Fences: []Fence{{"a", 1}}})
+	store(&Request{Kind: KindRaiseFence, Fences: []Fence{{"a", 1, "subject"}}})
 	prewrite := w.makeRequest(KindPrewrite, "c")
 	prewrite.Span.End, prewrite.Reads = "", []Read{{Keys: keyrange.ForPrefix("d"), Observed: []tree.TransactionID{{1}}}}
 	prewrite.Owner.Participants, prewrite.Owner.UnlockedReads = []string{"c"}, prewrite.Reads

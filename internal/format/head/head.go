@@ -111,12 +111,6 @@ type Garbage struct {
 	WallTime uint64
 }
 
-// Fence refuses transactions that declare a lower Version for Prefix.
-type Fence struct {
-	Prefix  string
-	Version uint64
-}
-
 // NewHead returns the first revision of an empty partition.
 func NewHead(keys keyrange.Range) *Head {
 	return &Head{Keys: keys, OriginalEnd: keys.End, Parent: keys.Start, Revision: 1}
@@ -156,18 +150,6 @@ func (h *Head) GetReclaimHorizon() uint64 {
 		}
 	}
 	return horizon
-}
-
-// FindViolatedFence returns a declared fence that is below the head's.
-func (h *Head) FindViolatedFence(declared []Fence) (Fence, bool) {
-	for _, fence := range h.Fences {
-		for _, candidate := range declared {
-			if candidate.Prefix == fence.Prefix && candidate.Version < fence.Version {
-				return candidate, true
-			}
-		}
-	}
-	return Fence{}, false
 }
 
 // GetWriteSize estimates the bytes of versions and intents in h.

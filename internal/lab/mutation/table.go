@@ -2,6 +2,12 @@ package mutation
 
 // tableMutations break the checks of package table.
 var tableMutations = []Mutation{
+	{"table-fence-spares-whole-group", heads, "TestFenceSparesOnlyOtherSubjects", []Edit{
+		{"internal/format/head/fence.go", `candidate.Subject == "" || `, ``},
+	}},
+	{"group-fence-spares-tables", heads, "TestFenceSparesOnlyOtherSubjects", []Edit{
+		{"internal/format/head/fence.go", `fence.Subject == "" || `, ``},
+	}},
 	{"bulk-load-ignores-duplicates", "table", "TestBulkLoadOfInvalidRecordWritesNothing", []Edit{
 		{"table/bulk_load.go", `entry.Key == previousKey`, `entry.Key < previousKey`},
 	}},
@@ -24,7 +30,7 @@ var tableMutations = []Mutation{
 		{"table/run.go", `!slices.Contains(owned[index.stored.ID], hints[0].Key)`, `len(owned) == 0`},
 	}},
 	{"lookup-ignores-drop", "table", "TestLookupFailsOnceDroppedIndexAdmitsDuplicate", []Edit{
-		{"table/build.go", `raiseFence(ctx, e, d.prefix, c.Version)`, `raiseFence(ctx, e, d.prefix, 0)`},
+		{"table/build.go", `raiseFence(ctx, e, d.prefix, d.name, c.Version)`, `raiseFence(ctx, e, d.prefix, d.name, 0)`},
 	}},
 	{"unbuilt-unique-index-is-ignored", "table", "TestUniqueIndexAdmitsNoDuplicateAtAnyStepOfBuild", []Edit{
 		{"table/unbuilt.go", `return !table.wasDropped(d)`, `return false`},

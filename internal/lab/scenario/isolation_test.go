@@ -100,6 +100,10 @@ func TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost(t *testing.T) {
 				}
 			})
 		},
+		"index build": func(m *member, _ tenantSchema) {
+			index := table.NewIndex(newTenantSchema().agents, "name", func(_ orgKey, name string) string { return name })
+			requireNoError(m.t, index.BuildIndex(m.t.Context(), m.DB, table.BuildOptions{}))
+		},
 		"dead writer": func(m *member, s tenantSchema) {
 			m.pauseBeforeFlip(joinClosures(s.putAgents(0, 200, 4000), putValues(formatKeys("status/%d=1", 300)...)))
 			m.killMember()
