@@ -18,7 +18,7 @@ import (
 //   - An attempt that has intents records a hold when it waits for a younger one, and aborts itself when an
 //     older blocker has recorded one since its start. That breaks every cycle, and keeps chains of waits short.
 //   - An attempt waits for all blockers of a request at once, and aborts the younger ones after policy.WoundDelay.
-//   - A request that a younger one has overtaken places advisory locks, so that no other does.
+//   - A request that waits for younger attempts places advisory locks, so that no other overtakes it.
 
 // waitForOutcome returns the outcome of submission, which has been sent with the items of p. It clears the intents that block it.
 func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Submission, p *part) (partition.Result, error) {
@@ -72,7 +72,8 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	if hasIntents {
 		a.announceWait(blockers)
 	}
-	if wasBlocked && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
+	mayBeOvertaken := wasBlocked || hasIntents && slices.ContainsFunc(blockers, conflict.Blocker.IsPending)
+	if mayBeOvertaken && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
 		if err := a.lockPart(ctx, p); err != nil {
 			return err
 		}

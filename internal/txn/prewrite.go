@@ -89,11 +89,22 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partiti
 	submission.JoinTrace(ctx)
 	submission.SendRequest(p.view)
 	result, err := a.waitForOutcome(ctx, submission, p)
+	if result.Code == head.CodeBelowWatermark && a.isPrewritten(p, result.View) {
+		// A request that was blocked for long applies just before the watermark passes, which then drops its result.
+		result.Outcome = head.Outcome{Code: head.CodeDone, MinTimestamp: result.View.Clock + 1}
+	}
 	if err == nil {
 		p.view, p.isRejected = result.View, result.Rejection.Reason != head.ReasonNone
 		a.raiseMinTimestamp(result.MinTimestamp)
 	}
 	return result, err
+}
+
+// isPrewritten reports whether view has a write of p, and so shows that its Prewrite has succeeded.
+// After a merge, the attempt's intent can be that of another part.
+func (a *attempt) isPrewritten(p *part, view *partition.View) bool {
+	in := view.FindIntent(a.owner.ID)
+	return in != nil && len(p.writes) > 0 && in.HasWriteIn(p.writes[0].GetRoutingRange())
 }
 
 func (a *attempt) addPrewritten(p *part) {

@@ -55,7 +55,11 @@ var libraryMutations = []Mutation{
 	{"cursor-in-one-head-accepts-committed-intent", scenarios, "TestCursorInOneHeadIncludesCommittedIntent", []Edit{
 		{"internal/read/listing.go", `committedAt > timestamp {`, `false {`},
 	}},
+	{"any-intent-completes-prewrite", scenarios, "TestIntentOfAnotherPartDoesNotCompletePrewrite", []Edit{
+		{"internal/txn/prewrite.go", ` && in.HasWriteIn(p.writes[0].GetRoutingRange())`, ``},
+	}},
 	{"applied-prewrite-is-sent-again", scenarios, "TestPrewriteBelowWatermarkIsAppliedOnce", []Edit{
+		{"internal/txn/prewrite.go", `a.isPrewritten(p, result.View)`, `false`},
 		{"internal/txn/prewrite.go", ` && !result.View.HasWritesOf(a.owner.ID)`, ``},
 		acceptSecondPrewrite,
 	}},

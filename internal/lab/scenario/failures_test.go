@@ -176,19 +176,16 @@ func TestPausedWriterResumesAfterWatermarkPassed(t *testing.T) {
 
 // The watermark passes a Prewrite whose sender has no reply. It is sent again only if it left no write.
 func TestPrewriteBelowWatermarkIsAppliedOnce(t *testing.T) {
-	for name, test := range map[string]struct {
-		hold             func(*scenario.Connection, scenario.Matcher) *scenario.Rule
-		expectedRunCount int
-	}{
-		"not applied": {(*scenario.Connection).HoldRequests, 1},
-		"applied":     {(*scenario.Connection).HoldReplies, 2},
+	for name, hold := range map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{
+		"not applied": (*scenario.Connection).HoldRequests,
+		"applied":     (*scenario.Connection).HoldReplies,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				writer := c.openInstance(withLongExpiry)
 				matchPrewrite := c.matchHead(scenario.MethodPut, "b")
 				readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
-				prewrite := test.hold(writer.Connection, matchPrewrite)
+				prewrite := hold(writer.Connection, matchPrewrite)
 				increment := writer.startTransaction(incrementValues("a1", "a2", "b"))
 				c.waitForMatch(prewrite)
 				c.advanceWatermark(c.loadHead("b"))
@@ -196,7 +193,7 @@ func TestPrewriteBelowWatermarkIsAppliedOnce(t *testing.T) {
 				readBacks.ReleaseRequests()
 				increment.requireCommit()
 				prewrite.ReleaseRequests()
-				requireEqual(c.t, "runCount", increment.runCount, test.expectedRunCount)
+				requireEqual(c.t, "runCount", increment.runCount, 1)
 				c.requireHistory("a1", "1")
 				c.requireHistory("b", "1")
 			})
@@ -280,5 +277,23 @@ func TestCutOffWriterGetsRetryableError(t *testing.T) {
 		prewrite.ReleaseRequests()
 		requireEqual(c.t, "state", c.operator.scanDatabase(), "")
 		c.requireWritableWithin2Seconds("b")
+	})
+}
+
+// The Prewrite of b arrives below the watermark of a merged head, which has the attempt's intent on a.
+func TestIntentOfAnotherPartDoesNotCompletePrewrite(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("b=0")
+		writer := c.openInstance(withLongExpiry, withDedicatedStatus)
+		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		gets := writer.HoldRequests(scenario.MatchAfter(matchPut, c.matchHead(scenario.MethodGet, "b")))
+		commit := writer.startTransaction(putValues("a=1", "b=1"))
+		c.waitForMatch(prewrite)
+		c.mergeHead("b")
+		c.advanceWatermark(c.loadHead("b"))
+		prewrite.ReleaseRequests()
+		gets.ReleaseRequests()
+		commit.requireCommit()
+		c.requireValues("a=1", "b=1")
 	})
 }
