@@ -1,7 +1,6 @@
 package partition
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -55,14 +54,4 @@ func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshnes
 		submission.MarkLatencyCritical()
 	}
 	return submission
-}
-
-// CompareRates orders two heads by their request rates. Combined heads of similar rates are equal, so
-// that the transactions that write both all commit on one of them, whose revisions order them for readers.
-func CompareRates(first, second *View) int {
-	firstRate, secondRate := first.Load.GetRate(), second.Load.GetRate()
-	if first.Load.Group != 0 && second.Load.Group != 0 && max(firstRate, secondRate) < policy.CombinedRateError*min(firstRate, secondRate) {
-		return 0
-	}
-	return cmp.Compare(firstRate, secondRate)
 }

@@ -18,6 +18,4 @@ const (
 	MinHeldCallSize, MinHeldPartSize = 1 << 20, 32 << 10
 	// StatusReloadRate is the request rate from which a status object is reloaded during the prewrites.
 	StatusReloadRate = 0.25
-	// CombinedRateError is the factor by which batches can distort the rate of a combined head.
-	CombinedRateError = 8
 )

@@ -50,13 +50,8 @@ const (
 
 // GetResultPollInterval returns the time between the GETs of a head by a sender that has waited for
 // elapsed. It never falls as elapsed rises, so a slow combiner gets fewer polls per waiting request.
-// An attempt that hasPrewrites is among the slowest by its nature, so its polls are worth more.
-func GetResultPollInterval(elapsed, roundTrip time.Duration, hasPrewrites bool) time.Duration {
-	const usualWait, maxInterval = Interval(200 * time.Millisecond), Timeout(60 * time.Millisecond)
-	minInterval := Interval(25 * time.Millisecond)
-	if hasPrewrites {
-		minInterval = Interval(11 * time.Millisecond)
-	}
+func GetResultPollInterval(elapsed, roundTrip time.Duration) time.Duration {
+	const usualWait, minInterval, maxInterval = Interval(200 * time.Millisecond), Interval(25 * time.Millisecond), Timeout(60 * time.Millisecond)
 	return min(max((elapsed-usualWait.GetDuration(roundTrip))/4, minInterval.GetDuration(roundTrip)), maxInterval.GetDuration(roundTrip))
 }
 

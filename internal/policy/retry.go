@@ -11,8 +11,6 @@ const (
 	// RewriteFailureCount applies instead to a small transaction that loses to others like it.
 	// Each retry has the same chance as the winner had, and a lock would delay all of them.
 	RewriteFailureCount = 6
-	// RepairableFailureCount applies to an attempt that survives stale reads, and so gains less from locks.
-	RepairableFailureCount = 3
 
 	// MaxRaceCount is how often a closure that is faster than MaxRaceDuration races for a key in one partition, without locks.
 	MaxRaceCount, MaxRaceDuration = 200, 20 * time.Millisecond

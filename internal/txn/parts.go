@@ -60,14 +60,10 @@ func (p *part) addSpan(keys keyrange.Range) {
 func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
 	ranges := all.getRanges()
 	segments := make([][]partition.Segment, len(ranges))
-	inserted := selectAbsenceChecks(all.writes[:min(len(all.writes), maxSmallCount)])
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		if keys := ranges[index]; keys.IsSingleKey() {
 			view, err := c.loadHeadForWrite(ctx, keys.Start, freshness)
 			segments[index] = []partition.Segment{{Keys: keys, View: view}}
-			if err == nil && view.Excerpt == nil && !c.partitions.IsIndirect(view) && slices.ContainsFunc(inserted, func(write head.Write) bool { return write.Key == keys.Start }) {
-				c.reader.PrefetchVersion(ctx, view, keys.Start) // The other heads may take longer.
-			}
 			return err
 		}
 		segments[index], err = c.partitions.LoadRange(ctx, ranges[index], freshness)

@@ -138,7 +138,7 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 	}
 	return slices.MaxFunc(parts, func(first, second *part) int {
 		return cmp.Or(cmp.Compare(len(first.writes), len(second.writes)),
-			cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), partition.CompareRates(first.view, second.view))
+			cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), cmp.Compare(first.view.Load.GetRate(), second.view.Load.GetRate()))
 	})
 }
 

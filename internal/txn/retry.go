@@ -44,8 +44,6 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	switch {
 	case isRewrite && runDuration < policy.MaxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey):
 		maxFailureCount = policy.RewriteFailureCount
-	case wasRepairable:
-		maxFailureCount = policy.RepairableFailureCount
 	case c.previous.readCount >= policy.LockingReadCount:
 		maxFailureCount = 1
 	}

@@ -42,7 +42,7 @@ func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pe
 	delay := delivery.RoundTimeout / 2
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt)
-		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip(), len(p.Request.Owner.Participants) > 0)
+		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
 		if p.Request.Kind == head.KindResolve { // No caller waits for it.
 			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
 		}
