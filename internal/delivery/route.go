@@ -6,11 +6,7 @@ package delivery
 
 import (
 	"context"
-	"time"
 )
-
-// RoundTimeout bounds one PUT or GET, so that a queue notices cancelled requests.
-const RoundTimeout = 10 * time.Second
 
 // Route gets an instance's requests applied to one head. Only the goroutine of that head's queue calls it.
 type Route interface {

@@ -7,9 +7,6 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// MaxWriteBaseAge is the age of a view up to which a PUT is tried on it.
-const MaxWriteBaseAge = 200 * time.Millisecond
-
 // View is a stored revision of a head, and when it is known to have been current.
 type View struct {
 	*head.Head

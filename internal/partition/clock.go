@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -43,7 +42,7 @@ func (m *Manager) GetMaxWallMicros() uint64 {
 func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
 	if view.Clock < timestamp {
 		// A cached revision is often behind a clock that needs no PUT.
-		freshness := Freshness{MaxAge: m.Store.GetDelay(policy.Timeout(delivery.MaxWriteBaseAge))}
+		freshness := Freshness{MaxAge: m.Store.GetDelay(policy.Timeout(policy.MaxWriteBaseAge))}
 		if !m.isTimestampReached(timestamp) {
 			freshness = m.RequireFresh()
 		}

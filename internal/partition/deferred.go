@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // maxDeferredCount bounds the deferred Resolves of one instance.
@@ -118,8 +119,8 @@ func (m *Manager) startFlushingResolves() {
 			d.mutex.Unlock()
 			for _, start := range slices.Sorted(maps.Keys(due)) {
 				m.enqueueRequests(start, nil)
-				m.Tasks.StartTask(delivery.RoundTimeout, func(ctx context.Context) {
-					_ = background.SleepUnless(ctx, delivery.RoundTimeout, due[start][0].Done) // Close waits for the PUT.
+				m.Tasks.StartTask(policy.RoundTimeout, func(ctx context.Context) {
+					_ = background.SleepUnless(ctx, policy.RoundTimeout, due[start][0].Done) // Close waits for the PUT.
 				})
 			}
 		}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -136,7 +135,7 @@ func (m *Manager) waitUntilFetchIsDue(ctx context.Context, name string, fetches 
 		}
 		m.mutex.Unlock()
 		if count >= maxFetchCount || count > 0 && m.Store.IsCongested(name) {
-			delay = delivery.RoundTimeout
+			delay = policy.RoundTimeout
 		}
 		if delay <= 0 {
 			return m.Store.WaitUntilGetIsDue(ctx, name)
@@ -154,7 +153,7 @@ func (m *Manager) StartReload(start string) {
 	}
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		// The sender of a posted request has no other source of its result, however slow the GET is.
-		ctx, cancel := context.WithTimeout(ctx, delivery.RoundTimeout)
+		ctx, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
 		defer cancel()
 		_, err := m.LoadHeadByStart(ctx, start)
 		m.Telemetry.ReportFailure(ctx, "reload head", err)

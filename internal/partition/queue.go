@@ -76,7 +76,7 @@ func (q *queue) serveRequests(ctx context.Context) {
 		if len(requests) == 0 {
 			return
 		}
-		roundContext, cancel := context.WithTimeout(ctx, delivery.RoundTimeout)
+		roundContext, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
 		err := q.runRound(roundContext, view, requests)
 		cancel()
 		if ctx.Err() != nil {

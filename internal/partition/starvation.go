@@ -36,7 +36,7 @@ func (r *starvationRoute) DeliverRequests(_ context.Context, view *View, request
 		}
 	}
 	if m := r.manager; isStarving && view.Load.Group == 0 && m.Settings.CombineRate != 0 {
-		m.Tasks.StartTask(delivery.RoundTimeout, func(ctx context.Context) {
+		m.Tasks.StartTask(policy.RoundTimeout, func(ctx context.Context) {
 			m.Telemetry.ReportFailure(ctx, "write contention marker", m.writeContentionMarker(ctx, view))
 		})
 	}
@@ -74,7 +74,7 @@ func (m *Manager) checkForStarvation(view *View) {
 	if view.Load.Group != 0 || m.Settings.CombineRate == 0 || !policy.ShouldReadContentionMarker(view.Revision, view.Load.GetRate()) {
 		return
 	}
-	m.Tasks.StartTask(delivery.RoundTimeout, func(ctx context.Context) {
+	m.Tasks.StartTask(policy.RoundTimeout, func(ctx context.Context) {
 		isRecent, _, err := m.readContentionMarker(ctx, view)
 		if m.Telemetry.ReportFailure(ctx, "read contention marker", err); isRecent {
 			m.starvedHeads.Store(head.GetID(view.Keys.Start), true)

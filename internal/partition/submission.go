@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Submission is a request on its way to a head. Its owner calls SendRequest and WaitForOutcome in
@@ -112,7 +113,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 // findNextHead returns a head that has owned the routing key after last. An owner usually knows one without a GET.
 func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error) {
 	m, position := s.manager, directory.Position{Key: s.request.RoutingKey}
-	view, err := m.loadPosition(ctx, position, demand{Freshness{MaxAge: delivery.MaxWriteBaseAge}, s.extent})
+	view, err := m.loadPosition(ctx, position, demand{Freshness{MaxAge: policy.MaxWriteBaseAge}, s.extent})
 	if err != nil || view.IsActive() && view.TreeVersion >= last.TreeVersion && view.Keys.Start != last.Keys.Start {
 		return view, err
 	}

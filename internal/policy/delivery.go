@@ -146,3 +146,11 @@ func SelectGroup(settings *config.Config, member GroupMember) uint64 {
 	}
 	return member.Group
 }
+
+// The queue of a head.
+const (
+	// MaxWriteBaseAge is the age of a view up to which a PUT is tried on it.
+	MaxWriteBaseAge = 200 * time.Millisecond
+	// RoundTimeout bounds one PUT or GET, so that a queue notices cancelled requests.
+	RoundTimeout = 10 * time.Second
+)

@@ -22,3 +22,18 @@ const (
 	// CPULimitRoundCount consecutive rounds exclude a single pause, and give the peers time to measure a common load.
 	CPULimitRoundCount = 3
 )
+
+// Pings.
+const (
+	// MaxPingBackoff bounds the backoff between pings of a member that is down.
+	MaxPingBackoff = 2 * time.Second
+	// ResignedPingInterval is the mean time between pings of a resigned or CPU-limited member, in case its announcement is lost.
+	ResignedPingInterval = 8 * time.Second
+	// IdlePingInterval is the mean time between the pings of an idle instance.
+	IdlePingInterval = 500 * time.Millisecond
+	// MinPingTimeout exceeds two time slices of the Go scheduler.
+	MinPingTimeout = 25 * time.Millisecond
+	MaxPingTimeout = time.Second
+	// MinRosterRefreshInterval bounds the GETs that peers and unauthenticated callers can cause.
+	MinRosterRefreshInterval = 100 * time.Millisecond
+)

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // nodeFetch loads the nodes that a request needs, outside the queue's goroutine.
@@ -23,7 +24,7 @@ func (r *route) fetchNodes(view *delivery.View, state *requestState, ids []tree.
 	r.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer background.NotifyChannel(r.wake)
 		defer close(fetch.done)
-		ctx, cancel := context.WithTimeout(ctx, delivery.RoundTimeout)
+		ctx, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
 		defer cancel()
 		err := background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) (err error) {
 			fetch.nodes[index], err = r.nodes.GetNode(ctx, ids[index])

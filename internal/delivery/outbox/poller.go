@@ -39,7 +39,7 @@ func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pend
 
 // waitForResults waits for the next poll of the head, a new revision or a new request.
 func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pending) error {
-	delay := delivery.RoundTimeout / 2
+	delay := policy.RoundTimeout / 2
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt)
 		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())

@@ -26,7 +26,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if !r.shouldPost(view, requests) {
 		return requests, nil
 	}
-	if time.Since(view.RequestedAt) > delivery.MaxWriteBaseAge && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended && r.postings[p] == nil }) {
+	if time.Since(view.RequestedAt) > policy.MaxWriteBaseAge && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended && r.postings[p] == nil }) {
 		_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
 		return nil, err
 	}

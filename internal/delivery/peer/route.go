@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // route forwards the requests to a head that another member owns.
@@ -57,7 +58,7 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 		}
 	}
 	if isWaiting && len(declined) == 0 {
-		err = background.SleepUnless(ctx, delivery.RoundTimeout, r.wake)
+		err = background.SleepUnless(ctx, policy.RoundTimeout, r.wake)
 	}
 	return declined, err
 }

@@ -11,7 +11,7 @@ var meshMutations = []Mutation{
 		{meshPackage + "/view.go", `if v.members[index].Key == key {`, `if index >= 0 {`},
 	}},
 	{"mesh-refreshes-without-limit", meshPackage, "TestUnknownKeysAndFalseVersionsCauseBoundedRequests", []Edit{
-		{meshPackage + "/view.go", `minRefreshInterval-time.Since(startedAt)`, `0`},
+		{meshPackage + "/view.go", `policy.MinRosterRefreshInterval-time.Since(startedAt)`, `0`},
 	}},
 	{"mesh-evicts-without-objection", meshPackage, "TestIsolatedMemberEvictsNoOne", []Edit{
 		{meshPackage + "/evict.go", ` - m.store.GetDelay(policy.EvictionDelay)`, ``},

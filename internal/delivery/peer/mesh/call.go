@@ -91,8 +91,8 @@ func (m *Mesh) prepareMessage(outgoing message) []byte {
 	if !m.isServing() {
 		outgoing.flags |= flagResigned
 	}
-	if m.service.isStarved.Load() {
-		outgoing.flags |= flagStarved
+	if m.service.isCPULimited.Load() {
+		outgoing.flags |= flagCPULimited
 	}
 	encoded := encodeMessage(outgoing)
 	m.Telemetry.AddCount(telemetry.PeerBytesSent, len(encoded))

@@ -15,7 +15,7 @@ import (
 func FuzzDecodeMessage(f *testing.F) {
 	span := trace.NewSpanContext(trace.SpanContextConfig{TraceID: trace.TraceID{1}, SpanID: trace.SpanID{2}})
 	f.Add(encodeMessage(message{kind: kindPing}))
-	f.Add(encodeMessage(message{kind: kindCall, method: 3, flags: flagStarved, rosterVersion: 9, lag: time.Second, span: span, payload: []byte("payload")}))
+	f.Add(encodeMessage(message{kind: kindCall, method: 3, flags: flagCPULimited, rosterVersion: 9, lag: time.Second, span: span, payload: []byte("payload")}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeMessage(encoded); err == nil && !bytes.Equal(encodeMessage(decoded), encoded) {
 			t.Fatalf("message %+v does not encode to its input", decoded)

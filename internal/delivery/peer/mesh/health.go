@@ -26,16 +26,16 @@ type peer struct {
 	unreachableAt time.Time
 	// suspectedAt is when a roster with the member as a suspect was last installed.
 	suspectedAt time.Time
-	// isResigned and isStarved are the member's flags. One was last set at flaggedAt.
-	isResigned, isStarved bool
-	flaggedAt             time.Time
-	lag                   time.Duration
+	// isResigned and isCPULimited are the member's flags. One was last set at flaggedAt.
+	isResigned, isCPULimited bool
+	flaggedAt                time.Time
+	lag                      time.Duration
 
 	calls map[*pendingCall]struct{}
 	// watchdog runs checkCalls while there are calls.
 	watchdog *time.Timer
-	// probeRequested is not nil while probePeer runs.
-	probeRequested chan struct{}
+	// checkRequested is not nil while checkPeer runs.
+	checkRequested chan struct{}
 }
 
 type pendingCall struct {
@@ -104,7 +104,7 @@ func (m *Mesh) checkCalls(p *peer) {
 		delay = min(delay, remaining)
 	}
 	if isLate {
-		m.requestProbeLocked(p)
+		m.requestCheckLocked(p)
 	}
 	p.watchdog.Reset(delay)
 }
@@ -112,24 +112,24 @@ func (m *Mesh) checkCalls(p *peer) {
 func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasDown, wasStarved := p.isDown(), p.isStarved
+	wasDown, wasCPULimited := p.isDown(), p.isCPULimited
 	p.repliedAt, p.lag = time.Now(), reply.lag
 	if m.lostCount > 0 {
 		m.lostCount = 0
 		m.isolatedAt.Store(nil)
 	}
 	if sentAt.Before(p.unreachableAt) {
-		m.requestProbeLocked(p) // The reply may have been sent before the failure.
+		m.requestCheckLocked(p) // The reply may have been sent before the failure.
 	} else {
 		p.unreachableAt = time.Time{}
 	}
 	// Replies arrive in any order. Any of them sets a flag, and only one to a later request clears it.
-	if isResigned, isStarved := reply.flags&flagResigned != 0, reply.flags&flagStarved != 0; isResigned && !p.isResigned || isStarved && !p.isStarved {
-		p.isResigned, p.isStarved, p.flaggedAt = p.isResigned || isResigned, p.isStarved || isStarved, p.repliedAt
+	if isResigned, isCPULimited := reply.flags&flagResigned != 0, reply.flags&flagCPULimited != 0; isResigned && !p.isResigned || isCPULimited && !p.isCPULimited {
+		p.isResigned, p.isCPULimited, p.flaggedAt = p.isResigned || isResigned, p.isCPULimited || isCPULimited, p.repliedAt
 	} else if !sentAt.Before(p.flaggedAt) {
-		p.isResigned, p.isStarved = isResigned, isStarved
+		p.isResigned, p.isCPULimited = isResigned, isCPULimited
 	}
-	if p.isDown() != wasDown || p.isStarved != wasStarved {
+	if p.isDown() != wasDown || p.isCPULimited != wasCPULimited {
 		m.publishHealthLocked(p)
 	}
 }
@@ -165,7 +165,7 @@ func (m *Mesh) publishHealthLocked(p *peer) {
 	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
 		current.setHealth(index, p)
 	}
-	if (p.isDown() || p.isStarved) && p.probeRequested == nil {
-		m.requestProbeLocked(p)
+	if (p.isDown() || p.isCPULimited) && p.checkRequested == nil {
+		m.requestCheckLocked(p)
 	}
 }

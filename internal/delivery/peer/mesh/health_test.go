@@ -79,7 +79,7 @@ func TestPingTimeoutFollowsRoundTripTime(t *testing.T) {
 	})
 }
 
-func TestStarvedMemberGivesUpOwnership(t *testing.T) {
+func TestCPULimitedMemberGivesUpOwnership(t *testing.T) {
 	runFleet(t, 10, func(t *testing.T, f *testFleet) {
 		caller, owner := f.instances[0], f.instances[1]
 		hash := owner.findOwnedHash()
@@ -93,7 +93,7 @@ func TestStarvedMemberGivesUpOwnership(t *testing.T) {
 	})
 }
 
-func TestEquallyStarvedMembersKeepOwnership(t *testing.T) {
+func TestEquallyCPULimitedMembersKeepOwnership(t *testing.T) {
 	runFleet(t, 10, func(t *testing.T, f *testFleet) {
 		for _, member := range f.instances {
 			member.schedulingDelay.Store(int64(30 * time.Millisecond))
@@ -105,7 +105,7 @@ func TestEquallyStarvedMembersKeepOwnership(t *testing.T) {
 	})
 }
 
-func TestHashKeepsOwnerWhenAllCandidatesAreStarved(t *testing.T) {
+func TestHashKeepsOwnerWhenAllCandidatesAreCPULimited(t *testing.T) {
 	runFleet(t, 10, func(t *testing.T, f *testFleet) {
 		ids := f.instances[0].view.Load().ids
 		ranks := rankMembers(ids, 0)
@@ -114,7 +114,7 @@ func TestHashKeepsOwnerWhenAllCandidatesAreStarved(t *testing.T) {
 				member.schedulingDelay.Store(int64(30 * time.Millisecond))
 			}
 		}
-		f.waitUntil("three members are starved", 2*time.Second, func() bool { return f.sumCounter("peer.health:starved") == 3 })
+		f.waitUntil("three members are limited", 2*time.Second, func() bool { return f.sumCounter("peer.health:starved") == 3 })
 		time.Sleep(time.Second)
 		for _, member := range f.instances {
 			if owner, _ := member.FindOwner(0); owner != ids[ranks[0]] {
@@ -148,7 +148,7 @@ func TestCloseMovesOwnershipAndFinishesCalls(t *testing.T) {
 
 func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 	runFleet(t, 2, func(t *testing.T, f *testFleet) {
-		caller, p := f.instances[0], &peer{probeRequested: make(chan struct{}, 1)}
+		caller, p := f.instances[0], &peer{checkRequested: make(chan struct{}, 1)}
 		pingSentAt := time.Now().Add(-time.Millisecond)
 		caller.recordReply(p, message{}, pingSentAt)
 		caller.recordReply(p, message{flags: flagResigned}, pingSentAt.Add(-time.Second))
@@ -160,9 +160,9 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 
 func TestReplyFromBeforeFailureDoesNotRestoreMember(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *testFleet) {
-		p := &peer{unreachableAt: time.Now(), probeRequested: make(chan struct{}, 1)}
-		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); !p.isDown() || len(p.probeRequested) != 1 {
-			t.Fatalf("isDown=%v with %d requested probes, expected true and 1", p.isDown(), len(p.probeRequested))
+		p := &peer{unreachableAt: time.Now(), checkRequested: make(chan struct{}, 1)}
+		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); !p.isDown() || len(p.checkRequested) != 1 {
+			t.Fatalf("isDown=%v with %d requested checks, expected true and 1", p.isDown(), len(p.checkRequested))
 		}
 	})
 }

@@ -119,26 +119,26 @@ func (m *Mesh) GetMemberCount() int {
 	return 0
 }
 
-// FindOwner returns the best healthy member, or else the best starved one, among the three that rank highest for
+// FindOwner returns the best healthy member, or else the best CPU-limited one, among the three that rank highest for
 // hash. If those are down, it returns the best member that is not, unless this instance seems to reach none.
 func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	current := m.view.Load()
 	if !current.hasJoined {
 		return 0, false
 	}
-	var starvedOwner MemberID
+	var limitedOwner MemberID
 	for _, index := range rankMembers(current.ids, hash) {
 		if index < 0 {
 			break
 		}
-		if isDown, isStarved := m.getHealth(current, index); !isDown && !isStarved {
+		if isDown, isCPULimited := m.getHealth(current, index); !isDown && !isCPULimited {
 			return current.ids[index], true
-		} else if !isDown && starvedOwner == 0 {
-			starvedOwner = current.ids[index]
+		} else if !isDown && limitedOwner == 0 {
+			limitedOwner = current.ids[index]
 		}
 	}
-	if starvedOwner != 0 || m.isIsolated() {
-		return starvedOwner, starvedOwner != 0
+	if limitedOwner != 0 || m.isIsolated() {
+		return limitedOwner, limitedOwner != 0
 	}
 	var available []MemberID
 	for index, id := range current.ids {
@@ -157,11 +157,11 @@ func (m *Mesh) isIsolated() bool {
 	return isolatedAt != nil && time.Now().After(*isolatedAt)
 }
 
-func (m *Mesh) getHealth(current *view, index int) (isDown, isStarved bool) {
+func (m *Mesh) getHealth(current *view, index int) (isDown, isCPULimited bool) {
 	if current.ids[index] == m.self.ID {
-		return !m.isServing(), m.service.isStarved.Load()
+		return !m.isServing(), m.service.isCPULimited.Load()
 	}
-	return current.isDown[index].Load() || m.isIsolated(), current.isStarved[index].Load()
+	return current.isDown[index].Load() || m.isIsolated(), current.isCPULimited[index].Load()
 }
 
 // rankMembers returns the indexes of the ids with the highest scores, padded with -1.

@@ -117,7 +117,7 @@ func TestOwnershipIsUniformAndFallsToTheSecondRank(t *testing.T) {
 
 func BenchmarkFindOwner(b *testing.B) {
 	var m Mesh
-	m.view.Store(&view{hasJoined: true, ids: generateIDs(600), isDown: make([]atomic.Bool, 600), isStarved: make([]atomic.Bool, 600)})
+	m.view.Store(&view{hasJoined: true, ids: generateIDs(600), isDown: make([]atomic.Bool, 600), isCPULimited: make([]atomic.Bool, 600)})
 	b.ReportAllocs()
 	for hash := uint64(0); b.Loop(); hash++ {
 		m.FindOwner(hash)

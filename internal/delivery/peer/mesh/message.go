@@ -28,9 +28,9 @@ const (
 type messageFlags byte
 
 const (
-	// flagResigned and flagStarved describe the sender.
+	// flagResigned and flagCPULimited describe the sender.
 	flagResigned messageFlags = 1 << iota
-	flagStarved
+	flagCPULimited
 	// flagSpan means that a span context follows the header. It exists only in the encoding.
 	flagSpan
 )

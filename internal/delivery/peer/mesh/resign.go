@@ -47,8 +47,8 @@ func (m *Mesh) Resign() {
 	})
 }
 
-// monitorLag declares the instance starved while it waits much longer for a CPU than its peers do.
-// A starved member still serves calls, and FindOwner prefers it to no owner, so that a load that
+// monitorLag declares the instance CPU-limited while it waits much longer for a CPU than its peers do.
+// A CPU-limited member still serves calls, and FindOwner prefers it to no owner, so that a load that
 // starves each of its owners in turn keeps one.
 func (m *Mesh) monitorLag(ctx context.Context) {
 	var hold holdTimer
@@ -61,7 +61,7 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 			lag += terms[index] - previous
 			m.service.lag.Store(int64(lag))
 		}
-		isStarved := m.service.isStarved.Load()
+		isCPULimited := m.service.isCPULimited.Load()
 		peerLag, isCompared := time.Duration(0), false
 		if lag >= m.Settings.MaxSchedulingDelay {
 			if peerLag, isCompared = m.sampleMedianLag(); !isCompared && time.Since(equalAt) > policy.CommonLagMemory {
@@ -74,15 +74,15 @@ func (m *Mesh) monitorLag(ctx context.Context) {
 			slowRoundCount = 0
 		}
 		switch {
-		case !isStarved && slowRoundCount >= policy.CPULimitRoundCount && isCompared:
+		case !isCPULimited && slowRoundCount >= policy.CPULimitRoundCount && isCompared:
 			heldUntil = time.Now().Add(hold.chooseHoldTime())
 			m.Telemetry.CountEvent(telemetry.PeerCPULimited)
-		case isStarved && slowRoundCount == 0 && time.Now().After(heldUntil):
+		case isCPULimited && slowRoundCount == 0 && time.Now().After(heldUntil):
 			hold.releasedAt = time.Now()
 		default:
 			continue
 		}
-		m.service.isStarved.Store(!isStarved)
+		m.service.isCPULimited.Store(!isCPULimited)
 		m.announceState()
 	}
 }

@@ -22,11 +22,11 @@ const (
 
 // service is the state of the instance as a callee.
 type service struct {
-	term        atomic.Pointer[term]
-	runningSize atomic.Int64
-	methodSizes [256]atomic.Int64
-	lag         atomic.Int64
-	isStarved   atomic.Bool
+	term         atomic.Pointer[term]
+	runningSize  atomic.Int64
+	methodSizes  [256]atomic.Int64
+	lag          atomic.Int64
+	isCPULimited atomic.Bool
 	// resignationHold belongs to the goroutine that begins the next term.
 	resignationHold holdTimer
 }

@@ -3,12 +3,8 @@ package mesh
 import (
 	"sync/atomic"
 	"time"
-)
 
-const (
-	// minPingTimeout exceeds two time slices of the Go scheduler.
-	minPingTimeout = 25 * time.Millisecond
-	maxPingTimeout = time.Second
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // durationEstimator smooths samples as TCP does (RFC 6298). Concurrent samples may overwrite each other.
@@ -31,10 +27,10 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 // getPingDelay returns how long a call of method waits without any reply before a ping. Nearly all end sooner:
 // in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
 func (m *Mesh) getPingDelay(method Method) time.Duration {
-	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()), minPingTimeout)
+	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()), policy.MinPingTimeout)
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.
 func (m *Mesh) getPingTimeout() time.Duration {
-	return min(minPingTimeout+2*m.pingTime.getBound(4), maxPingTimeout)
+	return min(policy.MinPingTimeout+2*m.pingTime.getBound(4), policy.MaxPingTimeout)
 }

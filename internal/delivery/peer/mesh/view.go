@@ -16,19 +16,14 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// minRefreshInterval bounds the GETs that peers and unauthenticated callers can cause.
-	minRefreshInterval = 100 * time.Millisecond
-)
-
 // view is one version of the roster, with this instance's opinion of each member.
 type view struct {
 	roster
 	etag      objectstore.ETag
 	hasJoined bool
-	// ids, isDown and isStarved have the order of members.
-	ids               []MemberID
-	isDown, isStarved []atomic.Bool
+	// ids, isDown and isCPULimited have the order of members.
+	ids                  []MemberID
+	isDown, isCPULimited []atomic.Bool
 	// knownKeys caches the successes of hasKey.
 	knownKeys sync.Map
 	// replaced is closed when there is a later view.
@@ -37,7 +32,7 @@ type view struct {
 
 func (v *view) setHealth(index int, p *peer) {
 	v.isDown[index].Store(p.isDown())
-	v.isStarved[index].Store(p.isStarved)
+	v.isCPULimited[index].Store(p.isCPULimited)
 }
 
 func (v *view) hasKey(key transport.Key) bool {
@@ -67,7 +62,7 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 	}
 	next := &view{
 		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
-		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)), isStarved: make([]atomic.Bool, len(decoded.members)),
+		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)), isCPULimited: make([]atomic.Bool, len(decoded.members)),
 	}
 	for index := range next.members {
 		next.ids[index] = next.members[index].ID
@@ -85,7 +80,7 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 			next.setHealth(index, p)
 			if next.hasJoined && !previous.hasJoined && !p.unreachableAt.IsZero() {
 				p.unreachableAt = time.Now() // p was right to refuse this instance until now.
-				m.requestProbeLocked(p)
+				m.requestCheckLocked(p)
 			}
 			if next.members[index].SuspectedVersion != 0 {
 				p.suspectedAt = time.Now()
@@ -160,7 +155,7 @@ func (m *Mesh) followRoster(ctx context.Context) {
 		m.reportFailure(ctx, m.loadRoster(ctx))
 		close(finished)
 		pollAt = startedAt.Add(m.Settings.AddJitter(policy.RosterPollInterval))
-		_ = background.SleepFor(ctx, minRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
+		_ = background.SleepFor(ctx, policy.MinRosterRefreshInterval-time.Since(startedAt)) // The loop condition checks ctx.
 	}
 }
 

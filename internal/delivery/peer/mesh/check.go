@@ -11,46 +11,38 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// maxProbeInterval bounds the backoff between pings of a member that is down.
-	maxProbeInterval = 2 * time.Second
-	// recheckInterval is the mean time between pings of a resigned or starved member, in case its announcement is lost.
-	recheckInterval = 8 * time.Second
-	// monitorInterval is the mean time between the pings of an idle instance.
-	monitorInterval = 500 * time.Millisecond
-	// maxEagerMemberCount is the fleet size above which a connection is opened by its first call.
-	maxEagerMemberCount = 1024
-)
+// maxEagerMemberCount is the fleet size above which a connection is opened by its first call.
+const maxEagerMemberCount = 1024
 
 // CheckMember pings the member id in the background.
 func (m *Mesh) CheckMember(id MemberID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if p := m.getPeerLocked(id); p != nil {
-		m.requestProbeLocked(p)
+		m.requestCheckLocked(p)
 	}
 }
 
-func (m *Mesh) requestProbeLocked(p *peer) {
-	if p.probeRequested != nil {
-		background.NotifyChannel(p.probeRequested)
+func (m *Mesh) requestCheckLocked(p *peer) {
+	if p.checkRequested != nil {
+		background.NotifyChannel(p.checkRequested)
 		return
 	}
 	requested := make(chan struct{}, 1)
-	p.probeRequested = requested
-	m.Tasks.StartGoroutine(func(ctx context.Context) { m.probePeer(ctx, p, requested) })
+	p.checkRequested = requested
+	m.Tasks.StartGoroutine(func(ctx context.Context) { m.checkPeer(ctx, p, requested) })
 }
 
-// probePeer pings p until it is healthy or has left the roster.
-func (m *Mesh) probePeer(ctx context.Context, p *peer, requested chan struct{}) {
-	for interval := m.getPingTimeout(); ; interval = min(2*interval, maxProbeInterval) {
+// checkPeer pings p until it is healthy or has left the roster.
+func (m *Mesh) checkPeer(ctx context.Context, p *peer, requested chan struct{}) {
+	for interval := m.getPingTimeout(); ; interval = min(2*interval, policy.MaxPingBackoff) {
 		m.pingPeer(ctx, p)
 		m.mutex.Lock()
-		isFinished := len(requested) == 0 && (!p.isDown() && !p.isStarved || m.peers[p.id] != p)
+		isFinished := len(requested) == 0 && (!p.isDown() && !p.isCPULimited || m.peers[p.id] != p)
 		if isFinished {
-			p.probeRequested = nil
+			p.checkRequested = nil
 		} else if p.unreachableAt.IsZero() {
-			interval = m.Settings.AddJitter(recheckInterval)
+			interval = m.Settings.AddJitter(policy.ResignedPingInterval)
 		}
 		m.mutex.Unlock()
 		if isFinished || background.SleepUnless(ctx, interval, requested) != nil {
@@ -69,11 +61,11 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	sentAt, timeout := time.Now(), m.getPingTimeout()
 	if repliedAt.IsZero() {
 		// The member may have to read the roster before it accepts the connection.
-		timeout += minRefreshInterval + m.store.GetSlowRoundTrip()
+		timeout += policy.MinRosterRefreshInterval + m.store.GetSlowRoundTrip()
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {
-		for interval := min(time.Since(sentAt), maxPingTimeout); background.SleepFor(ctx, interval) == nil; interval = max(interval, timeout) {
+		for interval := min(time.Since(sentAt), policy.MaxPingTimeout); background.SleepFor(ctx, interval) == nil; interval = max(interval, timeout) {
 			m.mutex.Lock()
 			lastRepliedAt := p.repliedAt
 			m.mutex.Unlock()
@@ -94,7 +86,7 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 // monitorMembers pings the next healthy member in order of ID,
 // which finds failures in an idle fleet, and a random one, which spreads the roster version.
 func (m *Mesh) monitorMembers(ctx context.Context) {
-	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(monitorInterval), current.replaced) == nil; {
+	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(policy.IdlePingInterval), current.replaced) == nil; {
 		if current = m.view.Load(); !current.hasJoined {
 			continue
 		}
@@ -148,7 +140,7 @@ func (m *Mesh) connectMembers(ctx context.Context, current *view) {
 		}
 		startedAt := time.Now()
 		m.pingPeer(ctx, p)
-		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*time.Duration(m.service.lag.Load()), maxPingTimeout)) != nil {
+		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*time.Duration(m.service.lag.Load()), policy.MaxPingTimeout)) != nil {
 			return
 		}
 	}
