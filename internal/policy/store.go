@@ -43,6 +43,24 @@ const (
 	CongestedWriteGetCount = 6
 )
 
+// GetMaxPriorityDelay bounds the time between two requests that decide the outcome of a commit, with remaining until its
+// deadline. Their count grows with the logarithm of the timeout, and only a commit that stays in doubt sends the later ones.
+func GetMaxPriorityDelay(remaining time.Duration) time.Duration {
+	return max(remaining.Abs()/8, MinPacingInterval)
+}
+
+// CountWriteRoundTrips returns the count of median round trips below which the outcome of a write is unlikely to be known.
+func CountWriteRoundTrips(isCombined bool, saturation float64) int {
+	count := 1
+	if isCombined {
+		count = 5 // The outbox's PUT, LIST and GET, and the head's PUT and GET.
+	}
+	if saturation >= MaxSpeculativeSaturation {
+		count = 2*count + 4
+	}
+	return count
+}
+
 // IncreasePacingInterval returns the interval after a refusal.
 func IncreasePacingInterval(interval time.Duration) time.Duration {
 	return min(interval+100*time.Millisecond, time.Second)

@@ -59,7 +59,7 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	}
 	client := &Client{
 		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder}, store: store, startedAt: time.Now(),
-		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}},
+		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}, priorityDeadlines: map[string][]time.Time{}},
 	}
 	client.installClockCorrection()
 	return client, nil

@@ -20,11 +20,13 @@ type congestionTable struct {
 
 	mutex   sync.Mutex
 	objects map[string]*congestion
+	// priorityDeadlines has the deadlines of PrioritizeObject, by object name.
+	priorityDeadlines map[string][]time.Time
 }
 
 type congestion struct {
-	interval            time.Duration
-	slowedAt, nextGetAt time.Time
+	interval                         time.Duration
+	slowedAt, scheduledAt, nextGetAt time.Time
 	// replyCount counts the replies since slowedAt.
 	replyCount int
 }
@@ -70,7 +72,8 @@ func (t *congestionTable) recordOverload(name string, sentAt time.Time) {
 }
 
 func (t *congestionTable) scheduleGet(state *congestion) {
-	state.nextGetAt = time.Now().Add(t.addJitter(state.interval))
+	state.scheduledAt = time.Now()
+	state.nextGetAt = state.scheduledAt.Add(t.addJitter(state.interval))
 }
 
 func (t *congestionTable) recordGet(name string) { t.updateObject(name, t.scheduleGet) }
@@ -91,7 +94,9 @@ func (t *congestionTable) recordReply(name string, latency, minMedian time.Durat
 
 // getDelay returns the time until the next GET of name is due.
 func (t *congestionTable) getDelay(name string) (delay time.Duration) {
-	t.updateObject(name, func(state *congestion) { delay = max(time.Until(state.nextGetAt), 0) })
+	t.updateObject(name, func(state *congestion) {
+		delay = max(t.limitDelayLocked(name, state.nextGetAt.Sub(state.scheduledAt))-time.Since(state.scheduledAt), 0)
+	})
 	return delay
 }
 
@@ -101,11 +106,12 @@ func (c *Client) IsCongested(name string) bool {
 }
 
 // EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
-func (c *Client) EstimateWriteTime(name string) time.Duration {
+func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
 	estimate := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), maxQuantile)
+	estimate *= time.Duration(policy.CountWriteRoundTrips(isCombined, c.GetSaturation()))
 	c.congestion.updateObject(name, func(state *congestion) {
-		estimate += policy.CongestedWriteGetCount * state.interval
+		estimate = max(estimate, policy.CongestedWriteGetCount*state.interval)
 	})
 	return estimate
 }

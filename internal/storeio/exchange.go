@@ -201,6 +201,8 @@ func (x *exchange) shouldResend() bool {
 	switch {
 	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || x.isShared && !isHedge:
 		return true
+	case !isHedge && time.Since(x.sentAt) >= x.client.congestion.limitDelay(x.name, policy.MaxHedgeDelay):
+		return true
 	case isHedge && !isOverdue && x.client.IsCongested(x.name):
 		return false
 	case x.resendCount > 0:
@@ -216,7 +218,7 @@ func (x *exchange) scheduleRetry(isPut bool) {
 	if !isPut && !x.isShared {
 		delay = max(delay, x.client.congestion.getDelay(x.name))
 	}
-	x.timer.Reset(delay)
+	x.timer.Reset(x.client.congestion.limitDelay(x.name, delay))
 	x.failureCount++
 }
 

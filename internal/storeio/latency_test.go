@@ -31,7 +31,7 @@ func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 			client.putLatency.addSample(freezeDuration)
 			client.getLatency.addSample(test.getLatency)
 		}
-		if estimate := client.EstimateWriteTime("object"); estimate != test.expected {
+		if estimate := client.EstimateWriteTime("object", false); estimate != test.expected {
 			t.Errorf("getLatency=%v: estimate=%v, expected %v", test.getLatency, estimate, test.expected)
 		}
 	}
@@ -88,7 +88,7 @@ func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
 		}
 		time.Sleep(sampleLifetime + time.Second)
 		client.getLatency.addSample(latency)
-		if roundTrip, writeTime := client.GetSlowRoundTrip(), client.EstimateWriteTime("object"); max(roundTrip, writeTime) > expectedLimit {
+		if roundTrip, writeTime := client.GetSlowRoundTrip(), client.EstimateWriteTime("object", false); max(roundTrip, writeTime) > expectedLimit {
 			t.Errorf("roundTrip=%v writeTime=%v, expected at most %v", roundTrip, writeTime, expectedLimit)
 		}
 	})

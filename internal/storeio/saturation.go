@@ -1,11 +1,13 @@
 package storeio
 
 import (
+	"errors"
 	"math"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // refusalSampleCount is about how many operations a refusalShare weights.
@@ -30,6 +32,13 @@ func (s *refusalShare) addSample(wasRefused bool) {
 // GetSaturation is 1 or more if the store as a whole seems overloaded, because it queues or refuses requests.
 func (c *Client) GetSaturation() float64 {
 	return policy.GetSaturation(c.refusals.getShare(), time.Duration(c.getLatency.median.Load()), time.Duration(c.getLatency.minMedian.Load()))
+}
+
+// IsOverloaded reports whether the store is near its saturation, or has just refused a request.
+func (c *Client) IsOverloaded() bool {
+	last := c.lastFailure.Load()
+	return c.GetSaturation() >= policy.MaxSpeculativeSaturation ||
+		last != nil && time.Since(last.receivedAt) < policy.CongestionExpiry && errors.Is(last.err, objectstore.ErrThrottled)
 }
 
 // maySpeculate reports whether a request for name that only saves time is worth its load on the store.

@@ -3,11 +3,8 @@ package txn
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
@@ -34,10 +31,13 @@ func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
 	all := items{reads: t.getReads(), writes: t.getWrites()}
 	defer a.withdrawConditionalCommit()
 
-	if err := a.choosePlan(ctx, t, all); err != nil {
+	var commit *head.Request
+	err := a.runBeforeCommit(ctx, func(ctx context.Context) (err error) {
+		if err = a.choosePlan(ctx, t, all); err == nil {
+			commit, err = a.prewritePlan(ctx)
+		}
 		return err
-	}
-	commit, err := a.prewritePlan(ctx)
+	})
 	if err != nil {
 		return a.settleOutcome(ctx, err)
 	}
@@ -68,6 +68,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 		return a.settleOutcome(ctx, err)
 	}
 	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
+	defer a.prioritizeHead(ctx, a.statusView.Keys.Start)()
 	submission := a.newSubmission(commit)
 	if a.isInDoubt {
 		submission.MarkCopySent()
@@ -106,18 +107,6 @@ func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
 	return cause
 }
 
-// checkTimeToCommit returns failure.ErrRetryable if a Commit would probably have no outcome
-// by the deadline of ctx, and none is on its way.
-func (a *attempt) checkTimeToCommit(ctx context.Context) error {
-	deadline, hasDeadline := ctx.Deadline()
-	required := a.estimateWriteTime(a.statusView)
-	if a.isInDoubt || !hasDeadline || time.Until(deadline) >= required {
-		return nil
-	}
-	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
-	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), time.Until(deadline).Round(time.Millisecond))
-}
-
 func (d *dependencies) estimateWriteTime(view *partition.View) time.Duration {
-	return d.store.EstimateWriteTime(d.partitions.GetHeadName(view.Keys.Start))
+	return d.store.EstimateWriteTime(d.partitions.GetHeadName(view.Keys.Start), false)
 }

@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -110,14 +111,15 @@ func (a *attempt) withdrawConditionalCommit() {
 
 // prewritePrerequisite sends the Prewrite that the conditional Commit waits for. It
 // reads the inserted keys first and has the head validate those reads. If one
-// has a value, an ordinary Prewrite decides, and the conditional Commit never applies.
+// has a value, an ordinary Prewrite decides, and the conditional Commit never applies. So it
+// does in a congested head, where a timeout would otherwise leave the outcome unknown.
 func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	if a.checkAbsence(ctx, p.view, inserted) != nil {
+	if a.store.IsCongested(a.partitions.GetHeadName(p.view.Keys.Start)) || a.checkAbsence(ctx, p.view, inserted) != nil {
 		return a.prewritePart(ctx, p)
 	}
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
-	if err != nil {
+	if err := cmp.Or(err, a.checkTimeToCommit(ctx)); err != nil {
 		return err
 	}
 	request.ID, request.Reads = a.conditional.prewriteID, slices.Clone(request.Reads)
@@ -125,6 +127,7 @@ func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 		request.Reads = append(request.Reads, head.Read{Keys: keyrange.ForKey(write.Key), Revision: p.view.Revision})
 	}
 	a.isInDoubt = true
+	defer a.prioritizeHead(ctx, p.view.Keys.Start)()
 	submission := a.newSubmission(request)
 	result, err := a.sendPrewrite(ctx, p, submission)
 	if err != nil {

@@ -138,6 +138,11 @@ func (g *group) failPostings(err error) {
 	g.host.WakeQueues()
 }
 
+// prioritizeObject marks a step on the way from a sender to the combiner, which must end before the sender posts again.
+func (s *Service) prioritizeObject(name string) (unmark func()) {
+	return s.store.PrioritizeObject(name, s.store.GetDelay(policy.GetRepostTimeout(0)))
+}
+
 func (g *group) writeOutboxOnce(ctx context.Context) error {
 	box := &g.outbox
 	isNew := box.name == ""
@@ -159,6 +164,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 	if len(entries) == 0 && !isNew { // An empty outbox keeps others from choosing the slot.
 		return nil
 	}
+	defer g.prioritizeObject(box.name)()
 	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
 	if storeio.IsUnapplied(err) {

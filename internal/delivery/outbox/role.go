@@ -126,7 +126,9 @@ func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 func (r *role) listOutboxes(ctx context.Context) {
 	listContext, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
-	objects, err := r.store.ListObjects(listContext, r.names.GetOutboxPrefix(r.number)) // Without requests the role ends, and writers fall back.
+	prefix := r.names.GetOutboxPrefix(r.number)
+	defer r.prioritizeObject(prefix)()
+	objects, err := r.store.ListObjects(listContext, prefix) // Without requests the role ends, and writers fall back.
 	r.reportFailure(ctx, "list outboxes", err)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -157,6 +159,7 @@ func (s *slotState) addETag(eTag objectstore.ETag) bool {
 func (r *role) readOutbox(ctx context.Context, name string, state *slotState, isFirstList bool) {
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
+	defer r.prioritizeObject(name)()
 	getContext := ctx
 	if !isFirstList { // Not for a pass over every outbox.
 		getContext = storeio.WithDuplicateGets(ctx)
