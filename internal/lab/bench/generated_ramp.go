@@ -37,9 +37,14 @@ type loadStep struct {
 	commitCount                 int
 }
 
+func (s *loadStep) isKindPastCapacity(kindIndex int) bool {
+	arrivalCount, answerCount := s.arrivalCounts[kindIndex], s.answerCounts[kindIndex]
+	return arrivalCount-answerCount >= minDeficit && float64(answerCount) < sustainedShare*float64(arrivalCount)
+}
+
 func (s *loadStep) isPastCapacity() bool {
-	for kind, arrivalCount := range s.arrivalCounts {
-		if answerCount := s.answerCounts[kind]; arrivalCount-answerCount >= minDeficit && float64(answerCount) < sustainedShare*float64(arrivalCount) {
+	for kindIndex := range s.arrivalCounts {
+		if s.isKindPastCapacity(kindIndex) {
 			return true
 		}
 	}
@@ -93,11 +98,34 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 			if step := runSteps(rate, stepSeconds); step.isPastCapacity() {
 				runSteps(2*rate, max(minOverloadSeconds, 2*stepSeconds))
 				r.saturatedIndex, r.recoveryIndex = index, len(r.steps)
-				runSteps(rate/4, minRecoverySeconds)
+				runSteps(r.getRecoveryRate(), minRecoverySeconds)
 				return
 			}
 		}
 	})
+}
+
+// getRecoveryRate returns half the rate of the last step below capacity. A rare kind can pass its capacity several
+// steps before its deficit reaches minDeficit. Its best step then shows the rate of which it answers sustainedShare.
+func (r *loadRamp) getRecoveryRate() float64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	saturated, totalWeight := r.steps[r.saturatedIndex], 0
+	for _, kind := range r.app.kinds {
+		totalWeight += kind.weight
+	}
+	sustainedRate := saturated.rate / 2
+	for kindIndex, kind := range r.app.kinds {
+		maxAnswerCount := 0
+		for _, step := range r.steps[:r.recoveryIndex] {
+			maxAnswerCount = max(maxAnswerCount, step.answerCounts[kindIndex])
+		}
+		if saturated.isKindPastCapacity(kindIndex) && maxAnswerCount > 0 {
+			answerRate := float64(maxAnswerCount) / float64(saturated.end-saturated.start)
+			sustainedRate = min(sustainedRate, answerRate/sustainedShare*float64(totalWeight)/float64(kind.weight))
+		}
+	}
+	return sustainedRate / 2
 }
 
 // runStep sends the Poisson arrivals of step, and returns it with its counts.
