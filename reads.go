@@ -20,11 +20,8 @@ func (db *DB) GetEntry(ctx context.Context, key string, options ...ReadOption) (
 	if err != nil {
 		return Entry{}, err
 	}
-	err = db.getEngine().RunOperation(ctx, "get", func(ctx context.Context) error {
-		version, err := db.getEngine().GetReader().GetEntry(ctx, internalKey, read.BuildOptions(options))
-		if err == nil {
-			entry, err = requireValue(version)
-		}
+	err = db.getEngine().RunKeyRead(ctx, internalKey, read.BuildOptions(options), func(version tree.Entry) (err error) {
+		entry, err = requireValue(version)
 		return err
 	})
 	return entry, err

@@ -160,10 +160,9 @@ func (p pointReads[K, V]) LoadRecord(ctx context.Context, db *ledger.DB, key K, 
 		return Record[K, V]{}, err
 	}
 	var entry tree.Entry
-	e := engine.UnwrapHandle(db)
-	err = e.RunOperation(ctx, "get", func(ctx context.Context) (err error) {
-		entry, err = e.GetReader().GetEntry(ctx, internalKey, read.BuildOptions(options))
-		return err
+	err = engine.UnwrapHandle(db).RunKeyRead(ctx, internalKey, read.BuildOptions(options), func(version tree.Entry) error {
+		entry = version
+		return nil
 	})
 	if err != nil {
 		return Record[K, V]{}, err

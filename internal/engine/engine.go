@@ -4,6 +4,7 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,6 +86,23 @@ func applyDefaultTimeout(ctx context.Context, settings *config.Config) (context.
 
 // RunOperation runs a bounded application call, with telemetry and the default timeout. Close waits for it.
 func (e *Engine) RunOperation(ctx context.Context, name string, run func(context.Context) error) error {
+	return e.runOperation(ctx, name, nil, run)
+}
+
+// RunKeyRead is RunOperation for a read of key alone. During an overload, those that wait for one head are admitted together.
+func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Options, receive func(tree.Entry) error) error {
+	partitions := e.resolver.Partitions
+	options.Freshness = cmp.Or(options.Freshness, partitions.RequireFresh())
+	return e.runOperation(ctx, "get", func() string { return partitions.Directory.FindKnownStart(key) }, func(ctx context.Context) error {
+		entry, err := e.GetReader().GetEntry(ctx, key, options)
+		if err != nil {
+			return err
+		}
+		return receive(entry)
+	})
+}
+
+func (e *Engine) runOperation(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
 	tasks := e.resolver.Tasks
 	defer tasks.EndTask()
 	if !tasks.BeginTask() {
@@ -99,7 +117,7 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 		startedAt := time.Now()
 		e.resolver.Store.CountCall()
 		callContext, obligations := partition.TrackObligations(ctx)
-		err := e.explainTimeout(e.runAdmitted(callContext, name, run), startedAt)
+		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
 		e.meetObligations(ctx, obligations)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
@@ -111,12 +129,12 @@ func (e *Engine) RunOperation(ctx context.Context, name string, run func(context
 // minRefusalTime keeps a caller that retries without a delay from spinning.
 const minRefusalTime = 10 * time.Millisecond
 
-func (e *Engine) runAdmitted(ctx context.Context, name string, run func(context.Context) error) error {
+func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
 	class := admission.ClassRead
 	if name == "transaction" || name == "resolve_token" {
 		class = admission.ClassWrite
 	}
-	admittedAt, err := e.admission.AdmitOperation(ctx, class)
+	admittedAt, err := e.admission.AdmitOperation(ctx, class, getGroupName)
 	if err != nil {
 		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
 		return err

@@ -117,10 +117,10 @@ func (l *ConcurrencyLimit) ApplySample(p AdmissionSample, now time.Time) {
 }
 
 func (l *ConcurrencyLimit) increaseValue(value float64, now time.Time) float64 {
-	switch {
-	case now.Sub(l.storeSignalAt) > storeMemory:
+	switch isIdle := l.saturation < idleShare*l.tolerance; {
+	case (isIdle || l.tolerance > 1) && now.Sub(l.storeSignalAt) > storeMemory:
 		return value * fastIncrease
-	case l.saturation < idleShare*l.tolerance:
+	case isIdle:
 		return value / storeDecrease
 	default:
 		return value + storeIncrement

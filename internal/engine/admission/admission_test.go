@@ -47,7 +47,7 @@ func (p *testProcess) startOperations(count int, timeout time.Duration) {
 		p.operations.Go(func() {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
 			if err != nil {
 				if p.refusedCount.Add(1); !errors.Is(err, failure.ErrRetryable) || ctx.Err() != nil {
 					p.t.Errorf("err=%v ctx.Err()=%v, expected ErrRetryable before the deadline", err, ctx.Err())
@@ -128,7 +128,7 @@ func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
 		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			startedAt := time.Now()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
 			if cancel(); err == nil {
 				p.FinishOperation(admittedAt)
 			}
@@ -155,7 +155,7 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 		runOperation = func(depth int) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead)
+			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
 			if err != nil {
 				return err
 			}
@@ -185,11 +185,47 @@ func TestWriteIsAdmittedAheadOfExcessReads(t *testing.T) {
 		p.startOperations(2000, time.Minute)
 		ctx, cancel := context.WithTimeout(p.t.Context(), 4*operationDuration)
 		defer cancel()
-		admittedAt, err := p.AdmitOperation(ctx, ClassWrite)
+		admittedAt, err := p.AdmitOperation(ctx, ClassWrite, nil)
 		if err != nil {
 			p.t.Errorf("err=%v, expected the write to be admitted", err)
 			return
 		}
 		p.FinishOperation(admittedAt)
+	})
+}
+
+func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		p.startOperations(1000, time.Minute)
+		admissions := make([]Admission, 200)
+		var members sync.WaitGroup
+		for index := range admissions {
+			members.Go(func() {
+				ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
+				defer cancel()
+				var err error
+				if admissions[index], err = p.AdmitOperation(ctx, ClassRead, func() string { return "head" }); err != nil {
+					p.t.Error(err)
+				}
+			})
+			p.startOperations(2, time.Minute)
+		}
+		members.Wait()
+		time.Sleep(2 * operationDuration)
+		p.requireActiveCount(policy.MinCPULimit-1, policy.MinCPULimit-1)
+		for _, admission := range admissions {
+			if p.FinishOperation(admission); !admission.time.Equal(admissions[0].time) {
+				p.t.Errorf("admitted at %v, expected %v", admission.time, admissions[0].time)
+			}
+		}
+	})
+}
+
+func TestSheddingProcessWithOnlyShortTimeoutsKeepsItsThroughput(t *testing.T) {
+	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+		p.startOperations(10_000, 3*operationDuration)
+		if expected := int64(policy.MinCPULimit * 10 * time.Second / operationDuration); p.successCount.Load() < expected*9/10 {
+			p.t.Errorf("successCount=%d, expected about %d", p.successCount.Load(), expected)
+		}
 	})
 }

@@ -42,11 +42,11 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 			})
 			checkNoViolations(t, result)
 			publish := result.Phases[1].Operations["publish"]
-			// A ratio to the refused publishes would tighten with each publish that succeeds instead.
-			const maxLateCount = 9 // 1% of the publishes.
-			if errors := publish.Errors; publish.RatePerS < normalPublishRate || errors[classTimeout]+errors[classUnknownOutcome] > maxLateCount {
-				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %d and at most %d timeouts or unknown outcomes",
-					publish.RatePerS, errors, normalPublishRate, maxLateCount)
+			if errors := publish.Errors; publish.RatePerS < normalPublishRate || errors[classRetryable] < 10*(errors[classTimeout]+errors[classUnknownOutcome]) {
+				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %d and mostly retryable errors", publish.RatePerS, errors, normalPublishRate)
+			}
+			if poll := result.Phases[1].Operations["poll"]; poll.SuccessRatio < 0.5 {
+				t.Errorf("poll in the overload: successRatio=%g, expected at least 0.5, since waiting reads share GETs", poll.SuccessRatio)
 			}
 			var retryableCount, lateCount int64
 			for _, operation := range result.Phases[1].Operations {

@@ -116,6 +116,16 @@ func (d *Directory) FindStart(ctx context.Context, p Position) (string, error) {
 	}
 }
 
+// FindKnownStart is FindStart without I/O. It returns "" if the page of key has not been loaded.
+func (d *Directory) FindKnownStart(key string) string {
+	d.mutex.RLock()
+	defer d.mutex.RUnlock()
+	if owner := d.findPageLocked(Position{Key: key}); !owner.loadedAt.IsZero() {
+		return owner.starts[findFloor(owner.starts, Position{Key: key})]
+	}
+	return ""
+}
+
 // ListStarts returns keys.Start and every known start key above it in keys.
 func (d *Directory) ListStarts(ctx context.Context, keys keyrange.Range) ([]string, error) {
 	if err := d.loadPages(ctx, d.getUnloadedPages(keys)); err != nil {
