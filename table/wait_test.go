@@ -61,8 +61,9 @@ func TestWaitForChangeEndsOnlyWithWriteInItsQuery(t *testing.T) {
 }
 
 func TestWaitForChangeIgnoresIndexBuildAndReportsDrop(t *testing.T) {
-	runDeployment(t, 2, func(t *testing.T, d deployment) {
-		db, s := d.openDatabase(), newSchema("name")
+	synctest.Test(t, func(t *testing.T) {
+		peers := ledgertest.NewDatabase(t).OpenPeers(2)
+		db, s := peers[0].DB, newSchema("name")
 		newSchema().insertAgents(t, db, 4, 2)
 		results := make(chan error, 2)
 		go func() { results <- s.agents.WaitForChange(t.Context(), db, table.Query{}) }()
@@ -72,7 +73,7 @@ func TestWaitForChangeIgnoresIndexBuildAndReportsDrop(t *testing.T) {
 		if time.Sleep(time.Second); len(results) > 0 {
 			t.Fatalf("a wait has ended with err=%v, although no record has changed", <-results)
 		}
-		requireSuccess(t, s.agents.DropIndex(t.Context(), d.openDatabase(), "name"))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), peers[1].DB, "name"))
 		requireError(t, <-results, table.ErrIndexNotReady)
 	})
 }

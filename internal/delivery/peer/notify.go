@@ -1,11 +1,10 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -25,32 +25,53 @@ type notifier struct {
 
 type watchedHead struct {
 	members map[mesh.MemberID]*memberWatches
+	// index has the waiting watches of all members. span contains their keys.
+	index watchIndex
+	span  keyrange.Range
 	// added has the watches that no revision has been compared with.
 	added []*watch
 	// wake has a value after an addition, and after a revision has been cached.
 	wake chan struct{}
 }
 
+// memberWatches has the subscriptions of one member, by their IDs.
 type memberWatches struct {
 	id        mesh.MemberID
 	version   uint64
 	renewedAt time.Time
-	// hasFired has every subscription, by its ID. It is nil once the member has expired or started over.
-	hasFired map[uint64]bool
+	waiting   map[uint64]*watch
+	// fired has those that each reply lists, until the member removes them.
+	fired map[uint64]struct{}
 }
 
-// watch is a subscription at its owner. Without a member, it is a removal.
-type watch struct {
-	id     uint64
-	member *memberWatches
-	read   head.Read
-	fences []head.Fence
-	maxAge time.Duration
+func (h *watchedHead) startWatch(w *watch) {
+	if len(h.index.countsByMaxAge) == 0 {
+		h.span = w.read.Keys
+	}
+	w.member.waiting[w.id], h.added, h.span = w, append(h.added, w), h.span.ExtendRange(w.read.Keys)
+	h.index.addWatch(w)
+	background.NotifyChannel(h.wake)
+}
+
+func (h *watchedHead) endWatch(member *memberWatches, id uint64) {
+	if w := member.waiting[id]; w != nil {
+		h.index.removeWatch(w)
+	}
+	delete(member.waiting, id)
+	delete(member.fired, id)
+}
+
+func (h *watchedHead) removeMember(member *memberWatches) {
+	for id := range member.waiting {
+		h.endWatch(member, id)
+	}
+	delete(h.members, member.id)
 }
 
 func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start, id, version := d.GetString(), mesh.MemberID(d.GetUint()), d.GetUint()
-	member := &memberWatches{id: id, hasFired: map[uint64]bool{}}
+	member := &memberWatches{id: id, waiting: map[uint64]*watch{}, fired: map[uint64]struct{}{}}
+	// An update without a member is a removal.
 	updates := codec.GetList(d, func(d *codec.Decoder) *watch {
 		w := &watch{id: d.GetUint()}
 		if d.GetBool() {
@@ -67,13 +88,13 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	defer s.notifier.mutex.Unlock()
 	h := s.notifier.heads[start]
 	if h == nil {
-		h = &watchedHead{members: map[mesh.MemberID]*memberWatches{}, wake: make(chan struct{}, 1)}
+		h = &watchedHead{members: map[mesh.MemberID]*memberWatches{}, index: newWatchIndex(), wake: make(chan struct{}, 1)}
 		s.notifier.heads[start] = h
 		s.Tasks.StartGoroutine(func(ctx context.Context) { s.watchHead(markRead(ctx), start, h) })
 	}
 	switch known := h.members[id]; {
 	case version == 0 && known != nil:
-		known.hasFired = nil
+		h.removeMember(known)
 	case version != 0 && (known == nil || known.version != version):
 		e.PutBool(false)
 		return nil
@@ -82,22 +103,13 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	}
 	h.members[id], member.version, member.renewedAt = member, version+1, time.Now()
 	for _, w := range updates {
-		if w.member == nil {
-			delete(member.hasFired, w.id)
-		} else {
-			w.member, member.hasFired[w.id], h.added = member, false, append(h.added, w)
-			background.NotifyChannel(h.wake)
+		if h.endWatch(member, w.id); w.member != nil {
+			w.member = member
+			h.startWatch(w)
 		}
 	}
-	var firedIDs []uint64
-	for id, hasFired := range member.hasFired {
-		if hasFired {
-			firedIDs = append(firedIDs, id)
-		}
-	}
-	slices.Sort(firedIDs)
 	e.PutBool(true)
-	codec.PutList(e, firedIDs, (*codec.Encoder).PutUint)
+	codec.PutList(e, slices.Sorted(maps.Keys(member.fired)), (*codec.Encoder).PutUint)
 	return nil
 }
 
@@ -110,119 +122,78 @@ func (s *Service) NoticeRevision(start string) {
 	}
 }
 
-// watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of others by one GET per getMaxAge.
+// watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of
+// others by one GET per PollInterval, or per the lowest maxAge of the watches if that is longer.
 func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
-	// waiting is ordered by start key, and unchanged up to revision.
-	var waiting []*watch
-	var revision uint64
+	// All watches but h.added are unchanged in compared.
+	var compared head.ChangeBase
 	var reloadAt time.Time
-	for prunedAt := time.Now(); background.SleepFor(ctx, policy.NotificationInterval) == nil; {
-		if background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) != nil {
+	for background.SleepFor(ctx, policy.NotificationInterval) == nil && background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) == nil {
+		if reloadAt = time.Now().Add(policy.SubscriptionRenewal); !s.expireMembers(start, h) {
 			return
 		}
-		reloadAt = time.Now().Add(policy.SubscriptionRenewal)
-		if time.Since(prunedAt) > policy.SubscriptionRenewal {
-			if prunedAt = time.Now(); !s.pruneWatches(start, h, &waiting) {
-				return
-			}
-		}
 		s.notifier.mutex.Lock()
-		added := h.added
-		h.added = nil
+		maxAge, hasWatch := h.index.findMaxAge()
+		added, span := h.added, h.span
+		h.added, maxAge = nil, max(maxAge, s.Settings.PollInterval)
 		s.notifier.mutex.Unlock()
-		if len(waiting)+len(added) == 0 {
+		if !hasWatch {
+			compared = head.ChangeBase{}
 			continue
 		}
 		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
-		var changed []*watch
-		maxAge := s.getMaxAge(added, waiting)
 		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: maxAge}); err != nil {
-			changed = slices.Concat(waiting, added) // The subscribers meet the error themselves.
+			s.notifyMembers(start, h, s.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
 		} else {
-			if view.Revision != revision {
-				changed = s.selectChanged(stepContext, view, waiting, revision)
-			}
-			for index := range added {
-				changed = append(changed, s.selectChanged(stepContext, view, added[index:index+1], 0)...)
-			}
-			revision, reloadAt = view.Revision, view.RequestedAt.Add(maxAge)
+			candidates := s.listCandidates(h, added, view.ListPossibleChanges(stepContext, s.nodes, span, compared))
+			s.notifyMembers(start, h, slices.DeleteFunc(candidates, func(w *watch) bool {
+				_, isFenced := view.FindViolatedFence(w.fences)
+				return !isFenced && !view.MayInvalidateRead(stepContext, s.nodes, w.read)
+			}))
+			compared, reloadAt = view.GetChangeBase(), view.RequestedAt.Add(maxAge)
 		}
 		cancel()
-		if waiting = append(waiting, added...); len(added) > 0 {
-			slices.SortFunc(waiting, func(first, second *watch) int { return strings.Compare(first.read.Keys.Start, second.read.Keys.Start) })
-		}
-		if len(changed) > 0 {
-			s.notifyMembers(start, changed, &waiting)
-		}
 	}
 }
 
-// getMaxAge returns the lowest maxAge in lists, and at least PollInterval.
-func (s *Service) getMaxAge(lists ...[]*watch) time.Duration {
-	maxAge := time.Duration(math.MaxInt64)
-	for _, watches := range lists {
-		for index := 0; index < len(watches) && maxAge > s.Settings.PollInterval; index++ {
-			maxAge = min(maxAge, watches[index].maxAge)
-		}
-	}
-	return max(maxAge, s.Settings.PollInterval)
+// listCandidates returns added and the watches that overlap changes, in the order of members and IDs.
+func (s *Service) listCandidates(h *watchedHead, added []*watch, changes []keyrange.Range) []*watch {
+	s.notifier.mutex.Lock()
+	candidates := slices.Concat(added, h.index.selectWatches(changes))
+	s.notifier.mutex.Unlock()
+	slices.SortFunc(candidates, func(first, second *watch) int {
+		return cmp.Or(cmp.Compare(first.member.id, second.member.id), cmp.Compare(first.id, second.id))
+	})
+	return slices.Compact(candidates)
 }
 
-// selectChanged returns the watches that view may invalidate. They are ordered and unchanged up to
-// revision. It bisects them, so the count of lookups in view follows the count of changes.
-func (s *Service) selectChanged(ctx context.Context, view *delivery.View, watches []*watch, revision uint64) []*watch {
-	if len(watches) == 0 {
-		return nil
-	}
-	read, isFenced := watches[0].read, false
-	if len(watches) > 1 {
-		read = head.Read{Keys: read.Keys, Revision: revision}
-	}
-	for _, w := range watches {
-		_, isViolated := view.FindViolatedFence(w.fences)
-		read.Keys, isFenced = read.Keys.ExtendRange(w.read.Keys), isFenced || isViolated
-	}
-	if !isFenced && !view.MayInvalidateRead(ctx, s.nodes, read) {
-		return nil
-	}
-	if half := len(watches) / 2; half > 0 {
-		return slices.Concat(s.selectChanged(ctx, view, watches[:half], revision), s.selectChanged(ctx, view, watches[half:], revision))
-	}
-	return slices.Clone(watches)
-}
-
-func (w *watch) isOverLocked() bool {
-	hasFired, found := w.member.hasFired[w.id]
-	return hasFired || !found
-}
-
-// pruneWatches drops expired members and cancelled watches. If no member remains, it removes h and returns false.
-func (s *Service) pruneWatches(start string, h *watchedHead, waiting *[]*watch) bool {
+// expireMembers drops the members that have not renewed. If none remains, it removes h and returns false.
+func (s *Service) expireMembers(start string, h *watchedHead) bool {
 	s.notifier.mutex.Lock()
 	defer s.notifier.mutex.Unlock()
-	for id, member := range h.members {
-		if time.Since(member.renewedAt) > policy.SubscriptionExpiry {
-			member.hasFired = nil
-			delete(h.members, id)
+	expiry := time.Now().Add(-policy.SubscriptionExpiry)
+	for _, member := range h.members {
+		if member.renewedAt.Before(expiry) {
+			h.removeMember(member)
 		}
 	}
-	if *waiting = slices.DeleteFunc(*waiting, (*watch).isOverLocked); len(h.members) == 0 {
+	if len(h.members) == 0 {
 		delete(s.notifier.heads, start)
 	}
 	return len(h.members) > 0
 }
 
-// notifyMembers sends one call to each member of changed, and removes those watches from waiting.
-func (s *Service) notifyMembers(start string, changed []*watch, waiting *[]*watch) {
+// notifyMembers fires those of changed that are still waiting, with one call to each of their members.
+func (s *Service) notifyMembers(start string, h *watchedHead, changed []*watch) {
 	s.notifier.mutex.Lock()
 	defer s.notifier.mutex.Unlock()
 	idsByMember := map[mesh.MemberID][]uint64{}
 	for _, w := range changed {
-		if !w.isOverLocked() {
-			w.member.hasFired[w.id], idsByMember[w.member.id] = true, append(idsByMember[w.member.id], w.id)
+		if w.member.waiting[w.id] == w {
+			h.endWatch(w.member, w.id)
+			w.member.fired[w.id], idsByMember[w.member.id] = struct{}{}, append(idsByMember[w.member.id], w.id)
 		}
 	}
-	*waiting = slices.DeleteFunc(*waiting, (*watch).isOverLocked)
 	for _, member := range slices.Sorted(maps.Keys(idsByMember)) {
 		var e codec.Encoder
 		e.PutString(start)

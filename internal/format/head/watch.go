@@ -29,6 +29,48 @@ func (h *Head) MayInvalidateRead(ctx context.Context, source tree.Source, read R
 	return hasChanged || err != nil
 }
 
+// ChangeBase is what ListPossibleChanges needs of an earlier revision. With the zero value, every key may have changed.
+type ChangeBase struct {
+	revision uint64
+	keys     keyrange.Range
+	fences   []Fence
+}
+
+// GetChangeBase returns the ChangeBase of h.
+func (h *Head) GetChangeBase() ChangeBase { return ChangeBase{h.Revision, h.Keys, h.Fences} }
+
+// ListPossibleChanges returns ranges that overlap each read within span that base left valid, and that h may invalidate or fence.
+func (h *Head) ListPossibleChanges(ctx context.Context, source tree.Source, span keyrange.Range, base ChangeBase) (changes []keyrange.Range) {
+	allKeys := []keyrange.Range{{}}
+	if !h.IsActive() || h.Keys != base.keys || !slices.Equal(h.Fences, base.fences) {
+		return allKeys
+	}
+	if h.Revision == base.revision {
+		return nil
+	}
+	// No key is selected, so the result is true only after a range deletion or a removal.
+	hasOtherChange, err := h.HasSelectedChange(ctx, source, Read{Keys: span, Revision: base.revision}, func(key string) bool {
+		changes = append(changes, keyrange.ForKey(key))
+		return false
+	})
+	if hasOtherChange || err != nil {
+		return allKeys
+	}
+	for index := range h.Intents {
+		for _, write := range h.Intents[index].Writes {
+			switch {
+			case write.IsAppend:
+				changes = append(changes, getAppendRange(write.Key, 0))
+			case write.End != "":
+				changes = append(changes, write.getDeletedKeys())
+			default:
+				changes = append(changes, keyrange.ForKey(write.Key))
+			}
+		}
+	}
+	return changes
+}
+
 // PutCondition appends a read and the fences that it requires.
 func PutCondition(e *codec.Encoder, read Read, fences []Fence) {
 	putRead(e, read)

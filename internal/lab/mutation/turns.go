@@ -9,7 +9,7 @@ var turnMutations = []Mutation{
 		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
 	}},
 	{"renewal-omits-notifications", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
-		{"internal/delivery/peer/notify.go", `if hasFired {`, `if hasFired && false {`},
+		{"internal/delivery/peer/notify.go", `slices.Sorted(maps.Keys(member.fired))`, `[]uint64{}`},
 	}},
 	{"subscription-ignores-intents", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{"internal/format/head/watch.go", `in.HasSelectedWriteIn(read.Keys, IsVisibleKey)`, `false`},

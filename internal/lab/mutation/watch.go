@@ -20,6 +20,15 @@ var watchMutations = []Mutation{
 	{"wait-keeps-one-part-after-split", scenarios, "TestWaitsReturnToSubscriptionsAfterSplitAndMerge", []Edit{
 		{"internal/read/wait.go", `w.reads = slices.Concat(groups...)`, `if err == nil { w.reads = groups[0][:1] }`},
 	}},
+	{"owner-lists-no-range-deletion", scenarios, "TestOwnerNotifiesOfEveryKindOfChange", []Edit{
+		{"internal/format/head/watch.go", `case write.End != "":`, `case false:`},
+	}},
+	{"owner-lists-no-append", scenarios, "TestOwnerNotifiesOfEveryKindOfChange", []Edit{
+		{"internal/format/head/watch.go", `case write.IsAppend:`, `case false:`},
+	}},
+	{"owner-lists-no-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
+		{"internal/format/head/watch.go", ` || h.Keys != base.keys`, ``},
+	}},
 	{"wait-shares-no-call", scenarios, "TestWaitsOnOneKeyShareTheirRequests", []Edit{
 		{"internal/read/wait.go", `SharesCalls: true`, `SharesCalls: false`},
 	}},

@@ -106,3 +106,46 @@ func TestWaitRetainsNoRevision(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnerNotifiesOfEveryKindOfChange(t *testing.T) {
+	deleteRange := func(tx *ledger.Tx) error {
+		tx.DeleteRange(ledger.KeyRange{Prefix: "a/"})
+		return nil
+	}
+	appendEvent := func(tx *ledger.Tx) error {
+		tx.AppendValue("a/log/", nil)
+		return nil
+	}
+	singleKey, log := ledger.Query{Start: "a/key", End: "a/key\x00"}, ledger.Query{Prefix: "a/log/@"}
+	for name, test := range map[string]struct {
+		query  ledger.Query
+		change closure
+	}{
+		"put": {singleKey, putValues("a/key=2")}, "range deletion": {singleKey, deleteRange}, "append": {log, appendEvent},
+	} {
+		for form, isResolved := range map[string]bool{"version": true, "intent": false} {
+			t.Run(name+"/"+form, func(t *testing.T) {
+				runScenario(t, threePartitions, func(c *cluster) {
+					const waitCount = 3
+					_, caller := c.openFleet(3).selectRoles("a")
+					c.operator.commitValues("a/key=1")
+					results, cancelled := make(chan error, waitCount), make(chan error, waitCount)
+					ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+					defer cancel()
+					for range waitCount {
+						go func() { cancelled <- caller.WaitForChange(ctx, test.query) }()
+						go func() { results <- caller.WaitForChange(c.t.Context(), test.query) }()
+					}
+					c.requireWakeUps(results, 0, 5*time.Second)
+					requireEqual(c.t, "cancelled waits", len(cancelled), waitCount)
+					if isResolved {
+						c.operator.commitTransaction(test.change)
+					} else {
+						c.commitWithoutResolving(test.change, withDedicatedStatus, withLongExpiry)
+					}
+					c.requireWakeUps(results, waitCount, 600*time.Millisecond)
+				})
+			})
+		}
+	}
+}
