@@ -1,6 +1,7 @@
 package removal_test
 
 import (
+	"bytes"
 	"crypto/sha512"
 	"flag"
 	"fmt"
@@ -8,10 +9,12 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 var measuredCount = flag.Int("removal.records", 0, "measure each operation on this many records or versions, in virtual time")
@@ -41,6 +44,7 @@ func TestMeasureOperations(t *testing.T) {
 		t.Skip("pass -args -removal.records=N")
 	}
 	t.Run("tables", func(t *testing.T) { runInDatabase(t, measureTables) })
+	t.Run("parents", func(t *testing.T) { runInDatabase(t, measureParents) })
 	t.Run("keys", func(t *testing.T) { runInDatabase(t, measureKeys) })
 	t.Run("neighbors", func(t *testing.T) { runInDatabase(t, measureNeighbors) })
 }
@@ -57,6 +61,43 @@ func measureTables(t *testing.T, d *database) {
 	d.measureCall("DropIndex", func(db *ledger.DB) error { return members.DropIndex(ctx, db, "email") })
 	d.measureCall("DropTable", func(db *ledger.DB) error { return members.DropTable(ctx, db) })
 }
+
+func measureParents(t *testing.T, d *database) {
+	const changedCount = 100
+	ctx := t.Context()
+	d.insertMembers("globex", *measuredCount)
+	before := d.insertMembers("acme", *measuredCount)
+	var export, full, increment bytes.Buffer
+	d.measureCall("ExportParent", func(db *ledger.DB) error {
+		return getError(orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))
+	})
+	d.measureCall("ExportRecords", func(db *ledger.DB) error {
+		return getError(admin.ExportRecords(ctx, db, &full, admin.ExportOptions{AsOf: before.Timestamp}))
+	})
+	d.commitWrites(func(tx *ledger.Tx) {
+		for index := range changedCount {
+			members.PutRecord(tx, memberKey{"acme", index * *measuredCount / changedCount}, member{Email: fmt.Sprint(index)})
+		}
+	})
+	d.measureCall("ExportRecords, incremental", func(db *ledger.DB) error {
+		return getError(admin.ExportRecords(ctx, db, &increment, admin.ExportOptions{Since: before.Timestamp}))
+	})
+	restore := func(db *ledger.DB) error {
+		return getError(orgs.RestoreParent(ctx, db, "acme", before.Timestamp, table.RestoreOptions{}))
+	}
+	d.measureCall("RestoreParent, 100 changes", restore)
+	d.requireError(orgs.DeleteParent(ctx, d.db, "acme"), nil)
+	time.Sleep(10 * time.Minute)
+	d.measureCall("RestoreParent, all deleted", restore)
+	d.requireParent("acme", export.String())
+	target := d.createOtherDatabase()
+	target.measureCall("ImportParent", func(db *ledger.DB) error {
+		return getError(orgs.ImportParent(ctx, db, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{}))
+	})
+	target.requireIntact(*measuredCount)
+}
+
+func getError[Report any](_ Report, err error) error { return err }
 
 func measureNeighbors(t *testing.T, d *database) {
 	const writerCount = 8
