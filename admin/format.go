@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"strings"
 
@@ -24,6 +25,8 @@ type exportLine struct {
 	Floor   *exportFloor   `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
+	// ParentHeader is decoded only to refuse it.
+	ParentHeader json.RawMessage `json:"ledger_parent_export,omitempty"`
 
 	Namespace     Namespace `json:"namespace,omitempty"`
 	Key           *string   `json:"key,omitempty"`

@@ -81,6 +81,8 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		}
 	}
 	switch {
+	case line.ParentHeader != nil:
+		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case kindCount > 1:
 		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor, ledger_replaced_keys and ledger_export_end", ledger.ErrInvalidArgument)
 	case line.Header != nil:

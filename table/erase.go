@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // EraseRecord is ledger.DB.EraseKey for the record with key. It also destroys every index entry that
@@ -69,6 +71,30 @@ func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K) er
 	return newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(prefix)).eraseRange(ctx)
 }
 
+// EraseEvents is Log.EraseEvents for a collection of KindLog.
+func (c *UntypedCollection) EraseEvents(ctx context.Context, db *ledger.DB, positions ...Position) error {
+	if err := c.requireLog(); err != nil {
+		return err
+	}
+	return (&Log[tuple.Tuple, []byte]{c.listing}).EraseEvents(ctx, db, positions...)
+}
+
+// EraseStream is Log.EraseStream for a collection of KindLog.
+func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stream tuple.Tuple) error {
+	keys := untypedKeys(c.Info.KeyTypes)
+	if err := cmp.Or(c.requireLog(), keys.checkKey(stream)); err != nil {
+		return err
+	}
+	return newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(c.listing.records.makeKey(keys.EncodeKey(stream)))).eraseRange(ctx)
+}
+
+func (c *UntypedCollection) requireLog() error {
+	if c.Info.Kind != KindLog {
+		return fmt.Errorf("%w: %q is a %s, and has no events", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind)
+	}
+	return nil
+}
+
 // DeleteParent deletes the records, index entries, events, counters and idempotency records of parent. Their
 // histories stay. It may take several transactions, each of which leaves the indexes exact, so stop
 // the parent's writers first. After any error, or a crash, call it again on any instance.
@@ -93,6 +119,9 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 func (r *recordRange) eraseRange(ctx context.Context) error {
 	return runScanningOperation(ctx, r.engine, "erase", func(ctx context.Context) error {
 		if err := r.deleteRecords(ctx); err != nil {
+			return err
+		}
+		if err := r.eraseCheckpoints(ctx); err != nil {
 			return err
 		}
 		return r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) })

@@ -3,6 +3,7 @@ package table_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"log"
 
@@ -69,4 +70,33 @@ func ExampleGroup_RestoreParent() {
 	record, lookupErr := billingByEmail.LoadRecord(ctx, db, "ada@acme.test")
 	fmt.Println(report.WrittenCount, record.Key, err, lookupErr)
 	// Output: 1 acme <nil> <nil>
+}
+
+// Erase a person, with every index entry that their record has had.
+func ExampleTable_EraseRecord() {
+	ctx := context.Background()
+	db := openEmptyDatabase(ctx)
+	defer db.Close(ctx)
+	earlier := setBillingEmail(ctx, db, "ada@acme.test")
+
+	fmt.Println(billing.EraseRecord(ctx, db, "acme"))
+	_, err := billingByEmail.LoadRecord(ctx, db, "ada@acme.test", ledger.AsOf(earlier))
+	fmt.Println(errors.Is(err, ledger.ErrHistoryUnavailable))
+	// Output:
+	// <nil>
+	// true
+}
+
+func ExampleTable_DropTable() {
+	ctx := context.Background()
+	db := openEmptyDatabase(ctx)
+	defer db.Close(ctx)
+	setBillingEmail(ctx, db, "ada@acme.test")
+
+	fmt.Println(billing.DropTable(ctx, db))
+	inventory, err := table.ListCollections(ctx, db, table.InventoryOptions{})
+	fmt.Println(len(inventory.Collections), err)
+	// Output:
+	// <nil>
+	// 0 <nil>
 }

@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"maps"
 	"slices"
@@ -69,6 +70,27 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 		return err
 	}
 	return finishErasure(ctx, r.Remover)
+}
+
+// eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys. An unfinished one starts again.
+func (r *recordRange) eraseCheckpoints(ctx context.Context) error {
+	checkpoints := keyrange.ForPrefix(keyrange.TableNamespace + checkpointTag)
+	timestamp, err := r.GetTimestamp(ctx, checkpoints)
+	if err != nil {
+		return err
+	}
+	var keys []string
+	_, err = r.engine.GetReader().ScanVersions(ctx, checkpoints, timestamp, func(version tree.Entry) bool {
+		var reached checkpoint
+		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && r.keys.ContainsKey(string(reached.LastKey)) {
+			keys = append(keys, version.Key)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return r.EraseKeys(ctx, slices.Compact(keys)...)
 }
 
 // erasureKey is read by each transaction of a restore, which so cannot commit a value that it has read before the end of its erasure.

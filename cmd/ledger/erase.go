@@ -97,18 +97,22 @@ func recordExists(record table.UntypedRecord) bool { return record.Exists }
 func newEraseCommand() *cobra.Command {
 	var keepsCurrent bool
 	var keys ledger.KeyRange
+	var idempotencyKey string
 	command := &cobra.Command{
-		Use:     "erase {KEY | --prefix PREFIX | --start KEY --end KEY}",
+		Use:     "erase {KEY | --prefix PREFIX | --start KEY --end KEY | --idempotency-key KEY}",
 		GroupID: dataGroupID,
 		Short:   "Destroy all values of a key or a range, history included",
 		Long:    "Delete a key or a range, and destroy all its values.\n\n" + erasureNotes,
 		Example: "  ledger erase org/acme/api-token --keep-current\n  ledger erase --prefix user/ada/ --yes",
 		Args: func(command *cobra.Command, operands []string) error {
-			if keys == (ledger.KeyRange{}) {
+			if idempotencyKey != "" && keys != (ledger.KeyRange{}) {
+				return errors.New("--idempotency-key excludes --prefix, --start and --end")
+			}
+			if idempotencyKey == "" && keys == (ledger.KeyRange{}) {
 				return requireOperands("KEY")(command, operands)
 			}
 			if keepsCurrent || len(operands) > 0 {
-				return errors.New("--prefix, --start and --end exclude KEY and --keep-current")
+				return errors.New("--idempotency-key, --prefix, --start and --end exclude KEY and --keep-current")
 			}
 			return nil
 		},
@@ -116,6 +120,11 @@ func newEraseCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, operands []string) error {
 			ctx := command.Context()
 			return runWithDatabase(command, func(db *ledger.DB) error {
+				if idempotencyKey != "" {
+					return erasure{func() (string, error) {
+						return "the result of the call with idempotency key " + formatBytes(idempotencyKey) + ", which commits again if it is repeated", nil
+					}, func() error { return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey(idempotencyKey)) }}.confirmAndErase(command)
+				}
 				if len(operands) == 0 {
 					return erasure{func() (string, error) {
 						count, err := countMatches(db.ScanEntries(ctx, ledger.Query{Prefix: keys.Prefix, Start: keys.Start, End: keys.End}), entryExists)
@@ -138,17 +147,25 @@ func newEraseCommand() *cobra.Command {
 	command.Flags().StringVar(&keys.Prefix, "prefix", "", "erase the keys that start with `PREFIX`")
 	command.Flags().StringVar(&keys.Start, "start", "", "erase the keys from `KEY` on")
 	command.Flags().StringVar(&keys.End, "end", "", "erase the keys below `KEY`")
+	command.Flags().StringVar(&idempotencyKey, idempotencyFlagName, "", "erase the idempotency record of `KEY`, which has no prefix or parent")
 	return command
 }
 
 func newTableEraseCommand() *cobra.Command {
 	var keepsCurrent bool
+	var positions []string
 	command := newCollectionCommand(&cobra.Command{
 		Use:     "erase NAME KEY...",
-		Short:   "Destroy all values of a record or counter, and its index entries",
-		Long:    "Delete a record or counter, and destroy all its values and index entries.\n\n" + erasureNotes,
+		Short:   "Destroy a record with its index entries, a counter, or events",
+		Long:    "Delete a record or counter, and destroy all its values and index entries. In a log, KEY is a\nstream: all its events are destroyed. To destroy single events, give --position instead of KEY.\n\n" + erasureNotes,
 		Example: "  ledger table erase orgs/members acme ada",
 	}, new(bool), nil, func(command *cobra.Command, db *ledger.DB, collection *table.UntypedCollection, elements []string) error {
+		switch isLog := collection.Info.Kind == table.KindLog; {
+		case isLog && keepsCurrent || !isLog && len(positions) > 0:
+			return newUsageError("%q is a %s; --position is only for logs, and --keep-current is not", collection.Info.Name, collection.Info.Kind)
+		case isLog:
+			return eraseEvents(command, db, collection, elements, positions)
+		}
 		key, err := parseKey(elements, collection.Info.KeyTypes)
 		if err != nil {
 			return err
@@ -163,7 +180,32 @@ func newTableEraseCommand() *cobra.Command {
 		}, func() error { return erase(ctx, db, key) }}.confirmAndErase(command)
 	})
 	command.Flag("json").Hidden = true
+	command.Flags().StringArrayVar(&positions, "position", nil, "erase only the event with this `POSITION`, which scan --json prints; repeatable")
 	addConfirmationFlag(command)
 	addKeepCurrentFlag(command, &keepsCurrent)
 	return command
+}
+
+// eraseEvents erases the events at positions or, if there are none, the stream with elements.
+func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollection, elements, positions []string) error {
+	ctx, selected := command.Context(), make([]table.Position, len(positions))
+	for index, position := range positions {
+		selected[index] = table.Position(position)
+	}
+	if len(selected) > 0 && len(elements) > 0 {
+		return newUsageError("--position excludes KEY")
+	}
+	if len(selected) > 0 {
+		return erasure{func() (string, error) {
+			return formatCount(len(selected), "event") + " of " + log.Info.Name, nil
+		}, func() error { return log.EraseEvents(ctx, db, selected...) }}.confirmAndErase(command)
+	}
+	stream, err := parseKey(elements, log.Info.KeyTypes)
+	if err != nil {
+		return err
+	}
+	return erasure{func() (string, error) {
+		count, err := countMatches(log.ScanRecords(ctx, db, table.Query{Prefix: stream}), recordExists)
+		return fmt.Sprintf("the stream %s of %s, which has %s", formatKey(stream), log.Info.Name, formatCount(count, "event")), err
+	}, func() error { return log.EraseStream(ctx, db, stream) }}.confirmAndErase(command)
 }

@@ -2,6 +2,7 @@ package removal_test
 
 import (
 	"fmt"
+	"regexp"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 func withEarlySplits(settings *config.Config) {
@@ -71,4 +74,23 @@ func TestErasureRemovesRejectionsThatOtherHeadsHaveInherited(t *testing.T) {
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
 		d.requireSecretCount(0)
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+}
+
+func TestErasureOfParentRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		unindexed := table.NewTable[memberKey, member]("members", table.InGroup(orgs))
+		d.commitWrites(func(tx *ledger.Tx) {
+			for id := range 100 {
+				unindexed.InsertRecord(tx, memberKey{"acme", id}, member{})
+			}
+		})
+		d.requireError(membersByTeam.BuildIndex(t.Context(), d.db, table.BuildOptions{}), nil)
+		for _, expectedCount := range []int{1, 0} {
+			report, err := remnants.SearchStore(t.Context(), d.GetStore(), regexp.MustCompile(`"last_key":"`))
+			if d.requireError(err, nil); len(report.ObjectNames) != expectedCount {
+				t.Fatalf("checkpoints=%v, expected %d", report.ObjectNames, expectedCount)
+			}
+			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+		}
+	})
 }
