@@ -26,6 +26,7 @@ type entryCollector struct {
 
 	entries map[uint64][]keyrange.Range
 	size    int
+	floors  head.HistoryFloors
 	// oldest is the oldest value of the latest record, which is in table, until a manifest of that version is found.
 	oldest tree.Entry
 	table  *boundTable
@@ -66,7 +67,11 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := eraseDroppedIndexes(ctx, r.engine, c); err != nil {
 		return err
 	}
-	if err := r.EraseVersions(ctx, collector.takePurges(), []head.Purge{newPurge(timestamp)}); err != nil {
+	entryPurges, err := collector.addTrimmedIndexPurges(collector.takePurges())
+	if err != nil {
+		return err
+	}
+	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
 		return err
 	}
 	return finishErasure(ctx, r.Remover)
@@ -111,7 +116,8 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 		return err
 	}
 	return consumeEntries(func(visit func(tree.Entry) bool) error {
-		_, err := c.engine.GetReader().ScanVersions(ctx, keys, timestamp, visit)
+		floors, err := c.engine.GetReader().ScanVersions(ctx, keys, timestamp, visit)
+		c.floors = c.floors.AddFloors(floors...)
 		return err
 	}, func(version tree.Entry) (bool, error) {
 		if c.size >= maxCollectedSize {
@@ -175,4 +181,30 @@ func (c *entryCollector) takePurges() (purges []head.Purge) {
 	clear(c.entries)
 	c.size = 0
 	return purges
+}
+
+// addTrimmedIndexPurges adds a purge of each whole index whose table has lost versions of c.keys to a retention policy. Their entry
+// keys are unknown, and may still be in replaced nodes and in heads. The purges remove nothing above the history floor of the records.
+func (c *entryCollector) addTrimmedIndexPurges(purges []head.Purge) ([]head.Purge, error) {
+	for _, name := range slices.Sorted(maps.Keys(c.finder.catalog.Tables)) {
+		table, err := c.finder.catalog.bindStoredTable(name)
+		if err != nil {
+			return nil, err
+		}
+		keys, timestamp := c.keys.IntersectRange(table.getAllKeys()), uint64(0)
+		if c.parent != nil {
+			keys = keys.IntersectRange(keyrange.ForPrefix(c.parent.prefix + table.infix))
+		}
+		for _, floor := range c.floors {
+			if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(keys) && table.getPattern().MayMatchRange(keys) {
+				timestamp = max(timestamp, floor.Timestamp)
+			}
+		}
+		for _, index := range table.indexes {
+			if timestamp != 0 {
+				purges = append(purges, removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys()))
+			}
+		}
+	}
+	return purges, nil
 }

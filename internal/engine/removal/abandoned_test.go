@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -100,4 +101,64 @@ func TestPassExpiresValueThatIsStillAnIntent(t *testing.T) {
 		_, err = d.db.GetValue(t.Context(), "a")
 		d.requireError(err, ledger.ErrNotFound)
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+}
+
+// An intent on a plain key names its other participant, an index entry. A merge or split of its head then stops halfway.
+func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
+	const start = keyrange.UserNamespace + "m"
+	for headPutCount, changeLayout := range map[int64]func(context.Context, *partition.Manager, *partition.View) error{
+		1: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
+			return manager.SplitHead(ctx, view, []string{start + "0"})
+		},
+		2: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
+			return manager.MergeHead(ctx, view)
+		},
+	} {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			d.putMember(memberKey{"acme", 2}, member{})
+			d.splitHead(head.IndexEntryPrefix)
+			d.splitHead(start)
+			time.Sleep(time.Minute)
+			_, err := d.openLimitedInstance(4).RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				members.InsertRecord(tx, memberKey{"acme", 1}, member{Email: "secret@test"})
+				tx.PutValue("plain", nil)
+				return nil
+			})
+			manager := engine.UnwrapHandle(d.openLimitedInstance(headPutCount)).GetResolver().Partitions
+			view, loadErr := manager.LoadHead(t.Context(), start, manager.RequireFresh())
+			if d.requireError(errors.Join(err, loadErr), nil); len(view.Intents) != 1 {
+				t.Fatalf("intentCount=%d, expected 1", len(view.Intents))
+			}
+			d.requireError(changeLayout(t.Context(), manager, view), nil)
+			time.Sleep(time.Minute)
+			d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+			d.requireSecretCount(0)
+		}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+	}
+}
+
+func TestAbortedWriteLeavesNoIndexValue(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putMember(memberKey{"acme", 1}, member{Email: "taken@test"})
+		d.splitHead(keyrange.ForPrefix(makeEmailEntryRange("z").Start).End)
+		_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			members.InsertRecord(tx, memberKey{"acme", 2}, member{Email: "taken@test", Team: "secret@test"})
+			return nil
+		})
+		d.requireError(err, ledger.ErrKeyExists)
+		time.Sleep(time.Minute)
+		d.requireSecretCount(0)
+	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
+}
+
+func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.splitHead(head.IndexEntryPrefix)
+		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
+		d.requireError(members.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
+		time.Sleep(2 * time.Hour)
+		d.requireIntact(0)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireSecretCount(0)
+	})
 }

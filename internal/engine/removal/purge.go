@@ -51,69 +51,6 @@ func getAllRanges(purges []head.Purge) keyrange.Set {
 	return keyrange.NewSet(ranges...)
 }
 
-// settleCommits makes every commit that purges can select a version: it keeps later commits
-// above their timestamps, and resolves the intents of earlier ones. If they remove commit
-// records, it resolves the intents that depend on those, or hold a key of theirs, in all other heads too.
-// If they erase keys, any head drops its rejections of those, which it may have inherited in a split.
-func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
-	keys, timestamp := getAllRanges(purges), uint64(0)
-	searched, erasesKeys := keys, slices.ContainsFunc(purges, erasesKeys)
-	for _, purge := range purges {
-		if timestamp = max(timestamp, purge.MaxEndTimestamp); purge.MaxStatusTimestamp != 0 {
-			searched = keyrange.Set{{}}
-		}
-	}
-	err := r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		return r.partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
-	})
-	if err != nil {
-		return err
-	}
-	return r.partitions.VisitHeads(ctx, searched, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool {
-			return !keys.OverlapsRange(view.Keys) && !keys.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, keys.ContainsKey) &&
-				!slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) })
-		})
-		view, err := r.resolveIntents(ctx, view, part[0].Start, intents)
-		if err != nil || !erasesKeys || !hasRejectionOf(view, keys) {
-			return view, err
-		}
-		return r.forgetRequests(ctx, view, part.IntersectRange(view.Keys))
-	})
-}
-
-func erasesKeys(purge head.Purge) bool { return purge.Removal == head.RemovalErased }
-
-func hasRejectionOf(view *partition.View, keys keyrange.Set) bool {
-	return slices.ContainsFunc(view.Results, func(result head.Result) bool { return keys.ContainsKey(result.Rejection.Key) }) ||
-		slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return keys.ContainsKey(status.Rejection.Key) })
-}
-
-// resolveIntents waits for the attempts of intents, as the youngest transaction would, and resolves them in key's head.
-func (r Remover) resolveIntents(ctx context.Context, view *partition.View, key string, intents []head.Intent) (*partition.View, error) {
-	views := make([]*partition.View, len(intents))
-	err := background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
-		blockers := conflict.AddBlockers(nil, view, intents[index].Owner)
-		if err := r.resolver.WaitForBlockers(ctx, &head.Owner{Priority: head.MaxTimestamp}, blockers); err != nil {
-			return err
-		}
-		resolution := r.resolver.NewResolution(key, blockers[0].Status)
-		resolution.SendRequest(view)
-		result, err := resolution.WaitForOutcome(ctx)
-		views[index] = result.View
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	for _, resolved := range views {
-		if resolved.Keys.End != "" && view.Keys.EndsAfter(resolved.Keys.End) {
-			view = resolved
-		}
-	}
-	return view, nil
-}
-
 // runPurges gives each head its parts of purges, and waits for them.
 func (r Remover) runPurges(ctx context.Context, purges []head.Purge) error {
 	return background.RunParallel(ctx, len(purges), func(ctx context.Context, index int) error {

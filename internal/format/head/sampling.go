@@ -3,10 +3,12 @@ package head
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -47,6 +49,16 @@ func (s *Sampling) sampleRequest(r *Request, environment *Environment) {
 	}
 	if weight < policy.MaxSampleCount && time.Duration(weight-policy.MaxSampleCount/8)*window <= elapsed*policy.MaxSampleCount {
 		s.Samples = append(s.Samples, r.Span)
+	}
+}
+
+// dropEntrySamples drops the samples that start or end at an index entry of an aborted intent. No manifest lists that key, so no erasure would find it.
+func (s *Sampling) dropEntrySamples(aborted *Intent) {
+	for index := range aborted.Writes {
+		if write := &aborted.Writes[index]; strings.HasPrefix(write.Key, IndexEntryPrefix) && write.Flags&tree.FlagTombstone == 0 {
+			keys := keyrange.ForKey(write.Key)
+			s.Samples = slices.DeleteFunc(s.Samples, func(span keyrange.Range) bool { return span.Start == keys.Start || span.End == keys.End })
+		}
 	}
 }
 

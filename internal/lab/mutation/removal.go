@@ -4,8 +4,20 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"erasure-keeps-frozen-head", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
+		{"internal/engine/removal/settle.go", `stored.Phase == head.PhaseFrozen`, `false`},
+	}},
+	{"erasure-keeps-unrelated-initial-state", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
+		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
+	}},
+	{"abort-keeps-sampled-entry", removalTests, "TestAbortedWriteLeavesNoIndexValue", []Edit{
+		{"internal/format/head/intent.go", `h.Load.dropEntrySamples(in)`, ``},
+	}},
+	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesEntriesThatRetentionHasTrimmed", []Edit{
+		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
+	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
-		{"internal/engine/removal/purge.go", `!hasRejectionOf(view, keys)`, `true`},
+		{"internal/engine/removal/settle.go", `hasRejectionOf(view, keys)`, `false`},
 	}},
 	{"erasure-keeps-earlier-purge", removalTests, "TestErasureWaitsForPurgeOfInterruptedErasure", []Edit{
 		{"internal/engine/removal/purge.go", `(!erasesKeys(purge) ||`, `(true ||`},
@@ -74,7 +86,7 @@ var removalMutations = []Mutation{
 		{"internal/format/head/status.go", `h.HistoryFloors.hidesStatus(attempt)`, `false`},
 	}},
 	{"purge-leaves-intents-of-other-heads", scenarios, "TestWriterInDoubtIsNotToldThatItsErasedCommitFailed", []Edit{
-		{"internal/engine/removal/purge.go", `searched = keyrange.Set{{}}`, ``},
+		{"internal/engine/removal/settle.go", `searched = keyrange.Set{{}}`, ``},
 	}},
 	{"reader-accepts-presumed-abort", scenarios, "TestPausedReaderDoesNotTakeErasedCommitRecordForAbort", []Edit{
 		{"internal/conflict/presumed.go", `return head.Status{}, errIntentOutdated`, ``},
@@ -86,7 +98,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests)`, `ctx.Err()`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
-		{"table/range_erase.go", `collector.takePurges(), []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, collector.takePurges()`},
+		{"table/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},
 	}},
 	{"erasure-trusts-missing-manifest", "admin", "TestStoredFormatsAreReadable", []Edit{
 		{"table/range_erase.go", `c.unlistedIndexes[index.stored.ID] = index`, ``},
