@@ -110,8 +110,12 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 		1: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
 			return manager.SplitHead(ctx, view, []string{start + "0"})
 		},
-		2: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
-			return manager.MergeHead(ctx, view)
+		3: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
+			lower, err := manager.LoadHead(ctx, keyrange.UserNamespace, manager.RequireFresh())
+			if err != nil {
+				return err
+			}
+			return manager.MergeBusyHead(ctx, lower, view, time.Now().Add(time.Minute))
 		},
 	} {
 		runInDatabase(t, func(t *testing.T, d *database) {

@@ -336,6 +336,6 @@ func TestPausedDeletionOfParentCoversNewIndex(t *testing.T) {
 			paused.ReconnectStore()
 			d.requireError(<-result, nil)
 			d.requireIntact(0)
-		})
+		}, func(settings *config.Config) { settings.RetainedRevisionCount = 1000 }) // Otherwise the watermark refuses the paused commit.
 	}
 }

@@ -77,10 +77,19 @@ func (deletions RangeDeletions) hasUnseenDeletion(read *Read) bool {
 func (deletions RangeDeletions) restrictDeletions(keys keyrange.Range) (restricted RangeDeletions) {
 	for _, d := range deletions {
 		if d.Keys = d.Keys.IntersectRange(keys); !d.Keys.IsEmpty() && !d.GetRemainingKeys().IsEmpty() {
+			d.Cursor = restrictCursor(d.Cursor, d.Keys.Start)
 			restricted = append(restricted, d)
 		}
 	}
 	return restricted
+}
+
+// restrictCursor drops a cursor below start. It is derived from a key of another range, whose erasure would not find it.
+func restrictCursor(cursor, start string) string {
+	if cursor <= EscapeKey(start) {
+		return ""
+	}
+	return cursor
 }
 
 // GetRemainingKeys returns the history keys that compaction has not passed yet.

@@ -99,6 +99,7 @@ func (h *Head) recordCompaction(c *Compaction) {
 func restrictPurges(purges []Purge, keys keyrange.Range) (restricted []Purge) {
 	for _, purge := range purges {
 		if purge.Ranges = purge.Ranges.IntersectRange(keys); len(purge.Ranges) > 0 {
+			purge.Cursor = restrictCursor(purge.Cursor, purge.Ranges[0].Start)
 			restricted = append(restricted, purge)
 		}
 	}

@@ -3,6 +3,7 @@ package head
 import (
 	"testing"
 
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -30,6 +31,17 @@ func TestStartKeyHoldsNoIndexValue(t *testing.T) {
 		}
 		if start, isAllowed := FindStartKey("k"+lower, "k"+upper); !isAllowed {
 			t.Errorf("start=%q of plain keys is refused", start)
+		}
+	}
+}
+
+func TestSplitCopiesNoCursorOfOtherKeys(t *testing.T) {
+	keys := keyrange.Range{Start: "ka", End: "kz"}
+	for start, expectedCursor := range map[string]string{"kb": "ksecret", "kt": ""} {
+		h := NewHead(keys)
+		h.RangeDeletions, h.Purges = RangeDeletions{{DeletedRange: DeletedRange{Keys: keys}, Cursor: "ksecret"}}, []Purge{{Ranges: keyrange.Set{keys}, Cursor: "ksecret"}}
+		if h.restrictKeys(keyrange.Range{Start: start, End: keys.End}); h.RangeDeletions[0].Cursor != expectedCursor || h.Purges[0].Cursor != expectedCursor {
+			t.Errorf("start=%q: deletions=%+v purges=%+v, expected the cursor %q", start, h.RangeDeletions, h.Purges, expectedCursor)
 		}
 	}
 }
