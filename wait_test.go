@@ -2,14 +2,19 @@ package ledger_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 // measureGoroutines returns the bytes of heap and stack that each of count goroutines holds while it runs wait.
@@ -51,4 +56,32 @@ func BenchmarkWaitMemory(b *testing.B) {
 		b.ReportMetric(heapSize, "heap-B/wait")
 		b.ReportMetric(stackSize, "stack-B/wait")
 	}
+}
+
+// With a maximum delay of 0, the process always counts as short of CPU.
+func TestOverloadDelaysWaitsWithoutEndingThem(t *testing.T) {
+	const waitCount = 1000
+	synctest.Test(t, func(t *testing.T) {
+		db := openInstance(t, memstore.NewStore(), ledger.WithOperationTimeout(time.Second), func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })
+		defer closeInstance(t, db)
+		var waits sync.WaitGroup
+		defer waits.Wait()
+		var startedCount atomic.Int64
+		for range waitCount {
+			waits.Go(func() {
+				err := db.WaitUntil(t.Context(), func(*ledger.ReadTx) (bool, error) {
+					startedCount.Add(1)
+					time.Sleep(200 * time.Millisecond)
+					return true, nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
+			})
+			time.Sleep(time.Millisecond)
+		}
+		if _, err := db.GetValue(t.Context(), "key"); !errors.Is(err, ledger.ErrNotFound) || startedCount.Load() == waitCount {
+			t.Errorf("err=%v after %d waits, expected ErrNotFound before the last wait", err, startedCount.Load())
+		}
+	})
 }

@@ -33,6 +33,8 @@ type Freshness struct {
 	MaxAge time.Duration
 	// SharesCalls makes a caller wait for a running call to an owner for the same excerpt, before it makes its own.
 	SharesCalls bool
+	// While Sequence equals SpeculativeSequence, the result of an earlier shared call is accepted too. The caller checks View.Sequence.
+	SpeculativeSequence uint64
 }
 
 // AcceptsRequest reports whether a store request with that sequence and time is recent enough.

@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine/admission"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -15,19 +18,14 @@ import (
 // WaitUntil calls run as a read transaction, and again whenever what it read may have changed, until it returns true or an error.
 func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		var wait read.Wait
+		// A caller that has just been woken usually waits again. The excerpt that woke it suffices to
+		// find that it must, because the owner compares the subscription with its current revision.
+		sequence := e.resolver.Partitions.GetSequence()
+		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SpeculativeSequence: sequence}}
 		for {
 			var isDone bool
-			err := e.resolver.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error {
-				var last *read.Session
-				err := e.RunReadTransaction(ctx, read.Options{Freshness: wait.Freshness}, func(tx *ReadTx) (err error) {
-					last = tx.session
-					isDone, err = run(tx)
-					return err
-				})
-				if err == nil && !isDone {
-					wait = last.NewWait()
-				}
+			err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
+				isDone, err = e.evaluateCondition(ctx, &wait, run)
 				return err
 			})
 			if err != nil || isDone {
@@ -41,11 +39,53 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 	})
 }
 
+// evaluateCondition calls run as a read transaction. If that returns false, it replaces wait.
+func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run func(*ReadTx) (bool, error)) (isDone bool, err error) {
+	var last *read.Session
+	err = e.RunReadTransaction(ctx, read.Options{Freshness: wait.Freshness}, func(tx *ReadTx) (err error) {
+		last = tx.session
+		isDone, err = run(tx)
+		return err
+	})
+	if err == nil && !isDone {
+		*wait = last.NewWait()
+	} else if last != nil && last.HasViewBefore(wait.Freshness.SpeculativeSequence) {
+		wait.Freshness.SpeculativeSequence = 0
+		return e.evaluateCondition(ctx, wait, run)
+	}
+	return isDone, err
+}
+
+// runWaitStep calls run once it is admitted. An overload delays a wait, and does not end it.
+func (e *Engine) runWaitStep(ctx context.Context, run func(context.Context) error) error {
+	return e.resolver.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error {
+		admitted, err := e.admitWait(ctx)
+		if err != nil {
+			return err
+		}
+		defer e.admission.FinishOperation(admitted)
+		return run(ctx)
+	})
+}
+
+func (e *Engine) admitWait(ctx context.Context) (admission.Admission, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, e.resolver.Settings.OperationTimeout)
+		admitted, err := e.admission.AdmitOperation(attemptContext, admission.ClassWait, nil)
+		if cancel(); err == nil {
+			return admitted, nil
+		}
+		if err := background.SleepFor(ctx, minRefusalTime); err != nil {
+			return admitted, err
+		}
+	}
+}
+
 // WaitForChange waits as read.Reader.OpenWait describes.
 func (e *Engine) WaitForChange(ctx context.Context, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) error {
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		var wait read.Wait
-		err := e.resolver.Tasks.RunUntilClosed(ctx, func(ctx context.Context) (err error) {
+		err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
 			wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
 			return err
 		})

@@ -115,38 +115,6 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 	return m.loadStoredView(ctx, start, needed.Freshness)
 }
 
-type excerptID struct {
-	start  string
-	extent head.Extent
-}
-
-// loadOwnerExcerpt calls the owner. The waits that one commit wakes make one call per instance.
-func (m *Manager) loadOwnerExcerpt(ctx context.Context, start string, needed demand) (*View, error) {
-	isOwn := false
-	callOwner := func() (*View, error) {
-		isOwn = true
-		return m.Peers.LoadExcerpt(ctx, start, needed.Freshness, needed.extent)
-	}
-	if !needed.SharesCalls {
-		return callOwner()
-	}
-	for {
-		view, err := m.excerpts.ShareCall(ctx, excerptID{start, *needed.extent}, func() (*View, error) {
-			view, err := callOwner()
-			if errors.Is(err, peer.ErrNoOwner) {
-				return nil, nil // The other callers would each wait for the same timeout, in turn.
-			}
-			return view, err
-		})
-		if err == nil && view == nil {
-			return nil, peer.ErrNoOwner
-		}
-		if err != nil || isOwn || view.Sequence >= needed.Sequence {
-			return view, err
-		}
-	}
-}
-
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	if cached := h.getCachedView(start); cached != nil && !cached.IsActive() {
 		return cached, nil // It is final, and its lower neighbor tells whether it is current.

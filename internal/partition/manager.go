@@ -69,7 +69,7 @@ type Manager struct {
 	deferred  deferredResolves
 	layout    *layout
 	locations background.SharedCalls[string, *View]
-	excerpts  background.SharedCalls[excerptID, *View]
+	excerpts  sharedExcerpts
 
 	mutex       sync.Mutex
 	views       *cache[string, *View]

@@ -41,6 +41,11 @@ func (s *Session) NewWait() Wait {
 	}
 }
 
+// HasViewBefore reports whether the session has read from a request that was sent before sequence.
+func (s *Session) HasViewBefore(sequence uint64) bool {
+	return slices.ContainsFunc(s.pins, func(p *pin) bool { return p.view.Sequence < sequence })
+}
+
 // OpenWait returns a wait that ends when a transaction that commits after the call's first GET has written one of keys that isAwaited accepts.
 func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) (Wait, error) {
 	s := r.NewSession(r.Partitions.RequireFresh(), tree.TransactionID{})
@@ -77,7 +82,7 @@ func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 			if err := background.SleepFor(ctx, delay); err != nil {
 				return err
 			}
-			return r.renewReads(ctx, w)
+			return r.renewReads(ctx, w, !isNotified && r.Partitions.Peers != nil)
 		})
 		if isCurrent, err := classifyCheck(err); !isCurrent {
 			return err
@@ -90,11 +95,16 @@ func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 
 // renewReads returns a *changeError if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
 // cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
-func (r Reader) renewReads(ctx context.Context, w *Wait) error {
+func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) error {
 	s, reads, freshness := &Session{reader: r, Fences: w.fences, isAwaited: w.isAwaited}, w.reads, w.Freshness
 	groups := make([][]head.Read, len(reads))
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		read := reads[index]
+		if hasLostOwner { // One GET then serves all waits on the head, which would otherwise each call the owner.
+			if _, err := r.Partitions.LoadHead(ctx, read.Keys.Start, freshness); err != nil {
+				return err
+			}
+		}
 		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
 			groups[index] = append(groups[index], head.Read{Keys: cloneRange(keys), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
 		})

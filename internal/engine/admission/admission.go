@@ -26,6 +26,8 @@ type Class int
 const (
 	ClassRead Class = iota
 	ClassWrite
+	// ClassWait is the reads of waits, which one commit can wake by the thousand.
+	ClassWait
 	classCount
 )
 
@@ -173,7 +175,7 @@ func (c *Controller) FinishOperation(admitted Admission) {
 }
 
 func (c *Controller) countWaitersLocked() int {
-	return c.waiters[ClassRead].Len() + c.waiters[ClassWrite].Len()
+	return c.waiters[ClassRead].Len() + c.waiters[ClassWrite].Len() + c.waiters[ClassWait].Len()
 }
 
 func (c *Controller) hasCapacityLocked() bool { return c.limit.AllowsCount(c.runningCount + 1) }

@@ -29,6 +29,9 @@ var watchMutations = []Mutation{
 	{"owner-lists-no-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{"internal/format/head/watch.go", ` || h.Keys != base.keys`, ``},
 	}},
+	{"wait-returns-speculative-read", scenarios, "TestWaitAfterWakeUpTakesNoReadAndReturnsNoStaleValue", []Edit{
+		{"internal/engine/wait.go", `last.HasViewBefore(wait.Freshness.SpeculativeSequence)`, `false`},
+	}},
 	{"wait-shares-no-call", scenarios, "TestWaitsOnOneKeyShareTheirRequests", []Edit{
 		{"internal/read/wait.go", `SharesCalls: true`, `SharesCalls: false`},
 	}},

@@ -149,3 +149,31 @@ func TestOwnerNotifiesOfEveryKindOfChange(t *testing.T) {
 		}
 	}
 }
+
+func TestWaitAfterWakeUpTakesNoReadAndReturnsNoStaleValue(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(3, ledger.WithPollInterval(10*time.Second))
+		owner, caller := f.selectRoles("a")
+		results := caller.startWaiting("a")
+		owner.commitValues("a=waiting")
+		c.requireWakeUps(results, 0, time.Second)
+		readCount := f.sumCounters("owner:read")
+		ctx, cancel := context.WithCancel(c.t.Context())
+		readValueOnce := func(ctx context.Context, isDone bool) (value string, err error) {
+			err = caller.WaitUntil(ctx, func(tx *ledger.ReadTx) (_ bool, err error) {
+				value, err = readValue(tx, "a")
+				cancel()
+				return isDone, err
+			})
+			return value, err
+		}
+		_, err := readValueOnce(ctx, false)
+		requireErrorIs(c.t, err, context.Canceled)
+		requireEqual(c.t, "reads at the owner", f.sumCounters("owner:read"), readCount)
+
+		c.operator.commitValues("a=bypassed") // The owner notices that after a poll interval.
+		value, err := readValueOnce(c.t.Context(), true)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "value", value, "bypassed")
+	})
+}
