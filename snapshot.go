@@ -22,7 +22,7 @@ type Snapshot struct {
 // It takes a GET of every partition. OpenSnapshotAt with DB.GetTimestamp takes no request.
 func (db *DB) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
 	var timestamp uint64
-	err := db.getEngine().RunUnboundedOperation(ctx, "open_snapshot", func(ctx context.Context) (err error) {
+	err := db.getEngine().RunOperation(ctx, "open_snapshot", func(ctx context.Context) (err error) {
 		timestamp, err = db.getEngine().FindLastCommit(ctx)
 		return err
 	})

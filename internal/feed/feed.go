@@ -195,16 +195,10 @@ func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
 
 // openSnapshot returns a timestamp between the earlier and the later commits of the feed, whatever their clocks. It retains no head.
 func (f *follower) openSnapshot(ctx context.Context) (uint64, error) {
-	var last atomicmax.Uint64
-	err := f.reader.Partitions.VisitHeads(ctx, f.selection.Keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		timestamp, err := f.reader.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
-		last.RaiseValue(timestamp)
-		return view, err
-	})
+	timestamp, err := f.reader.FindLastCommit(ctx, f.selection.Keys)
 	if err != nil {
 		return 0, err
 	}
-	timestamp := last.GetValue()
 	return timestamp, f.reader.Partitions.VisitHeads(ctx, f.selection.Keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		return f.reader.Partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
 	})

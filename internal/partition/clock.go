@@ -2,8 +2,8 @@ package partition
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
@@ -15,13 +15,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	// MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
-	// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
-	MaxClockLead = uint64(2 * time.Second / time.Microsecond)
-	// maxClockSampleCount is the count of heads per namespace that sampleClocks reads at once.
-	maxClockSampleCount = 256
-)
+// MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
+// a timestamp to pass. Only a wrong wall clock puts a head's clock further ahead.
+const MaxClockLead = uint64(2 * time.Second / time.Microsecond)
+
+// errTimestampReached ends the search of WaitUntilReached.
+var errTimestampReached = errors.New("a head has reached the timestamp")
 
 // observedClocks has the maxima over all heads that the instance has decoded.
 type observedClocks struct{ clock, wallTime atomicmax.Uint64 }
@@ -82,36 +81,19 @@ func (m *Manager) WaitUntilReached(ctx context.Context, timestamp uint64) error 
 	if lead := timestamp - wallTime; lead <= MaxClockLead {
 		return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)
 	}
-	// timestamp may be that of a commit, in a database whose clocks are ahead.
-	namespaces := []string{keyrange.StatusNamespace, keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
-	err := background.RunParallel(ctx, len(namespaces), func(ctx context.Context, index int) error {
-		return m.sampleClocks(ctx, keyrange.ForPrefix(namespaces[index]), timestamp)
+	// timestamp may be that of a commit. Any head can be ahead, whatever the store:
+	// an import and format 1 keep the timestamps of wrong wall clocks.
+	err := m.VisitHeads(ctx, keyrange.Set{{}}, func(_ context.Context, view *View, _ keyrange.Set) (*View, error) {
+		if m.isTimestampReached(timestamp) {
+			return nil, errTimestampReached
+		}
+		return view, nil
 	})
-	if err != nil || m.isTimestampReached(timestamp) {
+	if errors.Is(err, errTimestampReached) {
+		return nil
+	}
+	if err != nil {
 		return err
 	}
 	return fmt.Errorf("%w: timestamp %d is in the future: the current time is %d", failure.ErrInvalidArgument, timestamp, wallTime)
-}
-
-// sampleClocks reads the heads of keys until one has reached timestamp. Any of them can be
-// ahead, whatever the store: an import and format 1 keep the timestamps of wrong wall clocks.
-func (m *Manager) sampleClocks(ctx context.Context, keys keyrange.Range, timestamp uint64) error {
-	freshness := m.RequireFresh()
-	for !m.isTimestampReached(timestamp) {
-		starts := slices.Concat([]string{keys.Start}, m.Directory.ListNextStarts(keys, false, maxClockSampleCount-1))
-		views := make([]*View, len(starts))
-		err := background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) (err error) {
-			views[index], err = m.LoadHead(ctx, starts[index], freshness)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		last := views[len(views)-1]
-		if keys.Start = starts[len(starts)-1]; last.Keys.ContainsRange(keys) {
-			break
-		}
-		keys.Start = last.Keys.End
-	}
-	return nil
 }

@@ -21,18 +21,18 @@ var clockMutations = []Mutation{
 		{"internal/format/head/merge.go", `Timestamp: wallTime,`, `Timestamp: wallTime + 1e6,`},
 	}},
 	{"clock-follows-future-read", scenarios, "TestFutureReadMovesNoLaterTimestamp", []Edit{
-		{"internal/partition/clock.go", `if err != nil || m.isTimestampReached(timestamp) {`, `if true {`},
+		{"internal/partition/clock.go", `if errors.Is(err, errTimestampReached) {`, `if true {`},
 	}},
 	{"clock-follows-near-future-read", scenarios, "TestFutureReadMovesNoLaterTimestamp", []Edit{
 		{"internal/partition/clock.go", `return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)`, `return nil`},
 	}},
 	{"clock-refuses-commit-timestamp", scenarios, "TestReadAcceptsFutureTimestampOfCommitInAnotherPartition", []Edit{
-		{"internal/partition/clock.go", `for !m.isTimestampReached(timestamp) {`, `for false {`},
+		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
 		{"internal/storeio/wallclock.go", `if !isKnown || `, `if true || !isKnown || `},
 	}},
-	{"clock-search-stops-early", scenarios, "TestReadAcceptsFutureTimestampOfCommitInLastOfManyPartitions", []Edit{
-		{"internal/partition/clock.go", `last.Keys.ContainsRange(keys) {`, `true {`},
+	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
+		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},
 	}},
 }

@@ -32,3 +32,14 @@ func TestReadAcceptsFutureTimestampOfCommitInLastOfManyPartitions(t *testing.T) 
 		requireEqual(c.t, "value", string(value), "1")
 	})
 }
+
+func TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		reader := c.openInstance()
+		reader.commitValues("a=1")
+		c.splitAt("b5")
+		commit := c.openInstance(withFastClock).commitValues("b7=1")
+		_, err := reader.GetValue(c.t.Context(), "a", ledger.AsOf(commit.Timestamp))
+		requireNoError(c.t, err)
+	})
+}
