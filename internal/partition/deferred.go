@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -32,6 +33,7 @@ type deferredResolves struct {
 func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	d, p := &h.deferred, delivery.NewPending(request)
 	p.IsForwarded, p.MinRevision = true, view.Revision
+	p.IsDeferrable, p.Extent = true, &head.Extent{Keys: keyrange.ForKey(request.RoutingKey + "\x00")} // For the next owner.
 	h.OnFinalStatus(request.Status)
 	start := strings.Clone(view.Keys.Start)
 	d.mutex.Lock()

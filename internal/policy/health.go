@@ -11,8 +11,9 @@ const (
 	// RosterCheckInterval is the mean time between checks for members to suspect or evict.
 	RosterCheckInterval = 500 * time.Millisecond
 	MaxRosterBackoff    = time.Minute
-	// Ownership is given up for at least a hold time, which doubles while the cause recurs.
+	// Ownership is given up for at least a hold time, which grows by ResignationTimeFactor while the cause recurs.
 	MinResignationTime, MaxResignationTime = time.Second, 32 * time.Second
+	ResignationTimeFactor                  = 8
 	// The lag is the moving average of LagSampleCount samples, about LagSampleInterval apart. So many samples are one round.
 	LagSampleInterval = 50 * time.Millisecond
 	LagSampleCount    = 6

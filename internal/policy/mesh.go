@@ -13,6 +13,9 @@ const (
 	// An instance stops calling members once IsolationPeerCount have become unreachable over PeerSilenceTimeout, with no reply of any.
 	IsolationPeerCount = 3
 	PeerSilenceTimeout = Timeout(300 * time.Millisecond)
+	// A new instance uses the store for MaxUnjoinedCallCount calls. Later ones wait until it has joined, or is JoinWaitTimeout old.
+	MaxUnjoinedCallCount = 32
+	JoinWaitTimeout      = Timeout(3 * time.Second)
 	// MaxExcerptRetryCount is how often a read gets a new excerpt after its revision has expired at the owner.
 	MaxExcerptRetryCount = 3
 )

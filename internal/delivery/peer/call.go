@@ -30,7 +30,10 @@ type Handler func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error
 func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handler) {
 	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
 		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
-		if s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) }) != nil {
+		err := s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) })
+		if errors.Is(err, mesh.ErrUnavailable) {
+			return nil, err
+		} else if err != nil {
 			return nil, ctx.Err()
 		}
 		return e.Bytes, nil
@@ -80,7 +83,9 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
 	for failedCount, refusedCount := 0, 0; failedCount < policy.MaxOwnerCount; {
 		owner, found := s.Mesh.FindOwner(hash)
-		if !found {
+		if !found && s.waitUntilJoined(ctx) {
+			continue
+		} else if !found {
 			break
 		}
 		switch reply, err := s.CallMember(ctx, owner, method, payload); {
@@ -95,6 +100,13 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		}
 	}
 	return nil, ErrNoOwner
+}
+
+// waitUntilJoined reports whether it has waited for the instance to join. The first calls of a new instance
+// do not wait. If all used the store, a fleet that restarts under load would overload that, and so join late.
+func (s *Service) waitUntilJoined(ctx context.Context) bool {
+	isJoining := s.Mesh.GetMemberCount() == 0 && s.store.GetUptime() < s.store.GetDelay(policy.JoinWaitTimeout)
+	return isJoining && s.unjoinedCallCount.Add(1) > policy.MaxUnjoinedCallCount && background.SleepFor(ctx, s.store.GetRoundTrip()) == nil
 }
 
 // GetTimeWithoutOwner returns the time since the last reply of another member, or since the start.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -37,14 +38,18 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 	s, isWaiting := r.service, false
 	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
 	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
-	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable })
+	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable || p.IsForwarded })
+	// A former owner that kept writing would race with the new one.
+	isFormerOwner := hasOwner && owner != s.Mesh.GetSelf() && !s.Mesh.IsHealthy()
 	for _, p := range requests {
 		switch c := r.calls[p]; {
 		case p.IsUnattended:
 			// The owner would post it to this instance again. A combiner also receives each
 			// posted request many times, and its own view settles those copies without a call.
 			declined = append(declined, p)
-		case c == nil && (p.IsForwarded || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
+			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
+		case c == nil && (p.IsForwarded && !isFormerOwner || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true
@@ -74,8 +79,8 @@ func (r *route) startCall(p *delivery.Pending) *call {
 	p.MayApply = true
 	s := r.service
 	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
-	if p.Request.Status.IsPresumed {
-		forwarded.isDeferrable = false // An owner reports a deferred status as certain.
+	if p.Request.Status.IsPresumed || p.IsForwarded {
+		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
 	}
 	ctx, cancel := context.WithCancel(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span))
 	c := &call{cancel: cancel, done: make(chan struct{})}

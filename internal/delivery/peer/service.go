@@ -72,6 +72,8 @@ type Service struct {
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.
 	answeredAt atomic.Int64
+	// unjoinedCallCount counts the calls before the instance has joined.
+	unjoinedCallCount atomic.Int64
 }
 
 // NewService returns a Service. It takes no part until Start is called.

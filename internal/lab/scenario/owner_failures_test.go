@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // cutLinks loses the messages between the members of first and those of second.
@@ -105,4 +106,41 @@ func TestBothSidesOfPeerPartitionCommitToBusyHead(t *testing.T) {
 		c.requireCounter("a", commitCount, 1000)
 		requireAtMost(c.t, "maxLatency", maxLatency, 2500*time.Millisecond)
 	}, withCombining)
+}
+
+func TestFormerOwnerLeavesItsQueueToNewOwner(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		ranked := c.openFleet(4).rankMembers("a")
+		c.operator.commitValues("a=0")
+		stopLoops := c.startClosedLoops(ranked[1:], 3, incrementValues("a"))
+		time.Sleep(2 * time.Second)
+		ranked[0].ClearRequests()
+		requireNoError(c.t, ranked[0].Close(c.t.Context()))
+		time.Sleep(time.Second)
+		commitCount, _ := stopLoops()
+		c.requireCounter("a", commitCount, 100)
+		requireEqual(c.t, "posted requests", ranked[0].getCounter("combining:posted"), 0)
+		if putCount := len(ranked[0].GetRequests(c.matchHead(scenario.MethodPut, "a"))); putCount > 1 {
+			c.t.Errorf("putCount=%d, expected at most 1", putCount)
+		}
+	}, withCombining)
+}
+
+func TestJoiningInstanceReadsFewHeadsFromStore(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(1)
+		c.operator.commitValues("a=1")
+		joiner := f.openMember()
+		joining := joiner.HoldRequests(matchPut)
+		var results []<-chan string
+		for range 100 {
+			results = append(results, joiner.startReading("a"))
+			time.Sleep(20 * time.Millisecond)
+		}
+		requireEqual(c.t, "calls that used the store", joiner.getCounter("owner:bypassed"), policy.MaxUnjoinedCallCount)
+		joining.ReleaseRequests()
+		for _, result := range results {
+			requireEqual(c.t, "result", <-result, "a=1")
+		}
+	})
 }

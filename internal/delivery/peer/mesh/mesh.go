@@ -152,6 +152,9 @@ func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	return FindOwnerAmong(available, hash), true
 }
 
+// IsHealthy reports whether this instance is neither resigned, closing nor short of CPU.
+func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimited.Load() }
+
 func (m *Mesh) isIsolated() bool {
 	isolatedAt := m.isolatedAt.Load()
 	return isolatedAt != nil && time.Now().After(*isolatedAt)

@@ -19,7 +19,7 @@ type holdTimer struct {
 }
 
 func (h *holdTimer) chooseHoldTime() time.Duration {
-	if h.holdTime = min(2*h.holdTime, policy.MaxResignationTime); time.Since(h.releasedAt) > policy.MaxResignationTime {
+	if h.holdTime = min(policy.ResignationTimeFactor*h.holdTime, policy.MaxResignationTime); time.Since(h.releasedAt) > policy.MaxResignationTime {
 		h.holdTime = policy.MinResignationTime
 	}
 	return h.holdTime
