@@ -57,6 +57,8 @@ The mechanism merges any two neighbours, and the simulation makes it do so. Only
 9. **Routing.** A link always leads to a higher start key, and a merged head to the owner of the key before it, which ends above it. A head that
    holds an initial state does not freeze, so that state stays among the ancestors of the new head's lower neighbour.
 
+[Merges of busy heads](busy-merges.md) have since replaced the raised watermark of item 5, and unite intents.
+
 No step reads a clock, except to choose when to act.
 
 ## What went wrong
