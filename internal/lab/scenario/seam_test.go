@@ -6,11 +6,11 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 )
 
-// The merger has a wide root, so its join moves buffered entries down, where they meet the versions that they replace.
+// The merger allows no buffers, so its join moves buffered entries down, where they meet the versions that they replace.
 func TestMergeKeepsVersionsThatJoinDisplaces(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		keys := formatKeys("k%02d", 60)
-		merger := c.openInstance(func(settings *config.Config) { settings.MaxRootFanout = 64 })
+		merger := c.openInstance(func(settings *config.Config) { settings.NodeBufferSize = 0 })
 		var pairs []string
 		for _, key := range keys {
 			pairs = append(pairs, key+"=first")

@@ -148,9 +148,9 @@ func requireCosts(t *testing.T, costs, limits map[string]float64) {
 }
 
 func TestCoarseOrgPartitionWritesFewNodes(t *testing.T) {
-	requireCosts(t, measureOrgs(t, true, true, 200, 400, 8000, 4000), map[string]float64{"PUT": 0.1, "head-KiB": 128})
+	requireCosts(t, measureOrgs(t, true, true, 200, 400, 8000, 4000), map[string]float64{"PUT": 0.1, "head-KiB": 128, "join-MiB": 1.5})
 }
 
 func TestCoarseSlugPartitionWritesFewNodesAndReadsFewLeaves(t *testing.T) {
-	requireCosts(t, measureSlugs(t, true, 500_000, 16_000, 12_000), map[string]float64{"PUT": 0.03, "pool-GET": 0.1})
+	requireCosts(t, measureSlugs(t, true, 500_000, 16_000, 12_000), map[string]float64{"PUT": 0.03, "pool-GET": 0.1, "join-MiB": 1.5, "backlog-MiB": 12})
 }

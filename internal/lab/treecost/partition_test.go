@@ -117,8 +117,11 @@ func (p *partition) commitWrites(hasStatus bool, writes ...head.Write) {
 	if p.commitCount++; p.commitCount%commitsPerRevision == 0 {
 		p.Revision++
 		p.AdvanceWatermark(p.settings, p.Clock)
+		if p.isFlushPaused {
+			return
+		}
 		p.headSize += commitsPerRevision * p.GetWriteSize()
-		if plan := p.PlanFlush(p.settings); !plan.IsEmpty() && !p.isFlushPaused {
+		if plan := p.PlanFlush(p.settings); !plan.IsEmpty() {
 			p.flushEntries(plan)
 		}
 	}
@@ -214,7 +217,9 @@ func (p *partition) measureCosts(warmUpCount, commitCount int, commit func(isMea
 	}
 	costs["backlog-MiB"] = p.measureLargestEdit(func() {
 		for p.isFlushPaused = true; p.GetWriteSize() < backlogSize; {
-			commit(false)
+			for range 100 {
+				commit(false)
+			}
 		}
 		p.flushEntries(p.PlanFlush(p.settings))
 	})
