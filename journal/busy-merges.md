@@ -58,8 +58,8 @@ Sizes are from `internal/lab/treecost`, in MiB before compression, for the parti
 
 | Change | Before | After |
 | --- | --- | --- |
-| The join keeps buffers at their height: live tree of orgs, of slugs | 8.9, 22.4 | JOINSIZES |
-| A flush stops moving entries down after 6 MiB: a backlog of 1 MiB, orgs and slugs | 11.7, 27.5 | BACKLOGSIZES |
+| The join keeps buffers at their height: live tree of orgs, of slugs | 8.9, 22.4 | 1.3, 0.9 |
+| A flush stops moving entries down after 6 MiB: a backlog of 1 MiB, orgs and slugs | 11.7, 27.5 | 7.8, 8.4 |
 | The same with 3 MiB (not kept) | | 4.9, 14.9. The slugs' buffers stay overfull and leave the caches: 0.24 GETs per insert instead of 0.02 |
 | The new head's owner creates it: p99 of other orgs beside a split for a large transaction | 211 ms | 152 |
 | Its first PUT waits 4 ms for the other rerouted requests | 152 ms | 105 |
