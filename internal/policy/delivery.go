@@ -154,3 +154,9 @@ const (
 	// RoundTimeout bounds one PUT or GET, so that a queue notices cancelled requests.
 	RoundTimeout = 10 * time.Second
 )
+
+// The LISTs of a combiner.
+const (
+	// MaxListCount bounds the outstanding LISTs.
+	MaxListCount = 10
+)

@@ -21,10 +21,6 @@ type entry struct {
 	request *head.Request
 }
 
-func (s *Service) encodeContent(kind codec.Kind, owner uint64, entries []entry) []byte {
-	return encodeContent(s.store, kind, owner, entries)
-}
-
 func encodeContent(store *storeio.Client, kind codec.Kind, owner uint64, entries []entry) []byte {
 	var e codec.Encoder
 	e.PutUint(owner)

@@ -17,7 +17,7 @@ func FuzzDecodeContent(f *testing.F) {
 	const kind = codec.KindOutbox
 	services := instance.Services{Settings: config.NewConfig()}
 	service := &Service{Services: services, store: &storeio.Client{Services: services}}
-	f.Add(fuzztest.GetPayload(f, kind, service.encodeContent(kind, 7, []entry{
+	f.Add(fuzztest.GetPayload(f, kind, encodeContent(service.store, kind, 7, []entry{
 		{1, &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Operation: head.OperationAdd, Key: "key", Delta: 1}}}},
 		{2, &head.Request{Kind: head.KindCleanUp, Edit: &head.Edit{CreatedLinks: []string{"key"}}}},
 	})))
@@ -28,7 +28,7 @@ func FuzzDecodeContent(f *testing.F) {
 			box = decodeContent(kind, codec.SealEnvelope(kind, payload))
 			return nil
 		})
-		if decoded := decodeContent(kind, service.encodeContent(kind, box.owner, box.entries)); decoded.owner != box.owner || !reflect.DeepEqual(decoded.entries, box.entries) {
+		if decoded := decodeContent(kind, encodeContent(service.store, kind, box.owner, box.entries)); decoded.owner != box.owner || !reflect.DeepEqual(decoded.entries, box.entries) {
 			t.Fatalf("round trip gave %+v, expected %+v", decoded, box)
 		}
 	})

@@ -46,9 +46,6 @@ func (s *Service) NoticeHead(view *delivery.View) {
 	}
 	keys := keyrange.Range{Start: strings.Clone(view.Keys.Start), End: strings.Clone(view.Keys.End)} // Not a part of the payload.
 	s.combinedHeads.Add(keys.Start, CombinedHead{s, keys, view.Load.Group, view.Revision, view.Load.GetRate(), view.RequestedAt})
-	if s.hasPosted.Load() { // An instance that has not posted may never write.
-		s.PrepareOutbox(view.Load.Group)
-	}
 }
 
 // FindCombinedHead reports whether another instance probably combines the head at start.

@@ -79,7 +79,7 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 	ctx, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{
-		Name: g.names.GetLeaseName(g.number), Body: g.encodeContent(codec.KindLease, owner, nil), ExpectedETag: eTag,
+		Name: g.names.GetLeaseName(g.number), Body: encodeContent(g.store, codec.KindLease, owner, nil), ExpectedETag: eTag,
 		IsShared: g.getCombinerState(g.number) == combinerIsSelf,
 	})
 	return current.ETag, isOwn, err

@@ -80,7 +80,6 @@ func (p *Posting) WithdrawRequest() {
 func (s *Service) postToGroup(number uint64, postings ...*Posting) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.hasPosted.Store(true)
 	g := s.getGroupLocked(number)
 	for _, posting := range postings {
 		s.Telemetry.CountEvent(telemetry.CombinePosted)
@@ -165,7 +164,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		return nil
 	}
 	defer g.prioritizeObject(box.name)()
-	body := g.encodeContent(codec.KindOutbox, g.instanceID, entries)
+	body := encodeContent(g.store, codec.KindOutbox, g.instanceID, entries)
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
 	if storeio.IsUnapplied(err) {
 		g.updateState(func() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -15,11 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// maxListCount bounds the outstanding LISTs.
-	maxListCount    = 10
-	rememberedETags = 4
-)
+const rememberedETags = 4
 
 // role is the state of a group's combiner. Service.mutex guards it.
 type role struct {
@@ -40,6 +37,8 @@ type slotState struct {
 	// eTags has several, because LIST replies arrive out of order.
 	eTags             []objectstore.ETag
 	owner, lastSerial uint64
+	// hadPlainCommit means that the last request was a Commit without a prerequisite. Those are not among the slowest.
+	hadPlainCommit atomic.Bool
 }
 
 type headRate struct {
@@ -112,7 +111,7 @@ func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 		var interval time.Duration
 		r.updateState(func() {
 			interval = policy.GetListInterval(r.getRateLocked(), r.store.GetSlowRoundTrip())
-			if r.listCount < maxListCount {
+			if r.listCount < policy.MaxListCount {
 				r.listCount++
 				r.Tasks.StartGoroutine(func(context.Context) { r.listOutboxes(ctx) })
 			}
@@ -161,7 +160,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	defer cancel()
 	defer r.prioritizeObject(name)()
 	getContext := ctx
-	if !isFirstList { // Not for a pass over every outbox.
+	if !isFirstList && !state.hadPlainCommit.Load() { // The first LIST reports every outbox.
 		getContext = storeio.WithDuplicateGets(ctx)
 	}
 	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
@@ -183,6 +182,7 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 		for _, posted := range box.entries {
 			if posted.serial > state.lastSerial && box.owner != r.instanceID {
 				r.Telemetry.CountEvent(telemetry.CombineReceived)
+				state.hadPlainCommit.Store(posted.request.Kind == head.KindCommit && posted.request.Prerequisite.RequestID == 0)
 				requests, state.lastSerial, r.receivedAt = append(requests, posted.request), posted.serial, time.Now()
 			}
 		}

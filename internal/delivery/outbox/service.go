@@ -45,7 +45,6 @@ type Service struct {
 	host          Host
 	combinedHeads *lru.Cache[string, CombinedHead]
 	readers       inboxReaders
-	hasPosted     atomic.Bool
 	// ownedSlot is the slot that the instance last wrote in any group, or nil.
 	ownedSlot atomic.Pointer[uint64]
 
