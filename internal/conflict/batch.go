@@ -23,7 +23,7 @@ func (r *Resolver) ResolveInBatch(view *partition.View, status head.Status) bool
 	}
 	batch := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return !isBatchable(view.Head, &in) })
 	if len(batch) >= policy.GetResolveBatchSize(r.Settings) {
-		r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			r.Telemetry.ReportFailure(ctx, "resolve intents", r.resolveBatch(ctx, view, batch)) // The next writer repeats it.
 		})
 	}

@@ -3,21 +3,16 @@ package conflict
 import (
 	"context"
 	"log/slog"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	cleanupTimeout      = 30 * time.Second
-	maxExpiryCheckCount = 64
-	// checkRampRatio is the count of expiries over which the probability of a check rises to its maximum.
-	checkRampRatio = 4
-)
+const maxExpiryCheckCount = 64
 
 // noticeExpiredIntents starts the cleanup of intents that look abandoned. Many
 // instances read a busy head at once, so each does so with a probability that
@@ -40,14 +35,14 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 
 func (r *Resolver) noticeExpiredIntent(view *partition.View, owner head.Owner, isCombiner bool) {
 	expiry := toDuration(owner.Expiry)
-	overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(checkRampRatio*expiry)
+	overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(policy.ExpiryCheckRampRatio*expiry)
 	needsCheck := isCombiner && r.getAge(owner.CreatedAt).Abs() > expiry/2 ||
 		overdue > 0 && r.Settings.GetRandomFraction() <= overdue*overdue/max(1, view.Load.GetRate())
 	if !needsCheck || !r.beginExpiryCheck(&owner) {
 		return
 	}
 	r.Tasks.StartGoroutine(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
+		ctx, cancel := context.WithTimeout(ctx, policy.CleanupTimeout)
 		defer cancel()
 		err := r.cleanUpIntent(ctx, view.Keys.Start, &owner)
 		r.Telemetry.ReportFailure(ctx, "resolve abandoned intent", err, slog.String("head", r.Partitions.GetHeadName(view.Keys.Start)))
@@ -106,7 +101,7 @@ func (r *Resolver) startResolvingParticipants(owner *head.Owner, status head.Sta
 	r.Telemetry.CountEvent(telemetry.IntentAbandoned)
 	freshness := r.Partitions.RequireFresh()
 	for _, key := range owner.Participants {
-		r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			if view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness); err == nil {
 				r.StartResolving(view, keyrange.ForKey(key), status)
 			}

@@ -174,8 +174,7 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 		return status, false, err
 	}
 	r.Telemetry.CountEvent(telemetry.IntentAborted)
-	request := &head.Request{Kind: head.KindAbort, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}}
-	submission := r.Partitions.NewSubmission(request, partition.Freshness{})
+	submission := r.Partitions.NewSubmission(attempt.NewStatusRequest(head.KindAbort), partition.Freshness{})
 	submission.AcceptExcerpt()
 	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
@@ -199,7 +198,7 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 	submission := r.NewResolution(keys.Start, status)
 	submission.AllowDeferral()
 	submission.SendRequest(view)
-	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 		result, err := submission.WaitForOutcome(ctx)
 		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
 		if err != nil || result.View.Keys.ContainsRange(keys) {
@@ -222,7 +221,7 @@ func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, st
 // StartResolvingLater is StartResolving for an attempt with many heads, whose waiters
 // would lose races against all those PUTs. It reloads the head, which they may have resolved.
 func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
-	r.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 		if background.SleepUnless(ctx, r.Store.GetDelay(policy.WideResolveDelay), r.Tasks.GetDraining()) != nil {
 			return
 		}

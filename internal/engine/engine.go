@@ -23,6 +23,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -120,14 +121,11 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
 		e.meetObligations(ctx, obligations)
 		if errors.Is(err, failure.ErrRetryable) {
-			_ = background.SleepFor(ctx, minRefusalTime-time.Since(startedAt)) // err is the better explanation.
+			_ = background.SleepFor(ctx, policy.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
 		return err
 	})
 }
-
-// minRefusalTime keeps a caller that retries without a delay from spinning.
-const minRefusalTime = 10 * time.Millisecond
 
 func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
 	class := admission.ClassRead

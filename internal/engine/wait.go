@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -75,7 +76,7 @@ func (e *Engine) admitWait(ctx context.Context) (admission.Admission, error) {
 		if cancel(); err == nil {
 			return admitted, nil
 		}
-		if err := background.SleepFor(ctx, minRefusalTime); err != nil {
+		if err := background.SleepFor(ctx, policy.MinRefusalTime); err != nil {
 			return admitted, err
 		}
 	}

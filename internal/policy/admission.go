@@ -138,3 +138,9 @@ func (l *ConcurrencyLimit) updateTolerance(running float64, now time.Time) {
 		l.tolerance, l.referenceAt, l.storeSignalAt = 2*l.saturation, now, time.Time{}
 	}
 }
+
+// Refusals.
+const (
+	// MinRefusalTime keeps a caller that retries without a delay from spinning.
+	MinRefusalTime = 10 * time.Millisecond
+)

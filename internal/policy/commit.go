@@ -18,4 +18,15 @@ const (
 	MinHeldCallSize, MinHeldPartSize = 1 << 20, 32 << 10
 	// StatusReloadRate is the request rate from which a status object is reloaded during the prewrites.
 	StatusReloadRate = 0.25
+
+	// MaxIndirectViewAge is the age of a cached indirect head up to which a conditional Commit does not read it again.
+	MaxIndirectViewAge = 5 * time.Second
+	// MaxSmallCount is the count of reads, or of writes, up to which a transaction is small.
+	MaxSmallCount = 8
+	// MinPrecedentCount exceeds 1, so that a sequential writer does not follow its own unresolved intent forever.
+	MinPrecedentCount = 2
+	// AddContentionMemory outlasts a stall of the adds to a key, after which they must not all become intents.
+	AddContentionMemory = 10 * time.Second
+	// MaxUnlockedReadCount bounds what readers of a pending intent have to check.
+	MaxUnlockedReadCount = 8
 )

@@ -72,4 +72,9 @@ func GetQueueBackoff(age, queueDelay, expiry time.Duration) time.Duration {
 const (
 	// MaxStatusPollCount bounds the outstanding polls of one blocker.
 	MaxStatusPollCount = 4
+	// CleanupTimeout bounds an Abort or a Resolve in the background. Whoever finds the intent later repeats it.
+	CleanupTimeout = 30 * time.Second
+
+	// ExpiryCheckRampRatio is the count of expiries over which the probability of a check rises to its maximum.
+	ExpiryCheckRampRatio = 4
 )

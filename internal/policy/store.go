@@ -95,3 +95,25 @@ func GetSaturation(refusedShare float64, median, minMedian time.Duration) float6
 	const saturatedShare, minQueuedMedian = 0.25, 250 * time.Millisecond
 	return max(refusedShare/saturatedShare, float64(median)/float64(max(4*minMedian, minQueuedMedian)))
 }
+
+// Budgets of extra requests, and latency estimates.
+const (
+	RepliesPerHedge = 16
+	MaxHedgeBurst   = 16
+	// A repeat costs RepeatCost, and an answer after one refunds twice that. The budget
+	// therefore lasts while half of the repeats succeed. Any other answer refunds 1.
+	RepeatCost     = 256
+	MaxRepeatBurst = 16
+	// MaxDuplicateLateness ends the duplication for an operation that is long by nature.
+	MaxDuplicateLateness = 4
+	MaxSwapPollCount     = 3
+	// A sample renews the estimate after EstimateInterval samples or MaxEstimateAge.
+	EstimateInterval = 16
+	MaxEstimateAge   = time.Second
+	// LatencySampleLifetime lets an instance that sends few requests forget a slow period.
+	LatencySampleLifetime = 10 * time.Second
+	// The requests in flight while a process is frozen seem to take as long as that
+	// lasted. These bounds keep them from stretching every timer afterwards.
+	MaxMedianRatio = 4
+	MaxRoundTrip   = 2 * time.Second
+)

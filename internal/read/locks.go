@@ -15,11 +15,8 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const (
-	// maxLockCount bounds what one read adds to a head. More ranges are locked as their span.
-	maxLockCount   = 64
-	releaseTimeout = 30 * time.Second
-)
+// maxLockCount bounds what one read adds to a head. More ranges are locked as their span.
+const maxLockCount = 64
 
 // readLocks keeps new writers out of some ranges, so that a cut can be valid. The locks are
 // advisory: no result depends on them, so they may expire, be aborted or fail to be placed.
@@ -130,10 +127,9 @@ func (l *readLocks) newPart(segment partition.Segment) *lockPart {
 func (l *readLocks) releaseLocks() {
 	r := l.reader
 	for _, p := range l.parts {
-		r.Tasks.StartTask(releaseTimeout, func(ctx context.Context) {
+		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			owner := p.request.Owner
-			abort := &head.Request{Kind: head.KindAbort, RoutingKey: owner.PrimaryKey, BaseRevision: owner.BaseRevision, Owner: owner}
-			if result, err := r.Partitions.SubmitRequest(ctx, p.view, abort); err == nil {
+			if result, err := r.Partitions.SubmitRequest(ctx, p.view, owner.NewStatusRequest(head.KindAbort)); err == nil {
 				// This sends a PUT only after a split, or if the watermark has refused the Abort.
 				r.Resolver.StartResolving(result.View, p.request.Span, head.Status{Attempt: owner.Attempt, State: head.StateAborted})
 			}

@@ -1,15 +1,14 @@
 package storeio
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
 
 // hedgeBudget limits hedges to a share of the replies. When a process or the
 // store is overloaded, every request is slow, and hedging them all would keep it so.
 type hedgeBudget struct{ debt atomic.Int64 }
-
-const (
-	repliesPerHedge = 16
-	maxHedgeBurst   = 16
-)
 
 func (b *hedgeBudget) addReply() {
 	if b.debt.Load() > 0 {
@@ -17,13 +16,15 @@ func (b *hedgeBudget) addReply() {
 	}
 }
 
-func (b *hedgeBudget) isExhausted() bool { return b.debt.Load() >= maxHedgeBurst*repliesPerHedge }
+func (b *hedgeBudget) isExhausted() bool {
+	return b.debt.Load() >= policy.MaxHedgeBurst*policy.RepliesPerHedge
+}
 
 func (b *hedgeBudget) takeToken() bool {
 	if b.isExhausted() {
 		return false
 	}
-	b.debt.Add(repliesPerHedge)
+	b.debt.Add(policy.RepliesPerHedge)
 	return true
 }
 
@@ -32,17 +33,10 @@ func (b *hedgeBudget) takeToken() bool {
 // times their normal load. So this budget is earned by the repeats that succeed.
 type repeatBudget struct{ debt atomic.Int64 }
 
-const (
-	// A repeat costs repeatCost, and an answer after one refunds twice that. The budget
-	// therefore lasts while half of the repeats succeed. Any other answer refunds 1.
-	repeatCost     = 256
-	maxRepeatBurst = 16
-)
-
 func (b *repeatBudget) addAnswer(wasRepeated bool) {
 	refund := int64(1)
 	if wasRepeated {
-		refund = 2 * repeatCost
+		refund = 2 * policy.RepeatCost
 	}
 	if debt := b.debt.Load(); debt > 0 {
 		b.debt.Add(-min(debt, refund))
@@ -50,9 +44,9 @@ func (b *repeatBudget) addAnswer(wasRepeated bool) {
 }
 
 func (b *repeatBudget) takeToken() bool {
-	if b.debt.Load() >= maxRepeatBurst*repeatCost {
+	if b.debt.Load() >= policy.MaxRepeatBurst*policy.RepeatCost {
 		return false
 	}
-	b.debt.Add(repeatCost)
+	b.debt.Add(policy.RepeatCost)
 	return true
 }

@@ -75,7 +75,7 @@ func (c *Client) Close(ctx context.Context) error {
 
 // GetRoundTrip returns the median duration of recent GETs.
 func (c *Client) GetRoundTrip() time.Duration {
-	return min(cmp.Or(time.Duration(c.getLatency.median.Load()), initialQuantile/2), maxQuantile)
+	return min(cmp.Or(time.Duration(c.getLatency.median.Load()), initialQuantile/2), policy.MaxRoundTrip)
 }
 
 // GetSilence returns for how long the store has left all requests unanswered.
@@ -88,7 +88,7 @@ func (c *Client) GetSilence() time.Duration {
 
 // GetSlowRoundTrip returns the 97th percentile of recent PUTs, or of GETs in an instance that has lately sent no PUT.
 func (c *Client) GetSlowRoundTrip() time.Duration {
-	if age := c.putLatency.getEstimateAge(); age > sampleLifetime && age > c.getLatency.getEstimateAge() {
+	if age := c.putLatency.getEstimateAge(); age > policy.LatencySampleLifetime && age > c.getLatency.getEstimateAge() {
 		return c.getLatency.getQuantile()
 	}
 	return c.putLatency.getQuantile()

@@ -108,7 +108,7 @@ func (c *Client) IsCongested(name string) bool {
 // EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
 func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
-	estimate := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), maxQuantile)
+	estimate := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
 	estimate *= time.Duration(policy.CountWriteRoundTrips(isCombined, c.GetSaturation()))
 	c.congestion.updateObject(name, func(state *congestion) {
 		estimate = max(estimate, policy.CongestedWriteGetCount*state.interval)

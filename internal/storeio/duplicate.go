@@ -12,9 +12,6 @@ import (
 
 type startKey struct{}
 
-// maxLateness ends the duplication for an operation that is long by nature.
-const maxLateness = 4
-
 // MarkStart records that an operation begins, so that its GETs are duplicated once it is late.
 func MarkStart(ctx context.Context) context.Context {
 	return context.WithValue(ctx, startKey{}, time.Now())
@@ -31,5 +28,5 @@ func (c *Client) shouldDuplicate(ctx context.Context) bool {
 		return false
 	}
 	lateness := float64(time.Since(startedAt)) / float64(c.GetDelay(policy.Timeout(c.Settings.DuplicateDelay)))
-	return startedAt.IsZero() || lateness >= 1 && lateness < maxLateness
+	return startedAt.IsZero() || lateness >= 1 && lateness < policy.MaxDuplicateLateness
 }

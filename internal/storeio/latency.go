@@ -12,17 +12,8 @@ import (
 )
 
 const (
-	sampleWindow = 128
-	// A sample renews the estimate after estimateInterval samples or maxEstimateAge.
-	estimateInterval = 16
-	maxEstimateAge   = time.Second
-	// sampleLifetime lets an instance that sends few requests forget a slow period.
-	sampleLifetime  = 10 * time.Second
+	sampleWindow    = 128
 	initialQuantile = policy.ReferenceRoundTrip
-	// The requests in flight while a process is frozen seem to take as long as that
-	// lasted. These bounds keep them from stretching every timer afterwards.
-	maxMedianRatio = 4
-	maxQuantile    = 2 * time.Second
 )
 
 // latencyTracker estimates the 97th percentile of a request type's latency, from its latest samples.
@@ -56,13 +47,13 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
 	t.sampleCount++
-	if t.sampleCount%estimateInterval == 0 || t.sampleCount > estimateInterval && t.getEstimateAge() > maxEstimateAge {
-		sorted, expiredAt := make([]time.Duration, 0, sampleWindow), time.Now().Add(-sampleLifetime)
+	if t.sampleCount%policy.EstimateInterval == 0 || t.sampleCount > policy.EstimateInterval && t.getEstimateAge() > policy.MaxEstimateAge {
+		sorted, expiredAt := make([]time.Duration, 0, sampleWindow), time.Now().Add(-policy.LatencySampleLifetime)
 		for age := range min(t.sampleCount, sampleWindow) {
 			if index := (t.sampleCount - 1 - age) % sampleWindow; t.sampledAt[index].After(expiredAt) {
 				sorted = append(sorted, t.samples[index])
-			} else if age < estimateInterval { // Too few samples would underestimate the quantile.
-				sorted = append(sorted, min(t.samples[index], maxMedianRatio*latency))
+			} else if age < policy.EstimateInterval { // Too few samples would underestimate the quantile.
+				sorted = append(sorted, min(t.samples[index], policy.MaxMedianRatio*latency))
 			}
 		}
 		t.estimatedAt.Store(new(time.Now()))
@@ -72,7 +63,7 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 			t.minMedian.Store(int64(max(median, 1)))
 		}
 		t.median.Store(int64(median))
-		t.quantile.Store(int64(max(min(tail, maxMedianRatio*median, maxQuantile), 1)))
+		t.quantile.Store(int64(max(min(tail, policy.MaxMedianRatio*median, policy.MaxRoundTrip), 1)))
 	}
 }
 

@@ -4,11 +4,13 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 func TestLatencyEstimateIsBoundedAfterProcessWasFrozen(t *testing.T) {
 	const latency, freezeDuration = 50 * time.Millisecond, 3 * time.Minute
-	for frozenCount, expectedLimit := range map[int]time.Duration{10: maxMedianRatio * latency, sampleWindow: maxQuantile} {
+	for frozenCount, expectedLimit := range map[int]time.Duration{10: policy.MaxMedianRatio * latency, sampleWindow: policy.MaxRoundTrip} {
 		var tracker latencyTracker
 		for index := range sampleWindow {
 			if index < frozenCount {
@@ -26,7 +28,7 @@ func TestLatencyEstimateIsBoundedAfterProcessWasFrozen(t *testing.T) {
 func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 	const latency, freezeDuration = 50 * time.Millisecond, 3 * time.Minute
 	var client Client
-	for _, test := range []struct{ getLatency, expected time.Duration }{{freezeDuration, maxQuantile}, {latency, latency}} {
+	for _, test := range []struct{ getLatency, expected time.Duration }{{freezeDuration, policy.MaxRoundTrip}, {latency, latency}} {
 		for range sampleWindow {
 			client.putLatency.addSample(freezeDuration)
 			client.getLatency.addSample(test.getLatency)
@@ -67,7 +69,7 @@ func TestLatencyEstimateForgetsExpiredSamples(t *testing.T) {
 		for range sampleWindow {
 			tracker.addSample(time.Second)
 		}
-		for range estimateInterval {
+		for range policy.EstimateInterval {
 			time.Sleep(time.Second)
 			tracker.addSample(latency)
 		}
@@ -86,7 +88,7 @@ func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
 			client.putLatency.addSample(time.Second)
 			client.getLatency.addSample(time.Second)
 		}
-		time.Sleep(sampleLifetime + time.Second)
+		time.Sleep(policy.LatencySampleLifetime + time.Second)
 		client.getLatency.addSample(latency)
 		if roundTrip, writeTime := client.GetSlowRoundTrip(), client.EstimateWriteTime("object", false); max(roundTrip, writeTime) > expectedLimit {
 			t.Errorf("roundTrip=%v writeTime=%v, expected at most %v", roundTrip, writeTime, expectedLimit)

@@ -17,7 +17,7 @@ type Swap struct {
 	Name         string
 	Body         []byte
 	ExpectedETag objectstore.ETag
-	// PollsObject sends up to maxPollCount GETs without waiting for the PUT's reply.
+	// PollsObject sends up to policy.MaxSwapPollCount GETs without waiting for the PUT's reply.
 	// That shortens a lost race, or a lost reply, by up to one round trip.
 	PollsObject bool
 	// DuplicatesPut sends the PUT twice. The earlier copy takes effect a fifth of a round trip sooner than one PUT.
@@ -27,8 +27,6 @@ type Swap struct {
 	// IsShared means that other instances wait for the PUT. Its retries need no token, and back off little.
 	IsShared bool
 }
-
-const maxPollCount = 3
 
 // SwapObject returns a state of the object that follows swap.ExpectedETag, so no
 // copy of the PUT can apply afterwards. isOwn reports whether that state is
@@ -68,7 +66,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 			}
 		case errors.Is(result.err, errInterrupted):
 			x.sendGet(swap.ExpectedETag)
-			if pollCount++; pollCount < maxPollCount {
+			if pollCount++; pollCount < policy.MaxSwapPollCount {
 				poll = time.After(pollInterval)
 			}
 		case result.isPut && result.err == nil:

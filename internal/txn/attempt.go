@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -16,10 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-const (
-	maxListedParticipants = 64
-	cleanupTimeout        = 30 * time.Second
-)
+const maxListedParticipants = 64
 
 // retryError ends an attempt that did not commit and is worth repeating.
 type retryError struct {

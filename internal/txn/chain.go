@@ -163,7 +163,7 @@ func (c *call) joinChain(ctx context.Context, key string) (isOrdered bool) {
 	if m.readsStored = false; !c.previous.isRewritten[m.key] {
 		m.key = key
 	}
-	if m.retryCount >= policy.MaxTurnRetryCount || m.grant.IsGranted && m.turnDuration >= policy.MaxTurnDuration || c.isLocking || c.previous.readCount > maxSmallCount {
+	if m.retryCount >= policy.MaxTurnRetryCount || m.grant.IsGranted && m.turnDuration >= policy.MaxTurnDuration || c.isLocking || c.previous.readCount > policy.MaxSmallCount {
 		return false
 	}
 	winner, view := c.partitions.PreviewVersion(ctx, key)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -12,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // conditionalCommit is a Commit that was sent before the attempt's only Prewrite. It can apply
@@ -21,13 +21,10 @@ type conditionalCommit struct {
 	prewriteID uint64
 }
 
-// maxIndirectViewAge is the age of a cached indirect head up to which a conditional Commit does not read it again.
-const maxIndirectViewAge = 5 * time.Second
-
 // divideItems returns a target if all is a small transaction that writes one indirect
 // head and, by the directory, one other. It sends no GET of a head.
 func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.IndirectHead, primary, other *part) {
-	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.call.ordersAppends || len(all.writes) > maxSmallCount ||
+	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.call.ordersAppends || len(all.writes) > policy.MaxSmallCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return write.IsRangeDeletion() }) ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return nil, nil, nil
@@ -61,7 +58,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 // mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
 func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
 	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
-	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= minPrecedentCount)
+	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the
@@ -83,7 +80,7 @@ func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts [
 		if index == 0 {
 			parts, err = a.call.planParts(ctx, other.items, a.call.getPlanFreshness())
 		} else {
-			primary.view, err = a.partitions.LoadHead(ctx, a.owner.PrimaryKey, partition.Freshness{MaxAge: maxIndirectViewAge})
+			primary.view, err = a.partitions.LoadHead(ctx, a.owner.PrimaryKey, partition.Freshness{MaxAge: policy.MaxIndirectViewAge})
 		}
 		return err
 	})

@@ -11,9 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// maxSmallCount is the count of reads, or of writes, up to which a transaction is small.
-const maxSmallCount = 8
-
 // items is the reads, writes and locks of a transaction, or of one partition of it.
 type items struct {
 	reads  []head.Read

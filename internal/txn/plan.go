@@ -127,7 +127,7 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
 			return (p.view.Excerpt == nil || hasOtherAdd) && a.hasContendedAdd(ctx, p)
 		},
-		func(p *part) bool { return countPrecedents(p, parts) >= minPrecedentCount },
+		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
 		hasAdd,
 	} {
@@ -141,9 +141,6 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 			cmp.Compare(countPrecedents(first, parts), countPrecedents(second, parts)), cmp.Compare(first.view.Load.GetRate(), second.view.Load.GetRate()))
 	})
 }
-
-// minPrecedentCount exceeds 1, so that a sequential writer does not follow its own unresolved intent forever.
-const minPrecedentCount = 2
 
 // countPrecedents returns by how much the intents in two heads favor p as the status object. Commits on one status
 // object are ordered by its revisions, and those on two make readers take locks. An intent whose status is in a third
@@ -174,9 +171,6 @@ func isAddOrMerge(write head.Write) bool {
 	return write.Operation == head.OperationAdd || write.Operation == head.OperationMerge
 }
 
-// contentionMemory, in microseconds, outlasts a stall of the adds to a key, after which they must not all become intents.
-const contentionMemory = 10_000_000
-
 // hasContendedAdd reports whether p adds to a key that others have recently written. Any
 // count of Commits can do that in one PUT, whereas an intent keeps the key for two round trips.
 func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
@@ -186,11 +180,11 @@ func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
 			return false
 		}
 		entry, found := p.view.FindBufferedVersion(write.Key)
-		if callCount++; p.view.Excerpt != nil && callCount <= maxSmallCount {
+		if callCount++; p.view.Excerpt != nil && callCount <= policy.MaxSmallCount {
 			entry, _ = a.partitions.PreviewVersion(ctx, write.Key)
 			found = entry.Timestamp != 0
 		}
-		return found && entry.Timestamp+contentionMemory > a.maxWallTime ||
+		return found && entry.Timestamp+uint64(policy.AddContentionMemory.Microseconds()) > a.maxWallTime ||
 			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
 	})
 }
@@ -202,16 +196,13 @@ func (c *call) newStatusKey() string {
 	return keyrange.StatusNamespace + string(suffix[:])
 }
 
-// maxUnlockedReadCount bounds what readers of a pending intent have to check.
-const maxUnlockedReadCount = 8
-
 // isChained reports whether read names a transaction that may not have committed, so that only a head can validate it.
 func isChained(read head.Read) bool { return read.IsChained }
 
 // takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
 func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && !slices.ContainsFunc(p.reads, isChained) && len(reads)+len(p.reads) <= maxUnlockedReadCount {
+		if len(p.writes) == 0 && p.view.Load.IsShared() && !slices.ContainsFunc(p.reads, isChained) && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
 			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)

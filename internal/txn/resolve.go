@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // resolveAttempt resolves the attempt's intents in the background. After an abort,
@@ -15,7 +16,7 @@ func (a *attempt) resolveAttempt() {
 		return
 	}
 	if a.isInDoubt {
-		a.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		a.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			status, err := a.resolver.DecideAttempt(ctx, a.owner.Attempt)
 			if a.Telemetry.ReportFailure(ctx, "abort attempt", err); err == nil {
 				a.resolveParts(status)
@@ -35,16 +36,16 @@ func (a *attempt) resolveAttempt() {
 
 // newStatusRequest returns a Hold or an Abort.
 func (d *dependencies) newStatusRequest(kind head.RequestKind, attempt head.Attempt) *head.Request {
-	return &head.Request{
-		Kind: kind, RoutingKey: attempt.PrimaryKey, BaseRevision: attempt.BaseRevision, Owner: head.Owner{Attempt: attempt}, MinTimestamp: d.store.GetConvergentMicros(),
-	}
+	request := attempt.NewStatusRequest(kind)
+	request.MinTimestamp = d.store.GetConvergentMicros()
+	return request
 }
 
 // startStatusRequest queues a Hold or an Abort. If that fails, the attempt's intents and hold still expire.
 func (d *dependencies) startStatusRequest(kind head.RequestKind, attempt head.Attempt, view *partition.View) {
 	submission := d.partitions.NewAttemptSubmission(d.newStatusRequest(kind, attempt), partition.Freshness{}, view)
 	submission.SendRequest(view)
-	d.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+	d.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 		_, err := submission.WaitForOutcome(ctx)
 		d.Telemetry.ReportFailure(ctx, "update status", err)
 	})

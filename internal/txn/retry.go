@@ -81,7 +81,7 @@ func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
 
 // findWinningRewrite returns the version and the head that show hasLostToRewrite, or a nil view.
 func (c *call) findWinningRewrite(ctx context.Context, key string) (tree.Entry, *partition.View) {
-	if c.previous.readCount <= maxSmallCount {
+	if c.previous.readCount <= policy.MaxSmallCount {
 		if entry, view := c.partitions.PreviewVersion(ctx, key); entry.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0) {
 			return entry, view
 		}

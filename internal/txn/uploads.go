@@ -139,7 +139,7 @@ func (c *call) releaseUploads() {
 // startReclaiming reclaims values that nobody reads. A sweep finds those that it misses.
 func (d *dependencies) startReclaiming(ids []tree.ObjectID) {
 	if len(ids) > 0 {
-		d.Tasks.StartTask(cleanupTimeout, func(ctx context.Context) {
+		d.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			d.Telemetry.ReportFailure(ctx, "reclaim values", d.partitions.Objects.ReclaimObjects(ctx, ids))
 		})
 	}

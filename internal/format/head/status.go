@@ -34,6 +34,11 @@ type Status struct {
 	IsPresumed bool
 }
 
+// NewStatusRequest returns a Hold or an Abort of a.
+func (a Attempt) NewStatusRequest(kind RequestKind) *Request {
+	return &Request{Kind: kind, RoutingKey: a.PrimaryKey, BaseRevision: a.BaseRevision, Owner: Owner{Attempt: a}}
+}
+
 // IsHold reports whether s is pending and stored.
 func (s *Status) IsHold() bool { return s.State == StatePending && s.Timestamp != 0 }
 

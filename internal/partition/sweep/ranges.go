@@ -158,7 +158,7 @@ const maxWaitedRoundCount = 10
 func (s *Sweeper) abortHolds(ctx context.Context, view *partition.View, endRevision uint64) error {
 	return background.RunParallel(ctx, len(view.Statuses), func(ctx context.Context, index int) (err error) {
 		if status := view.Statuses[index]; status.IsHold() && status.BaseRevision < endRevision {
-			request := &head.Request{Kind: head.KindAbort, RoutingKey: status.PrimaryKey, BaseRevision: status.BaseRevision, Owner: head.Owner{Attempt: status.Attempt}}
+			request := status.NewStatusRequest(head.KindAbort)
 			_, err = s.manager.SubmitRequest(ctx, view, request)
 		}
 		return err
