@@ -86,6 +86,9 @@ type Result struct {
 // maxHoldDuration is the age at which a hold is dropped, which aborts its attempt.
 const maxHoldDuration = 10 * time.Minute
 
+// futureHoldRevisionCount is for how many revisions a head keeps a hold whose sender's clock is more than maxHoldDuration ahead.
+const futureHoldRevisionCount = 4096
+
 // FindResult returns the recorded result of a request, or nil.
 func (h *Head) FindResult(requestID uint64) *Result {
 	for index := range h.Results {
@@ -171,7 +174,8 @@ func (h *Head) pruneRecords(wallTime uint64) {
 		case status.BaseRevision >= h.LowWatermark:
 			return false
 		case status.State == StatePending:
-			return GetDistance(wallTime, status.Timestamp) > uint64(maxHoldDuration.Microseconds())
+			mayBeRecent := status.Timestamp > wallTime && h.Revision < status.BaseRevision+futureHoldRevisionCount
+			return !mayBeRecent && GetDistance(wallTime, status.Timestamp) > uint64(maxHoldDuration.Microseconds())
 		case status.State == StateCommitted:
 			records = append(records, tree.Entry{Key: getCommitRecordKey(status.Attempt), Timestamp: status.Timestamp, Transaction: status.ID})
 		}
