@@ -34,7 +34,7 @@ var (
 
 func main() {
 	orgCount := flag.Int("orgs", 2, "count of orgs")
-	memberCount := flag.Int("members", 2, "count of members in each org, up to 2000")
+	memberCount := flag.Int("members", 2, "count of members in each org")
 	flag.Parse()
 	if err := insertOrgs(context.Background(), os.Getenv("LEDGER_STORE"), *orgCount, *memberCount); err != nil {
 		log.Fatalf("fill the database at $LEDGER_STORE: %v", err)
@@ -51,15 +51,25 @@ func insertOrgs(ctx context.Context, storeURL string, orgCount, memberCount int)
 		return err
 	}
 	for orgNumber := 1; orgNumber <= orgCount && err == nil; orgNumber++ {
-		org := fmt.Sprint("org-", orgNumber)
+		err = insertOrg(ctx, db, fmt.Sprint("org-", orgNumber), memberCount)
+	}
+	return errors.Join(err, db.Close(ctx))
+}
+
+func insertOrg(ctx context.Context, db *ledger.DB, org string, memberCount int) (err error) {
+	const batchSize = 2000
+	for first := 1; first <= memberCount && err == nil; first += batchSize {
+		end := min(first+batchSize, memberCount+1)
 		_, err = db.RunTransaction(ctx, func(tx *ledger.Tx) error {
-			for number := 1; number <= memberCount; number++ {
+			for number := first; number < end; number++ {
 				members.InsertRecord(tx, memberKey{org, number}, member{Email: fmt.Sprintf("user-%d@%s.test", number, org), Role: "viewer"})
 			}
-			audit.AppendRecord(tx, org, auditEvent{Action: "created"})
-			seats.AddValue(tx, org, int64(memberCount))
+			if first == 1 {
+				audit.AppendRecord(tx, org, auditEvent{Action: "created"})
+			}
+			seats.AddValue(tx, org, int64(end-first))
 			return nil
 		})
 	}
-	return errors.Join(err, db.Close(ctx))
+	return err
 }
