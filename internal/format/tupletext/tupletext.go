@@ -32,7 +32,7 @@ func ParseElement(text, elementType string) (any, error) {
 	case "boolean":
 		return strconv.ParseBool(text)
 	case "time":
-		return parseTime(strings.ToUpper(text))
+		return parseTime(strings.Replace(strings.ToUpper(text), " ", "T", 1))
 	}
 	return text, nil
 }
