@@ -23,7 +23,7 @@ func (r *Resolver) MeasureQueue(ctx context.Context, blockers []Blocker) (_ poli
 			}
 		}
 		if r.hasLease(&first.Owner, first.Status) {
-			return policy.Queue{AttemptCount: len(queue), TurnCount: countTurns(queue), Delay: r.getAge(first.CreatedAt)}, nil
+			return policy.Queue{TurnCount: countTurns(queue), Delay: r.getAge(first.CreatedAt)}, nil
 		}
 	}
 	return policy.Queue{}, nil

@@ -89,11 +89,11 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 	for freshness := r.Partitions.RequireFresh(); !isOver(); {
 		select {
 		case <-timer.C:
-			pause := time.Duration(math.MaxInt64)
+			pause, turnCount := time.Duration(math.MaxInt64), countTurns(r.selectQueued(blockers))
 			for index := range blockers {
 				if b := &waits[index]; b.IsPending() {
 					r.startPoll(ctx, b, freshness, replies)
-					pause = min(pause, policy.GetStatusPollInterval(time.Since(progressAt), r.Store.GetSlowRoundTrip(), b.IsWide()))
+					pause = min(pause, policy.GetStatusPollInterval(time.Since(progressAt), r.Store.GetSlowRoundTrip(), b.IsWide(), turnCount))
 				}
 			}
 			freshness = r.Partitions.RequireFresh() // The waiters of one process share the GETs that are sent during the pause.

@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"math"
 	"time"
 )
 
@@ -11,6 +12,8 @@ const (
 	WoundDelay = Timeout(1500 * time.Millisecond)
 	// WideResolveDelay is the time in which the waiters of an attempt notice its commit and commit too.
 	WideResolveDelay = Interval(400 * time.Millisecond)
+	// PrewritePollInterval is the least time between the polls of a combined head for advisory locks, or for one of several parallel Prewrites.
+	PrewritePollInterval = Interval(40 * time.Millisecond)
 
 	statusPollInterval     = Interval(50 * time.Millisecond)
 	wideStatusPollInterval = Interval(15 * time.Millisecond)
@@ -21,14 +24,13 @@ const (
 
 	// MaxYieldCount is how often a transaction waits for the writers of some keys before it reads them.
 	MaxYieldCount = 2
-	// minQueueLength keeps the keys busy: one transaction runs, one is next, and one is placing its locks.
-	minQueueLength = 3
 	// MaxRequeueCount is how often a transaction goes last in a queue. After that it keeps its priority.
 	MaxRequeueCount = 8
 	// MaxCombinerRaceCount is how many PUTs a queued transaction tries beside the combiner of a head.
 	MaxCombinerRaceCount = 2
-	// turnRoundTrips is the time from the end of one queued transaction to that of the next.
-	turnRoundTrips = 8
+	// turnRoundTrips is the least time from the end of one queued transaction to that of the next.
+	// ownTurnRoundTrips also covers the placing of its locks, and its prewrites.
+	turnRoundTrips, ownTurnRoundTrips = 4, 12
 )
 
 // GetLeaseDuration returns the duration of a lease that an attempt renews at age. It
@@ -39,33 +41,41 @@ func GetLeaseDuration(expiry, age time.Duration) time.Duration {
 
 // GetStatusPollInterval returns the time between two polls of a blocker, if none has ended for waited. The
 // count of polls grows only with the logarithm of a long wait. They are a small share of the requests of a wide blocker.
-func GetStatusPollInterval(waited, roundTrip time.Duration, isWide bool) time.Duration {
+// A waiter behind a queue of turnCount turns polls slowly until it is next.
+func GetStatusPollInterval(waited, roundTrip time.Duration, isWide bool, turnCount int) time.Duration {
 	interval := statusPollInterval
 	if isWide {
 		interval = wideStatusPollInterval
 	}
-	return max(interval.GetDuration(roundTrip), waited/pollDivisor)
+	return max(interval.GetDuration(roundTrip), waited/pollDivisor, time.Duration(min(turnCount-1, turnRoundTrips))*roundTrip)
 }
 
 // Queue describes the attempts that have advisory locks on the keys of a transaction.
 type Queue struct {
 	// Attempts on disjoint keys share a turn.
-	AttemptCount, TurnCount int
+	TurnCount int
 	// Delay is how long the first has been queued.
 	Delay time.Duration
 }
 
-// MayJoinQueue reports whether a transaction of age, with remaining until its deadline, joins queue. The limit
-// rises with age, so no queue stays too long for the oldest transaction. It is also higher for one that spans
-// the queues of several keys, which are seldom all short at once.
-func MayJoinQueue(queue Queue, age, remaining, expiry, roundTrip time.Duration) bool {
-	limit := minQueueLength + int(age/(2*expiry)) + min(queue.AttemptCount-queue.TurnCount, minQueueLength-1)
-	return queue.TurnCount < limit && remaining > queue.Delay/2+time.Duration((queue.TurnCount+1)*turnRoundTrips)*roundTrip
+// MayJoinQueue reports whether a transaction of age, with remaining until its deadline, joins queue. draw is random, in (0, 1].
+//
+// The chance falls by a factor of e with each turn. Locks take several round trips to appear, and with a fixed limit all who
+// look meanwhile would join. The chance rises with age, so no queue stays too long for the oldest transaction.
+func MayJoinQueue(queue Queue, draw float64, age, remaining, expiry, roundTrip time.Duration) bool {
+	const secondTurnChance = 0.2
+	chance := secondTurnChance * math.Exp(float64(2-queue.TurnCount)+float64(age)/float64(2*expiry))
+	wait := max(2*queue.Delay, queue.estimateDuration(roundTrip))
+	return (queue.TurnCount < 2 || draw <= chance) && remaining > wait+ownTurnRoundTrips*roundTrip
 }
 
-// GetQueueBackoff returns the mean time until a transaction of age checks a full queue again, whose first member has waited for queueDelay.
-func GetQueueBackoff(age, queueDelay, expiry time.Duration) time.Duration {
-	return min(max(age, queueDelay, time.Millisecond), maxLeaseFactor*expiry)
+func (q Queue) estimateDuration(roundTrip time.Duration) time.Duration {
+	return time.Duration(q.TurnCount*turnRoundTrips) * roundTrip
+}
+
+// GetQueueBackoff returns the mean time until a transaction of age, which has not joined queue, checks it again.
+func GetQueueBackoff(queue Queue, age, expiry, roundTrip time.Duration) time.Duration {
+	return min(max(2*age, queue.Delay, queue.estimateDuration(roundTrip), time.Millisecond), maxLeaseFactor*expiry)
 }
 
 // The polls and the cleanup of intents.

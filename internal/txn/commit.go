@@ -3,10 +3,8 @@ package txn
 import (
 	"context"
 	"errors"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // commitTransaction commits one run of a closure. It returns nil if the attempt has committed.
@@ -105,8 +103,4 @@ func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
 		return nil
 	}
 	return cause
-}
-
-func (d *dependencies) estimateWriteTime(view *partition.View) time.Duration {
-	return d.store.EstimateWriteTime(d.partitions.GetHeadName(view.Keys.Start), false)
 }

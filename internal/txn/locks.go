@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // A transaction that keeps failing joins the queue for its keys: it places advisory locks, waits
@@ -83,12 +84,17 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 		return true, err
 	}
 	age, expiry := time.Since(c.startedAt), c.store.GetDelay(policy.Timeout(c.Settings.IntentExpiry))
-	if policy.MayJoinQueue(queue, age, getRemainingTime(ctx), expiry, c.estimateWriteTime(blockers[0].Holder)) {
+	roundTrip := c.store.GetRoundTrip()
+	if c.queueDraw == 0 {
+		c.queueDraw = 1 - c.Settings.GetRandomFraction()
+	}
+	if policy.MayJoinQueue(queue, c.queueDraw, age, getRemainingTime(ctx), expiry, roundTrip) {
 		return true, nil
 	}
+	c.queueDraw = 0
 	// It then counts as a new call, so that it overtakes no member of the queue.
 	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
-	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(age, queue.Delay, expiry)))
+	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(queue, age, expiry, roundTrip)))
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
@@ -112,6 +118,7 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 		if isShort, err := c.passOrBackOff(ctx, blockers); err != nil {
 			return err
 		} else if !isShort {
+			ctx = storeio.MarkStart(ctx) // Another check is not worth duplicate GETs.
 			continue
 		}
 		// A wait for a queue is better spent in it.

@@ -84,6 +84,8 @@ type call struct {
 	// isLocking makes each attempt queue for its keys first. queueCount counts those attempts.
 	isLocking  bool
 	queueCount int
+	// queueDraw is the random fraction that policy.MayJoinQueue takes, or 0. Each backoff renews it.
+	queueDraw float64
 	// locksBlindWrites is set once a write without a read has been blocked.
 	locksBlindWrites bool
 	// ordersAppends is set after head.ReasonAppendOrder. The flip's appends are then always ordered first.

@@ -43,8 +43,11 @@ func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pe
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt)
 		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
-		if p.Request.Kind == head.KindResolve { // No caller waits for it.
+		switch request := p.Request; {
+		case request.Kind == head.KindResolve || request.Kind == head.KindHold || request.Kind == head.KindAbort: // A caller seldom waits for it.
 			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
+		case request.Kind == head.KindPrewrite && len(request.Locks)+len(request.Owner.Participants) > 0:
+			interval = max(interval, r.store.GetDelay(policy.PrewritePollInterval))
 		}
 		delay = min(delay, max(r.store.GetDelay(policy.FirstPollDelay)-elapsed, interval-time.Since(r.polledAt)))
 	}

@@ -197,9 +197,20 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 		}
 	}
 	minRate := policy.GetSpanningSplitRate(settings, h.ownsNamespace(), h.Load.isCongested())
-	isFull := residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
+	if h.hasAdvisoryLocks() && !h.Load.isCongested() {
+		minRate = settings.GroupRate
+	}
+	// Transactions that read what they write, or that update other partitions too, would hold their keys for longer, and conflict more.
+	isLocal := (len(h.Intents) == 0 || h.Load.isGrowing()) && !slices.ContainsFunc(h.Live, func(entry tree.Entry) bool { return entry.Flags&FlagReadModifyWrite != 0 })
+	isFull := isLocal && residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
 	return h.Load.RequestCount >= settings.SplitRequestCount &&
 		(4*startCount > len(samples) && isFull || h.Load.isCongested() && h.spansKeyFamilies(samples))
+}
+
+func (h *Head) hasAdvisoryLocks() bool {
+	return slices.ContainsFunc(h.Intents, func(in Intent) bool {
+		return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.IsAdvisory })
+	})
 }
 
 // findSeparators divides sorted samples into at most pieceCount pieces. It picks a separator that
