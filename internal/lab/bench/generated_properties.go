@@ -11,6 +11,7 @@ import (
 const (
 	figureCapacityPassed = "capacity_passed"
 	figureSaturatingRate = "saturating_rate_per_s"
+	figureRecoveryRate   = "recovery_rate_per_s"
 	figurePeakGoodput    = "peak_goodput_per_s"
 	figureGoodputRatio   = "goodput_ratio"
 	figureRequestRatio   = "request_ratio"
@@ -83,6 +84,7 @@ func (r *loadRamp) computeFigures(m *report.Measurements) map[string]float64 {
 
 	figures := map[string]float64{
 		figureCapacityPassed: 1, figureSaturatingRate: loaded[r.saturatedIndex].rate, figurePeakGoodput: float64(peak.commitCount) / float64(peak.end-peak.start),
+		figureRecoveryRate: r.steps[r.recoveryIndex].rate,
 		figureGoodputRatio: goodputRatio, figureRequestRatio: requestRatio, figureAnsweredShare: answeredShare, figureRecovery: float64(recoverySeconds),
 	}
 	if baselineP99 := m.GetQuantiles("publish", baseline.start, baseline.end).P99; 0 < baselineP99 && baselineP99 < report.InfiniteMilliseconds {

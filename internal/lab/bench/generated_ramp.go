@@ -120,12 +120,12 @@ func (r *loadRamp) getRecoveryRate() float64 {
 		for _, step := range r.steps[:r.recoveryIndex] {
 			maxAnswerCount = max(maxAnswerCount, step.answerCounts[kindIndex])
 		}
-		if saturated.isKindPastCapacity(kindIndex) && maxAnswerCount > 0 {
+		if saturated.isKindPastCapacity(kindIndex) {
 			answerRate := float64(maxAnswerCount) / float64(saturated.end-saturated.start)
 			sustainedRate = min(sustainedRate, answerRate/sustainedShare*float64(totalWeight)/float64(kind.weight))
 		}
 	}
-	return sustainedRate / 2
+	return max(sustainedRate, saturated.rate/4) / 2 // A starved kind must not lower the load further.
 }
 
 // runStep sends the Poisson arrivals of step, and returns it with its counts.

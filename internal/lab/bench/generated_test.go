@@ -84,11 +84,22 @@ func TestGeneratedFiguresDescribeACollapse(t *testing.T) {
 		recorder.RecordSample(report.Sample{Name: "kind_0", Arrival: offset, ErrorClass: errorClass})
 	}
 	expected := map[string]float64{
-		figureCapacityPassed: 1, figureSaturatingRate: 20, figurePeakGoodput: 10,
+		figureCapacityPassed: 1, figureSaturatingRate: 20, figureRecoveryRate: 20, figurePeakGoodput: 10,
 		figureGoodputRatio: 0.2, figureRequestRatio: 3, figurePublishRatio: 2, figureAnsweredShare: 0, figureRecovery: 17,
 	}
 	if figures := ramp.computeFigures(recorder.GetMeasurements()); !maps.Equal(figures, expected) {
 		t.Errorf("figures=%v, expected %v", figures, expected)
+	}
+}
+
+// The second kind has a quarter of the arrivals, and is past its capacity at 80 per second.
+func TestRecoveryRateIsBelowTheCapacityOfEachKind(t *testing.T) {
+	for answerCount, expectedRate := range map[int]float64{150: 20, 80: 20, 60: 15, 0: 10} {
+		ramp := &loadRamp{app: &application{kinds: []transactionKind{{weight: 3}, {weight: 1}}}, recoveryIndex: 1}
+		ramp.steps = []loadStep{{end: 10, rate: 80, arrivalCounts: [maxKindCount]int{600, 200}, answerCounts: [maxKindCount]int{600, answerCount}}}
+		if rate := ramp.getRecoveryRate(); rate != expectedRate {
+			t.Errorf("answerCount=%d: rate=%g, expected %g", answerCount, rate, expectedRate)
+		}
 	}
 }
 
