@@ -107,14 +107,11 @@ func (s *Sampling) getSampledShare(keys keyrange.Range) float64 {
 	return float64(max(count, 1)) / float64(max(len(s.Samples), 1))
 }
 
-// isGrowing reports whether most requests add entries.
-func (s *Sampling) isGrowing() bool { return 3*s.InsertCount >= 2*s.RequestCount }
-
 // getGeneration returns Generation if the next split may use lower thresholds. The last split must have
 // divided the load, which fails if that moves through the key space or belongs to
 // one entity. And most requests must be adding entries, so that small pieces will not stay small.
 func (s *Sampling) getGeneration(wallTime uint64) uint64 {
-	if s.getSampledRate(wallTime) > float64(s.ParentRate)*2/3 || !s.isGrowing() {
+	if s.getSampledRate(wallTime) > float64(s.ParentRate)*2/3 || 3*s.InsertCount < 2*s.RequestCount {
 		return 0
 	}
 	return s.Generation

@@ -201,7 +201,7 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 		minRate = settings.GroupRate
 	}
 	// Transactions that read what they write, or that update other partitions too, would hold their keys for longer, and conflict more.
-	isLocal := (len(h.Intents) == 0 || h.Load.isGrowing()) && !slices.ContainsFunc(h.Live, func(entry tree.Entry) bool { return entry.Flags&FlagReadModifyWrite != 0 })
+	isLocal := (len(h.Intents) == 0 || 2*h.Load.InsertCount > h.Load.RequestCount) && !slices.ContainsFunc(h.Live, func(entry tree.Entry) bool { return entry.Flags&FlagReadModifyWrite != 0 })
 	isFull := isLocal && residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
 	return h.Load.RequestCount >= settings.SplitRequestCount &&
 		(4*startCount > len(samples) && isFull || h.Load.isCongested() && h.spansKeyFamilies(samples))
