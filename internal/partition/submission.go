@@ -48,6 +48,7 @@ func (s *Submission) JoinTrace(ctx context.Context) { s.span = trace.SpanFromCon
 // AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt.
 func (s *Submission) AcceptExcerpt() {
 	s.extent = &head.Extent{Keys: cmp.Or(s.request.Span, keyrange.ForKey(s.request.RoutingKey)), Attempt: s.request.Owner.Attempt}
+	s.extent.HasReadLocks = len(s.request.Writes)+len(s.request.Locks) > 0
 	if s.request.Kind == head.KindPrewrite && s.extent.Keys.IsSingleKey() && len(s.request.Writes) > 0 && s.request.Writes[0].IsAbsenceCheck() {
 		s.extent.Count = 1
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -325,7 +326,7 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 
 // GetEntries returns the committed version of each key, reading in parallel.
 func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
-	entries := make([]tree.Entry, len(keys))
+	entries, batches := make([]tree.Entry, len(keys)), s.reader.groupKeys(ctx, keys)
 	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
 		key := keys[index]
 		if s.snapshot == nil {
@@ -335,7 +336,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 				s.reader.PrefetchVersion(ctx, view, key)
 			}
 		}
-		err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(key), Count: 1}, func(p *pin) (err error) {
+		err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(key), Count: 1, BatchKeys: batches[key]}, func(p *pin) (err error) {
 			entries[index], err = s.readKey(ctx, p, key)
 			return err
 		})
@@ -348,6 +349,30 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 		return nil, s.recordFailure(err)
 	}
 	return entries, nil
+}
+
+// groupKeys returns, for each of keys, up to maxExcerptCount of them that one owner can answer together.
+func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.KeyList {
+	if r.Partitions.Peers == nil || len(keys) < 2 {
+		return nil
+	}
+	byStart, batches := map[string][]string{}, map[string]head.KeyList{}
+	for _, key := range keys {
+		start, err := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: key})
+		if err != nil {
+			return nil // The read of key reports it.
+		}
+		byStart[start] = append(byStart[start], key)
+	}
+	for _, owned := range byStart {
+		for batch := range slices.Chunk(owned, maxExcerptCount) {
+			encoded := head.EncodeKeys(batch)
+			for _, key := range batch {
+				batches[key] = encoded
+			}
+		}
+	}
+	return batches
 }
 
 // RaiseFreshness applies to the heads that the session has not read yet.

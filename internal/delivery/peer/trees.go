@@ -3,6 +3,7 @@ package peer
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -61,12 +62,21 @@ type remoteTree struct {
 	service *Service
 	key     revisionKey
 	section tree.Section
-	cached  *tree.Fragment
+	// cached has the fragment of the excerpt's Keys, and then those of its BatchKeys.
+	cached []*tree.Fragment
 }
 
-func (t *remoteTree) GetCachedFragment() *tree.Fragment { return t.cached }
+func (t *remoteTree) GetCachedFragment() *tree.Fragment {
+	if len(t.cached) == 0 {
+		return nil
+	}
+	return t.cached[0]
+}
 
 func (t *remoteTree) GetFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
+	if index := slices.IndexFunc(t.cached, func(f *tree.Fragment) bool { return f.Keys == options.Keys }); index >= 0 {
+		return t.cached[index], nil
+	}
 	var e codec.Encoder
 	e.PutString(t.key.start)
 	e.PutUint(t.key.revision)

@@ -23,11 +23,14 @@ func putExtent(e *codec.Encoder, extent *head.Extent) {
 	e.PutBool(extent.Reverse)
 	e.PutBool(extent.HasHistory)
 	head.PutAttempt(e, extent.Attempt)
+	e.PutString(string(extent.BatchKeys))
+	e.PutBool(extent.HasReadLocks)
 }
 
 func getExtent(d *codec.Decoder) head.Extent {
 	return head.Extent{
 		Keys: getKeys(d), Count: int(min(d.GetUint(), maxEntryCount)), Reverse: d.GetBool(), HasHistory: d.GetBool(), Attempt: head.GetAttempt(d),
+		BatchKeys: head.KeyList(d.GetString()), HasReadLocks: d.GetBool(),
 	}
 }
 
@@ -54,32 +57,45 @@ func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delive
 	e.PutBool(excerpt.Excerpt.HasAllStatuses)
 	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
 	codec.PutList(e, s.host.HastenResolves(view, excerpt.Intents), head.PutStatus)
-	keys := extent.Keys.IntersectRange(view.Keys)
-	options := tree.ScanOptions{Keys: keys, Reverse: extent.Reverse, ExpectedCount: extent.Count}
-	hasFragment := extent.Count > 0 && !keys.IsEmpty()
-	fragments := make([]*tree.Fragment, 0, 2)
-	if hasFragment && extent.HasHistory {
-		fragments = fragments[:2]
-	} else if hasFragment {
-		fragments = fragments[:1]
-	}
 	for _, summary := range s.revisions.retainRevision(view).summaries {
 		for _, number := range listNumbers(&summary) {
 			e.PutUint(*number)
 		}
 	}
-	err := background.RunParallel(ctx, len(fragments), func(ctx context.Context, index int) (err error) {
-		section, options := tree.Section(index), options
-		if section == tree.SectionHistory {
-			options.Keys = head.GetHistoryRange(keys)
+	scans, liveCount := listScans(view.Keys, extent)
+	fragments := make([]*tree.Fragment, len(scans))
+	err := background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
+		section := tree.SectionLive
+		if index >= liveCount {
+			section = tree.SectionHistory
 		}
-		fragments[index], err = s.readUpperLevels(ctx, view, section, options)
+		fragments[index], err = s.readUpperLevels(ctx, view, section, scans[index])
 		return err
 	})
 	if err == nil {
-		codec.PutList(e, fragments, tree.PutFragment)
+		codec.PutList(e, fragments[:liveCount], tree.PutFragment)
+		codec.PutList(e, fragments[liveCount:], tree.PutFragment)
 	}
 	return err
+}
+
+// listScans returns the scans of extent in a head that owns ownedKeys. The first liveCount are of the live tree, and the rest of the history.
+func listScans(ownedKeys keyrange.Range, extent *head.Extent) (scans []tree.ScanOptions, liveCount int) {
+	first := tree.ScanOptions{Keys: extent.Keys.IntersectRange(ownedKeys), Reverse: extent.Reverse, ExpectedCount: extent.Count}
+	if extent.Count == 0 || first.Keys.IsEmpty() {
+		return nil, 0
+	}
+	scans = append(scans, first)
+	for _, key := range extent.BatchKeys.DecodeKeys() {
+		if key != first.Keys.Start && ownedKeys.ContainsKey(key) {
+			scans = append(scans, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1})
+		}
+	}
+	if liveCount = len(scans); extent.HasHistory {
+		first.Keys = head.GetHistoryRange(first.Keys)
+		scans = append(scans, first)
+	}
+	return scans, liveCount
 }
 
 func listNumbers(s *tree.Summary) [5]*uint64 {
@@ -114,8 +130,7 @@ func (s *Service) decodeRoots(d *codec.Decoder, excerpt *head.Head) {
 			*number = d.GetUint()
 		}
 	}
-	fragments := append(codec.GetList(d, s.getFragment), nil, nil)
 	for index, root := range [...]*tree.Root{&excerpt.LiveRoot, &excerpt.HistoryRoot} {
-		*root = tree.NewRemoteRoot(summaries[index], &remoteTree{s, key, tree.Section(index), fragments[index]})
+		*root = tree.NewRemoteRoot(summaries[index], &remoteTree{s, key, tree.Section(index), codec.GetList(d, s.getFragment)})
 	}
 }

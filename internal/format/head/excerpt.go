@@ -3,6 +3,7 @@ package head
 import (
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
@@ -17,6 +18,28 @@ type Extent struct {
 	HasHistory bool
 	// Attempt, if set, adds its status and its intent.
 	Attempt Attempt
+	// BatchKeys, which may include Keys.Start, adds their versions and the intents between them.
+	BatchKeys KeyList
+	// HasReadLocks adds the intents that only lock Keys for reading. They block only writers, and a key can have thousands.
+	HasReadLocks bool
+}
+
+// KeyList is an encoded list of keys. Unlike a slice, it is comparable.
+type KeyList string
+
+// EncodeKeys returns the KeyList of keys.
+func EncodeKeys(keys []string) KeyList {
+	var e codec.Encoder
+	codec.PutList(&e, keys, (*codec.Encoder).PutString)
+	return KeyList(e.Bytes)
+}
+
+// DecodeKeys returns the keys of l, or arbitrary ones if it is malformed.
+func (l KeyList) DecodeKeys() []string {
+	if l == "" {
+		return nil
+	}
+	return codec.GetList(codec.TakeBytes([]byte(l)), (*codec.Decoder).GetString)
 }
 
 // NewExtent returns the Extent of the intents in keys and, for a single key, of its version.
@@ -73,11 +96,15 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 			part.Links = append(part.Links, link)
 		}
 	}
+	span := extent.Keys
+	for _, key := range extent.BatchKeys.DecodeKeys() {
+		span = span.ExtendRange(keyrange.ForKey(key))
+	}
 	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(extent.Keys) {
+		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(span, extent.HasReadLocks || span == keyrange.Range{}) {
 			part.Intents = append(part.Intents, *in)
 		} else {
-			part.Excerpt.omitIntent(in, extent.Keys)
+			part.Excerpt.omitIntent(in, span)
 		}
 	}
 	switch {
@@ -97,11 +124,13 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	return &part
 }
 
-func (in *Intent) touchesRange(keys keyrange.Range) bool {
+func (in *Intent) touchesRange(keys keyrange.Range, countsReadLocks bool) bool {
 	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
 		return w.overlapsRange(keys, 0) || w.IsAppend && keys.OverlapsRange(keyrange.ForPrefix(w.getRoutingKey()))
 	}) ||
-		slices.ContainsFunc(in.Locks, func(lock Lock) bool { return lock.Keys.OverlapsRange(keys) })
+		slices.ContainsFunc(in.Locks, func(lock Lock) bool {
+			return (countsReadLocks || lock.IsExclusive || lock.IsAdvisory) && lock.Keys.OverlapsRange(keys)
+		})
 }
 
 // omitIntent shrinks IntentKeys, which contains keys, to exclude the writes of in.

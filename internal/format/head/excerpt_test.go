@@ -3,6 +3,7 @@ package head
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -59,14 +60,17 @@ func TestExcerptMatchesItsHead(t *testing.T) {
 	for seed := range uint64(5000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h, attempts := drawBusyHead(random)
-		extent := Extent{Keys: drawExcerptRange(random), Attempt: []Attempt{{}, attempts[0]}[random.IntN(2)]}
+		extent := Extent{Keys: drawExcerptRange(random), Attempt: []Attempt{{}, attempts[0]}[random.IntN(2)], HasReadLocks: seed%2 == 0}
+		if seed%3 == 0 {
+			extent.BatchKeys = EncodeKeys([]string{drawExcerptKey(random), drawExcerptKey(random)})
+		}
 		excerpt := h.MakeExcerpt(&extent)
-		if !excerpt.HasIntentsIn(extent.Keys) {
+		if !excerpt.HasIntentsIn(extent.Keys) || slices.ContainsFunc(extent.BatchKeys.DecodeKeys(), func(key string) bool { return !excerpt.HasIntentsIn(keyrange.ForKey(key)) }) {
 			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, excerpt.Excerpt.IntentKeys, extent.Keys)
 		}
 		for _, in := range h.Intents {
 			keys := drawExcerptRange(random)
-			isRequired := in.Attempt == extent.Attempt || in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && excerpt.HasIntentsIn(keys)
+			isRequired := in.Attempt == extent.Attempt || extent.HasReadLocks && in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && excerpt.HasIntentsIn(keys)
 			if isRequired && excerpt.FindIntent(in.ID) == nil {
 				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the excerpt omits %+v", seed, extent.Keys, excerpt.Excerpt.IntentKeys, in)
 			}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -78,10 +80,12 @@ func TestReadOfAbsorbedVersionTakesSecondPass(t *testing.T) {
 func TestParallelReadsOfOneHeadShareOneExcerpt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f, caller := c.openObservingCaller()
-		c.operator.commitValues("a1=1", "a2=2", "a3=3")
+		c.operator.commitValues("a1=1", "a3=3")
+		c.commitWithoutResolving(putValues("a2=2", "b=2", "b2=2"), withLongExpiry)
 		requireEqual(c.t, "head reads", f.countHeadReads(func() {
-			requireEqual(c.t, "result", <-caller.startReading("a1", "a2", "a3"), "a1=1 a2=2 a3=3")
+			requireEqual(c.t, "result", <-caller.startReading("a1", "a3"), "a1=1 a3=3")
 		}), 1)
+		requireEqual(c.t, "revision reads", f.sumCounters("owner:revision_read"), 0)
 	})
 }
 
@@ -125,5 +129,23 @@ func TestWideExcerptHasEveryStatus(t *testing.T) {
 		status, err := view.GetStatus(c.t.Context(), partitions.Objects, expected.Attempt)
 		requireNoError(c.t, err)
 		requireEqual(c.t, "status", status, expected)
+	})
+}
+
+func TestExcerptHasReadLocksOnlyOnRequest(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		_, caller := c.openObservingCaller()
+		c.commitWithoutResolving(func(tx *ledger.Tx) error {
+			_, err := tx.GetValue("a")
+			tx.PutValue("b", []byte("2"))
+			return err
+		}, withLongExpiry)
+		partitions := caller.getResolver().Partitions
+		for expectedCount, hasReadLocks := range []bool{false, true} {
+			extent := head.Extent{Keys: keyrange.ForKey(makeInternalKey("a")), HasReadLocks: hasReadLocks}
+			view, err := partitions.LoadExcerpt(c.t.Context(), extent, partitions.RequireFresh())
+			requireNoError(c.t, err)
+			requireEqual(c.t, "intentCount", len(view.Intents), expectedCount)
+		}
 	})
 }
