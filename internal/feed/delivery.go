@@ -133,7 +133,7 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 		next = f.delivered.clampTimestamps(checkpoint, head.MaxTimestamp)
 	}
 	// A consumer that stores its cursor beside the feed's keys moves the frontier. That alone causes no batch.
-	isAwaited := checkpoint > previous && (previous < max(f.newest, f.required.GetValue()) || checkpoint >= f.options.Until)
+	isAwaited := checkpoint > previous && (previous < max(f.newest, f.getRequiredTimestamp()) || checkpoint >= f.options.Until)
 	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval)
 	if len(f.held)+len(f.gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
 		return nil

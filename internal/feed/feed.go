@@ -82,9 +82,10 @@ type follower struct {
 	reader    read.Reader
 	selection Selection
 	options   Options[uint64]
-	// The feed takes no change above ceiling, and advances the clocks of its heads to required unless that is higher.
-	ceiling  atomic.Uint64
-	required atomicmax.Uint64
+	// The feed takes no change above ceiling, and advances the clocks of its heads to getRequiredTimestamp.
+	ceiling          atomic.Uint64
+	required         atomicmax.Uint64
+	requiredWallTime atomic.Uint64
 	// available is the highest timestamp up to which any head could be read.
 	available              atomicmax.Uint64
 	chunks                 chan chunk
@@ -229,23 +230,28 @@ func (f *follower) runRound(ctx context.Context) error {
 
 // planCheckpoint decides when the heads that have not passed a change by themselves get a PUT.
 func (f *follower) planCheckpoint(checkpoint uint64) {
-	interval := f.options.CheckpointInterval
-	if f.pending <= checkpoint {
-		if f.pending, f.pendingAt = f.newest, time.Now(); interval > 0 {
-			f.pending = max(f.pending, f.reader.Settings.GetWallMicros())
-		}
-		return
+	if checkpoint < f.getRequiredTimestamp() {
+		return // While one head stalls, further PUTs in the others would gain nothing.
 	}
-	delay := f.reader.Store.GetDelay(policy.FeedSettleDelay)
-	if !f.options.IsOrdered {
-		delay += policy.GetCheckpointDelay(f.countSegmentsBelow(f.pending))
-	}
-	if time.Since(f.pendingAt) >= cmp.Or(interval, delay) {
-		f.required.RaiseValue(f.pending)
+	if interval := f.options.CheckpointInterval; f.pending > checkpoint || interval > 0 {
 		// The same PUTs cover the later changes too, as far as the busy heads have passed those.
-		settled := f.reader.Settings.GetWallTime().Add(-f.reader.Store.GetDelay(policy.FeedSettleDelay))
-		f.required.RaiseValue(uint64(max(settled.UnixMicro(), 0)))
+		delay := f.reader.Store.GetDelay(policy.FeedSettleDelay)
+		settled := uint64(max(f.reader.Settings.GetWallTime().Add(-delay).UnixMicro(), 0))
+		if !f.options.IsOrdered {
+			delay += policy.GetCheckpointDelay(f.countSegmentsBelow(max(f.pending, settled)))
+		}
+		if time.Since(f.pendingAt) < cmp.Or(interval, delay) {
+			return
+		}
+		f.required.RaiseValue(f.pending)
+		f.requiredWallTime.Store(settled)
 	}
+	f.pending, f.pendingAt = f.newest, time.Now()
+}
+
+// getRequiredTimestamp returns the next checkpoint. The wall clock may have stepped back since that was planned.
+func (f *follower) getRequiredTimestamp() uint64 {
+	return min(max(f.required.GetValue(), min(f.requiredWallTime.Load(), f.reader.Settings.GetWallMicros())), f.ceiling.Load())
 }
 
 func (f *follower) countSegmentsBelow(timestamp uint64) (segmentCount int) {

@@ -49,7 +49,7 @@ func (f *follower) getIdleInterval(isSubscribed bool) time.Duration {
 	return policy.GetIdlePollInterval(f.reader.Settings.PollInterval, len(f.segments), isSubscribed)
 }
 
-func (f *follower) isDue(s *segment, now time.Time) bool {
+func (f *follower) isDue(s *segment, now time.Time, required uint64) bool {
 	select {
 	case isNotified := <-s.hints:
 		if s.cancelSubscription(); isNotified {
@@ -61,7 +61,7 @@ func (f *follower) isDue(s *segment, now time.Time) bool {
 	if s.hints != nil {
 		interval = policy.FeedRefreshInterval
 	}
-	return now.Sub(s.readAt) >= interval || s.timestamp < min(f.required.GetValue(), f.ceiling.Load())
+	return now.Sub(s.readAt) >= interval || s.timestamp < required
 }
 
 // scheduleRead plans the read that follows one of s at readAt. The interval before that was lastInterval.
@@ -81,9 +81,9 @@ func (f *follower) scheduleRead(s *segment, readAt time.Time, lastInterval time.
 // startWorkers starts the reads that are due.
 func (f *follower) startWorkers(ctx context.Context) {
 	var started []*worker
-	now := time.Now()
+	now, required := time.Now(), f.getRequiredTimestamp()
 	for _, s := range f.segments {
-		if s.worker == nil && f.isDue(s, now) {
+		if s.worker == nil && f.isDue(s, now, required) {
 			s.cancelSubscription()
 			s.worker, s.readAt = &worker{feed: f, end: s.keys.End, rest: f.scanned.selectRange(s.keys), ceiling: f.ceiling.Load()}, now
 			started, f.workerCount = append(started, s.worker), f.workerCount+1

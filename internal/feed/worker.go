@@ -104,9 +104,12 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		return err
 	}
 	f.available.RaiseValue(available)
-	s.timestamp = min(max(available, f.required.GetValue()), f.ceiling.Load())
+	s.timestamp = min(max(available, f.getRequiredTimestamp()), f.ceiling.Load())
 	s.isBusy = s.isBusy || s.timestamp < available
 	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
+		if errors.Is(err, failure.ErrInvalidArgument) && s.timestamp > max(available, f.required.GetValue()) {
+			return fmt.Errorf("%w: the wall clock has stepped back below checkpoint %d", failure.ErrRetryable, s.timestamp)
+		}
 		return err
 	}
 	if err := f.scanSlots.Acquire(ctx, 1); err != nil {
@@ -159,7 +162,7 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 		timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
 		resolves = append(resolves, &head.Request{Kind: head.KindResolve, RoutingKey: s.keys.Start, Status: status})
 	}
-	if err == nil && timestamp > view.Clock && view.Excerpt == nil {
+	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && view.Excerpt == nil {
 		// The PUT that the clock needs saves that of the resolution. An owner adds its deferred Resolves itself.
 		err = r.Partitions.SubmitBatch(ctx, view, resolves)
 	}

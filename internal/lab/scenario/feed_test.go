@@ -257,7 +257,8 @@ func TestStalledPartitionDelaysNoOtherChange(t *testing.T) {
 		c.operator.commitValues("c=1")
 		sum := getBatches(time.Second)
 		requireEqual(c.t, "changes", formatEntries(sum.Changes), "c=1")
-		requireEqual(c.t, "checkpoint", sum.Checkpoint, 0)
+		requireEqual(c.t, "checkpoint", getBatches(20*time.Second).Checkpoint, 0)
+		requireEqual(c.t, "PUT count", len(reader.GetRequests(c.matchHead(scenario.MethodPut, "a"))), 1)
 		rule.ReleaseRequests()
 		requireEqual(c.t, "later changes", formatEntries(getBatches(time.Minute).Changes), "b=1")
 	})
@@ -271,6 +272,28 @@ func TestFeedEndsAtCommitOfFastClockOutsideItsKeys(t *testing.T) {
 		}
 		if elapsed := time.Since(startedAt); elapsed > 5*time.Second {
 			c.t.Errorf("the feed ended after %v, expected at most 5s", elapsed)
+		}
+	})
+}
+
+func TestFeedContinuesAfterItsWallClockStepsBack(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		stepTime := time.Now().Add(10 * time.Second)
+		reader := c.openInstance(func(settings *config.Config) {
+			settings.GetWallTime = func() time.Time {
+				if time.Now().Before(stepTime) {
+					return time.Now().Add(time.Hour)
+				}
+				return time.Now()
+			}
+		})
+		rule := reader.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+		getBatches := reader.startFeed(ledger.FeedOptions{CheckpointInterval: 8 * time.Second})
+		getBatches(time.Until(stepTime))
+		rule.ReleaseRequests()
+		commit := c.operator.commitValues("a=1")
+		if checkpoint := getBatches(time.Minute).Checkpoint; checkpoint < commit.Timestamp || checkpoint.GetTime().After(time.Now()) {
+			c.t.Errorf("the checkpoint is %d, expected one from %d to the current time", checkpoint, commit.Timestamp)
 		}
 	})
 }
