@@ -1,0 +1,67 @@
+# Change feed
+
+## Problem
+
+A consumer needs every change once, and a timestamp up to which it has them all. A commit's timestamp is its sender's wall time, raised
+above the head's clock. A sender can be paused for any time, so an idle head can take a commit with a timestamp as old as its clock. No
+GET can exclude that; only a PUT does. The current figures are in docs/change-feeds.md.
+
+## Where changes come from
+
+| Option | Verdict |
+| --- | --- |
+| A log per partition, written by each flush | Not built. It doubles the stored values, costs every user a PUT per flush, needs its own erasure, and has nothing for format 1 |
+| A buffer of recent changes at the owner | Not built. It needs the trees as a fallback anyway, and the head's buffer already is one |
+| **The trees, without the subtrees that end at or below the position** | Chosen |
+
+I expected a format change. None was needed: pointers have had their highest timestamp since format 1. In the history tree that is the
+highest end timestamp, which selects a few more nodes, each for a real change. Owners had to learn to omit old entries from a fragment.
+
+A range deletion is delivered key by key. Compaction replaces it with tombstones, so a single event would depend on when the consumer reads.
+
+## Checkpoints
+
+Request counts are calculated for 1,800 idle heads and one change per second.
+
+| Option | Verdict |
+| --- | --- |
+| The cursor is one timestamp, and each batch advances all clocks | 1,800 PUTs per second, five times the price of the polling that it replaces. It remains as `IsOrdered`, which is nearly free on busy heads |
+| Trust wall clocks after a delay | Loses the commit of a paused sender |
+| Advance idle clocks far ahead | Every commit there would wait for that time |
+| Idle heads delegate their clock to a shared object | Not built. One PUT per checkpoint, but the first commit in an idle head would first have to write that contended object |
+| A cursor of head revisions | Needs no PUT, but superseded versions lose their revision, and it gives no checkpoint |
+| **A timestamp for each key range** | Chosen. Each head is read up to its own last commit without a PUT. Checkpoints are paced separately, at 2 PUTs per second |
+
+The ranges also let a batch end inside a head, inside a key's history or inside a range deletion, and make division a cut of the list.
+Division by a hash of the key was rejected, because every consumer would read every head.
+
+A busy slug head always has pending intents. The feed stops below the recent ones instead of looking them up: at 600 commits/s
+that left 2 status lookups per second.
+
+## Catching up
+
+One pass in key order reads each changed node once. Timestamp order needs a pass per memory budget, because a node with random updates
+overlaps every interval: 56,855 GETs against 7,114 for 500,000 updates of a million records. Spilling to disk would fix that, but the library uses no disk.
+
+## What each later change gained
+
+Virtual time, one run each.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Reads outlast their round. My guess that hedged requests made a barrier harmless was wrong: at 6,000 commits/s, a run with two merges stalled some writes for seconds, and with them whole consumers | Lag p99 2,949 ms | 621 ms. Merges stopped stalling in the same interval, so this is not the gain of the change alone; a scripted test isolates it |
+| An owner's GETs of an idle head follow the size of the feed | 7,200 GETs per second, calculated | 66 |
+| An owner sleeps until a revision arrives | 11 CPU-seconds in the notifier per 50 s of 1,800 idle heads | The whole test takes 78 s for 1,010 s |
+| Store-only: the PUT that advances a clock past a committed intent resolves it | $29.98 per million commits | $28.00 |
+
+## Faults found
+
+- A scan that had selected nothing restarted from its first key after a reclaimed node. Found by reading; it now keeps the last key that it passed.
+- The simulation found two. A feed waited for its own wall clock to reach the `Until` of a faster one. A checkpoint that was planned from
+  the wall clock became a future timestamp when that clock stepped back.
+
+## Not done
+
+A pending intent whose status object is stalled holds back its whole head, although only its keys are in doubt. With all peer traffic cut
+at 600 commits/s, `publish` had a p99 of 2.9 s and the lag one of 5.9 s. The frontier could leave such keys behind, at two cursor ranges per
+intent. With 20% of the instances killed per minute the lag p99 was 634 ms, and across a restart of all 1,411 ms.
