@@ -62,7 +62,7 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 		}
 	}
 	// A cursor lists about as many keys as a directory page at most. A checkpoint joins its positions.
-	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < f.ceiling.Load() {
+	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < f.ceiling.Load() && f.scanned.getMinTimestamp() < f.scanned.getMaxTimestamp() {
 		f.requireCeiling(min(f.scanned.getMaxTimestamp(), f.ceiling.Load()))
 	}
 	switch {

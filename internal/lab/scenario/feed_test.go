@@ -298,6 +298,21 @@ func TestFeedContinuesAfterItsWallClockStepsBack(t *testing.T) {
 	})
 }
 
+// No checkpoint shortens a cursor whose ranges are not adjacent.
+func TestFeedOfManySeparateRangesWaitsBetweenRounds(t *testing.T) {
+	runScenario(t, []string{"b", "c", "d", "e"}, func(c *cluster) {
+		cursor := c.operator.requireFeed(ledger.FeedOptions{Until: c.operator.commitValues("a=1").Timestamp}, "a=1").Cursor
+		parts, err := c.operator.DivideFeed(c.t.Context(), 5, cursor)
+		requireNoError(c.t, err)
+		parts, err = c.operator.DivideFeed(c.t.Context(), 1, parts[0], parts[2], parts[4])
+		requireNoError(c.t, err)
+		c.openInstance(withDedicatedStatus, withLongExpiry).pauseBeforeFlip(putValues("a=pending"))
+		getBatches := c.openInstance(func(settings *config.Config) { settings.DirectoryPageSize = 2 }).startFeed(ledger.FeedOptions{Cursor: parts[0]})
+		c.operator.commitValues("d=1", "e=1")
+		requireEqual(c.t, "changes", formatEntries(getBatches(2*time.Second).Changes), "e=1")
+	})
+}
+
 func getFirstFeedError(batches iter.Seq2[feedBatch, error]) error {
 	for _, err := range batches {
 		return err
