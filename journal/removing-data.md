@@ -61,8 +61,7 @@ be polled by instances that have none.
 
 I guessed that three batches of a quarter of a head would fit. But nothing tied their rate to the flushes, so the first row had only been lucky.
 
-The goal of a tenth of the time and cost is missed. The records take one range deletion per batch. The cost is the unique index: each flush of random
-tombstones rewrites most of its leaves. Deleting the entries in index order would write each leaf once, but meanwhile records would lack their entries, or entries their records.
+That missed the goal of a tenth of the time and cost. [Filtered range deletions](tenant-operations.md#deleting-a-parent) reach it for `DeleteParent`.
 
 ## What the checks found
 
@@ -78,7 +77,45 @@ One seed in 2,000 never ended. A simulated pause blocks store calls but not time
 and one of them always drew the next pause. A deadline of 10 minutes for simulated removals hid that, and would have hidden a real stall too.
 A process now cannot pause again until all its goroutines have resumed, and removals have no deadline.
 
-## Stored bytes still grow
+## What stricter checks found
 
-A review extended the retention test from 6 to 60 retention ages. The store grew from 41 KB to 92 KB, about 10 bytes per commit.
-Reclaim markers are the probable cause: Ledger deletes no object.
+| Gap | Now |
+| --- | --- |
+| The requested splits and merges had a timeout of 0, so only those of faults and of the library ran | They run: 6 merges and 9 splits per seed |
+| The store was searched only at the end, mostly after `gc --full` | Also when each erasure returns |
+| A current read was checked key by key, so half a range deletion passed | It must be one state, with all or nothing of each commit |
+| Nothing required a pass to expire or trim anything, or to keep a young value | Both are required |
+| `ErrKeyExists`, and `ErrHistoryUnavailable` beside any stub, were always accepted | Each needs a cause in the model |
+| No table, index or public call | `TestTenants` |
+
+| Finding | Found by | Fix |
+| --- | --- | --- |
+| A pass skipped a committed value that was still an intent | 3 of 500 removal seeds | It resolves old intents first |
+| The purge of a killed erasure, which lists the entry keys, stayed in the head | 1 of 500 tenant seeds | An erasure waits for overlapping purges, and `gc` finishes them |
+| A split copies rejections, with their keys, to every piece | Review | The walk of all heads drops them |
+| The frozen or initial state of an unrelated head had an intent that names an entry as its participant | Tenant seeds; review | The walk finishes those merges and splits |
+| The load samples kept the entry of an aborted write, which no manifest lists | Tenant seeds | The abort drops them |
+| Retention had trimmed a manifest, and a killed process left the replaced index node | Tenant seeds | The erasure covers whole indexes of such a table |
+| A split copied a compaction cursor, which is a key, to an idle head above it | Tenant seeds | A cursor below its range is dropped |
+| Backfill checkpoints kept record keys of an erased parent, in base64 | Review | They are erased too |
+
+Each is a key that was copied to a place that never owned it. The search finds only plain text, so it could not have found the last one.
+
+## Start keys
+
+Eight writers of one index value made a split between two of its entries, and the value stayed in the descriptor after its erasure.
+
+| Option | Verdict |
+| --- | --- |
+| Merge the head away, and rewrite every mention | Not built. The key is in parents, links, forwarding records, pages and the descriptor, and any instance may publish it again. Its hash would stay in object names, which cannot be deleted |
+| At most a few bytes of a value | Not built. An index of URLs or of prefixed IDs could never split |
+| **Never a whole value** | Chosen. The entries of one value stay in one partition, as the events of one stream do |
+
+I expected that to cost `hot-index-table` its rate. In virtual time, one run each, it ran at 756-796 commits/s from its 7th to its 18th second, and at 619-735 with
+such splits. Booleans and small integers identify nobody, and stay divisible.
+
+## Stored bytes
+
+Over 60 retention ages the store grew from 41 KB to 92 KB, about 10 bytes per commit. The cause was the 9-byte reclaim markers: with empty ones, 30 ages
+stay between 31 and 41 KB. The count of names still grows. Writing nodes over markers would end that, but a pass frees a sixteenth of a partition at once,
+so the free list does not fit in a head, and the epoch sweep would miss a killed flush's node in an old name. Not built.

@@ -1,0 +1,49 @@
+# Tenant operations and incremental exports
+
+[The manual](../docs/tenants.md) has the behaviour, the method and the current figures.
+
+## Deleting a parent
+
+A parent of 100,000 records with two indexes took 24 s and 26,205 PUTs and LISTs, against a goal of 9.8 s and 13,600. Each flush of
+random tombstones rewrote most leaves of the unique index.
+
+| Option | Result |
+| --- | --- |
+| Batches in record order | 24 s, 26,205. Kept for a parent that is small against its indexes |
+| Batches in the order of one index | Not built. It moves the random writes to the records, which are larger, and helps one index only |
+| Entries first, records later | Not built. The indexes would be wrong in between |
+| **One range deletion per index, with a filter on the record key** | 1.1 s, 4,616. It is one transaction, and compaction writes each leaf once |
+
+The filter needed one more condition in `FindTombstone`, through which every reader already passes. Its price is a read of the whole index, and an intent that
+blocks the index's writers for one commit. So it is used from one entry per four leaves, and up to 1,024 partitions. Those two bounds are from arithmetic, not from runs.
+
+The first version read nothing of the parent. An attempt with an unknown outcome could then have committed after its own repetition, and deleted later writes.
+It now reads the parent's first value.
+
+The same change took `EraseParent` from 53 s and 36,530 to 19 s and 10,155. Of those 19 s, 5 are the compaction of the deletion, 6 the purge of the entries,
+4 that of the records and 3 the sweeps. I expected steps of 512 leaves instead of 128 to halve that. They gave 17.4 s, and doubled the time of `DeleteParent`: not kept.
+Purging all ended versions of the index would save the lists of keys, but would also remove other tenants' recent commit records, and with them their tokens.
+
+## Import and restore
+
+Both produce a sorted stream of changes, and one writer applies it through the ordinary maintenance of indexes. A restore finds its keys with the
+scan that skips old subtrees, which the change feed and incremental exports use too.
+
+| Question | Choice | Rejected |
+| --- | --- | --- |
+| Index values without the functions | The manifest of that time, or a list in the file under a checksum | Requiring declarations would have left the command line out. Trusting an edited file would corrupt the index |
+| Records of two batches exchange a unique value | The earlier batch deletes the holder, whose own batch writes it again | One transaction for all connected records is unbounded: a rotation connects all of them |
+| An erased version | Skip its record, and count it | Failing would make one person's erasure end all earlier restores of the tenant |
+| Atomicity | None beyond a batch | A staged copy needs a generation in every key and index entry |
+
+A paused restore is a paused writer that holds an old value. The erasure of a deleted record writes no version, so nothing made the restore conflict with it.
+Every erasure in a table now ends by rewriting one key. Each transaction of a restore reads that key, and then its values again.
+
+## Incremental exports
+
+The first plan was to fail below a history floor, as a feed does. But a policy with only `MaxAge` keeps its floor one pass behind the present, and the erasure
+of a record raises that of a whole index. Daily increments would never have worked. An increment therefore holds such keys completely, and says so.
+That also carries range erasures into the restored database.
+
+An import merges the chain into one sorted stream for the bulk loader, which keeps timestamps and tables. Applying a lone increment to a database
+would be cheaper for a standby, but nothing there records which export it equals, so a skipped increment would go unnoticed.
