@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,27 +9,22 @@ import (
 	"slices"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-const (
-	// A backfill lists a page of records, indexes them in concurrent
-	// transactions of backfillBatchSize, and stores a checkpoint.
-	backfillBatchSize = 128
-	// maxBackfillEntrySize bounds the bytes of entries in one transaction, unless it has one record.
-	maxBackfillEntrySize = 32 << 10
-
-	// MaxReportedCount is the most duplicates or faults that one call reports.
-	MaxReportedCount = 100
-)
+// MaxReportedCount is the most duplicates or faults that one call reports.
+const MaxReportedCount = 100
 
 // BuildProgress describes a running backfill.
 type BuildProgress struct {
@@ -92,24 +88,10 @@ func backfillIndex(ctx context.Context, e *engine.Engine, index *boundIndex, opt
 	if err != nil {
 		return err
 	}
-	var duplicates []Duplicate
-	scan := read.Scan{Keys: index.table.getAllKeys().GetRemainder(string(reached.LastKey), false)}
-	err = index.table.visitPages(ctx, e, nil, scan, func(records []tree.Entry) (bool, error) {
-		found, err := b.indexPage(ctx, records)
-		if err != nil {
-			return false, err
-		}
-		lastKey := records[len(records)-1].Key
-		duplicates, reached = append(duplicates, found...), checkpoint{[]byte(lastKey), reached.RecordCount + uint64(len(records))}
-		// The next call has to visit the first duplicate again.
-		if err := b.finishPage(ctx, reached, len(duplicates) == 0); err != nil {
-			return false, err
-		}
-		if options.OnProgress != nil {
-			options.OnProgress(BuildProgress{reached.RecordCount, describeKey(index.table.getTupleKey(lastKey)), len(duplicates)})
-		}
-		return len(duplicates) < MaxReportedCount, nil
-	})
+	duplicates, err := b.indexRecords(ctx, reached, options)
+	if err == nil {
+		err = b.setShape(ctx, head.KindSetFine)
+	}
 	if err == nil && len(duplicates) > 0 && len(duplicates) < MaxReportedCount {
 		err = b.storeDuplicates(ctx, duplicates)
 	}
@@ -117,6 +99,109 @@ func backfillIndex(ctx context.Context, e *engine.Engine, index *boundIndex, opt
 		return &DuplicatesError{index.table.name, index.name, duplicates[:min(len(duplicates), MaxReportedCount)]}
 	}
 	return err
+}
+
+// backfillPage is consecutive records that are being indexed.
+type backfillPage struct {
+	lastKey     string
+	recordCount int
+	batches     errgroup.Group
+	duplicates  [][]Duplicate
+}
+
+// indexRecords indexes the records after reached, until it has found MaxReportedCount duplicates.
+func (b backfill) indexRecords(ctx context.Context, reached checkpoint, options BuildOptions) (duplicates []Duplicate, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	pages := make(chan *backfillPage, 2)
+	var listErr error
+	go func() {
+		defer close(pages)
+		listErr = b.startPages(ctx, string(reached.LastKey), pages)
+	}()
+	defer func() {
+		cancel()
+		for page := range pages {
+			_ = page.batches.Wait() // An earlier page has ended the call.
+		}
+	}()
+	for page := range pages {
+		if err := page.batches.Wait(); err != nil {
+			return nil, err
+		}
+		duplicates = append(duplicates, slices.Concat(page.duplicates...)...)
+		reached = checkpoint{[]byte(page.lastKey), reached.RecordCount + uint64(page.recordCount)}
+		// The next call has to visit the first duplicate again.
+		if err := b.finishPage(ctx, reached, len(duplicates) == 0); err != nil {
+			return nil, err
+		}
+		if options.OnProgress != nil {
+			options.OnProgress(BuildProgress{reached.RecordCount, b.index.table.describeKey(page.lastKey), len(duplicates)})
+		}
+		if len(duplicates) >= MaxReportedCount {
+			return duplicates, nil
+		}
+	}
+	return duplicates, listErr
+}
+
+// startPages lists the records after lastKey, starts the transactions of each page and sends it to pages.
+func (b backfill) startPages(ctx context.Context, lastKey string, pages chan<- *backfillPage) error {
+	table, slots := b.index.table.layout, semaphore.NewWeighted(policy.BackfillWidth)
+	table.omitsValues = true
+	isSpread, listedCount := false, 0
+	return table.visitPages(ctx, b.engine, nil, read.Scan{Keys: table.getAllKeys().GetRemainder(lastKey, false)}, func(records []tree.Entry) (_ bool, err error) {
+		if listedCount += len(records); !isSpread && listedCount >= policy.BackfillSpreadCount {
+			err = runStep(ctx, b.engine, func(ctx context.Context) (err error) {
+				isSpread, err = b.spreadIndex(ctx, records)
+				return err
+			})
+		}
+		weight := int64(policy.BackfillWidth / policy.NarrowBackfillWidth)
+		if isSpread && err == nil {
+			weight, err = 1, b.setShape(ctx, head.KindSetCoarse) // The pieces of a later split are fine again.
+		}
+		if err != nil {
+			return false, err
+		}
+		batches := table.cutBatches(records)
+		page := &backfillPage{lastKey: strings.Clone(records[len(records)-1].Key), recordCount: len(records), duplicates: make([][]Duplicate, len(batches))}
+		for position, keys := range batches {
+			page.batches.Go(func() (err error) {
+				if err = slots.Acquire(ctx, weight); err == nil {
+					defer slots.Release(weight)
+					page.duplicates[position], err = b.indexBatch(ctx, keys, false)
+				}
+				return err
+			})
+		}
+		pages <- page
+		return true, nil
+	})
+}
+
+// cutBatches divides the keys of records among transactions.
+func (l layout) cutBatches(records []tree.Entry) (batches [][]string) {
+	// A record counts once more for each weightUnit bytes of its value.
+	const weightUnit, externalValueWeight = 512, 16
+	var keys []string
+	parentCount, weight := 0, 0
+	for position, record := range records {
+		if keys = append(keys, strings.Clone(record.Key)); position == 0 || !l.areAdjacent(records[position-1].Key, record.Key) {
+			parentCount++
+		}
+		if weight += 1 + len(record.Value)/weightUnit; record.Flags&tree.FlagExternal != 0 {
+			weight += externalValueWeight
+		}
+		if weight >= policy.BackfillBatchSize || parentCount == policy.BackfillParentCount || position == len(records)-1 {
+			batches, keys, parentCount, weight = append(batches, keys), nil, 0, 0
+		}
+	}
+	return batches
+}
+
+// areAdjacent reports whether no other collection has keys between two keys of l.
+func (l layout) areAdjacent(first, second string) bool {
+	return strings.HasPrefix(second, l.getParentPrefix(first))
 }
 
 // storeDuplicates lets writes add any value but those of duplicates, which are all that the table has.
@@ -173,81 +258,106 @@ func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete
 	})
 }
 
-func (b backfill) indexPage(ctx context.Context, records []tree.Entry) ([]Duplicate, error) {
-	keys := make([]string, len(records))
-	for position, record := range records {
-		keys[position] = strings.Clone(record.Key)
-	}
-	batches := slices.Collect(slices.Chunk(keys, backfillBatchSize))
-	duplicates := make([][]Duplicate, len(batches))
-	err := background.RunParallel(ctx, len(batches), func(ctx context.Context, position int) (err error) {
-		duplicates[position], err = b.indexBatch(ctx, batches[position])
-		return err
-	})
-	return slices.Concat(duplicates...), err
-}
-
 var errBatchTooLarge = errors.New("the batch has too many entries")
 
-// indexBatch indexes the records with keys in one transaction, or in halves if their entries are too large.
-func (b backfill) indexBatch(ctx context.Context, keys []string) (duplicates []Duplicate, err error) {
+// indexBatch indexes the records from the first to the last of keys in one transaction, or in halves if their
+// entries are too large. It inserts unique entries, and reads them only if that has failed and so readsEntries is set.
+func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
 	err = runStep(ctx, b.engine, func(ctx context.Context) error {
 		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
-			duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys)
+			duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys, readsEntries)
 			return err
 		})
 		return err
 	})
+	if errors.Is(err, ledger.ErrKeyExists) && !readsEntries {
+		return b.indexBatch(ctx, keys, true)
+	}
 	if !errors.Is(err, errBatchTooLarge) {
 		return duplicates, err
 	}
-	if duplicates, err = b.indexBatch(ctx, keys[:len(keys)/2]); err != nil {
+	if duplicates, err = b.indexBatch(ctx, keys[:len(keys)/2], readsEntries); err != nil {
 		return nil, err
 	}
-	more, err := b.indexBatch(ctx, keys[len(keys)/2:])
+	more, err := b.indexBatch(ctx, keys[len(keys)/2:], readsEntries)
 	return append(duplicates, more...), err
 }
 
-func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []string) (duplicates []Duplicate, err error) {
-	records, err := readStoredRecords(ctx, t, keys, func(int) bool { return true })
+// readRecords returns the records that have keys or lie between adjacent ones. One range for each parent costs a head less than a lock for each key.
+func (b backfill) readRecords(ctx context.Context, t *txn.Transaction, keys []string) (records []storedRecord, err error) {
+	const sampleInterval = 32
+	var starts, ends, sampled []string
+	for position, key := range keys {
+		if position == 0 || !b.index.table.areAdjacent(keys[position-1], key) {
+			starts, ends = append(starts, key), append(ends, "")
+		}
+		if key == starts[len(starts)-1] || position%sampleInterval == 0 {
+			sampled = append(sampled, key)
+		}
+		ends[len(ends)-1] = key + manifestSuffix + "\x00"
+	}
+	if _, err := t.GetStoredEntries(ctx, sampled...); err != nil { // This loads the heads and most leaves in parallel.
+		return nil, err
+	}
+	for position, start := range starts {
+		entries, err := t.GetRange(ctx, read.Scan{Keys: keyrange.Range{Start: start, End: ends[position]}})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if !b.index.table.isManifestKey(entry.Key) {
+				records = append(records, storedRecord{Entry: entry})
+			} else if last := len(records) - 1; last >= 0 && strings.HasPrefix(entry.Key, records[last].Key) {
+				if err := records[last].setManifest(entry); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return records, nil
+}
+
+func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
+	records, err := b.readRecords(ctx, t, keys)
 	if err != nil {
 		return nil, err
 	}
 	var entries []indexEntry
+	var unindexed []storedRecord
 	for _, record := range records {
 		computed, err := b.index.table.computeEntries([]*boundIndex{b.index}, record.Entry)
 		if err != nil {
 			return nil, err
 		}
-		if err := b.index.checkManifest(record, selectValues(b.index, computed)); err != nil {
+		if err := cmp.Or(b.index.checkManifest(record, selectValues(b.index, computed)), checkEntrySizes(computed)); err != nil {
 			return nil, err
 		}
-		entries = append(entries, computed...)
+		if position := record.manifest.findSection(b.index); position < 0 || len(record.manifest[position].values) < len(computed) {
+			entries, unindexed = append(entries, computed...), append(unindexed, record)
+		}
 	}
 	size := 0
 	for _, entry := range entries {
-		if err := entry.checkSize(); err != nil {
-			return nil, err
-		}
 		size += len(entry.key) + len(entry.getStoredValue())
 	}
-	if len(keys) > 1 && (size > maxBackfillEntrySize || len(entries) > txn.MaxKeyCount) {
+	if len(keys) > 1 && (size > policy.BackfillEntrySize || len(entries) > txn.MaxKeyCount) {
 		return nil, errBatchTooLarge
 	}
-	if b.index.isUnique {
+	operation := head.OperationPut
+	if b.index.isUnique && !readsEntries {
+		operation = head.OperationInsert
+	} else if b.index.isUnique {
 		if entries, duplicates, err = selectAvailableEntries(ctx, t, entries); err != nil {
 			return nil, err
 		}
 	}
-	entriesByRecord := make(map[string][]indexEntry, len(records))
+	entriesByRecord := make(map[string][]indexEntry, len(unindexed))
 	for _, entry := range entries {
-		t.AddWrite(head.Write{Operation: head.OperationPut, Key: entry.key, Value: entry.getStoredValue()})
+		t.AddWrite(head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()})
 		entriesByRecord[entry.recordKey] = append(entriesByRecord[entry.recordKey], entry)
 	}
-	for _, record := range records {
-		if !record.IsTombstone() {
-			writeManifest(t, record, record.manifest.setSection(b.index, entriesByRecord[b.index.table.getTupleKey(record.Key)]))
-		}
+	for _, record := range unindexed {
+		writeManifest(t, record, record.manifest.setSection(b.index, entriesByRecord[b.index.table.getTupleKey(record.Key)]))
 	}
 	return duplicates, nil
 }

@@ -197,8 +197,9 @@ func loadCatalog(ctx context.Context, e *engine.Engine) (*catalog, error) {
 	reader := e.GetReader()
 	session := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{})
 	if getCatalogCache(e).newest.Load() == nil {
-		// In a small database, the index and the record that the call needs next are in the catalog's tree.
-		reader.PrefetchInnerNodes(ctx, catalogKey)
+		// In a small database, these have the upper levels of whatever the call reads after the catalog.
+		reader.PrefetchNamespace(ctx, keyrange.TableNamespace)
+		reader.PrefetchNamespace(ctx, keyrange.UserNamespace)
 	}
 	entries, err := session.GetEntries(ctx, catalogKey)
 	if err != nil {

@@ -55,8 +55,8 @@ type Inventory struct {
 	IsPartial bool
 }
 
-// maxSampleSeekCount bounds the seeks in each of a group's first maxListWidth partitions, without InventoryOptions.AllParents.
-const maxSampleSeekCount = 64
+// maxSampleSeekCount bounds the seeks in each of a group's first maxSearchWidth pieces, without InventoryOptions.AllParents.
+const maxSampleSeekCount, maxSearchWidth = 64, 32
 
 // ListCollections returns the tables that the database has recorded, and the logs and
 // counters that it finds in the stored keys. It needs no declarations.
@@ -149,7 +149,7 @@ func (s *collectionSearch) searchGroups(ctx context.Context, isSample bool) erro
 func (s *collectionSearch) searchPrefix(ctx context.Context, prefix string, isSample bool) (isPartial bool, err error) {
 	for scan := (read.Scan{Keys: keyrange.ForPrefix(prefix)}); ; {
 		var pieces []keyrange.Range
-		pieces, scan.Keys = cutPieces(scan, s.engine.GetResolver().Partitions.Directory.ListNextStarts(scan.Keys, false, maxListWidth), maxListWidth)
+		pieces, scan.Keys = s.engine.GetReader().CutRange(ctx, scan, maxSearchWidth, getSearchPrefix)
 		found, hasMore := make([]map[collectionID]CollectionInfo, len(pieces)), make([]bool, len(pieces))
 		err := background.RunParallel(ctx, len(pieces), func(ctx context.Context, index int) (err error) {
 			found[index] = map[collectionID]CollectionInfo{}
@@ -169,6 +169,20 @@ func (s *collectionSearch) searchPrefix(ctx context.Context, prefix string, isSa
 			return slices.Contains(hasMore, true) || !scan.Keys.IsEmpty(), err
 		}
 	}
+}
+
+// getSearchPrefix returns the prefix of the parent of key or, outside groups, of its kind.
+func getSearchPrefix(key string) string {
+	rest, isGrouped := strings.CutPrefix(key, keyrange.TableNamespace+groupTag)
+	if !isGrouped {
+		return key[:min(len(key), len(keyrange.TableNamespace+logTag))]
+	}
+	encoded, _, _ := tuple.CutElements(rest, 2)
+	header, err := groupHeaderCodec.DecodeKey(encoded)
+	if err != nil {
+		return ""
+	}
+	return layout{prefix: key[:len(key)-len(rest)] + encoded, parentLength: header.ParentLength}.getParentPrefix(key)
 }
 
 // seekPrefixes passes the first of keys to visit, and continues after the keys with the prefix that it returns.

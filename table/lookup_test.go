@@ -72,9 +72,9 @@ func TestFirstLookupFetchesInnerNodesBesideCatalog(t *testing.T) {
 		reader := d.openInstance(fixedLatency)
 		_, value := getInitialAgent(122, 4)
 		measured := measureCost(reader, func() { requireResult(s.byName.LoadRecord(t.Context(), reader.DB, value.Name))(t) })
-		// The catalog, the entry and the record are below three inner nodes. One after another, they take 8.
-		if measured.roundTripCount > 6 {
-			t.Errorf("cost=%+v, expected at most 6 round trips", measured)
+		// The catalog, the entry and the record are below three inner nodes. One after another, they take 8, with the directory page.
+		if measured.roundTripCount > 5 {
+			t.Errorf("cost=%+v, expected at most 5 round trips", measured)
 		}
 	})
 }

@@ -108,15 +108,22 @@ func readStoredRecords(ctx context.Context, t *txn.Transaction, keys []string, h
 		if record.Entry, entries = entries[0], entries[1:]; !hasManifest(position) {
 			continue
 		}
-		if !entries[0].IsTombstone() {
-			record.encodedManifest = entries[0].Value
+		if err := record.setManifest(entries[0]); err != nil {
+			return nil, err
 		}
 		entries = entries[1:]
-		if record.manifest, err = decodeManifest(record.encodedManifest); err != nil {
-			return nil, fmt.Errorf("%w: the index manifest of key %q is malformed: %w", ledger.ErrCorrupt, record.Key, err)
-		}
 	}
 	return records, nil
+}
+
+func (r *storedRecord) setManifest(stored tree.Entry) (err error) {
+	if !stored.IsTombstone() {
+		r.encodedManifest = stored.Value
+	}
+	if r.manifest, err = decodeManifest(r.encodedManifest); err != nil {
+		return fmt.Errorf("%w: the index manifest of key %q is malformed: %w", ledger.ErrCorrupt, r.Key, err)
+	}
+	return nil
 }
 
 // writeManifest replaces the manifest of old with next, if they differ.

@@ -58,11 +58,7 @@ func listCommitted(view *partition.View) (ids []tree.TransactionID) {
 
 // loadCut returns a cut after the reads of s, whose anchor is the head of key.
 func (s *Session) loadCut(ctx context.Context, key string) (*cut, error) {
-	var afterReads partition.Freshness
-	for _, p := range s.pins {
-		afterReads.Sequence = max(afterReads.Sequence, p.settledAt)
-	}
-	anchor, err := s.reader.Partitions.LoadWideExcerpt(ctx, key, afterReads)
+	anchor, err := s.reader.Partitions.LoadWideExcerpt(ctx, key, s.requireAfterReads())
 	if err != nil {
 		return nil, err
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
@@ -37,22 +36,29 @@ func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key s
 
 func (s *Session) needsSecondPass() bool { return s.isReadOnly && s.snapshot == nil && s.cut == nil }
 
-// startSecondPass reloads the head of first after sequence, so that this overlaps the node fetches of the next head.
-// An excerpt is not cached, so its reload would be wasted.
-func (s *Session) startSecondPass(ctx context.Context, first *partition.View, sequence uint64) {
-	if first.Excerpt == nil {
-		s.reader.startPrefetch(ctx, func(ctx context.Context) error {
-			_, err := s.reader.Partitions.LoadHead(ctx, first.Keys.Start, partition.Freshness{Sequence: sequence})
-			return err
-		})
+// startSecondPass reloads the heads that the second pass needs, so that this overlaps the node
+// fetches of the last one. An excerpt is not cached, so its reload would be wasted.
+func (s *Session) startSecondPass(ctx context.Context) {
+	pins, freshness := s.planSecondPass()
+	for _, p := range pins {
+		if p.view.Excerpt == nil {
+			s.reader.startPrefetch(ctx, func(ctx context.Context) error {
+				_, err := s.reader.Partitions.LoadHead(ctx, p.view.Keys.Start, freshness)
+				return err
+			})
+		}
 	}
 }
 
-// PrefetchInnerNodes fetches, in the background, the head of key and the inner nodes in the root of its live tree.
-func (r Reader) PrefetchInnerNodes(ctx context.Context, key string) {
+// PrefetchNamespace fetches, in the background, the first head of a namespace. That needs no directory
+// page. If the head is the only one, every read needs the inner nodes in its root, so it fetches those too.
+func (r Reader) PrefetchNamespace(ctx context.Context, namespace string) {
+	if r.Partitions.Peers != nil {
+		return // The owners have them.
+	}
 	r.startPrefetch(ctx, func(ctx context.Context) error {
-		view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, partition.Freshness{})
-		if err != nil || view.Excerpt != nil {
+		view, err := r.Partitions.LoadHeadByStart(ctx, namespace)
+		if err != nil || !view.Keys.ContainsRange(keyrange.ForPrefix(namespace)) {
 			return err
 		}
 		return background.RunParallel(ctx, len(view.LiveRoot), func(ctx context.Context, index int) (err error) {

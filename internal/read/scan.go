@@ -20,6 +20,8 @@ type Scan struct {
 	Limit   int
 	// IncludesRecords selects the idempotency records among the keys of package ledger too.
 	IncludesRecords bool
+	// OmitsValues makes GetRange leave the references to external values in place.
+	OmitsValues bool
 }
 
 func (scan Scan) getExtent() head.Extent {
@@ -33,7 +35,7 @@ func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error)
 		entries = append(entries, entry)
 		return true
 	})
-	if err == nil {
+	if err == nil && !scan.OmitsValues {
 		err = s.reader.loadValues(ctx, entries)
 	}
 	if err != nil {

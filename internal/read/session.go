@@ -214,8 +214,8 @@ func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partitio
 		return p
 	}
 	p := &pin{view: view, loadedAt: loadedAt, settledAt: loadedAt}
-	if s.pins = append(s.pins, p); s.needsSecondPass() && len(s.pins) == 2 && s.canAnchor(p) {
-		s.startSecondPass(ctx, s.pins[0].view, loadedAt)
+	if s.pins = append(s.pins, p); s.needsSecondPass() && len(s.pins) == 2 {
+		s.startSecondPass(ctx)
 	}
 	return p
 }

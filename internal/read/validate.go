@@ -111,14 +111,29 @@ func (s *Session) runSecondPass(ctx context.Context) error {
 	if len(s.pins) == 0 {
 		return nil
 	}
-	pins, freshness := s.pins, s.reader.Partitions.RequireFresh()
-	if last := pins[len(pins)-1]; s.cut == nil && s.canAnchor(last) {
-		pins, freshness.Sequence = pins[:len(pins)-1], last.loadedAt
-	}
+	pins, freshness := s.planSecondPass()
 	if s.cut == nil && len(pins) > 0 && s.hasReadOnlyEarlierVersions() {
 		return nil
 	}
 	return s.checkPins(ctx, pins, freshness)
+}
+
+// planSecondPass returns the pins to check, and accepts the GETs that follow every commit that the session has seen.
+func (s *Session) planSecondPass() ([]*pin, partition.Freshness) {
+	if s.cut != nil {
+		return s.pins, s.reader.Partitions.RequireFresh()
+	}
+	if last := len(s.pins) - 1; s.canAnchor(s.pins[last]) {
+		return s.pins[:last], s.requireAfterReads()
+	}
+	return s.pins, s.requireAfterReads()
+}
+
+func (s *Session) requireAfterReads() (freshness partition.Freshness) {
+	for _, p := range s.pins {
+		freshness.Sequence = max(freshness.Sequence, p.settledAt)
+	}
+	return freshness
 }
 
 // AreReadsCurrent reports whether the reads are unchanged in heads that freshness accepts.

@@ -72,6 +72,8 @@ func (h *Head) isSatisfied(r *Request) bool {
 		return !slices.ContainsFunc(r.Fences, func(fence Fence) bool { return h.getFenceVersion(fence) < fence.Version })
 	case KindFreeze:
 		return !h.acceptsFreeze(r)
+	case KindSetCoarse, KindSetFine:
+		return h.Load.OwnerScore > 0 || h.Load.IsCoarse == (r.Kind == KindSetCoarse)
 	case KindForget:
 		return h.LowWatermark > r.BaseRevision
 	default:
@@ -115,6 +117,8 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		outcome.Rejection = h.applyEdit(r, environment)
 	case KindPurge:
 		h.applyPurge(r)
+	case KindSetCoarse, KindSetFine:
+		h.Load.IsCoarse = r.Kind == KindSetCoarse
 	case KindForget:
 		h.forgetRequests(r, environment.WallTime)
 	case KindCleanUp, kindCount:

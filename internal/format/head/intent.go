@@ -244,7 +244,20 @@ func (w *Write) getTarget() TentativeWrite {
 
 // selectItems returns the intent without the writes and locks that are outside selected.
 func (in Intent) selectItems(selected keyrange.Set) *Intent {
-	in.Writes = slices.DeleteFunc(slices.Clone(in.Writes), func(w TentativeWrite) bool { return !selected.OverlapsRange(w.getSpan()) })
+	writes, rest := in.Writes, selected
+	in.Writes = nil
+	for index := range writes {
+		w := &writes[index]
+		if index > 0 && w.Key < writes[index-1].Key {
+			rest = selected
+		}
+		for len(rest) > 0 && !rest[0].EndsAfter(w.Key) {
+			rest = rest[1:]
+		}
+		if len(rest) > 0 && (rest[0].Start <= w.Key || (w.IsAppend || w.End != "") && rest.OverlapsRange(w.getSpan())) {
+			in.Writes = append(in.Writes, *w)
+		}
+	}
 	in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !selected.OverlapsRange(lock.Keys) })
 	return &in
 }

@@ -40,6 +40,9 @@ const (
 	KindPurge
 	// KindForget raises the watermark above BaseRevision.
 	KindForget
+	// KindSetCoarse and KindSetFine select the Shape of a head that has no owner.
+	KindSetCoarse
+	KindSetFine
 	kindCount
 )
 

@@ -14,6 +14,12 @@ var tableMutations = []Mutation{
 	{"bulk-load-writes-no-manifest", "table", "TestBulkLoadedTablesAcceptReadsAndWrites", []Edit{
 		{"table/bulk_load.go", `encodedManifest != ""`, `false`},
 	}},
+	{"backfill-overwrites-unique-entry", "table", "TestUniqueBackfillReportsDuplicates", []Edit{
+		{"table/backfill.go", `operation = head.OperationInsert`, `operation = head.OperationPut`},
+	}},
+	{"backfill-skips-former-duplicate", "table", "TestUniqueBackfillReportsDuplicates", []Edit{
+		{"table/backfill.go", ` || len(record.manifest[position].values) < len(computed)`, ``},
+	}},
 	{"versioned-index-skips-entries", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
 		{"table/maintain.go", ` && entry.index.stored.Versioning == versioningOff`, ``},
 	}},
@@ -66,7 +72,7 @@ var tableMutations = []Mutation{
 		{"table/ownership.go", `range search.scannedIndexes`, `range search.scannedIndexes[:0]`},
 	}},
 	{"backfill-writes-no-manifest", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
-		{"table/backfill.go", `if !record.IsTombstone() {`, `if false {`},
+		{"table/backfill.go", `range unindexed {`, `range unindexed[:0] {`},
 	}},
 	{"drop-orphans-manifests", "table", "TestDeletionAfterDropRemovesManifest", []Edit{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
