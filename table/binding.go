@@ -229,7 +229,7 @@ func (x *boundIndex) loadVersions(ctx context.Context, e *engine.Engine, source 
 	// The reads of a run can be inconsistent. A transaction returns this error only if they validate.
 	for _, version := range versions {
 		if version.IsTombstone() {
-			return nil, fmt.Errorf("%w: %v has an entry for the absent record %v", ledger.ErrCorrupt, x.indexDeclaration, describeKey(x.table.getTupleKey(version.Key)))
+			return nil, fmt.Errorf("%w: %v has an entry for the absent record %v", ledger.ErrCorrupt, x.indexDeclaration, x.table.describeKey(version.Key))
 		}
 	}
 	return versions, nil

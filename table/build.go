@@ -212,18 +212,18 @@ func runStep(ctx context.Context, e *engine.Engine, step func(context.Context) e
 
 // editTable is updateCatalog for one table, which it registers first.
 func editTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit func(*catalog, *storedTable) (bool, error)) (c *catalog, err error) {
-	err = runStep(ctx, e, func(ctx context.Context) (err error) {
-		if _, err = registerTable(ctx, e, d); err == nil {
-			c, err = updateCatalog(ctx, e, func(c *catalog) (bool, error) {
-				if table := c.Tables[d.name]; table != nil && table.DropVersion == 0 {
-					return edit(c, table)
-				}
-				return false, d.newDroppedError()
-			})
-		}
+	if err := runStep(ctx, e, func(ctx context.Context) error {
+		_, err := registerTable(ctx, e, d)
 		return err
+	}); err != nil {
+		return nil, err
+	}
+	return editCatalog(ctx, e, func(c *catalog) (bool, error) {
+		if table := c.Tables[d.name]; table != nil && table.DropVersion == 0 {
+			return edit(c, table)
+		}
+		return false, d.newDroppedError()
 	})
-	return c, err
 }
 
 func raiseFence(ctx context.Context, e *engine.Engine, prefix, subject string, version uint64) error {

@@ -232,7 +232,7 @@ func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
 				err = index.parseEntry(duplicate).newUniquenessError()
 			}
 		}
-		if table.getAllKeys().ContainsKey(duplicate.Key) && table.getPattern().MatchesKey(duplicate.Key) {
+		if table.hasRecordKey(duplicate.Key) {
 			err = &UniquenessError{Table: table.name, Value: table.describeKey(duplicate.Key)}
 		}
 	}

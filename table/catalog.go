@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 const (
@@ -139,12 +138,17 @@ func (c *catalog) getTable(d *tableDeclaration) (*storedTable, error) {
 	return table, nil
 }
 
-func decodeCatalog(entry tree.Entry) (*catalog, error) {
+func readCatalog(ctx context.Context, source engine.Source) (*catalog, error) {
+	entries, err := source.GetEntries(ctx, catalogKey)
+	if err != nil {
+		return nil, err
+	}
+	entry := entries[0]
 	c := &catalog{Format: catalogFormat, Tables: map[string]*storedTable{}, timestamp: entry.Timestamp}
 	if entry.IsTombstone() {
 		return c, nil
 	}
-	err := json.Unmarshal([]byte(entry.Value), c)
+	err = json.Unmarshal([]byte(entry.Value), c)
 	if c.Format > catalogFormat {
 		return nil, fmt.Errorf("%w: the table catalog has format %d, this release reads %d", ledger.ErrNewerFormat, c.Format, catalogFormat)
 	}
@@ -195,17 +199,13 @@ func cacheCatalog(e *engine.Engine, c *catalog) *catalog {
 // loadCatalog returns a catalog that was current during the call.
 func loadCatalog(ctx context.Context, e *engine.Engine) (*catalog, error) {
 	reader := e.GetReader()
-	session := reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{})
+	session := newCurrentSession(e)
 	if getCatalogCache(e).newest.Load() == nil {
 		// In a small database, these have the upper levels of whatever the call reads after the catalog.
 		reader.PrefetchNamespace(ctx, keyrange.TableNamespace)
 		reader.PrefetchNamespace(ctx, keyrange.UserNamespace)
 	}
-	entries, err := session.GetEntries(ctx, catalogKey)
-	if err != nil {
-		return nil, err
-	}
-	c, err := decodeCatalog(entries[0])
+	c, err := readCatalog(ctx, session)
 	if err != nil {
 		return nil, err
 	}
@@ -227,12 +227,8 @@ func replaceFencedCatalog(ctx context.Context, e *engine.Engine, version uint64)
 // updateCatalog calls edit in a transaction, and stores the catalog if edit reports a change. It returns the result.
 func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (bool, error)) (*catalog, error) {
 	var c *catalog
-	commit, err := e.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
-		entries, err := tx.GetTransaction().GetEntries(ctx, catalogKey)
-		if err != nil {
-			return err
-		}
-		if c, err = decodeCatalog(entries[0]); err != nil {
+	commit, err := e.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
+		if c, err = readCatalog(ctx, tx.GetTransaction()); err != nil {
 			return err
 		}
 		if isChanged, err := edit(c); err != nil || !isChanged {

@@ -82,7 +82,7 @@ func (c *collection[K, V]) encodeWrite(operation head.Operation, key K, value V)
 }
 
 func (c *collection[K, V]) describeRecord(internalKey string) string {
-	return fmt.Sprintf("record %v of table %q", describeKey(c.getTupleKey(internalKey)), c.name)
+	return fmt.Sprintf("record %v of table %q", c.describeKey(internalKey), c.name)
 }
 
 func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], err error) {
@@ -100,25 +100,30 @@ func (c *collection[K, V]) decodeRecord(entry tree.Entry) (record Record[K, V], 
 	return record, nil
 }
 
+func (c *collection[K, V]) decodeListedRecord(version tree.Entry, position Position) (Record[K, V], error) {
+	record, err := c.decodeRecord(version)
+	record.Position = position
+	return record, err
+}
+
 // pointReads is the reads by key of a table or counter.
 type pointReads[K, V any] struct{ records *collection[K, V] }
 
+func (p pointReads[K, V]) getEntries(reader ledger.Reader, keys ...K) ([]tree.Entry, error) {
+	return readInRun(reader, func(run *engine.Run) (_ []tree.Entry, err error) {
+		internalKeys := make([]string, len(keys))
+		for index, key := range keys {
+			if internalKeys[index], err = p.records.encodeKey(key); err != nil {
+				return nil, err
+			}
+		}
+		return run.Source.GetEntries(run.Context, internalKeys...)
+	})
+}
+
 // GetRecords reads keys in parallel and returns one Record for each.
 func (p pointReads[K, V]) GetRecords(reader ledger.Reader, keys ...K) ([]Record[K, V], error) {
-	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
-		return readSnapshot(snapshot, func(tx *ledger.ReadTx) ([]Record[K, V], error) { return p.GetRecords(tx, keys...) })
-	}
-	run, err := getEngineRun(reader)
-	if err != nil {
-		return nil, err
-	}
-	internalKeys := make([]string, len(keys))
-	for index, key := range keys {
-		if internalKeys[index], err = p.records.encodeKey(key); err != nil {
-			return nil, err
-		}
-	}
-	entries, err := run.Source.GetEntries(run.Context, internalKeys...)
+	entries, err := p.getEntries(reader, keys...)
 	if err != nil {
 		return nil, err
 	}
@@ -135,18 +140,7 @@ func (p pointReads[K, V]) GetRecords(reader ledger.Reader, keys ...K) ([]Record[
 
 // GetRecord returns the record with key, or ledger.ErrNotFound.
 func (p pointReads[K, V]) GetRecord(reader ledger.Reader, key K) (Record[K, V], error) {
-	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
-		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return p.GetRecord(tx, key) })
-	}
-	run, err := getEngineRun(reader)
-	if err != nil {
-		return Record[K, V]{}, err
-	}
-	internalKey, err := p.records.encodeKey(key)
-	if err != nil {
-		return Record[K, V]{}, err
-	}
-	entries, err := run.Source.GetEntries(run.Context, internalKey)
+	entries, err := p.getEntries(reader, key)
 	if err != nil {
 		return Record[K, V]{}, err
 	}

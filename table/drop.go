@@ -104,11 +104,7 @@ func (t *boundTable) stopEarlierWriters(ctx context.Context, e *engine.Engine) e
 func (t *boundTable) removeRecords(ctx context.Context, e *engine.Engine, checkCatalog func(*catalog) error) error {
 	remover := removal.NewRemover(e)
 	check := func(run *engine.Run) error {
-		entries, err := run.Transaction.GetEntries(run.Context, catalogKey)
-		if err != nil {
-			return err
-		}
-		current, err := decodeCatalog(entries[0])
+		current, err := readCatalog(run.Context, run.Transaction)
 		if err != nil {
 			return err
 		}

@@ -73,9 +73,7 @@ func (c *collection[K, V]) findRecord(change Change) (record Record[K, V], found
 }
 
 func (c *collection[K, V]) decodeChange(version tree.Entry) (Record[K, V], error) {
-	record, err := c.decodeRecord(version)
-	record.Position = c.getPosition(version.Key)
-	return record, err
+	return c.decodeListedRecord(version, c.getPosition(version.Key))
 }
 
 func (c *collection[K, V]) followChanges(ctx context.Context, db *ledger.DB, query Query, options ledger.FeedOptions) iter.Seq2[ledger.FeedBatch[Record[K, V]], error] {

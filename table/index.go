@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -134,18 +135,14 @@ func (x *Index[I, K, V]) GetName() string { return x.index.name }
 
 // GetRecord returns the record that has value, or ledger.ErrNotFound.
 func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[K, V], error) {
-	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
-		return readSnapshot(snapshot, func(tx *ledger.ReadTx) (Record[K, V], error) { return x.GetRecord(tx, value) })
-	}
-	run, err := getEngineRun(reader)
-	if err != nil {
-		return Record[K, V]{}, err
-	}
+	return readInRun(reader, func(run *engine.Run) (Record[K, V], error) { return x.getRecord(getRunState(run), value) })
+}
+
+func (x *UniqueIndex[I, K, V]) getRecord(state *runState, value I) (Record[K, V], error) {
 	encoded := x.values.EncodeKey(value)
 	if err := x.index.checkValueSize(encoded); err != nil {
 		return Record[K, V]{}, err
 	}
-	state := getRunState(run)
 	index, err := state.bindIndex(x.index)
 	if err != nil {
 		return Record[K, V]{}, err
@@ -157,7 +154,7 @@ func (x *UniqueIndex[I, K, V]) GetRecord(reader ledger.Reader, value I) (Record[
 	if len(records) == 0 {
 		return Record[K, V]{}, fmt.Errorf("%w: value %v in %v", ledger.ErrNotFound, describeKey(encoded), x.index)
 	}
-	return x.decodeListedRecord(records[0], index.getPosition(index.prefix+encoded))
+	return x.records.decodeListedRecord(records[0], index.getPosition(index.prefix+encoded))
 }
 
 // LoadRecord is GetRecord in a transaction of its own.

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -136,8 +135,7 @@ func cutElementTypes(definition string) (types []string, rest string) {
 
 func (s *collectionSearch) searchGroups(ctx context.Context, isSample bool) error {
 	_, err := s.seekPrefixes(ctx, keyrange.ForPrefix(keyrange.TableNamespace+groupTag), false, func(key string) (string, error) {
-		_, rest, _ := tuple.CutElements(key[len(keyrange.TableNamespace+groupTag):], 2)
-		prefix := key[:len(key)-len(rest)]
+		_, prefix, _ := cutGroup(key)
 		isPartial, err := s.searchPrefix(ctx, prefix, isSample)
 		s.isPartial = s.isPartial || isPartial
 		return prefix, err
@@ -173,21 +171,15 @@ func (s *collectionSearch) searchPrefix(ctx context.Context, prefix string, isSa
 
 // getSearchPrefix returns the prefix of the parent of key or, outside groups, of its kind.
 func getSearchPrefix(key string) string {
-	rest, isGrouped := strings.CutPrefix(key, keyrange.TableNamespace+groupTag)
-	if !isGrouped {
-		return key[:min(len(key), len(keyrange.TableNamespace+logTag))]
+	if header, prefix, isGrouped := cutGroup(key); isGrouped {
+		return layout{prefix: prefix, parentLength: header.ParentLength}.getParentPrefix(key)
 	}
-	encoded, _, _ := tuple.CutElements(rest, 2)
-	header, err := groupHeaderCodec.DecodeKey(encoded)
-	if err != nil {
-		return ""
-	}
-	return layout{prefix: key[:len(key)-len(rest)] + encoded, parentLength: header.ParentLength}.getParentPrefix(key)
+	return key[:min(len(key), len(keyrange.TableNamespace+logTag))]
 }
 
 // seekPrefixes passes the first of keys to visit, and continues after the keys with the prefix that it returns.
 func (s *collectionSearch) seekPrefixes(ctx context.Context, keys keyrange.Range, isSample bool, visit func(key string) (string, error)) (hasMore bool, err error) {
-	session := s.engine.GetReader().NewSession(s.engine.GetResolver().Partitions.RequireFresh(), tree.TransactionID{})
+	session := newCurrentSession(s.engine)
 	for seekCount := 0; !keys.IsEmpty(); seekCount++ {
 		first, err := session.GetRange(ctx, read.Scan{Keys: keys, Limit: 1})
 		if err != nil || len(first) == 0 {
@@ -209,10 +201,8 @@ func (s *collectionSearch) seekPrefixes(ctx context.Context, keys keyrange.Range
 // the same parent. For a key of no collection, such as an idempotency record, info is zero.
 func parseCollectionKey(key string) (info CollectionInfo, prefix string) {
 	rest, parent := key[len(keyrange.TableNamespace):], ""
-	if grouped, isGrouped := strings.CutPrefix(rest, groupTag); isGrouped {
-		encoded, afterHeader, _ := tuple.CutElements(grouped, 2)
-		header, err := groupHeaderCodec.DecodeKey(encoded)
-		if parent, rest, _ = tuple.CutElements(afterHeader, header.ParentLength); err != nil || rest == "" {
+	if header, groupPrefix, isGrouped := cutGroup(key); groupPrefix != "" {
+		if parent, rest, _ = tuple.CutElements(key[len(groupPrefix):], header.ParentLength); !isGrouped || rest == "" {
 			return CollectionInfo{}, key
 		}
 		info.Name, info.ParentLength = header.Name+"/", header.ParentLength

@@ -31,16 +31,11 @@ func newListing[K, V any](records *collection[K, V]) listing[K, V] {
 // GetRange returns the first query.Limit records of query or, if that is 0, all of them. A read-write
 // transaction sees its own writes, except appends, and conflicts with any write in the keys that the result covers.
 func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, V], error) {
-	if snapshot, isSnapshot := reader.(*ledger.Snapshot); isSnapshot {
-		return readSnapshot(snapshot, func(tx *ledger.ReadTx) ([]Record[K, V], error) { return l.GetRange(tx, query) })
-	}
-	run, err := getEngineRun(reader)
-	if err != nil {
-		return nil, err
-	}
-	return read.GetLimitedRange(query.Limit, func(limit int) ([]Record[K, V], error) {
-		query.Limit = limit
-		return l.getPage(run, query)
+	return readInRun(reader, func(run *engine.Run) ([]Record[K, V], error) {
+		return read.GetLimitedRange(query.Limit, func(limit int) ([]Record[K, V], error) {
+			query.Limit = limit
+			return l.getPage(run, query)
+		})
 	})
 }
 
@@ -80,17 +75,11 @@ func (l listing[K, V]) readIndex(state *runState, query Query) ([]Record[K, V], 
 func (l listing[K, V]) decodeRecords(listedLayout layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.decodeListedRecord(version, listedLayout.getPosition(listed[index].Key)); err != nil {
+		if records[index], err = l.records.decodeListedRecord(version, listedLayout.getPosition(listed[index].Key)); err != nil {
 			return nil, err
 		}
 	}
 	return records, nil
-}
-
-func (l listing[K, V]) decodeListedRecord(version tree.Entry, position Position) (Record[K, V], error) {
-	record, err := l.records.decodeRecord(version)
-	record.Position = position
-	return record, err
 }
 
 // LoadRange is GetRange in a transaction of its own. With a limit, its cost does not depend on
@@ -120,6 +109,8 @@ type snapshotRead struct {
 	scan    read.Scan
 	options read.Options
 }
+
+func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.isVersioned() }
 
 // errUnversioned is the result of a snapshot read that needs a versioned index.
 var errUnversioned = errors.New("the index is not versioned")
@@ -174,7 +165,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.index != nil && !r.index.isVersioned() {
+			if r.isUnversioned() {
 				return errUnversioned
 			}
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
@@ -203,12 +194,12 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.index != nil && !r.index.isVersioned() && r.options.AsOf == nil {
+			if r.isUnversioned() && r.options.AsOf == nil {
 				return l.scanInTransaction(ctx, e, query, read.BuildOptions(options), yield)
 			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.decodeListedRecord(version, r.layout.getPosition(listed.Key))
+				record, err := l.records.decodeListedRecord(version, r.layout.getPosition(listed.Key))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})

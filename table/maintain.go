@@ -135,7 +135,7 @@ func (s *runState) keepUnknownFields(change *recordChange) error {
 	merged, err := change.table.restoreFields([]byte(change.old.Value), []byte(change.final.Value))
 	if err != nil {
 		return fmt.Errorf("%w: record %v of table %q: %w; use the current value type, or ReplaceRecord to discard those fields",
-			ErrSchemaMismatch, describeKey(change.table.getTupleKey(change.final.Key)), change.table.name, err)
+			ErrSchemaMismatch, change.table.describeKey(change.final.Key), change.table.name, err)
 	}
 	if string(merged) != change.final.Value {
 		change.final.Value, change.hasFinalEntries = string(merged), false

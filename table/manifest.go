@@ -161,5 +161,5 @@ func (x *boundIndex) checkManifest(record storedRecord, computed []string) error
 
 func (x *boundIndex) newChangedFunctionError(key string) error {
 	return fmt.Errorf("%w: the function of %v does not return the values that are stored for record %v; restore the function, or drop the index and build it with a higher WithVersion",
-		ErrSchemaMismatch, x.indexDeclaration, describeKey(x.table.getTupleKey(key)))
+		ErrSchemaMismatch, x.indexDeclaration, x.table.describeKey(key))
 }

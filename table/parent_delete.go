@@ -101,11 +101,7 @@ func (r *recordRange) deleteWithFilters(run *engine.Run) error {
 	if first, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: r.keys, Limit: 1}); len(first) == 0 {
 		return err
 	}
-	entries, err := run.Transaction.GetEntries(run.Context, catalogKey)
-	if err != nil {
-		return err
-	}
-	c, err := decodeCatalog(entries[0])
+	c, err := readCatalog(run.Context, run.Transaction)
 	if err != nil {
 		return err
 	}

@@ -221,7 +221,7 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*boundInd
 		ordinal := slices.Index(batch[position].indexes, indexIdentity{index.name, index.stored.Definition})
 		if ordinal < 0 {
 			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited or has another parent; pass the table's declaration in the option Tables",
-				ErrSchemaMismatch, describeKey(index.table.getTupleKey(record.Key)), index.indexDeclaration)
+				ErrSchemaMismatch, index.table.describeKey(record.Key), index.indexDeclaration)
 		}
 		values = append(values, batch[position].indexValues[ordinal])
 	}
@@ -250,8 +250,7 @@ func (w *parentWriter) checkBatch(ctx context.Context, batch []tableChange) erro
 	}
 	var stored []tree.Entry
 	err := runStep(ctx, w.engine, func(ctx context.Context) (err error) {
-		reader := w.engine.GetReader()
-		stored, err = reader.NewSession(reader.Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(ctx, listEntryKeys(unique)...)
+		stored, err = newCurrentSession(w.engine).GetEntries(ctx, listEntryKeys(unique)...)
 		return err
 	})
 	if err != nil {

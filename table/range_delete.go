@@ -68,8 +68,7 @@ func (c *catalog) bindStoredTable(name string) (*boundTable, error) {
 	}
 	table := &boundTable{tableDeclaration: newStoredDeclaration(info), catalog: c}
 	for position, index := range stored.Indexes {
-		d := table.tableDeclaration.indexes[position]
-		table.indexes = append(table.indexes, &boundIndex{d, layout{prefix: getEntryPrefix(index.ID)}, index, c})
+		table.indexes = append(table.indexes, &boundIndex{table.tableDeclaration.indexes[position], layout{prefix: getEntryPrefix(index.ID)}, index, c})
 	}
 	return table, nil
 }

@@ -46,23 +46,21 @@ type counterKey struct {
 	describe func(key string) string
 }
 
-func getEngineRun(reader ledger.Reader) (*engine.Run, error) {
-	switch tx := reader.(type) {
+// readInRun calls read with the run of reader. A snapshot gives it a run of its own, so that its failure does not affect later reads.
+func readInRun[T any](reader ledger.Reader, read func(*engine.Run) (T, error)) (result T, err error) {
+	switch source := reader.(type) {
 	case *ledger.Tx:
-		return engine.UnwrapHandle(tx).GetRun(), nil
+		return read(engine.UnwrapHandle(source).GetRun())
 	case *ledger.ReadTx:
-		return engine.UnwrapHandle(tx).GetRun(), nil
+		return read(engine.UnwrapHandle(source).GetRun())
+	case *ledger.Snapshot:
+		err = source.RunReadTransaction(func(tx *ledger.ReadTx) (err error) {
+			result, err = readInRun(tx, read)
+			return err
+		})
+		return result, err
 	}
-	return nil, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx, *ledger.ReadTx or *ledger.Snapshot", ledger.ErrInvalidArgument, reader)
-}
-
-// readSnapshot gives read a run of its own, so that its failure does not affect later reads of snapshot.
-func readSnapshot[T any](snapshot *ledger.Snapshot, read func(*ledger.ReadTx) (T, error)) (result T, err error) {
-	err = snapshot.RunReadTransaction(func(tx *ledger.ReadTx) (err error) {
-		result, err = read(tx)
-		return err
-	})
-	return result, err
+	return result, fmt.Errorf("%w: reader has type %T, expected *ledger.Tx, *ledger.ReadTx or *ledger.Snapshot", ledger.ErrInvalidArgument, reader)
 }
 
 func getRunState(run *engine.Run) *runState {
@@ -117,7 +115,7 @@ func (s *runState) ExplainFailure(err error) error {
 	}
 	// The insert of a manifest fails only if its record exists.
 	if change := cmp.Or(s.changesByKey[condition.Key], s.changesByKey[strings.TrimSuffix(condition.Key, manifestSuffix)]); change != nil {
-		return &UniquenessError{Table: change.table.name, Value: describeKey(change.table.getTupleKey(change.final.Key))}
+		return &UniquenessError{Table: change.table.name, Value: change.table.describeKey(change.final.Key)}
 	}
 	if position := slices.IndexFunc(s.counterKeys, func(counter counterKey) bool { return counter.key == condition.Key }); position >= 0 {
 		return fmt.Errorf("%s: %w", s.counterKeys[position].describe(condition.Key), condition.Err)

@@ -10,13 +10,16 @@ import (
 
 // WaitForChange reads the partitions of query, and returns when a later commit has written one of its records or, on an
 // index, has written a record into, in or out of query. Across the parents of a group, the deletion of a range of
-// any collection there ends it too. To miss no change since an earlier read, use ledger.DB.WaitUntil.
+// any collection there ends it too. To miss no change since an earlier read, use ledger.DB.WaitUntil. It affects an index as ListPage does.
 func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Query) error {
 	if query.getInterval() != nil {
 		return fmt.Errorf("%w: the query of a wait has Since or Until", ledger.ErrInvalidArgument)
 	}
 	e := engine.UnwrapHandle(db)
 	return l.runSnapshotRead(ctx, e, query, nil, func(r snapshotRead) error {
+		if r.isUnversioned() {
+			return errUnversioned
+		}
 		return e.WaitForChange(ctx, r.scan.Keys, r.layout.hasRecordKey, r.options.Fences)
 	})
 }

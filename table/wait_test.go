@@ -32,6 +32,7 @@ func TestWaitForChangeEndsOnlyWithWriteInItsQuery(t *testing.T) {
 		"all parents": {s.agents.WaitForChange, table.Query{}, appendEvent, putOther},
 		"deletion":    {s.agents.WaitForChange, table.Query{}, appendEvent, deleteOwn},
 		"index":       {s.byName.WaitForChange, table.Query{Prefix: tuple.Tuple{"first"}}, putOther, putOwn},
+		"kept entry":  {s.byName.WaitForChange, table.Query{Prefix: tuple.Tuple{"first"}}, putOther, func(tx *ledger.Tx) { s.agents.PutRecord(tx, key, agent{Name: "first", Revision: 1}) }},
 		"log":         {events.WaitForChange, table.Query{}, deleteOwn, appendEvent},
 		"counter":     {counters.WaitForChange, acme, putOwn, addTotal},
 	} {

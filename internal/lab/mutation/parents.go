@@ -6,7 +6,7 @@ var parentMutations = []Mutation{
 		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
 	}},
 	{"filtered-deletion-ignores-new-index", removalTests, "TestPausedDeletionOfParentCoversNewIndex", []Edit{
-		{"table/parent_delete.go", `run.Transaction.GetEntries(run.Context, catalogKey)`, `r.engine.GetReader().NewSession(r.engine.GetReader().Partitions.RequireFresh(), tree.TransactionID{}).GetEntries(run.Context, catalogKey)`},
+		{"table/parent_delete.go", `readCatalog(run.Context, run.Transaction)`, `readCatalog(run.Context, newCurrentSession(r.engine))`},
 	}},
 	{"restore-passes-erasure", removalTests, "TestPausedRestoreWritesNoErasedValue", []Edit{
 		{"table/parent_restore.go", `run.Context, erasureKey)`, `run.Context)`},

@@ -15,10 +15,10 @@ var tableMutations = []Mutation{
 		{"table/bulk_load.go", `encodedManifest != ""`, `false`},
 	}},
 	{"backfill-overwrites-unique-entry", "table", "TestUniqueBackfillReportsDuplicates", []Edit{
-		{"table/backfill.go", `operation = head.OperationInsert`, `operation = head.OperationPut`},
+		{"table/backfill_batch.go", `operation = head.OperationInsert`, `operation = head.OperationPut`},
 	}},
 	{"backfill-skips-former-duplicate", "table", "TestUniqueBackfillReportsDuplicates", []Edit{
-		{"table/backfill.go", ` || len(record.manifest[position].values) < len(computed)`, ``},
+		{"table/backfill_batch.go", ` || len(record.manifest[position].values) < len(computed)`, ``},
 	}},
 	{"versioned-index-skips-entries", "table", "TestIndexCursorHasExactlyTheEarlierUpdates", []Edit{
 		{"table/maintain.go", ` && entry.index.stored.Versioning == versioningOff`, ``},
@@ -72,7 +72,7 @@ var tableMutations = []Mutation{
 		{"table/ownership.go", `range search.scannedIndexes`, `range search.scannedIndexes[:0]`},
 	}},
 	{"backfill-writes-no-manifest", "table", "TestChangedIndexFunctionIsRefusedOnWrite", []Edit{
-		{"table/backfill.go", `range unindexed {`, `range unindexed[:0] {`},
+		{"table/backfill_batch.go", `range unindexed {`, `range unindexed[:0] {`},
 	}},
 	{"drop-orphans-manifests", "table", "TestDeletionAfterDropRemovesManifest", []Edit{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
