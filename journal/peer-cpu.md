@@ -8,7 +8,7 @@
 ## Roofline
 
 No function of the library had more than 5% of a profile. System calls had 24%, waking threads 10%, allocation 10% and growing stacks 6%. An instance
-is idle between any two messages, so a message costs a wake-up on cold caches: about 300 µs, against 25 µs in a loop. CPU therefore follows
+is idle between any two messages, so a message costs a wake-up on cold caches: up to 340 µs if all CPU is charged to messages, against 25 µs in a loop. CPU therefore follows
 messages, and a call is two messages and up to two acknowledgements.
 
 | Operation | Share | Fewest calls | Calls before | Calls now | Store round trips |
@@ -72,3 +72,4 @@ The first rule looked only at the arrivals since the last answers. Once the grou
 
 With dedicated status a hot key is an intent, and a closure cannot read an undecided one without a dependency between status objects. The limit is one commit in
 two round trips, 10 per second. The Resolve now passes the turn and the version, which gives 7.9 with 60 writers in virtual time.
+**With 300 it gives 5.5, and some writers still time out after 60 s.** Waiting for the turn for 7/8 of the timeout instead of half gave 5.4, and was not kept.

@@ -33,7 +33,7 @@ drpc and smux were not measured.
 calls, runs handlers and fails the calls of a broken connection. gRPC would have needed less code, for about twice the CPU and memory.
 
 The price is a codec of our own, which has a fuzz test. Gob cannot refuse a message above our limit by its header, or interleave a
-large message with small ones. The codec has a writing goroutine and a buffer only while it has messages, which halves the memory.
+large message with small ones. The codec has a buffer only while it has messages, which halves the memory. [Later work](peer-cpu.md) removed its goroutine for small ones.
 
 Sequential calls through the whole mesh cost 42-57 µs for both ends together. So each end pays about half of a GET, but the fleet
 saves CPU only where several calls share one store request. Most of the cost is in the floor, so fewer messages is what would lower it.
