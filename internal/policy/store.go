@@ -15,6 +15,18 @@ const (
 	OverdueHedgeDelayCount = 4
 )
 
+// MinGuessSampleCount is the count of requests from which GuessRoundTrip applies. The first includes a dial.
+const MinGuessSampleCount = 3
+
+// GuessRoundTrip returns the round trip of a store of which only the median of a few requests is known.
+// That is ReferenceRoundTrip unless the median rules it out.
+func GuessRoundTrip(median time.Duration) time.Duration {
+	if median > ReferenceRoundTrip {
+		return min(2*median, MaxRoundTrip)
+	}
+	return min(max(4*median, minRoundTrip), ReferenceRoundTrip)
+}
+
 // GetHedgeDelay returns how long to wait for the reply to a request of bodySize bytes before sending another.
 func GetHedgeDelay(roundTrip time.Duration, bodySize int) time.Duration {
 	const minDelay, bytesPerSecond = 10 * time.Millisecond, 20 << 20

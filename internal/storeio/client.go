@@ -75,7 +75,7 @@ func (c *Client) Close(ctx context.Context) error {
 
 // GetRoundTrip returns the median duration of recent GETs.
 func (c *Client) GetRoundTrip() time.Duration {
-	return min(cmp.Or(time.Duration(c.getLatency.median.Load()), initialQuantile/2), policy.MaxRoundTrip)
+	return min(cmp.Or(time.Duration(c.getLatency.median.Load()), c.getLatency.getQuantile()/2), policy.MaxRoundTrip)
 }
 
 // GetSilence returns for how long the store has left all requests unanswered.
@@ -91,7 +91,15 @@ func (c *Client) GetSlowRoundTrip() time.Duration {
 	if age := c.putLatency.getEstimateAge(); age > policy.LatencySampleLifetime && age > c.getLatency.getEstimateAge() {
 		return c.getLatency.getQuantile()
 	}
-	return c.putLatency.getQuantile()
+	return c.selectPutLatency().getQuantile()
+}
+
+// selectPutLatency returns the tracker of the GETs until that of the PUTs has a quantile.
+func (c *Client) selectPutLatency() *latencyTracker {
+	if c.putLatency.quantile.Load() == 0 {
+		return &c.getLatency
+	}
+	return &c.putLatency
 }
 
 // GetDelay returns the duration of delay on this store.

@@ -18,7 +18,7 @@ const (
 
 // latencyTracker estimates the 97th percentile of a request type's latency, from its latest samples.
 type latencyTracker struct {
-	// quantile is 0 until the first estimate.
+	// quantile is 0 at first, and then a guess until the first estimate.
 	quantile atomic.Int64
 	// median is the latest one, and minMedian the lowest so far.
 	median, minMedian atomic.Int64
@@ -47,6 +47,10 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
 	t.sampleCount++
+	if t.sampleCount >= policy.MinGuessSampleCount && t.sampleCount < policy.EstimateInterval {
+		median := slices.Sorted(slices.Values(t.samples[:t.sampleCount]))[t.sampleCount/2]
+		t.quantile.Store(int64(policy.GuessRoundTrip(median)))
+	}
 	if t.sampleCount%policy.EstimateInterval == 0 || t.sampleCount > policy.EstimateInterval && t.getEstimateAge() > policy.MaxEstimateAge {
 		sorted, expiredAt := make([]time.Duration, 0, sampleWindow), time.Now().Add(-policy.LatencySampleLifetime)
 		for age := range min(t.sampleCount, sampleWindow) {

@@ -95,3 +95,16 @@ func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
 		}
 	})
 }
+
+func TestNewInstanceFollowsItsStoreAfterThreeGets(t *testing.T) {
+	const millisecond = time.Millisecond
+	for latency, expected := range map[time.Duration]time.Duration{2 * millisecond: 8 * millisecond, 50 * millisecond: 80 * millisecond, 300 * millisecond: 600 * millisecond} {
+		var client Client
+		for _, sample := range []time.Duration{latency + time.Second, latency, latency} { // The first includes a dial.
+			client.getLatency.addSample(sample)
+		}
+		if roundTrip := client.GetSlowRoundTrip(); roundTrip != expected {
+			t.Errorf("latency=%v: roundTrip=%v, expected %v", latency, roundTrip, expected)
+		}
+	}
+}

@@ -75,7 +75,7 @@ func (c *Client) PutIdempotently(ctx context.Context, name string, body []byte, 
 }
 
 func (c *Client) putUntilReply(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	x := c.startExchange(ctx, name, c.putLatency.getHedgeDelay(len(body)), &c.writeRepeats)
+	x := c.startExchange(ctx, name, c.selectPutLatency().getHedgeDelay(len(body)), &c.writeRepeats)
 	result := x.repeatUntilReply(ctx, func() { x.sendPut(body, expectedETag) })
 	return result.object.ETag, result.err
 }

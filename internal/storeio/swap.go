@@ -36,7 +36,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	if err := cmp.Or(ctx.Err(), c.RequireVerifiedStore(ctx)); err != nil {
 		return current, false, unappliedError{err}
 	}
-	x := c.startExchange(ctx, swap.Name, c.putLatency.getHedgeDelay(len(swap.Body)), &c.writeRepeats)
+	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)), &c.writeRepeats)
 	defer x.finishExchange()
 	x.isShared = swap.IsShared
 	var poll <-chan time.Time
