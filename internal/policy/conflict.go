@@ -24,6 +24,8 @@ const (
 
 	// MaxYieldCount is how often a transaction waits for the writers of some keys before it reads them.
 	MaxYieldCount = 2
+	// PrewriteRoundTrips is about the time of the slowest of several Prewrites.
+	PrewriteRoundTrips = 2
 	// MaxRequeueCount is how often a transaction goes last in a queue. After that it keeps its priority.
 	MaxRequeueCount = 8
 	// MaxCombinerRaceCount is how many PUTs a queued transaction tries beside the combiner of a head.
@@ -37,6 +39,11 @@ const (
 // grows with age, so that an attempt renews less often the later it is.
 func GetLeaseDuration(expiry, age time.Duration) time.Duration {
 	return min(max(expiry, age), maxLeaseFactor*expiry, max(expiry, MaxIntentExpiry))
+}
+
+// GetAbortAllowance returns how long before its deadline an attempt ends a wait that begins with remaining left.
+func GetAbortAllowance(remaining, roundTrip time.Duration) time.Duration {
+	return min(6*roundTrip, remaining/2)
 }
 
 // GetStatusPollInterval returns the time between two polls of a blocker, if none has ended for waited. The

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -50,6 +51,10 @@ type attempt struct {
 	status head.Status
 	// isInDoubt means that a request that can commit the attempt was sent, and that its outcome is unknown.
 	isInDoubt bool
+	// aborted is nil unless resolveAttempt has sent an Abort, and is closed after its outcome.
+	aborted <-chan struct{}
+	// hasWaitTimedOut means that a context from limitWait has reached its deadline.
+	hasWaitTimedOut atomic.Bool
 	// maxWallTime is the highest known wall time at the start of the flip, or else of the attempt.
 	maxWallTime uint64
 

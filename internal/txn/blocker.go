@@ -83,6 +83,8 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	}
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)
+	ctx, cancel := a.limitWait(ctx)
+	defer cancel()
 	err := a.resolver.WaitForBlockersUnless(ctx, &a.owner, blockers, func(b conflict.Blocker) bool {
 		return hasIntents && isOlder(b) && b.Status.Timestamp >= a.owner.CreatedAt
 	})

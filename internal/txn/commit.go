@@ -78,7 +78,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	a.call.passTurn(commit)
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
-		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) {
+		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
 			return a.settleOutcome(ctx, err)
 		}
 		return err

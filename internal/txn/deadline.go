@@ -8,12 +8,16 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // checkTimeToCommit returns failure.ErrRetryable if a Commit would probably have no outcome
 // by the deadline of ctx, and none is on its way.
 func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	required := a.store.EstimateWriteTime(a.partitions.GetHeadName(a.statusView.Keys.Start), a.statusView.Load.Group != 0)
+	if len(a.plan.prewrites) > 1 && len(a.prewritten) == 0 {
+		required += policy.PrewriteRoundTrips * a.store.GetRoundTrip()
+	}
 	remaining := getRemainingTime(ctx)
 	if a.isInDoubt || remaining >= required {
 		return nil
@@ -38,6 +42,32 @@ func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context)
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	cause := a.store.ExplainTimeout(err, a.call.startedAt).Error() // Not wrapped, because ctx has not ended.
 	return fmt.Errorf("%w: the store is overloaded, and too little time remains for the commit: %s", failure.ErrRetryable, cause)
+}
+
+// limitWait returns the context of a wait for blockers with intents held. It ends while there is still time for an
+// Abort. The process may exit once the call returns, and the intents would then block others until they expire.
+func (a *attempt) limitWait(ctx context.Context) (context.Context, context.CancelFunc) {
+	remaining := getRemainingTime(ctx)
+	ctx, cancel := context.WithTimeout(ctx, remaining-policy.GetAbortAllowance(remaining, a.store.GetRoundTrip()))
+	return ctx, func() {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			a.hasWaitTimedOut.Store(true)
+		}
+		cancel()
+	}
+}
+
+// waitForAbort returns once the Abort of an attempt that has failed with cause has an outcome, or ctx ends.
+// A call reports context.DeadlineExceeded only at its deadline.
+func (a *attempt) waitForAbort(ctx context.Context, cause error) {
+	if a.hasWaitTimedOut.Load() && errors.Is(cause, context.DeadlineExceeded) {
+		<-ctx.Done()
+	} else if a.aborted != nil {
+		select {
+		case <-a.aborted:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // prioritizeHead gives the requests for the head at start priority until unmark is called.

@@ -49,6 +49,8 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	a.announceWait(blockers)
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)
+	ctx, cancel := a.limitWait(ctx)
+	defer cancel()
 	err = a.resolver.WaitForBlockers(ctx, &a.owner, blockers)
 	if slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.HasPriorityOver(&a.owner) }) {
 		a.call.freshness = a.partitions.RequireFresh() // Only an older attempt can have written after the locks were placed.

@@ -28,7 +28,7 @@ func (a *attempt) resolveAttempt() {
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
 		if a.lease.holdTime != 0 || slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
-			a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
+			a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
 		}
 	}
 	a.resolveParts(status)
@@ -42,13 +42,16 @@ func (d *dependencies) newStatusRequest(kind head.RequestKind, attempt head.Atte
 }
 
 // startStatusRequest queues a Hold or an Abort. If that fails, the attempt's intents and hold still expire.
-func (d *dependencies) startStatusRequest(kind head.RequestKind, attempt head.Attempt, view *partition.View) {
+func (d *dependencies) startStatusRequest(kind head.RequestKind, attempt head.Attempt, view *partition.View) (done <-chan struct{}) {
+	finished := make(chan struct{})
 	submission := d.partitions.NewAttemptSubmission(d.newStatusRequest(kind, attempt), partition.Freshness{}, view)
 	submission.SendRequest(view)
 	d.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
+		defer close(finished)
 		_, err := submission.WaitForOutcome(ctx)
 		d.Telemetry.ReportFailure(ctx, "update status", err)
 	})
+	return finished
 }
 
 func (a *attempt) resolveParts(status head.Status) {

@@ -116,6 +116,9 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		}
 		var retry *retryError
 		if !errors.As(err, &retry) {
+			if errors.Is(err, failure.ErrRetryable) {
+				a.waitForAbort(ctx, err)
+			}
 			return commit, err
 		}
 		if err := c.prepareRetry(ctx, retry, runDuration, a.repair != nil); err != nil {
