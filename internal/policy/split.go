@@ -108,5 +108,15 @@ func GetSpanningSplitRate(settings *config.Config, ownsNamespace, isCongested bo
 	return settings.GroupRate
 }
 
+// GetConflictingSplitRate raises spanningRate for a head with revisionRate PUTs per second whose transactions may conflict.
+// On a faster store than the reference, it takes as many requests per PUT.
+func GetConflictingSplitRate(settings *config.Config, spanningRate, revisionRate float64, hasQueue bool) float64 {
+	const referenceRevisionRate = 20
+	if hasQueue {
+		spanningRate = settings.GroupRate
+	}
+	return spanningRate * max(revisionRate/referenceRevisionRate, 1)
+}
+
 // GetSampleWeight returns what a sample of size bytes counts toward MaxSampleCount.
 func GetSampleWeight(size int) int { return min(1+size/sampleUnitSize, maxSampleWeight) }

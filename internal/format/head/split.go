@@ -197,14 +197,20 @@ func (h *Head) holdsManyEntities(samples []sample, settings *config.Config, wall
 		}
 	}
 	minRate := policy.GetSpanningSplitRate(settings, h.ownsNamespace(), h.Load.isCongested())
-	if h.hasAdvisoryLocks() && !h.Load.isCongested() {
-		minRate = settings.GroupRate
+	mayConflict := h.mayHaveConflicts()
+	if mayConflict && !h.Load.isCongested() {
+		minRate = policy.GetConflictingSplitRate(settings, minRate, h.GetRevisionRate(wallTime), h.hasAdvisoryLocks())
 	}
-	// Transactions that read what they write, or that update other partitions too, would hold their keys for longer, and conflict more.
-	isLocal := (len(h.Intents) == 0 || 2*h.Load.InsertCount > h.Load.RequestCount) && !slices.ContainsFunc(h.Live, func(entry tree.Entry) bool { return entry.Flags&FlagReadModifyWrite != 0 })
-	isFull := isLocal && residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
+	isFull := !mayConflict && residentSize+maxResidentEntrySize > settings.ResidentSize || h.Load.getSampledRate(wallTime) >= minRate
 	return h.Load.RequestCount >= settings.SplitRequestCount &&
 		(4*startCount > len(samples) && isFull || h.Load.isCongested() && h.spansKeyFamilies(samples))
+}
+
+// mayHaveConflicts reports whether the transactions of h queue, read what they write, or update other partitions
+// too. After a cut through them they would hold their keys for longer, and so conflict more.
+func (h *Head) mayHaveConflicts() bool {
+	return h.hasAdvisoryLocks() || len(h.Intents) > 0 && 2*h.Load.InsertCount <= h.Load.RequestCount ||
+		slices.ContainsFunc(h.Live, func(entry tree.Entry) bool { return entry.Flags&FlagReadModifyWrite != 0 })
 }
 
 func (h *Head) hasAdvisoryLocks() bool {
