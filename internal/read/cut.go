@@ -56,8 +56,13 @@ func listCommitted(view *partition.View) (ids []tree.TransactionID) {
 	return ids
 }
 
-// loadCut returns a cut after the reads of s, whose anchor is the head of key.
+// loadCut returns a cut after the reads of s, which a change in the head of key has invalidated.
 func (s *Session) loadCut(ctx context.Context, key string) (*cut, error) {
+	for _, p := range s.pins {
+		if view := p.view; view.Keys.ContainsKey(key) && view.Excerpt == nil && len(view.Intents) > 0 && len(listCommitted(view)) == 0 {
+			key = view.Intents[len(view.Intents)-1].PrimaryKey // No commit flips there, so the change was a Resolve.
+		}
+	}
 	anchor, err := s.reader.Partitions.LoadWideExcerpt(ctx, key, s.requireAfterReads())
 	if err != nil {
 		return nil, err
