@@ -272,8 +272,13 @@ func (s *runState) getEntriesWithChanges(index *boundIndex, scan read.Scan) (ent
 			}
 		}
 	}
-	if head.SortEntries(entries); scan.Reverse {
-		slices.Reverse(entries)
-	}
+	// Until the commit, several records can have one unique value. The run's own come first, and so survive the limit.
+	slices.Reverse(entries)
+	slices.SortStableFunc(entries, func(first, second tree.Entry) int {
+		if scan.Reverse {
+			first, second = second, first
+		}
+		return strings.Compare(first.Key, second.Key)
+	})
 	return entries[:min(len(entries), scan.Limit)], nil
 }
