@@ -22,7 +22,7 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 		// A caller that has just been woken usually waits again. The excerpt that woke it suffices to
 		// find that it must, because the owner compares the subscription with its current revision.
 		sequence := e.resolver.Partitions.GetSequence()
-		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SpeculativeSequence: sequence}}
+		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SpeculativeSequence: sequence, SharesCalls: true}}
 		for {
 			var isDone bool
 			err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {

@@ -16,7 +16,7 @@ type excerptID struct {
 	extent head.Extent
 }
 
-// sharedExcerpts has the excerpts that waits read after a notification.
+// sharedExcerpts has the excerpts that waits read.
 type sharedExcerpts struct {
 	calls background.SharedCalls[excerptID, *View]
 	// recent has each result for a poll interval, as a *View by its excerptID.
@@ -25,11 +25,6 @@ type sharedExcerpts struct {
 
 // loadOwnerExcerpt calls the owner. The waits that one commit wakes make one call per instance.
 func (m *Manager) loadOwnerExcerpt(ctx context.Context, start string, needed demand) (*View, error) {
-	if needed.Sequence != 0 && needed.Sequence == needed.SpeculativeSequence {
-		if view, found := m.excerpts.recent.Load(excerptID{start, *needed.extent}); found {
-			return view.(*View), nil
-		}
-	}
 	isOwn := false
 	callOwner := func() (*View, error) {
 		isOwn = true
@@ -39,6 +34,11 @@ func (m *Manager) loadOwnerExcerpt(ctx context.Context, start string, needed dem
 		return callOwner()
 	}
 	for id := (excerptID{start, *needed.extent}); ; {
+		if recent, found := m.excerpts.recent.Load(id); found {
+			if view := recent.(*View); view.Sequence >= needed.Sequence || needed.Sequence == needed.SpeculativeSequence {
+				return view, nil
+			}
+		}
 		view, err := m.excerpts.calls.ShareCall(ctx, id, func() (*View, error) {
 			view, err := callOwner()
 			if errors.Is(err, peer.ErrNoOwner) {
