@@ -209,6 +209,12 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 	ctx, span := r.tracer.Start(ctx, name)
 	defer span.End()
 	err := run(ctx)
+	r.recordOutcome(ctx, span, name, startedAt, err)
+	return err
+}
+
+// recordOutcome keeps its attributes out of the stack frame of TraceOperation, which every idle wait holds.
+func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name string, startedAt time.Time, err error) {
 	outcome := ClassifyError(err)
 	attributes := []attribute.KeyValue{attribute.String("operation", name), attribute.String("outcome", outcome)}
 	if err != nil && !errors.Is(err, failure.ErrNotFound) {
@@ -218,7 +224,6 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 		span.SetStatus(codes.Error, outcome)
 	}
 	r.duration.Record(ctx, time.Since(startedAt).Seconds(), metric.WithAttributes(attributes...))
-	return err
 }
 
 var errorClasses = []struct {
