@@ -7,7 +7,7 @@ import (
 )
 
 // The demands of fleet per org, in PUTs per second: for the orgs' own keys, the slugs and the unique indexes. See package policy.
-const orgDemand, slugDemand, indexDemand = 0.32, 0.15, 0.032
+const orgDemand, slugDemand, indexDemand = 0.31, 0.15, 0.016
 
 // Partition is one key range of the loaded database.
 type Partition[Record any] struct {
