@@ -88,7 +88,7 @@ func (e *execution) runTableStep(reader ledger.Reader, writer *ledger.Tx, step *
 	case checker.ActionGetRange:
 		source, query := e.getListing(step.Query, ledger.MaxPageSize)
 		unique, isUnique := source.(*table.UniqueIndex[string, string, string])
-		if !isUnique || step.Query.Prefix == "" || query.Reverse || writer != nil { // Own writes can give a value several records.
+		if !isUnique || step.Query.Prefix == "" || query.Reverse || writer != nil && query.Limit > 1 { // Own writes can give a value several records.
 			return source.GetRange(reader, query)
 		}
 		found, err := unique.GetRecord(reader, step.Query.Prefix)
