@@ -29,6 +29,9 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 		}
 		blocked := *p
 		blocked.view = result.View
+		if err := a.checkBlockedReads(ctx, &blocked); err != nil {
+			return result, err
+		}
 		blockers := conflict.AddBlockers(findBlockers(a.owner, &blocked), result.View, result.Blocker)
 		if err := a.waitOrAbort(ctx, &blocked, blockers, wasBlocked); err != nil {
 			return result, err
@@ -43,6 +46,20 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 		}
 		submission.SendRequest(result.View)
 	}
+}
+
+// checkBlockedReads ends an attempt that would wait, and queue for its keys, only to have a read of p rejected.
+func (a *attempt) checkBlockedReads(ctx context.Context, p *part) error {
+	if a.repair != nil {
+		return nil
+	}
+	for _, read := range p.reads {
+		// The head repeats this check, so an error does not matter. A chained read may become valid.
+		if hasChanged, _ := p.view.HasChanged(ctx, a.partitions.Objects, read); hasChanged && !read.IsChained {
+			return &retryError{cause: telemetry.RetryStaleRead, staleKey: read.Keys.Start}
+		}
+	}
+	return nil
 }
 
 // waitForSpace returns the next outcome of submission. It sends that again after a wait for a full head, while the call has time.
