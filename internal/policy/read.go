@@ -1,5 +1,7 @@
 package policy
 
+import "time"
+
 // Reads.
 const (
 	// MaxUnlockedCutCount is the count of failed cuts after which a read takes locks.
@@ -10,4 +12,10 @@ const (
 	ReadAheadCacheRatio = 8
 	// MaxSkippedRecordCount is the count of consecutive idempotency records after which a scan seeks past the rest.
 	MaxSkippedRecordCount = 32
+
+	PrefetchTimeout = 2 * time.Second
+	// MaxMissedWriteCount is how many writes a cached head may have missed for its trees to be probably current.
+	MaxMissedWriteCount = 4
+	// MaxExcerptCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
+	MaxExcerptCount = 256
 )

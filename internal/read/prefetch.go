@@ -2,23 +2,17 @@ package read
 
 import (
 	"context"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-)
-
-const (
-	prefetchTimeout = 2 * time.Second
-	// maxMissedWrites is how many writes a cached head may have missed for its trees to be probably current.
-	maxMissedWrites = 4
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // startPrefetch runs work whose only effect is on the caches. The read that needs the data reports errors.
 func (r Reader) startPrefetch(ctx context.Context, work func(context.Context) error) {
 	r.Tasks.StartGoroutine(func(context.Context) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), prefetchTimeout)
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), policy.PrefetchTimeout)
 		defer cancel()
 		_ = work(ctx)
 	})

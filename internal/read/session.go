@@ -195,12 +195,9 @@ func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness pa
 	return s.reader.loadExtent(ctx, extent, freshness)
 }
 
-// maxExcerptCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
-const maxExcerptCount = 256
-
 // loadExtent returns a view of the head that owns the first key of extent. Count 0 means all entries.
 func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
-	if extent.Count == 0 || extent.Count > maxExcerptCount {
+	if extent.Count == 0 || extent.Count > policy.MaxExcerptCount {
 		return r.Partitions.LoadHeadAt(ctx, partition.GetFirstPosition(extent), freshness)
 	}
 	return r.Partitions.LoadExcerpt(ctx, extent, freshness)
@@ -332,7 +329,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 		if s.snapshot == nil {
 			// Fetch the nodes beside the head.
 			if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
-				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < maxMissedWrites {
+				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < policy.MaxMissedWriteCount {
 				s.reader.PrefetchVersion(ctx, view, key)
 			}
 		}
@@ -351,7 +348,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 	return entries, nil
 }
 
-// groupKeys returns, for each of keys, up to maxExcerptCount of them that one owner can answer together.
+// groupKeys returns, for each of keys, up to policy.MaxExcerptCount of them that one owner can answer together.
 func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.KeyList {
 	if r.Partitions.Peers == nil || len(keys) < 2 {
 		return nil
@@ -365,7 +362,7 @@ func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.Ke
 		byStart[start] = append(byStart[start], key)
 	}
 	for _, owned := range byStart {
-		for batch := range slices.Chunk(owned, maxExcerptCount) {
+		for batch := range slices.Chunk(owned, policy.MaxExcerptCount) {
 			encoded := head.EncodeKeys(batch)
 			for _, key := range batch {
 				batches[key] = encoded
