@@ -10,7 +10,7 @@ import (
 
 // After the first run's read, one transaction replaces the value and another places an intent on it.
 func TestBlockedAttemptWithStaleReadEndsAtOnce(t *testing.T) {
-	runInBothPlacements(t, nil, func(c *cluster) {
+	runScenario(t, nil, func(c *cluster) {
 		writer, blockers := c.openInstance(), make(chan *call, 1)
 		overtake := runOnFirstRun(func() {
 			c.operator.commitValues("a=1")
