@@ -36,6 +36,56 @@ attempts, and their polls of their own status. Repair stays: without it, one of 
 
 Wrong guess: three seeds suggested that delayed resolves gained nothing, and they were deleted. Six other seeds showed the loss.
 
+## A large rewrite beside small writers
+
+120 keys are read and rewritten, and 120 more written without a read, beside 12 single-key transactions per second. About 1 in 100 took over 3 s.
+Traces showed up to 1.7 s in waits and repairs that could not succeed, and then a locked attempt that a stream of younger intents blocked on its unread keys.
+
+| Rule, each on top of the last | Transactions | p50 / p97 / slowest, ms |
+| --- | --- | --- |
+| Before: lock at once only behind two pending small writers | 539 | 1,540-1,596 / 2,509-2,544 / 4,062 |
+| Lock at once behind any small writer that may be running | 142 | 1,382 / 1,870 / 2,755 |
+| Lock the written keys too | 145 | 1,300 / 1,851 / 2,611 |
+| **Also if a prewrite meets the first such writer** | 144 | 1,247 / 1,843 / 1,981 |
+
+The small transactions kept their median of about 555 ms.
+
+## The oldest of eight writers
+
+In about 1 of 100 rounds the oldest writer started over. Its Prewrite had been blocked for a second, and applied just before the watermark dropped its result.
+
+| Time to the first commit, 720 rounds | p90 / p99 / slowest, ms |
+| --- | --- |
+| Before | 1,708 / 2,325 / 3,883 |
+| The intent shows the success | 1,479 / 2,053 / 2,364 |
+| **And a request places advisory locks at its first wait, not its second** | 1,290 / 1,643 / 2,051 |
+
+## Shorter turns
+
+Commits of the most contended kind in the overload steps of `generated`. Runs of one seed differ by 30% or more, and some end at another rate.
+
+| Rule | Seed 1004 | 1009 | 1010 | 3009 | 3010 | 3024 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 42 | 49 | 28 | 14 | 191 | 36 |
+| No repair unless most partitions have reads | 34 | 53 | 17 | 14 | 173 | 35 |
+| Lock after one wait for writers | 43 | 53 | 24 | 16 | 198 | 21 |
+| The older attempt aborts a younger one that has a hold | 47 | 43 | 22 | 20 | 198 | 14 |
+| A queued transaction tries two PUTs before it posts to a combiner | 43 | 52 | 21 | 19 | 182 | 51 |
+| **It posts, and tries them meanwhile** | 51 | 59 | 30 | 26 | 211 | 55 |
+
+Two more runs of the last rule gained less, about 15%. It does not help a wide kind that starves: seed 3049 answers 0-2 of 27 such transactions, which take half of their timeout alone.
+Reading the head from the last poll, instead of a further GET, gained nothing measurable.
+
+With dedicated status, 300 closures on one key committed nothing for 6 s. All had read the first value. They waited behind each other and placed advisory locks, although
+the head would reject each. A blocked attempt now checks its reads first, and they commit 2 to 5 in every second from the start. That is still far below the 20 of colocated status.
+
+## Progress failures in the simulation
+
+| Seed | Cause | Change |
+| --- | --- | --- |
+| 52487 | No cache retained a head, so each excerpt served only its own key. The parallel reads of a transaction share an excerpt, so 100 keys took 199 round trips | After three expired excerpts a session reads whole heads |
+| 274 | A caller's clock was 45 minutes ahead of the owner's, which dropped each of its holds as expired | A hold from the future lasts 4,096 revisions |
+
 ## Overload
 
 Serving the oldest first fixed every load in the first table that is about waiting, and collapsed under `generated`. Each transaction reached
@@ -72,6 +122,9 @@ value that the history later lacks.
 | Upload under a future base revision | Not built: a merge could make a refused request applicable again, and an idle head would never sweep those objects |
 | **Upload first, under a hold per head; the head checks each reference against its reclaim horizon** | One upload across watermarks and attempts |
 | **Treat the space for intents as a lock** | All 20 disjoint transactions commit, by the rules for any conflict |
+
+One of those 20 was still refused in 2 of 13 runs. Each fills a head, and the last waited for more than the 1 s that a write gave a flush. A write now waits
+for up to a third of its timeout. Finding the blockers compared all pairs of items: two rewrites of 4,096 keys took 680 ms of CPU, and take 8 with a sorted set.
 
 ## Slow links
 

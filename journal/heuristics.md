@@ -40,6 +40,35 @@ Also deleted: the slower polls of a large head, which only softened the fast pol
 The three that shorten a lost race cover for each other: without all of them it is 329. I first blamed the poll interval, but 11 ms gave 337-340.
 With three restored, three seeds had 327, 331 and 327 ms. With the GETs on a contended head and polls from 11 ms instead of 13, they have 326, 324 and 323, against 312, 311 and 310 at `ea88b77`.
 
+## A second pass
+
+Each row turns one heuristic off, in virtual time. `fleet` ran as above with seeds 1 and 2, and the read rows with loaded records and `-read-factor=0.1`.
+
+| Turned off | Figure | With / without, ms | Verdict |
+| --- | --- | --- | --- |
+| Fetch an insert's nodes during the plan | `publish` p99 | 324 / 325 | **Deleted** |
+| Prepare an outbox for every combined head that is read | The same | 324 / 326 | **Deleted** |
+| Poll every 11 ms after prewrites | The same | 322 / 324 | **Deleted.** By mistake it had applied only from two prewrites, so never to a publish. Applied to those, it cost 1.3% |
+| Reload the status object during the prewrites | The same | 324 / 327 | Kept, as the next four: each gains 1-3%, and the p99 is already 4.6% above that of `ea88b77` |
+| Two GETs after a lost race | The same | 324 / 329 | Kept |
+| The combiner reads an outbox twice | The same | 324 / 332 | Kept, but not after a plain Commit: that takes 4% off the bill of `hot-counter` |
+| The combiner sends a PUT twice | The same | 324 / 333 | Kept |
+| An earlier first poll for a conditional Commit | The same | 324 / 333 | Kept |
+| Fetch nodes beside the GET of a head, with two others that no lookup uses | `lookup` p50 | 173 / 205 | Kept |
+| Two GETs for a reader's status lookup | `lookup` p99 | 261 / 262 | Kept: it is one call, and `abandoned`, for which it exists, was not run |
+| Renew a timestamp reservation | `shared-read` p99 | 712 / 715 | Kept for 6,000 commits per second, which was not run (`timestamp-order.md`) |
+| Combined heads of similar rates tie as status object | Newest page beside inserts, worst p99 of 100 runs | 272 / 200 | **Deleted.** The next rule has replaced it |
+| Follow the status object of earlier intents | The same, range of 10 runs | 126-143 / 589-2,739 | Kept |
+| A cut at the status object that was looked up | `ListPage` beside intents, p50 | 158 / 279 | Kept. `fleet` and `listing` show no gain, and I had nearly deleted it |
+| Fetch a page's nodes beside its status lookups | `listing`, random page p50, one run | 250 / 286 | Kept |
+| Advisory locks for an overtaken request | Slowest first commit of 8 writers, 16 runs | 2,952 / 4,142 | Kept |
+| A third failure before a repairable attempt locks | `large-transaction`, mean of the slowest 5% of 30 keys, two batches of 12 seeds | 612 / 654 and 640 / 658 | **Deleted.** Equal runs differ by 6%, and 200 keys were no slower without it |
+| Repair at once behind a committed blocker | The same, one batch | 612 / 679 | Kept |
+| Poll a wide blocker every 15 ms | The same | 612 / 679 | Kept |
+| Duplicate the GETs of many keys | The same | 612 / 708 | Kept |
+| Ignore five lost races on a head with wide locks | The same | 612 / 712 | Kept |
+| Resolve a wide attempt late | The same | 612 / 721 | Kept |
+
 ## A quiet group
 
 A combiner's LISTs and lease renewals cost as much as 45 PUTs per second, so one head at 5 commits per second cost $52 per million.

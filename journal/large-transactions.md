@@ -47,6 +47,21 @@ Virtual time, seeds 1-3, with and without the protocol changes (the split is in 
 | `hot-counter`, p99 | 354-449 | 408-427 |
 | `hot-closure`, commits/s | 25.7-29.2 | 27.6-28.3 |
 
+## After the general rules for conflicts
+
+[Those rules](conflict-progress.md#waiting) replaced the wounding that is described below, and made this workload slower. Means of each run's p50 / p99 over seeds 1-16, with `-tick=1ms`:
+
+| Design | 30 keys | 200 keys |
+| --- | --- | --- |
+| `ea88b77`, before them | 266 / 669 | 385 / 976 |
+| With them | 275 / 760 | 431 / 1,138 |
+| **Look up each wide writer as soon as its head is read**; two batches | 264 / 804 and 267 / 782 | 386 / 1,224 and 377 / 1,073 |
+| The same, and the older attempt aborts a younger one that has a hold | 268 / 709 | 395 / 1,096 |
+
+The medians had lost one round trip, because the status lookups waited for the slowest of 180 GETs. The tail has not recovered: an attempt aborts itself behind an older one
+that waits for any younger one, which is seldom a cycle. The last row is more exact, but fewer `generated` seeds passed with it, 3 of 7 against 5. On 8 seeds, a GET beside
+every PUT of a head with wide locks cost 7% and helped only the single-key writers, and four waits before a read instead of two made the tail worse.
+
 ## Short holds
 
 Traces of the slowest transactions showed two costs. Each head took 3.5 PUTs per second, so the slowest of 87 prewrites lost three or

@@ -81,4 +81,4 @@ These earlier runs had no violation under the weaker rules:
   `cursor-includes-later-version` and `fence-ignores-committed-reader`, which passed 420.
 - A read that missed a commit when a merge fell into its rerun at a timestamp did not appear in about 450 seeds. That rerun no longer exists.
 - No listing of the 3,000 seeds spanned more than 64 partitions.
-- Seed 52487, one of 3,000, failed the progress check: an index build was refused 30 s after the last fault. Its cause is not known.
+- Seed 52487, one of 3,000, failed the progress check: an index build was refused 30 s after the last fault. [conflict-progress.md](conflict-progress.md#progress-failures-in-the-simulation) has the cause.
