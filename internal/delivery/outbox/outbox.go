@@ -18,15 +18,11 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// maxSearchRounds is the count of rounds after which an instance takes the least recently used slot that it saw.
-const maxSearchRounds = 4
+// slotCount slots fit in one LIST page. The last round of a search reads lastCandidateCount of them.
+const slotCount, lastCandidateCount = 1000, 12
 
-// slotBounds lists, per candidate, the bound of a random slot. Low slots are
-// preferred, which keeps a LIST short, and all slots fit in one LIST page.
-var slotBounds = [...]uint64{8, 32, 128, 512, 1000, 1000, 1000}
-
-// fullBoundCount is the count of slotBounds that cover all slots.
-const fullBoundCount = 3
+// slotBounds lists, per candidate of the first round, the bound of a random slot. Low slots keep a LIST short.
+var slotBounds = [...]uint64{8, 32, 128, 512, slotCount, slotCount, slotCount}
 
 // outbox is the instance's outbox in one group.
 type outbox struct {
@@ -198,29 +194,31 @@ type slot struct {
 	wallTime uint64
 }
 
-// selectCandidates returns the slots to read. Hundreds of instances enter a new group at
-// once, and would all race for the low slots. So an instance first tries the slot that
-// it has in another group, and after a lost race only draws from all slots.
-func (g *group) selectCandidates(round int) (slots []slot) {
-	bounds, owned := slotBounds[:], g.ownedSlot.Load()
-	if owned != nil && round == 0 && !g.outbox.hasLostSlot {
-		return []slot{{number: *owned}}
+// selectCandidates returns the slots to read in each round. Hundreds of instances enter a new
+// group at once, and would all race for the low slots. So an instance first tries the slot
+// that it has in another group, and after a lost race only draws from all slots.
+func (g *group) selectCandidates() [][]slot {
+	drawSlots := func(bounds []uint64) (slots []slot) {
+		for _, bound := range bounds {
+			slots = append(slots, slot{number: g.Settings.GetRandom() % bound})
+		}
+		return slots
 	}
-	if owned != nil || g.outbox.hasLostSlot {
-		bounds = bounds[len(bounds)-fullBoundCount:]
+	last := drawSlots(slices.Repeat([]uint64{slotCount}, lastCandidateCount))
+	if g.outbox.hasLostSlot {
+		return [][]slot{last}
 	}
-	for _, bound := range bounds {
-		slots = append(slots, slot{number: g.Settings.GetRandom() % bound})
+	if owned := g.ownedSlot.Load(); owned != nil {
+		return [][]slot{{{number: *owned}}, last}
 	}
-	return slots
+	return [][]slot{drawSlots(slotBounds[:]), last}
 }
 
-// findSlot reads random slots in parallel and takes the first free one. If two
-// instances take the same slot, the one whose PUT fails looks again.
+// findSlot reads random slots in parallel and takes the first free one, or else the least
+// recently used. If two instances take the same slot, the one whose PUT fails looks again.
 func (g *group) findSlot(ctx context.Context) error {
 	var seen []slot
-	for round := range maxSearchRounds {
-		slots := g.selectCandidates(round)
+	for _, slots := range g.selectCandidates() {
 		for index := range slots {
 			slots[index].name = fmt.Sprintf("%s%03d", g.names.GetOutboxPrefix(g.number), slots[index].number)
 		}
