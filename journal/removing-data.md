@@ -97,9 +97,10 @@ A process now cannot pause again until all its goroutines have resumed, and remo
 | The load samples kept the entry of an aborted write, which no manifest lists | Tenant seeds | The abort drops them |
 | Retention had trimmed a manifest, and a killed process left the replaced index node | Tenant seeds | The erasure covers whole indexes of such a table |
 | A split copied a compaction cursor, which is a key, to an idle head above it | Tenant seeds | A cursor below its range is dropped |
+| A killed writer's intent had entries of the record, which no manifest lists | Tenant seeds | The erasure collects them from the heads of the indexes |
 | Backfill checkpoints kept record keys of an erased parent, in base64 | Review | They are erased too |
 
-Each is a key that was copied to a place that never owned it. The search finds only plain text, so it could not have found the last one.
+Most are keys that were copied to a head that never owned them. The search finds only plain text, so it could not have found the last one.
 
 ## Start keys
 

@@ -6,12 +6,16 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
+	"sync"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -67,10 +71,14 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := eraseDroppedIndexes(ctx, r.engine, c); err != nil {
 		return err
 	}
-	entryPurges, err := collector.addTrimmedIndexPurges(collector.takePurges())
+	indexes, err := collector.listIndexes()
+	if err == nil {
+		err = collector.addTentativeEntries(ctx, indexes)
+	}
 	if err != nil {
 		return err
 	}
+	entryPurges := append(collector.takePurges(), collector.listTrimmedIndexPurges(indexes)...)
 	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
 		return err
 	}
@@ -183,28 +191,58 @@ func (c *entryCollector) takePurges() (purges []head.Purge) {
 	return purges
 }
 
-// addTrimmedIndexPurges adds a purge of each whole index whose table has lost versions of c.keys to a retention policy. Their entry
-// keys are unknown, and may still be in replaced nodes and in heads. The purges remove nothing above the history floor of the records.
-func (c *entryCollector) addTrimmedIndexPurges(purges []head.Purge) ([]head.Purge, error) {
+// selectTableKeys returns the part of c.keys, which has table.prefix, that the records of table can have.
+func (c *entryCollector) selectTableKeys(table *tableDeclaration) keyrange.Range {
+	return c.keys.IntersectRange(keyrange.ForPrefix(table.getParentPrefix(c.keys.Start) + table.infix))
+}
+
+// listIndexes returns the indexes of the tables that can have records in c.keys.
+func (c *entryCollector) listIndexes() (indexes []*boundIndex, err error) {
 	for _, name := range slices.Sorted(maps.Keys(c.finder.catalog.Tables)) {
 		table, err := c.finder.catalog.bindStoredTable(name)
 		if err != nil {
 			return nil, err
 		}
-		keys, timestamp := c.keys.IntersectRange(table.getAllKeys()), uint64(0)
-		if c.parent != nil {
-			keys = keys.IntersectRange(keyrange.ForPrefix(c.parent.prefix + table.infix))
+		if strings.HasPrefix(c.keys.Start, table.prefix) && !c.selectTableKeys(table.tableDeclaration).IsEmpty() {
+			indexes = append(indexes, table.indexes...)
 		}
+	}
+	return indexes, nil
+}
+
+// addTentativeEntries adds the entries of c's records that are intents. If their attempt has died, no manifest will ever list them.
+func (c *entryCollector) addTentativeEntries(ctx context.Context, indexes []*boundIndex) error {
+	var mutex sync.Mutex
+	return background.RunParallel(ctx, len(indexes), func(ctx context.Context, position int) error {
+		index := indexes[position]
+		return c.engine.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			for _, in := range view.Intents {
+				for _, entry := range in.GetEntries(part[0], in.MinTimestamp) {
+					if !entry.IsTombstone() && c.keys.ContainsKey(index.getRecordKey(entry)) {
+						c.addKeys(index.stored.ID, entry.Key)
+					}
+				}
+			}
+			return view, nil
+		})
+	})
+}
+
+// listTrimmedIndexPurges returns a purge of each whole index whose table has lost versions of c.keys to a retention policy. Their entry
+// keys are unknown, and may still be in replaced nodes and in heads. The purges remove nothing above the history floor of the records.
+func (c *entryCollector) listTrimmedIndexPurges(indexes []*boundIndex) (purges []head.Purge) {
+	for _, index := range indexes {
+		var timestamp uint64
 		for _, floor := range c.floors {
-			if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(keys) && table.getPattern().MayMatchRange(keys) {
+			if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(c.selectTableKeys(index.table)) {
 				timestamp = max(timestamp, floor.Timestamp)
 			}
 		}
-		for _, index := range table.indexes {
-			if timestamp != 0 {
-				purges = append(purges, removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys()))
-			}
+		if timestamp != 0 {
+			purges = append(purges, removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys()))
 		}
 	}
-	return purges, nil
+	return purges
 }

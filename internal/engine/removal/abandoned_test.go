@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -163,6 +164,27 @@ func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 		time.Sleep(2 * time.Hour)
 		d.requireIntact(0)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireSecretCount(0)
+	})
+}
+
+// The attempt has died after the prewrite of its entry, and before that of its record.
+func TestErasureRemovesEntriesOfDeadAttempt(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putMember(memberKey{"acme", 2}, member{})
+		d.splitHead(head.IndexEntryPrefix)
+		manager, keys := engine.UnwrapHandle(d.db).GetResolver().Partitions, makeEmailEntryRange("secret@test")
+		recordKey, keyErr := tuple.EncodeTuple(tuple.Tuple{"acme", 1})
+		view, err := manager.LoadHead(t.Context(), keys.Start, manager.RequireFresh())
+		d.requireError(errors.Join(keyErr, err), nil)
+		_, err = manager.SubmitRequest(t.Context(), view, &head.Request{
+			Kind: head.KindPrewrite, BaseRevision: view.Revision, RoutingKey: keys.Start, Span: keys,
+			Owner:  head.Owner{Attempt: head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: keyrange.TableNamespace}},
+			Writes: []head.Write{{Operation: head.OperationInsert, Key: keys.Start, Value: recordKey}},
+		})
+		d.requireError(err, nil)
+		d.requireSecretCount(1)
+		d.requireError(members.EraseRecord(t.Context(), d.openInstance().DB, memberKey{"acme", 1}), nil)
 		d.requireSecretCount(0)
 	})
 }

@@ -4,6 +4,9 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"erasure-skips-tentative-entries", removalTests, "TestErasureRemovesEntriesOfDeadAttempt", []Edit{
+		{"table/range_erase.go", `collector.addTentativeEntries(ctx, indexes)`, `collector.addTentativeEntries(ctx, nil)`},
+	}},
 	{"erasure-keeps-frozen-head", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
 		{"internal/engine/removal/settle.go", `stored.Phase == head.PhaseFrozen`, `false`},
 	}},
