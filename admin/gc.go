@@ -89,6 +89,9 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 	if err == nil && view.Keys.Start == start && view.IsActive() {
 		view, err = c.remover.FinishCompaction(ctx, view)
 	}
+	if err == nil && view.Keys.Start == start && view.IsActive() && c.isFull {
+		view, err = c.remover.ForgetFailedAttempts(ctx, view)
+	}
 	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
 		view, err = c.manager.RetireHead(ctx, start)
 	}

@@ -188,3 +188,15 @@ func TestErasureRemovesEntriesOfDeadAttempt(t *testing.T) {
 		d.requireSecretCount(0)
 	})
 }
+
+func TestFullGarbageCollectionRemovesLateAbortOfEntry(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		attempt := head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: makeEmailEntryRange("secret@test").Start, BaseRevision: 1}
+		_, _, err := engine.UnwrapHandle(d.db).GetResolver().AbortAttempt(t.Context(), attempt)
+		d.requireError(err, nil)
+		d.requireSecretCount(1)
+		_, err = admin.CollectGarbage(t.Context(), d.db, admin.GCOptions{Full: true})
+		d.requireError(err, nil)
+		d.requireSecretCount(0)
+	})
+}

@@ -205,3 +205,15 @@ func (r Remover) forgetRequests(ctx context.Context, view *partition.View, part 
 	result, err := r.partitions.SubmitRequest(ctx, view, request)
 	return result.View, err
 }
+
+// ForgetFailedAttempts makes view's head drop its rejections and aborted statuses, if one of them names an index
+// entry. A paused writer can leave those after the erasure of that entry, and an idle head would keep them.
+func (r Remover) ForgetFailedAttempts(ctx context.Context, view *partition.View) (*partition.View, error) {
+	entries := keyrange.Set{keyrange.ForPrefix(head.IndexEntryPrefix)}
+	if !hasRejectionOf(view, entries) && !slices.ContainsFunc(view.Statuses, func(status head.Status) bool {
+		return status.State == head.StateAborted && entries.ContainsKey(status.PrimaryKey)
+	}) {
+		return view, nil
+	}
+	return r.forgetRequests(ctx, view, keyrange.Set{keyrange.ForKey(view.Keys.Start)})
+}

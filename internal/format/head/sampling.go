@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -52,10 +51,10 @@ func (s *Sampling) sampleRequest(r *Request, environment *Environment) {
 	}
 }
 
-// dropEntrySamples drops the samples that start or end at an index entry of an aborted intent. No manifest lists that key, so no erasure would find it.
+// dropEntrySamples drops the samples that start or end at an index entry of an aborted intent. No manifest may list that key, and then no erasure finds it.
 func (s *Sampling) dropEntrySamples(aborted *Intent) {
 	for index := range aborted.Writes {
-		if write := &aborted.Writes[index]; strings.HasPrefix(write.Key, IndexEntryPrefix) && write.Flags&tree.FlagTombstone == 0 {
+		if write := &aborted.Writes[index]; strings.HasPrefix(write.Key, IndexEntryPrefix) {
 			keys := keyrange.ForKey(write.Key)
 			s.Samples = slices.DeleteFunc(s.Samples, func(span keyrange.Range) bool { return span.Start == keys.Start || span.End == keys.End })
 		}
