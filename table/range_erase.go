@@ -211,11 +211,20 @@ func (c *entryCollector) listIndexes() (indexes []*boundIndex, err error) {
 }
 
 // addTentativeEntries adds the entries of c's records that are intents. If their attempt has died, no manifest will ever list them.
+// It also finishes the purges of interrupted erasures, which may list entries whose manifests are gone.
 func (c *entryCollector) addTentativeEntries(ctx context.Context, indexes []*boundIndex) error {
+	if len(indexes) > 0 && c.size == 0 {
+		c.addKeys(indexes[0].stored.ID, indexes[0].prefix) // No entry has this key. Its purge drops the copies of heads that merges and splits have left.
+	}
 	var mutex sync.Mutex
 	return background.RunParallel(ctx, len(indexes), func(ctx context.Context, position int) error {
 		index := indexes[position]
-		return c.engine.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		return c.engine.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(ctx context.Context, view *partition.View, part keyrange.Set) (_ *partition.View, err error) {
+			if slices.ContainsFunc(view.Purges, func(purge head.Purge) bool { return purge.Removal == head.RemovalErased }) {
+				if view, err = c.FinishCompaction(ctx, view); err != nil {
+					return nil, err
+				}
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
 			for _, in := range view.Intents {

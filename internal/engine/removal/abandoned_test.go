@@ -200,3 +200,15 @@ func TestFullGarbageCollectionRemovesLateAbortOfEntry(t *testing.T) {
 		d.requireSecretCount(0)
 	})
 }
+
+// An earlier call has erased the manifest, and a later one was interrupted.
+func TestRepeatedErasureFinishesPurgeOfUnlistedEntry(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		commit := d.putMember(memberKey{"acme", 2}, member{})
+		d.splitHead(makeEmailEntryRange("m").Start)
+		time.Sleep(time.Minute)
+		d.abandonPurge(commit.Timestamp, makeEmailEntryRange("secret@test"))
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireSecretCount(0)
+	})
+}

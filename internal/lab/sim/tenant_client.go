@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -167,9 +171,22 @@ func (c *tenantClient) writeMembers() {
 func (c *tenantClient) requireErased(objectNames map[string]string, values []string) {
 	for _, value := range values {
 		if name, isStored := objectNames[value]; isStored {
-			c.addViolation("object %q holds %q after its erasure", name, value)
+			c.addViolation("object %q holds %q after its erasure; fields of a head: %v", name, value, c.findHeadFields(name, value))
 		}
 	}
+}
+
+// findHeadFields returns the names of the fields that hold value, if the object called name is a head.
+func (s *simulation) findHeadFields(name, value string) (names []string) {
+	object, _ := s.store.GetObject(context.Background(), name, objectstore.NoETag) // An empty body does not decode.
+	if h, err := head.DecodeAnyHead(object.Body); err == nil {
+		for field, content := range reflect.ValueOf(*h).Fields() {
+			if strings.Contains(fmt.Sprint(content), value) {
+				names = append(names, field.Name)
+			}
+		}
+	}
+	return names
 }
 
 func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB) error) {
