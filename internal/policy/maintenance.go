@@ -14,6 +14,8 @@ const (
 	// MinExpiredIntentCount expired intents in a head, or MinExpiredIntentSize bytes of them, make a short-lived writer clear them.
 	MinExpiredIntentCount = 16
 	MinExpiredIntentSize  = 64 << 10
+	// AbandonedHoldAge is the age from which a sweep aborts a hold that keeps garbage. A slower upload then starts again.
+	AbandonedHoldAge = 150 * time.Second
 	// SweepDuration is how long a sweep beside an application runs before it records its progress. The next flush continues it.
 	SweepDuration = Timeout(5 * time.Second)
 )

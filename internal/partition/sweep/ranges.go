@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -140,7 +141,7 @@ func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
 		if round >= maxWaitedRoundCount {
 			// A split or a merge may have moved a hold to another head.
 			for _, blockerStart := range slices.Sorted(maps.Keys(p.blockers)) {
-				if err := s.abortHolds(ctx, p.blockers[blockerStart], endRevision); err != nil {
+				if err := s.abortHolds(ctx, p.blockers[blockerStart], endRevision, 0); err != nil {
 					return err
 				}
 			}
@@ -154,10 +155,11 @@ func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
 // maxWaitedRoundCount is the count of sweeps after which slow attempts no longer defer an erasure.
 const maxWaitedRoundCount = 10
 
-// abortHolds aborts the attempts that keep the reclaim horizon of view below endRevision.
-func (s *Sweeper) abortHolds(ctx context.Context, view *partition.View, endRevision uint64) error {
+// abortHolds aborts the attempts that keep the reclaim horizon of view below endRevision, and have not renewed their holds for minAge.
+func (s *Sweeper) abortHolds(ctx context.Context, view *partition.View, endRevision uint64, minAge time.Duration) error {
+	wallTime := s.manager.Store.GetConvergentMicros()
 	return background.RunParallel(ctx, len(view.Statuses), func(ctx context.Context, index int) (err error) {
-		if status := view.Statuses[index]; status.IsHold() && status.BaseRevision < endRevision {
+		if status := view.Statuses[index]; status.IsHold() && status.BaseRevision < endRevision && head.GetDistance(wallTime, status.Timestamp) >= uint64(minAge.Microseconds()) {
 			request := status.NewStatusRequest(head.KindAbort)
 			_, err = s.manager.SubmitRequest(ctx, view, request)
 		}

@@ -330,7 +330,7 @@ func (p *pass) reclaimObject(ctx context.Context, id tree.ObjectID, object objec
 }
 
 // raiseHorizons writes revisions to the blocking heads until their horizons pass the
-// objects, as other traffic would. It gives up on a hold or a flush in progress.
+// objects, as other traffic would. It gives up on a recent hold or a flush in progress.
 func (p *pass) raiseHorizons(ctx context.Context, blocked []blockedObject) error {
 	slices.SortStableFunc(blocked, func(first, second blockedObject) int {
 		return cmp.Or(strings.Compare(first.blocker.Keys.Start, second.blocker.Keys.Start), cmp.Compare(second.id.BaseRevision, first.id.BaseRevision))
@@ -340,6 +340,9 @@ func (p *pass) raiseHorizons(ctx context.Context, blocked []blockedObject) error
 	settings := p.manager.Settings
 	return background.RunParallel(ctx, len(newest), func(ctx context.Context, index int) (err error) {
 		view := newest[index].blocker
+		if err := p.abortHolds(ctx, view, newest[index].id.BaseRevision+1, policy.AbandonedHoldAge); err != nil {
+			return err
+		}
 		for range settings.RetainedRevisionCount + 3*stepsPerRetention {
 			if view.LowWatermark > newest[index].id.BaseRevision {
 				break
