@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 )
 
@@ -106,5 +107,16 @@ func (p *process) injectDeleterKill(h *head.Head) {
 	defer s.mutex.Unlock()
 	if s.isInjectingFaults && p.lifetime.Err() == nil && s.drawFaultLocked(r, s.faults.deleterKillRate, "kill_before_range_deletion") {
 		s.replaceProcessLocked(p)
+	}
+}
+
+// injectEarlyDisconnect may cut off a process before the first request of a call with an idempotency key, so that a repetition overtakes it.
+func (p *process) injectEarlyDisconnect(request *checker.Request) {
+	const rate = 0.08
+	s, r := p.simulation, workload.NewRandom(p.seed, uint64(request.ID))
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isInjectingFaults && request.IdempotencyKey != "" && request.ClosureExit == checker.ExitNil && s.drawFaultLocked(r, rate, "early_disconnect") {
+		p.disconnectEnd = time.Now().Add(r.DrawDuration(time.Second, 4*time.Second))
 	}
 }

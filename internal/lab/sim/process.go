@@ -178,6 +178,7 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 		response = checker.Response{Status: checker.StatusUnexpectedError, Error: "OpenDatabase: " + p.openErr.Error()}
 	} else {
 		s.traceEvent("%v begins request %d", p, request.ID)
+		p.injectEarlyDisconnect(request)
 		response = workload.ExecuteRequest(p.lifetime, p, p.db, request)
 		p.waitWhilePaused()
 	}
