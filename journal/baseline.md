@@ -8,7 +8,7 @@ middleware stack.
 
 `corrected` is commit `ea88b77`. It has the fixes of the wrong answers that were known in the first release, `6b456aa`, and precedes
 the speed work that followed. Later figures of store-only mode are compared with it, because the first release saved time by those faults.
-Commits `2ffe668` and `295e254` add two later fixes. They change only refused reads and failed calls with an idempotency key.
+Commits `2ffe668`, `295e254` and `64df7c0` add later fixes. They change only refused reads and failed calls with an idempotency key.
 
 ## Against `71252f5`
 

@@ -13,8 +13,41 @@ reviews found. The causes were of three kinds.
 
 ## Seeds until the first failure
 
-Each figure is the first failed seed of one run from seed 1, with the fix undone by the named mutation. Two figures are from two
-versions of the workload's weights. Any change to the library or the workload moves them, so read them as orders of magnitude.
+Each figure is the first failed seed of one run from seed 1, with the fix undone by the named mutation:
+
+```sh
+go test ./internal/lab/mutation -timeout 0 -v -run TestMutations/NAME -args -simulation-seeds=3000
+```
+
+Any change to the library or the workload moves the figures, and so does the order of goroutines: read them as orders of magnitude.
+The table has every known read and retry fault of the first release.
+
+| Fault | Mutation | Rule | Seed at `295e254` | At `64df7c0` |
+| --- | --- | --- | --- | --- |
+| A listing shows two owners, or two readers see opposite orders | `listing-follows-timestamp-order` | `strict-serializability` | 143 | 143 |
+| The same through a cut that includes a later commit | `cut-accepts-later-version` | `strict-serializability` | 21 | 21 |
+| | `cut-accepts-later-flip` | `strict-serializability` | 33 | 38 |
+| | `cut-accepts-unknown-head` | `strict-serializability` | None of 2,000 | 1,112 |
+| A rerun misses an acknowledged commit after a merge | `rerun-misses-commit-in-merged-head` | `atomicity`; then `strict-serializability` | 600 | 40 |
+| A consumer misses an append through `ListPage` | `listing-skips-append-push` | `append-order` | 93 | 13 |
+| The same through a transaction without writes | `writeless-transaction-skips-append-push` | `append-order` | 246 | 246* |
+| Write skew across `DropIndex`, with locks | `fence-spares-locked-reader` | `strict-serializability` | 268 | 130 |
+| The same with unlocked reads | `unlocked-read-ignores-fence` | `strict-serializability` | None of 2,000 | 337* |
+| A range read stops at 100 entries | `range-without-limit-is-truncated` | `strict-serializability` | 38 | 54 |
+| Ordinary writes reach an idempotency record | `record-is-ordinary-key` | `exactly-once` | 6 | 10 |
+| An ordinary key counts as a replay | `ordinary-key-is-replayed` | `exactly-once` | 10 | 10 |
+| Two prefixes share a key | `record-key-is-ambiguous` | `exactly-once` | 25 | 15 |
+| A call commits after its repetition has failed | `failure-stores-no-refusal` | `exactly-once` | 24 | 15 |
+| The same from a late request | `commit-ignores-refusal` | `exactly-once` | 498 | 164 |
+| The same after a pause in its closure | `paused-call-ignores-first-view` | `exactly-once` | 116 | 95 |
+| The same after a pause before its first GET | `paused-call-ignores-duration` | `exactly-once` | 158 | 1,516* |
+| A key is reused for another request | `request-digest-is-ignored` | `exactly-once` | 14 | 14 |
+| A future read moves timestamps | `clock-follows-future-read` | `timestamp-order` | 45 | 57 |
+
+\* At `a079457`. At `64df7c0` these three runs ended with faults that the unmutated library had too: two of the change feed, and
+a lost hold. Always read the rule and the message of a failed seed.
+
+Other faults, with two earlier versions of the workload:
 
 | Fault | Mutation | Seed |
 | --- | --- | --- |
@@ -22,18 +55,11 @@ versions of the workload's weights. Any change to the library or the workload mo
 | Trees deepen with each join | `join-keeps-underfull-nodes` | 122, 120 |
 | Writes are stuck behind a dead merger | `takeover-ends-with-caller` | 1, 10 |
 | Validation of unlocked reads loops without I/O | `isRepeated` is false in `validateUnlockedReads`; no scripted test has it | 276 |
-| A listing contradicts real time | `listing-follows-timestamp-order` | 237, 795 |
-| A cut includes a later commit | `cut-accepts-later-version`; `cut-accepts-later-flip` | 36, 8; 21, 61 |
-| A consumer misses an append | `listing-skips-append-push`; `writeless-transaction-skips-append-push` | 410; 472 |
-| Write skew across `DropIndex` | `fence-spares-locked-reader`; `unlocked-read-ignores-fence` | 176; 590 |
-| A range read stops at 100 entries | `range-without-limit-is-truncated` | 10, 18 |
-| Ordinary calls reach an idempotency record | `record-is-ordinary-key`; `ordinary-key-is-replayed`; `scan-returns-records` | 1, 3; 5, 9; 1, 3 |
-| Two prefixes share a key | `record-key-is-ambiguous` | 1, 3 |
-| A failed repetition is not final | `failure-stores-no-refusal`; `commit-ignores-refusal`; `paused-call-ignores-clock` | 14, 27; 303; 14, 726 |
-| A digest is ignored | `request-digest-is-ignored` | 25, 20 |
-| Timestamps contradict real time | `clock-skip-commit-wait`; `clock-ignores-own-acknowledgements`; `clock-follows-future-read` | 138, 6; 2, 2; 98 |
+| A scan returns idempotency records | `scan-returns-records` | 1, 3 |
+| Timestamps contradict real time | `clock-skip-commit-wait`; `clock-ignores-own-acknowledgements` | 138, 6; 2, 2 |
 
-With earlier weights, `listing-skips-append-push` and `paused-call-ignores-clock` each passed one run of 1,000 seeds.
+With earlier weights, `listing-skips-append-push` and the pause before the first GET each passed one run of 1,000 seeds. Since `a079457`, a fault cuts off
+an instance as such a call begins, and the latter fails 13 of 150 seeds of its profile instead of 1.
 The library before the fixes of reads failed in seed 10 (an incomplete range), 101 (a missed append) and 173 (a cycle through
 `ListPage`). The faults of retries and clocks were checked only through their mutations.
 
@@ -60,6 +86,12 @@ The library before the fixes of reads failed in seed 10 (an incomplete range), 1
 - The loop needs a cache that evicts a head and then keeps a stale reply. Caches of 2 to 12 KiB gave no failure in 300 seeds of
   its profile, because only a third of the budget is for heads. 12 to 48 KiB gave 3.
 - Consumers of mixed kinds hid each other's fault: a correct one pushes the pending append for all. A seed now has one kind.
+- The missed commit in a merged head did not appear in 450 seeds, and I blamed the schedule. No schedule could produce it: it needs a key that only
+  the rerun reads, and every run of a closure read the same keys. With such steps, 9 of 150 seeds of their profile fail. The rerun at a timestamp
+  no longer exists, so the mutation restores its error in a cut: it reads the keys that a merge has added at the first run's last commit.
+- A new feature can hide an old fault. Once `DropIndex` deleted the entries, that deletion invalidated unlocked reads without the fence.
+  Killing the dropper first was not enough, because the index's head was seldom shared: 0 of 150 seeds of the profile failed. With a request that
+  marks it as shared, 3 did.
 
 ## Runs
 
@@ -77,8 +109,7 @@ These earlier runs had no violation under the weaker rules:
 
 ## What remains
 
-- Scripted tests alone cover `lease-watch-ends-with-caller`, which passed 1,000 seeds, and `cut-accepts-unknown-head`,
+- Scripted tests alone cover `lease-watch-ends-with-caller`, which passed 1,000 seeds, and
   `cursor-includes-later-version` and `fence-ignores-committed-reader`, which passed 420.
-- A read that missed a commit when a merge fell into its rerun at a timestamp did not appear in about 450 seeds. That rerun no longer exists.
 - No listing of the 3,000 seeds spanned more than 64 partitions.
 - Seed 52487, one of 3,000, failed the progress check: an index build was refused 30 s after the last fault. [conflict-progress.md](conflict-progress.md#progress-failures-in-the-simulation) has the cause.
