@@ -52,6 +52,9 @@ These replace items 5 and 6 of [the first argument](emptied-partitions.md#why-it
 - Three mutations survived. One step was redundant. Two tests no longer reached their step, because results now survive a merge and joins displace less.
 - The simulation reached coarse trees in only one or two of 60 seeds. Two thirds of the seeds now lower that threshold.
 
+With a step removed, the simulation first fails at these seeds: `merge-drops-intents` 1, `takeover-ends-with-caller` 25, `prepared-merge-ignores-flush` 29,
+`join-keeps-underfull-nodes` 144, `merge-drops-results` 248, `observed-covers-whole-read` 556.
+
 ## Gains
 
 Sizes are from `internal/lab/treecost`, in MiB before compression, for the partitions of [coarse-trees.md](coarse-trees.md). One run each.

@@ -92,5 +92,5 @@ Coarse heads and upper nodes are most of the written bytes, and few of the store
 | 15 MiB, after a split around its common prefix | None refused, p99 211 ms in the next 5 s |
 | 12 times 400 KiB at once, which may fill 1 MiB of the head's 4 | None refused, p99 136 ms |
 
-The remaining delay is probably the split's: commits above it wait until their new head exists. A transaction whose keys have no common prefix inside the
+The remaining delay was the split's, and [has been removed since](busy-merges.md#gains), with a new test. A transaction whose keys have no common prefix inside the
 partition is not isolated.

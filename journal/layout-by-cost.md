@@ -4,12 +4,12 @@ An owner sends at most one PUT and five GETs of a head per round trip. At 50 ms,
 whatever its load. Fewer heads are cheaper, until an owner runs out of CPU.
 
 The *demand* of a head is what its operations would cost if none shared a request, in PUTs per second. Neighbors merge while their
-sum is below a target, and a head splits at 2.5 times the target. Two halves of a split then sum to more than the target, so the
-layout does not oscillate. An empty database at a fifth of the load reached a `publish` p99 of 251 ms after its first 3 s, which had 609 ms.
+sum is below a target, and a head splits at 1.8 times the target. Two pieces of a split then sum to more than the target, so the
+layout does not oscillate. The ratio was 2.5 at first. That left heads at up to 625, and an owner needs a whole core at 500.
 
 ## Operating points
 
-One run each of `fleet --peers`, with 2,000 records per org. The bill is scaled to the full load.
+The first comparison had one run each of `fleet --peers`, with 2,000 records per org. The bill is scaled to the full load.
 
 | Layout | Virtual time: `publish` p50 / p99, ms | Per month | Real machines: p50 / p99 | Per month |
 | --- | --- | --- | --- | --- |
@@ -21,12 +21,15 @@ One run each of `fleet --peers`, with 2,000 records per org. The bill is scaled 
 At 500, the busiest owner used a whole core, and its queueing added 50 ms. Virtual time had suggested that 500 was better in
 every figure. No option selects another point: 35 ms for four times the bill is not worth one.
 
+[A later comparison](../docs/performance.md#operating-points) of six points shows why no point in between is worth having. A head whose PUTs follow each other
+adds half a round trip to each request. Nearly all do from a target of 60, so the latency is flat from there while the bill falls to under a third.
+
 What remains of the bill at 250, in virtual time: 0.44 PUTs per commit ($34,000), GETs, mostly of nodes that no cache has
 ($23,000), and bytes between peers ($8,000).
 
 ## Merging heads that take writes
 
-A head with intents refuses to freeze.
+This is the first design. [Its successor](busy-merges.md) freezes heads with intents.
 
 | Option | Result |
 | --- | --- |
@@ -38,3 +41,37 @@ A head with intents refuses to freeze.
 - With one attempt per 8 s or 16 s, the last merges of a fine layout gave a `publish` p99 of 1,124 or 1,292 ms over 20 s. A longer
   interval does not shorten the wait, but it lowers the share of writes that have one. Busy heads now merge about once in 64 s.
   The layout then converges in 6 minutes, and the highest p99 of a minute is 473 ms.
+
+## Keeping the layout still
+
+| Trigger of a needless change | Rule now |
+| --- | --- |
+| A former or substitute owner sees a part of the demand | Only the current owner acts |
+| A fault lowers the demand, or a new owner has seen little | Merges compare a peak that halves in 3 minutes. The head stores it |
+| A new owner takes a backlog of seconds within 250 ms | A split needs its demand over the whole window. A new database must split at once, so the window is at most one round trip per revision |
+| The load ramps up after an import | A head whose peak has risen since the last attempt does not merge |
+| The benchmark's loader left small index partitions | It joins those that owners would merge, by estimated demands. Those went stale once, when lookups got cheaper |
+
+An owner also did not count its own writes, which is a third of them among three instances. The rules were measured only together.
+
+One run in virtual time at a twentieth of the load:
+
+| Phase | Splits | Merges | Per month at full load |
+| --- | --- | --- | --- |
+| 20 s without a fault | 0 | 0 | $54,000 |
+| A restart of all instances, 12 s at twice the load, and the 30 s after that | 0 | 0 | |
+| All peer traffic is cut for 20 s | 216 | 0 | $903,000 |
+| The next three minutes | 41, 0, 0 | 916, 84, 3 | $449,000, $142,000, $56,000 |
+
+I considered delaying the splits of a cut from 10 s to a minute. They pay, though: within 10 s the store sent 133 MB/s instead of 430, and the `publish` p50 fell from 370 to 242 ms.
+
+## Convergence
+
+| Start | Result |
+| --- | --- |
+| 4,000 fine partitions, at 4% of the load | 3,999 merges in 3 minutes, which aborted 9 attempts, and none in the next 5. The slowest publish took 527 ms |
+| 2,000 partitions that the first release loaded and wrote, with real processes | 1,992 merges, $60,000 a month from the fourth minute, no violation. The machine was overloaded several times over, so its p99 of 666 to 1,013 ms says little. In the last minute even the load generator stalled for 6 s, and most calls failed |
+| Empty, at a tenth of the load, on instances that have run for 2 s | The slowest publish took 389 ms |
+| The same on instances that have just started | p99 876 and 1,306 ms in the first second of two runs |
+
+I had blamed the slow first seconds on the splits. They come before the first one: instances that have not joined yet race for the one head.
