@@ -27,6 +27,8 @@ func (m *Manager) getSpanCount() int { return 6 + int(m.Settings.TargetDemand/2)
 type layout struct {
 	mutex sync.Mutex
 	heads map[string]*ownedHead
+	// overloadedShare is the part of the last layout window in which this instance was overloaded.
+	overloadedShare float64
 
 	delegations background.SharedCalls[head.Link, struct{}]
 	// created has the start keys of the latest delegations that succeeded, and unwritten those of the heads that this instance has only created.
@@ -87,7 +89,7 @@ func (h routeHost) RecordDemand(view *View, span keyrange.Range, demand float64)
 	h.layout.mutex.Lock()
 	defer h.layout.mutex.Unlock()
 	owned := h.getOwnedHeadLocked(view.Head)
-	if owned.weight += demand; owned.getDemand(0) > h.Settings.TargetDemand && h.Settings.GetRandomFraction() < demand {
+	if owned.weight += demand; owned.getDemand(0) > policy.MinSplitShare*h.Settings.TargetDemand && h.Settings.GetRandomFraction() < demand {
 		owned.spans = append(owned.spans[max(len(owned.spans)+1-h.getSpanCount(), 0):], cloneRange(span))
 	}
 }
@@ -120,11 +122,13 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 		owned.mergeProgress += windowCount / policy.MergeWindowCount
 		totalDemand += owned.getDemand(window)
 	}
+	relieved := m.selectHeadToRelieveLocked(starts, decay)
 	paysToMerge := m.Settings.MergeDelay != 0 && policy.PaysToMerge(totalDemand*float64(m.Peers.Mesh.GetMemberCount()), roundTrip)
 	for _, start := range starts {
 		owned := m.layout.heads[start]
 		demand, spans := owned.getPeakDemand(), owned.spans
-		needsSplit := len(spans) == m.getSpanCount() && policy.CountOwnedPieces(owned.getDemand(policy.GetSplitWindow(window, owned.revision, roundTrip)), target) > 1
+		needsSplit := len(spans) == m.getSpanCount() &&
+			(owned == relieved || policy.CountOwnedPieces(owned.getDemand(policy.GetSplitWindow(window, owned.revision, roundTrip)), target) > 1)
 		switch {
 		case now.Before(owned.busyUntil) || now.Before(owned.pausedUntil):
 		case owned.weight < policy.ReadDemand/100 && demand <= target/100:
@@ -133,8 +137,8 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 		case !m.isOwner(start):
 			delete(m.layout.heads, start) // It has seen only a part of the demand.
 		case needsSplit:
-			pieceCount := policy.CountOwnedPieces(owned.getDemand(0), target)
-			owned.spans, owned.peakDemand = nil, demand
+			pieceCount := max(policy.CountOwnedPieces(owned.getDemand(0), target), 2)
+			owned.spans, owned.peakDemand = nil, max(demand, 2*target) // The pieces then stay apart until the peak has halved.
 			m.startLayoutTaskLocked("split", owned, func(ctx context.Context, view *View) error {
 				separators := view.PlanOwnedSplit(spans, pieceCount)
 				if len(separators) == 0 {
@@ -150,6 +154,23 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 			}
 		}
 	}
+}
+
+// selectHeadToRelieveLocked returns the head that a lasting overload of this instance should split, or nil.
+func (m *Manager) selectHeadToRelieveLocked(starts []string, decay float64) (busiest *ownedHead) {
+	if m.layout.overloadedShare *= decay; m.Peers.Mesh.TakeOverload() {
+		m.layout.overloadedShare += 1 - decay
+	}
+	if m.layout.overloadedShare < policy.OverloadedShare {
+		return nil
+	}
+	minDemand := policy.MinSplitShare * m.Settings.TargetDemand
+	for _, start := range starts {
+		if owned := m.layout.heads[start]; owned.getDemand(0) > minDemand && len(owned.spans) == m.getSpanCount() && m.isOwner(start) {
+			busiest, minDemand, m.layout.overloadedShare = owned, owned.getDemand(0), 0
+		}
+	}
+	return busiest
 }
 
 func (m *Manager) isOwner(start string) bool {

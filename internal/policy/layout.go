@@ -4,16 +4,21 @@ import "time"
 
 // The layout of owned partitions. See journal/layout-by-cost.md.
 //
-// The demand for a head is what its operations would cost if none shared a store request, in PUTs per
-// second. Its real cost stops growing at one PUT and OwnerFetchCount GETs per round trip. So neighbors
+// The demand for a head is the work that its operations give its owner, in writes per
+// second. Its cost stops growing at one PUT and OwnerFetchCount GETs per round trip. So neighbors
 // merge up to a target demand, and a head splits well above that, where it would strain its owner.
 const (
-	// ReadDemand is the price of a GET divided by that of a PUT.
-	ReadDemand = 0.4 / 5
+	// ReadDemand is an owner's CPU time for a read, divided by that for a write.
+	ReadDemand = 0.2
 	// OwnerFetchCount is an owner's GETs of one head per round trip. A read waits half of that interval on average.
 	OwnerFetchCount = 5
 	// A head splits at splitRatio times the target, into pieces of at least pieceRatio times. Any two of those exceed the target.
 	splitRatio, pieceRatio = 1.8, 0.75
+	// An owner that is overloaded for OverloadedShare of a layout window splits its busiest head, if that has
+	// MinSplitShare of the target demand. The demand lacks the calls that it has refused.
+	OverloadedShare, MinSplitShare = 0.25, 0.5
+	// OverloadLagRatio times MaxSchedulingDelay counts as an overload.
+	OverloadLagRatio = 4
 	// LayoutInterval is between an owner's checks of its heads, and the least time over which it measures a demand.
 	LayoutInterval = 250 * time.Millisecond
 	// MergeWindowCount is the mean count of layout windows between the attempts to merge a head.

@@ -90,7 +90,7 @@ func selectWorkload(options *Options) (workload, error) {
 }
 
 // The owners of the full fleet merge to about these counts of partitions, times the target demand. See journal/layout-by-cost.md.
-const ownedOrgCapacity, ownedSlugCapacity = 70 * 250, 30 * 250
+const ownedOrgCapacity, ownedSlugCapacity = 110 * 250, 30 * 250
 
 // getOrgDataset returns the dataset with orgs, slugs and the index. Without
 // --records it has recordsPerOrg records per org, or the minimum if that is 0.

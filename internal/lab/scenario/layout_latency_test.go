@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -120,5 +123,32 @@ func TestSlowPutOfLargeNodeIsNotHedged(t *testing.T) {
 		flusher.DelayReplies(matchObjectPut, 3*scenario.RoundTrip)
 		requireNoError(c.t, flusher.flushView(flusher.loadView(makeInternalKey("a"))))
 		requireEqual(c.t, "node PUT count", len(flusher.GetRequests(matchObjectPut)), 1)
+	})
+}
+
+// Each call that waits for a held GET occupies a handler. None of them counts as demand.
+func TestOwnerThatRefusesCallsSplitsHeadBelowTargetDemand(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		f := c.openFleet(2, withOwnerLayout(60))
+		owner, caller := f.selectRoles("a")
+		var e codec.Encoder
+		e.PutString(keyrange.TableNamespace)
+		heldName := owner.getResolver().Partitions.GetHeadName(keyrange.TableNamespace)
+		owner.HoldRequests(func(request scenario.Request) bool { return request.Name == heldName })
+		startCall := func() {
+			go func() { // It is refused, or ends with the test.
+				_, _ = caller.getMesh().CallMember(c.t.Context(), owner.getMesh().GetSelf(), peer.MethodFinishMerge, e.Bytes)
+			}()
+		}
+		runOpenLoop([]*member{owner}, 20*time.Millisecond, 3*time.Second, putKeysBelow("a", "b"))
+		requireEqual(c.t, "partition count without overload", c.countUserPartitions(), 1)
+		for range 2048 {
+			startCall()
+		}
+		runOpenLoop([]*member{owner}, 20*time.Millisecond, 2*time.Second, func(index int) closure {
+			startCall()
+			return putKeysBelow("a", "b")(index)
+		})
+		requireEqual(c.t, "isSplit", c.countUserPartitions() > 1, true)
 	})
 }

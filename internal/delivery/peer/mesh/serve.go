@@ -6,10 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -27,6 +29,7 @@ type service struct {
 	methodSizes  [256]atomic.Int64
 	lag          atomic.Int64
 	isCPULimited atomic.Bool
+	hasRefused   atomic.Bool
 	// resignationHold belongs to the goroutine that begins the next term.
 	resignationHold holdTimer
 }
@@ -41,6 +44,11 @@ type term struct {
 func (s *service) beginTerm() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.term.Store(&term{ctx: ctx, cancel: cancel})
+}
+
+// TakeOverload reports whether this instance has refused a call for lack of room since the last call of this method, or waits long for a CPU.
+func (m *Mesh) TakeOverload() bool {
+	return m.service.hasRefused.Swap(false) || time.Duration(m.service.lag.Load())/policy.OverloadLagRatio > m.Settings.MaxSchedulingDelay
 }
 
 func (m *Mesh) isServing() bool {
@@ -85,10 +93,12 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	size := int64(len(request.payload) + handlerSize)
 	defer m.service.methodSizes[request.method].Add(-size)
 	if m.service.methodSizes[request.method].Add(size) > maxMethodSize {
+		m.service.hasRefused.Store(true)
 		return message{kind: kindOverloaded}
 	}
 	defer m.service.runningSize.Add(-size)
 	if m.service.runningSize.Add(size) > maxRunningSize {
+		m.service.hasRefused.Store(true)
 		return message{kind: kindOverloaded}
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())

@@ -6,8 +6,8 @@ import (
 	"slices"
 )
 
-// The demands of fleet per org, in PUTs per second: for the orgs' own keys, the slugs and the unique indexes. See package policy.
-const orgDemand, slugDemand, indexDemand = 0.31, 0.15, 0.016
+// The demands of fleet per org, in writes per second: for the orgs' own keys, the slugs and the unique indexes. See package policy.
+const orgDemand, slugDemand, indexDemand = 0.55, 0.15, 0.04
 
 // Partition is one key range of the loaded database.
 type Partition[Record any] struct {
