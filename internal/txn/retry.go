@@ -37,7 +37,9 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	if isRewrite && c.joinChain(ctx, retry.staleKey) {
 		return ctx.Err()
 	}
-	if isRewrite && runDuration < policy.MaxRaceDuration && c.raceCount < policy.MaxRaceCount && c.isRacing(ctx, retry.staleKey) {
+	// A racing Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
+	isLateRacer := retry.cause == telemetry.RetryAborted && c.raceCount > 0 && !c.isLocking
+	if runDuration < policy.MaxRaceDuration && c.raceCount < policy.MaxRaceCount && (isLateRacer || isRewrite && c.isRacing(ctx, retry.staleKey)) {
 		return c.backOffFromRace(ctx)
 	}
 	maxFailureCount := 2
