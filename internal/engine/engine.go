@@ -58,7 +58,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
-	controller := admission.NewController(client.Tasks, settings.MaxSchedulingDelay, client.GetSaturation)
+	controller := admission.NewController(client.Tasks, policy.GetAdmissionDelay(settings), client.GetSaturation)
 	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
 }
 

@@ -3,6 +3,8 @@ package policy
 import (
 	"math"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 )
 
 // Admission of application calls.
@@ -39,6 +41,15 @@ const (
 	// Below idleShare of the tolerance, the limit rises as fast as it falls.
 	idleShare = 0.5
 )
+
+// GetAdmissionDelay returns the scheduling delay from which an instance limits its calls. In peer mode it first
+// gives up its heads: its own calls are a small part of an owner's load, and a limit would make them wait for seconds.
+func GetAdmissionDelay(settings *config.Config) time.Duration {
+	if settings.Peers != nil {
+		return 4 * min(settings.MaxSchedulingDelay, time.Hour)
+	}
+	return settings.MaxSchedulingDelay
+}
 
 // GetMaxAdmissionWait returns how long an operation may wait. Quicker refusals cost more CPU time in retries than they save.
 func GetMaxAdmissionWait(remaining time.Duration) time.Duration { return remaining / 2 }

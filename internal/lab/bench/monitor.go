@@ -10,9 +10,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/storecluster"
 )
 
-// progressDelay is how long after its end a second is reported, so that most of
-// its operations have ended.
-const progressDelay = time.Second
+// progressDelay is how long after its end a second is reported, so that its timeouts are included.
+const progressDelay = defaultTimeout + 200*time.Millisecond
 
 // snapshot holds the cumulative counters of a machine at one time.
 type snapshot struct {

@@ -27,7 +27,7 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 // getPingDelay returns how long a call of method waits without any reply before a ping. Nearly all end sooner:
 // in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
 func (m *Mesh) getPingDelay(method Method) time.Duration {
-	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()), policy.MinPingTimeout)
+	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()+2*m.pingTime.getBound(4)), policy.MinPingTimeout)
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.
