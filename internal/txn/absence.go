@@ -11,7 +11,7 @@ var errKeyHasValue = errors.New("the key has a value")
 
 // findAbsenceRevision returns head.Request.AbsenceRevision for the Commit of p, or 0 if the head must
 // search its tree. An owner caches no leaves, so that search would add a round trip to the Commit.
-// This one overlaps the prewrites, and reads through the pooled cache.
+// This one overlaps any prewrites, and reads through the pooled cache.
 func (a *attempt) findAbsenceRevision(ctx context.Context, p *part) uint64 {
 	checks, view := selectAbsenceChecks(p.writes), p.view
 	if view.Excerpt == nil || len(checks) == 0 || !view.Keys.ContainsRange(p.span) {

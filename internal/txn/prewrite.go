@@ -15,7 +15,10 @@ import (
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
 	if len(a.plan.prewrites) == 0 {
-		return a.prepareCommit(ctx, a.plan.commit)
+		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.statusView.GetTreeSize() >= a.Settings.MinPooledTreeSize {
+			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+		}
+		return commit, err
 	}
 	if !slices.ContainsFunc(a.plan.prewrites, func(p *part) bool { return p.isStackable }) {
 		a.partitions.AnnounceCommit(a.statusView)

@@ -30,6 +30,16 @@ func TestAbsenceCheckOfCommitOverlapsPrewrite(t *testing.T) {
 	})
 }
 
+func TestAbsenceCheckWithoutPrewriteUsesPooledCache(t *testing.T) {
+	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+		_, caller := f.selectRoles("a", "b")
+		caller.requireValues("a-10x=" + absent) // The holder caches the leaf.
+		missCount := f.sumCounters("cache.lookups:node_miss")
+		caller.commitTransaction(insertValue("a-10x", "new"))
+		requireEqual(c.t, "node fetches", f.sumCounters("cache.lookups:node_miss")-missCount, 0)
+	})
+}
+
 func TestOwnerRejectsInsertOfKeyInTree(t *testing.T) {
 	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
 		_, caller := f.selectRoles("a", "b")
