@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -25,7 +26,7 @@ import (
 )
 
 // maxSortWidth bounds the runs that a BulkLoad indexes and sorts at once.
-const maxSortWidth = 4
+const maxSortWidth = 8
 
 // BulkLoadOptions configures NewBulkLoad. The zero value is valid.
 type BulkLoadOptions struct {
@@ -63,7 +64,7 @@ func NewBulkLoad(options BulkLoadOptions) *BulkLoad {
 		tables: map[*tableDeclaration]*boundTable{}, sorters: map[string]*bulk.Sorter{},
 	}
 	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
-	l.sorts.SetLimit(maxSortWidth)
+	l.sorts.SetLimit(min(maxSortWidth, runtime.GOMAXPROCS(0)))
 	return l
 }
 
@@ -148,9 +149,8 @@ func sortRecords(records []stagedRecord, sorters map[string]*bulk.Sorter) error 
 			return fmt.Errorf("%w: the value or the index values of record %v of table %q have %d bytes, the limit is %d",
 				ledger.ErrTooLarge, table.describeKey(record.Key), table.name, valueSize, ledger.MaxValueSize)
 		}
-		if addEntry(table.prefix, record); encodedManifest != "" {
-			addEntry(table.prefix, tree.Entry{Key: record.Key + manifestSuffix, Value: encodedManifest})
-		}
+		// A record and its manifest are sorted as one entry, whose Timestamp is the size of the manifest.
+		addEntry(table.prefix, tree.Entry{Key: record.Key, Value: encodedManifest + record.Value, Timestamp: uint64(len(encodedManifest))})
 		for _, entry := range entries {
 			addEntry(entry.index.prefix, tree.Entry{Key: entry.key, Value: entry.getStoredValue()})
 		}
@@ -244,7 +244,12 @@ func writePartitions(ctx context.Context, load bulk.Load, starts []string, sorte
 		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 			writers[index].SetHistoryBounds(head.HistoryFloors{{Timestamp: loadTime}}, loadTime)
 			return sorters[starts[index]].VisitEntries(ctx, func(entry tree.Entry) error {
-				entry.Timestamp, entry.Transaction = loadTime, tree.TransactionID(load.Digest[:])
+				encodedManifest := entry.Value[:entry.Timestamp]
+				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, tree.TransactionID(load.Digest[:])
+				if err := writers[index].AddVersion(entry); err != nil || encodedManifest == "" {
+					return err
+				}
+				entry.Key, entry.Value = entry.Key+manifestSuffix, encodedManifest
 				return writers[index].AddVersion(entry)
 			})
 		})

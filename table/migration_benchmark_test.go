@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -45,6 +46,13 @@ func splitOrgs(t testing.TB, db *ledger.DB, orgCount int) {
 	}
 }
 
+// copyingStore drops the spare capacity of bodies, so that a memory store retains only the bytes that were put.
+type copyingStore struct{ objectstore.Store }
+
+func (s copyingStore) PutObject(ctx context.Context, name string, body []byte, eTag objectstore.ETag) (objectstore.ETag, error) {
+	return s.Store.PutObject(ctx, name, slices.Clone(body), eTag)
+}
+
 // runPeriodically calls work at each interval until stop is called.
 func runPeriodically(interval time.Duration, work func()) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
@@ -67,18 +75,27 @@ func BenchmarkMigration(b *testing.B) {
 	plans := table.NewTable[string, string]("plans", table.InGroup(Orgs))
 	var store *faultstore.Store
 	var mutex sync.Mutex
-	loadDatabase := func(b *testing.B, s schema) {
-		store = faultstore.NewStore(memstore.NewStore(), faultstore.GetStandardProfile(), 1)
+	loadDatabase := func(b *testing.B, s schema, stagerCount int) {
+		mutex.Lock()
+		store = faultstore.NewStore(copyingStore{memstore.NewStore()}, faultstore.GetStandardProfile(), 1)
+		runtime.GC()
+		mutex.Unlock()
 		b.Cleanup(store.Close)
 		load := table.NewBulkLoad(table.BulkLoadOptions{})
 		defer load.Close()
-		for number := range agentCount {
-			key, value := getScatteredAgent(number, orgCount)
-			if number < orgCount {
-				_ = plans.StageRecord(load, getOrg(number), "gold")
-			}
-			_ = s.agents.StageRecord(load, key, value) // CreateDatabase returns the first error.
+		var stagers sync.WaitGroup
+		for first := range stagerCount {
+			stagers.Go(func() {
+				for number := first; number < agentCount; number += stagerCount {
+					key, value := getScatteredAgent(number, orgCount)
+					if number < orgCount {
+						_ = plans.StageRecord(load, getOrg(number), "gold")
+					}
+					_ = s.agents.StageRecord(load, key, value) // CreateDatabase returns the first error.
+				}
+			})
 		}
+		stagers.Wait()
 		requireSuccess(b, load.CreateDatabase(b.Context(), store))
 	}
 	openDatabase := func(b *testing.B) *ledger.DB {
@@ -93,24 +110,25 @@ func BenchmarkMigration(b *testing.B) {
 		fmt.Printf("%-44s %7.2f s %8d GET %7d PUT\n", name, time.Since(startedAt).Seconds(), after.GetCount-before.GetCount, after.PutCount-before.PutCount)
 	}
 
-	b.Run("load", func(b *testing.B) {
-		var maxSize int64
-		runtime.GC()
-		stop := runPeriodically(20*time.Millisecond, func() {
-			samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-			metrics.Read(samples)
-			mutex.Lock()
-			defer mutex.Unlock()
-			maxSize = max(maxSize, int64(samples[0].Value.Uint64())-store.GetCounts().PutBytes)
+	for _, stagerCount := range []int{1, 4} {
+		b.Run(fmt.Sprint("load/goroutines=", stagerCount), func(b *testing.B) {
+			var maxSize int64
+			stop := runPeriodically(20*time.Millisecond, func() {
+				samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+				mutex.Lock()
+				defer mutex.Unlock()
+				metrics.Read(samples)
+				maxSize = max(maxSize, int64(samples[0].Value.Uint64())-store.GetCounts().PutBytes)
+			})
+			loadDatabase(b, newSchema("name", "placement"), stagerCount)
+			stop()
+			b.ReportMetric(float64(agentCount)/b.Elapsed().Seconds(), "records/s")
+			b.ReportMetric(float64(maxSize>>20), "live-MiB")
+			b.ReportMetric(float64(store.GetCounts().PutCount), "PUTs")
 		})
-		loadDatabase(b, newSchema("name", "placement"))
-		stop()
-		b.ReportMetric(float64(agentCount)/b.Elapsed().Seconds(), "records/s")
-		b.ReportMetric(float64(maxSize>>20), "live-MiB")
-		b.ReportMetric(float64(store.GetCounts().PutCount), "PUTs")
-	})
+	}
 	b.Run("pages", func(b *testing.B) {
-		loadDatabase(b, newSchema())
+		loadDatabase(b, newSchema(), 4)
 		for _, partitionCount := range []int{1, orgCount} {
 			if db := openDatabase(b); partitionCount > 1 {
 				splitOrgs(b, db, orgCount)
@@ -130,7 +148,7 @@ func BenchmarkMigration(b *testing.B) {
 	for _, name := range []string{"staged name", "placement"} {
 		for _, partitionCount := range []int{1, orgCount} {
 			b.Run(fmt.Sprint("build/", name, "/partitions=", partitionCount), func(b *testing.B) {
-				loadDatabase(b, newSchema())
+				loadDatabase(b, newSchema(), 4)
 				if db := openDatabase(b); partitionCount > 1 {
 					splitOrgs(b, db, orgCount)
 					requireSuccess(b, db.Close(b.Context()))

@@ -142,11 +142,9 @@ func (s *Session) AreReadsCurrent(ctx context.Context, freshness partition.Fresh
 }
 
 func (s *Session) checkPins(ctx context.Context, pins []*pin, freshness partition.Freshness) error {
-	var reads []head.Read
-	for _, p := range pins {
-		reads = append(reads, p.getReads()...)
-	}
-	return s.checkReads(ctx, reads, freshness)
+	return background.RunParallel(ctx, len(pins), func(ctx context.Context, index int) error {
+		return s.checkReads(ctx, pins[index].getReads(), freshness)
+	})
 }
 
 func (s *Session) checkReads(ctx context.Context, reads []head.Read, freshness partition.Freshness) error {

@@ -12,7 +12,7 @@ var tableMutations = []Mutation{
 		{"table/bulk_load.go", `entry.Key == previousKey`, `entry.Key < previousKey`},
 	}},
 	{"bulk-load-writes-no-manifest", "table", "TestBulkLoadedTablesAcceptReadsAndWrites", []Edit{
-		{"table/bulk_load.go", `encodedManifest != ""`, `false`},
+		{"table/bulk_load.go", `encodedManifest == ""`, `true`},
 	}},
 	{"backfill-overwrites-unique-entry", "table", "TestUniqueBackfillReportsDuplicates", []Edit{
 		{"table/backfill_batch.go", `operation = head.OperationInsert`, `operation = head.OperationPut`},
