@@ -74,7 +74,7 @@ func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Sou
 	for pieceCount := 0; !scan.Keys.IsEmpty() && len(entries) < scan.Limit; {
 		missingCount := scan.Limit - len(entries)
 		width := min(1+missingCount*pieceCount/max(len(entries), 1), 1+32*pieceCount, maxListWidth)
-		width = max(width, min(missingCount/maxListWidth, minPageSize)) // Few parents fill such a page alone.
+		width = max(width, min(4*missingCount/maxListWidth, minPageSize)) // Few parents fill such a page alone.
 		if !isConcurrent {
 			session, width = newCurrentSession(e), min(width, maxCachedListWidth)
 		}
