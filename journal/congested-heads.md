@@ -54,3 +54,5 @@ intents. A combined head now counts as written for 2 minutes, over the spans of 
 
 An instance at the lowest limit used to conclude that the overload was not its doing, and ended its limit. That pushed the others to the lowest limit.
 **The polls pay for the publishes**, and queued readers no longer share GETs. Admitting writes strictly first would stop all reads in an overload of writes.
+
+[Later changes](overload.md#shared-reads-and-priority-for-commits-in-doubt) let queued readers share GETs again, and removed the unknown outcomes of the harsher run.

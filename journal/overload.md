@@ -136,3 +136,36 @@ The test required that ratio, which tightened with each publish that succeeded i
 allows timeouts and unknown outcomes for 1% of the publishes, and requires the ratio over all operations. One run of the first row was at
 that limit, with 10 retryable errors, 7 timeouts and 2 unknown outcomes. Its cause is not known.
 A second reviewer judged the new limit looser for a store that refuses requests, where the ratio allowed about two such publishes.
+
+That ratio is required again. The timeouts were the driver's last retries, with 35 to 480 ms left, whose first GET was paced. The next section removes them.
+
+## Shared reads, and priority for commits in doubt
+
+The first three rows use `-scale=0.005 -servers=1 -request-rate=1150`, the next two `-scale=0.02 -servers=16 -request-rate=7000`. Ranges cover three or more runs.
+
+| Store and load | Polls answered, before | After | Unknown outcomes, before | After | Share of all failures, after |
+| --- | --- | --- | --- | --- | --- |
+| Refuses, 6 times its capacity | 20% | 71-73% | 0 | 0 | 0 |
+| Queues, 3 times (two runs of an intermediate build) | 31% | 81% | 0 | 0-1 | Under 0.1% |
+| Queues, 6 times from the start | 4% | 62-67% | 2 | 0 | 0 |
+| 16 servers, `load=2.6` | 100% | 100% | 4-16 | 1-5 | **0.4-1.3%** |
+| 16 servers, `load=4` | 77% | 86-89% | 51 | 2-3 | Under 0.1% |
+| The busiest org at twice its load, `-capacity=0.45` | 100% | 99-100% | 9 | 0 | 0 |
+| `bucket-limit=0.2` at scale 0.02 (two runs of an intermediate build) | 38% | 52-55% | 1 | 0 | 0 |
+| `bucket-limit` at scale 0.1 (one run) | 29% | **38%** | 3 | 0 | 0 |
+
+In the third row the publishes pay for it: 110-122 per second instead of 134.
+
+| Change | What it gains by itself |
+| --- | --- |
+| Waiting reads of one head are admitted together | The gain in polls. With 4,000 orgs, few of an instance's waiting polls share a head, and the bucket has only about 3,300 GETs per second for 8,000 reads |
+| The head of a Commit in doubt is paced by the time to its deadline | The busiest org's 9 unknown outcomes. It had about five tries, and now up to 25. On 16 servers it left 39 of 51 |
+| So are the outbox's PUT, LIST and GET, and a congested Prewrite cannot commit | From 39 to 1-6. With their own timeouts of 2-5 s as the deadline, one run whose outboxes were on the overloaded server had 55 |
+| The limit rises quickly only below half the saturation | After 5 s just below the threshold it rose a hundredfold per second. Third row: 4-8 unknown outcomes before, 0-1 after |
+| On an overloaded store, planning and prewrites end when no time is left for the Commit | Publish timeouts on 16 servers fall from 22-73 to 0-1. **Those calls still fail**, but with a refusal before their deadline |
+
+Tried without success:
+
+- Adding the time for a slow store to that for a congested head refused a fifth of the publishes that would have succeeded. It is now the larger of the two.
+- Real processes on a host with several times more runnable threads than cores end a third of their failed publishes as unknown outcomes, which is 4% of all failures. A moving average of each head's
+  commit time, as the time required, showed no gain in two pairs of harsher runs (631 and 425 against 538 and 132), and was not kept.
