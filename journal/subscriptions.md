@@ -20,7 +20,32 @@ Counts are calculated for 600 instances, 60 heads and 6,000 commits per second. 
 - An instance sends only additions and removals, with a version number. An owner that has another version asks for everything, which covers
   lost calls, restarts and changes of owner with one rule.
 - A subscription stays at the owner after its notification, and the reply to each renewal lists it. Notifications need no retry.
-- The owner asks the head whether anything in the span of all subscriptions has changed, and bisects. An index of changed keys would
-  repeat what validation knows of flushes, range deletions and idempotency records.
+- The owner keeps its subscriptions by their keys, and asks each new revision for its changed keys. After a range deletion, a removal, a split or
+  a new fence it checks all of them, so it repeats nothing that validation knows.
 - An intent notifies, because its commit changes only another head. The wait then polls with a growing pause until the intent is gone.
-- A notified wait validates before it runs the closure again. That costs a round trip, and keeps a false hint from ending `WaitForChange`.
+- A notified `WaitForChange` validates, so a false hint does not end it. `WaitUntil` runs its closure at once, unless it has read beside an intent.
+
+## With real processes
+
+The first version had run only in virtual time, where computation is free. The harness also refused more than 4,096 requests per process.
+Without that limit, 60,000 agents on a busy machine got no publish through.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| A wake-up validated and then read, and each wait made its own calls | `WaitUntil` trusts the hint. Equal reads of an instance share a call | 60,000 agents in virtual time: 4,370 to 2,010 reads per second at owners; `notify` p50 195 to 145 ms |
+| A woken agent waits again, which read its pointer once more | A first run may use the excerpt that woke it. A true result is read again | 2,010 to 1,050 reads per second, where `fleet` has 1,810 |
+| The owner sorted and bisected all subscriptions every 50 ms. I had rejected an index | An index by key | From 25% of all CPU time with 30,000 agents to 1.6% with 300,000. With 30,000, `notify` p50 264 to 152 ms |
+| The reads of waits bypassed admission, and after a lost renewal each called the owner | A third class in admission; one GET per head and instance | Not measured alone |
+| A wait on a range polled for ever once the range had split | Validation cuts the reads at the new bounds | 12 reads per second for two waits, to none |
+| A wait retained its session and two contexts | They exist only during a read | 2.1 to 1.3 KB of heap, and 1.4 after the later changes |
+| An idle wait used just over a quarter of its 16 KiB stack, so the runtime never shrank it. Near the memory limit, collections took 22% of the CPU time | The attributes of a span left the frame | 79 to 41 MiB of stacks per instance |
+
+Running each read on another goroutine would keep stacks small under deeper callers too. It was not built: a blocked read would hold two stacks,
+and a closure's panic would lose its trace.
+
+## What remains
+
+- Wake-ups grow faster than the load: calculated, 430 per second at a hundredth, 13,400 at a tenth and 464,000 in full. At that rate the busiest
+  org's owner cannot serve a read for each. A notification would have to carry the version, from a revision that the store has confirmed.
+- A start of 8,000 agents per second in 12 instances overloaded the owners for some seconds, and the following 25 s had twice the bill.
+- The stack halves only while the frames above the wait are small. A deep HTTP handler keeps 16 KiB.
