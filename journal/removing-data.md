@@ -97,7 +97,8 @@ A process now cannot pause again until all its goroutines have resumed, and remo
 | The load samples kept the entry of an aborted write, which no manifest lists | Tenant seeds | The abort drops them |
 | Retention had trimmed a manifest, and a killed process left the replaced index node | Tenant seeds | The erasure covers whole indexes of such a table |
 | A split copied a compaction cursor, which is a key, to an idle head above it | Tenant seeds | A cursor below its range is dropped |
-| A killed writer's intent had entries of the record, which no manifest lists | Tenant seeds | The erasure collects them from the heads of the indexes |
+| A killed writer's intent had entries of the record, which no manifest lists | Tenant seeds | The walk rolls back every failed attempt that names a key of the index. Collecting only the record's entries would miss the attempt's other intents |
+| After two kills, a purge listed entries whose manifests were gone | Tenant seeds | The walk finishes the purges in the index |
 | Backfill checkpoints kept record keys of an erased parent, in base64 | Review | They are erased too |
 
 Most are keys that were copied to a head that never owned them. The search finds only plain text, so it could not have found the last one.

@@ -7,15 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -72,11 +69,13 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 		return err
 	}
 	indexes, err := collector.listIndexes()
-	if err == nil {
-		err = collector.addTentativeEntries(ctx, indexes)
-	}
 	if err != nil {
 		return err
+	}
+	for _, index := range indexes {
+		if len(collector.entries[index.stored.ID]) == 0 {
+			collector.addKeys(index.stored.ID, index.prefix) // No entry has this key. Any purge also removes what failed attempts have left in its scope.
+		}
 	}
 	entryPurges := append(collector.takePurges(), collector.listTrimmedIndexPurges(indexes)...)
 	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
@@ -208,35 +207,6 @@ func (c *entryCollector) listIndexes() (indexes []*boundIndex, err error) {
 		}
 	}
 	return indexes, nil
-}
-
-// addTentativeEntries adds the entries of c's records that are intents. If their attempt has died, no manifest will ever list them.
-// It also finishes the purges of interrupted erasures, which may list entries whose manifests are gone.
-func (c *entryCollector) addTentativeEntries(ctx context.Context, indexes []*boundIndex) error {
-	if len(indexes) > 0 && c.size == 0 {
-		c.addKeys(indexes[0].stored.ID, indexes[0].prefix) // No entry has this key. Its purge drops the copies of heads that merges and splits have left.
-	}
-	var mutex sync.Mutex
-	return background.RunParallel(ctx, len(indexes), func(ctx context.Context, position int) error {
-		index := indexes[position]
-		return c.engine.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(ctx context.Context, view *partition.View, part keyrange.Set) (_ *partition.View, err error) {
-			if slices.ContainsFunc(view.Purges, func(purge head.Purge) bool { return purge.Removal == head.RemovalErased }) {
-				if view, err = c.FinishCompaction(ctx, view); err != nil {
-					return nil, err
-				}
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			for _, in := range view.Intents {
-				for _, entry := range in.GetEntries(part[0], in.MinTimestamp) {
-					if !entry.IsTombstone() && c.keys.ContainsKey(index.getRecordKey(entry)) {
-						c.addKeys(index.stored.ID, entry.Key)
-					}
-				}
-			}
-			return view, nil
-		})
-	})
 }
 
 // listTrimmedIndexPurges returns a purge of each whole index whose table has lost versions of c.keys to a retention policy. Their entry

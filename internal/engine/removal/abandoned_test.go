@@ -172,14 +172,16 @@ func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 func TestErasureRemovesEntriesOfDeadAttempt(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(memberKey{"acme", 2}, member{})
-		d.splitHead(head.IndexEntryPrefix)
+		d.splitHead(makeEmailEntryRange("t").Start)
+		time.Sleep(time.Minute)
+		d.splitHead(makeEmailEntryRange("m").Start)
 		manager, keys := engine.UnwrapHandle(d.db).GetResolver().Partitions, makeEmailEntryRange("secret@test")
 		recordKey, keyErr := tuple.EncodeTuple(tuple.Tuple{"acme", 1})
 		view, err := manager.LoadHead(t.Context(), keys.Start, manager.RequireFresh())
 		d.requireError(errors.Join(keyErr, err), nil)
 		_, err = manager.SubmitRequest(t.Context(), view, &head.Request{
 			Kind: head.KindPrewrite, BaseRevision: view.Revision, RoutingKey: keys.Start, Span: keys,
-			Owner:  head.Owner{Attempt: head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: keyrange.TableNamespace}},
+			Owner:  head.Owner{Attempt: head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: keys.Start, BaseRevision: view.Revision}},
 			Writes: []head.Write{{Operation: head.OperationInsert, Key: keys.Start, Value: recordKey}},
 		})
 		d.requireError(err, nil)
@@ -205,8 +207,10 @@ func TestFullGarbageCollectionRemovesLateAbortOfEntry(t *testing.T) {
 func TestRepeatedErasureFinishesPurgeOfUnlistedEntry(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		commit := d.putMember(memberKey{"acme", 2}, member{})
-		d.splitHead(makeEmailEntryRange("m").Start)
-		time.Sleep(time.Minute)
+		for _, email := range []string{"t", "m"} {
+			d.splitHead(makeEmailEntryRange(email).Start)
+			time.Sleep(time.Minute)
+		}
 		d.abandonPurge(commit.Timestamp, makeEmailEntryRange("secret@test"))
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
 		d.requireSecretCount(0)

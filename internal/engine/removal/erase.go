@@ -210,9 +210,7 @@ func (r Remover) forgetRequests(ctx context.Context, view *partition.View, part 
 // entry. A paused writer can leave those after the erasure of that entry, and an idle head would keep them.
 func (r Remover) ForgetFailedAttempts(ctx context.Context, view *partition.View) (*partition.View, error) {
 	entries := keyrange.Set{keyrange.ForPrefix(head.IndexEntryPrefix)}
-	if !hasRejectionOf(view, entries) && !slices.ContainsFunc(view.Statuses, func(status head.Status) bool {
-		return status.State == head.StateAborted && entries.ContainsKey(status.PrimaryKey)
-	}) {
+	if !hasRejectionOf(view, entries) && !hasAbortedStatusIn(view, entries) {
 		return view, nil
 	}
 	return r.forgetRequests(ctx, view, keyrange.Set{keyrange.ForKey(view.Keys.Start)})

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
@@ -21,7 +22,11 @@ import (
 func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	keys, timestamp := getAllRanges(purges), uint64(0)
 	searched, erasesKeys := keys, slices.ContainsFunc(purges, erasesKeys)
+	var scopes keyrange.Set
 	for _, purge := range purges {
+		if purge.Removal == head.RemovalErased {
+			scopes = keyrange.NewSet(append(scopes, purge.Scope)...)
+		}
 		if timestamp = max(timestamp, purge.MaxEndTimestamp); purge.MaxStatusTimestamp != 0 {
 			searched = keyrange.Set{{}}
 		}
@@ -32,19 +37,34 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	if err != nil {
 		return err
 	}
-	var unaffectedNames sync.Map
+	var unaffectedNames, abortedKeys sync.Map
 	err = r.partitions.VisitHeads(ctx, searched, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		isUncommitted, err := r.findUncommittedAttempts(ctx, view, scopes)
+		if err != nil {
+			return nil, err
+		}
 		intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool {
-			return !keys.OverlapsRange(view.Keys) && !keys.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, keys.ContainsKey) &&
+			return !isUncommitted[in.ID] && !keys.OverlapsRange(view.Keys) && !keys.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, keys.ContainsKey) &&
 				!slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) })
 		})
-		hasRejection := erasesKeys && hasRejectionOf(view, keys)
+		for _, in := range intents {
+			if isUncommitted[in.ID] && scopes.ContainsKey(in.PrimaryKey) {
+				abortedKeys.Store(keyrange.ForKey(strings.Clone(in.PrimaryKey)), true)
+			}
+		}
+		hasRejection := erasesKeys && hasRejectionOf(view, keys) || hasAbortedStatusIn(view, scopes)
 		if len(intents) == 0 && !hasRejection {
 			unaffectedNames.Store(r.partitions.GetHeadName(view.Keys.Start), true)
 		}
-		view, err := r.resolveIntents(ctx, view, part[0].Start, intents)
+		view, err = r.resolveIntents(ctx, view, part[0].Start, intents)
 		if err == nil && hasRejection {
 			view, err = r.forgetRequests(ctx, view, part.IntersectRange(view.Keys))
+		}
+		// The purge of an interrupted erasure may list keys that its repetition can no longer derive.
+		if err == nil && slices.ContainsFunc(view.Purges, func(purge head.Purge) bool {
+			return purge.Removal == head.RemovalErased && scopes.OverlapsRange(purge.Scope)
+		}) {
+			view, err = r.FinishCompaction(ctx, view)
 		}
 		if err == nil && erasesKeys && len(view.GetUncreatedLinks()) > 0 {
 			err = r.partitions.FinishSplit(ctx, view)
@@ -52,6 +72,14 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 		return view, err
 	})
 	if err != nil || !erasesKeys {
+		return err
+	}
+	// The walk may have stored an aborted status in a head that it had passed.
+	var primaryKeys []keyrange.Range
+	for key := range abortedKeys.Range {
+		primaryKeys = append(primaryKeys, key.(keyrange.Range))
+	}
+	if err := r.partitions.VisitHeads(ctx, keyrange.NewSet(primaryKeys...), r.forgetRequests); err != nil {
 		return err
 	}
 	return r.retireFrozenHeads(ctx, &unaffectedNames)
@@ -67,6 +95,30 @@ func (r Remover) retireFrozenHeads(ctx context.Context, skippedNames *sync.Map) 
 			_, err = r.partitions.RetireHead(ctx, strings.Clone(stored.Keys.Start))
 		}
 		return err
+	})
+}
+
+// findUncommittedAttempts returns the attempts that have not committed, and whose intents in view name a key in scopes.
+// Such a key may be an index value that has never had a version, so no purge lists it.
+func (r Remover) findUncommittedAttempts(ctx context.Context, view *partition.View, scopes keyrange.Set) (map[tree.TransactionID]bool, error) {
+	var mutex sync.Mutex
+	isUncommitted := map[tree.TransactionID]bool{}
+	return isUncommitted, background.RunParallel(ctx, len(view.Intents), func(ctx context.Context, index int) error {
+		in := &view.Intents[index]
+		if !scopes.ContainsKey(in.PrimaryKey) && !slices.ContainsFunc(in.Participants, scopes.ContainsKey) && !slices.ContainsFunc(scopes, in.HasWriteIn) {
+			return nil
+		}
+		status, err := r.resolver.GetStatus(ctx, view, &in.Owner)
+		mutex.Lock()
+		defer mutex.Unlock()
+		isUncommitted[in.ID] = status.State != head.StateCommitted
+		return err
+	})
+}
+
+func hasAbortedStatusIn(view *partition.View, keys keyrange.Set) bool {
+	return slices.ContainsFunc(view.Statuses, func(status head.Status) bool {
+		return status.State == head.StateAborted && keys.ContainsKey(status.PrimaryKey)
 	})
 }
 

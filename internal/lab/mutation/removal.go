@@ -5,7 +5,7 @@ const removalTests = "internal/engine/removal"
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
 	{"erasure-skips-tentative-entries", removalTests, "TestErasureRemovesEntriesOfDeadAttempt", []Edit{
-		{"table/range_erase.go", `collector.addTentativeEntries(ctx, indexes)`, `collector.addTentativeEntries(ctx, nil)`},
+		{"internal/engine/removal/settle.go", `status.State != head.StateCommitted`, `status.State == head.StateCommitted`},
 	}},
 	{"erasure-keeps-frozen-head", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
 		{"internal/engine/removal/settle.go", `stored.Phase == head.PhaseFrozen`, `false`},
