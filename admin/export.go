@@ -127,7 +127,7 @@ type exportJob struct {
 type chunk struct {
 	bytes.Buffer
 	recordCount int64
-	// floors is set in the last chunk of a part of an export with history.
+	// floors is set in the last chunk of a part of an export with history, or of an incremental one.
 	floors head.HistoryFloors
 	// gaps is set in the last chunk of a part of an incremental export.
 	gaps []head.HistoryFloor
@@ -226,7 +226,7 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 	case j.hasHistory:
 		floors, gaps, err = j.reader.ScanVersionsAfter(ctx, keys, j.since, j.timestamp, addRecord)
 	case j.since != 0:
-		gaps, err = j.scanLastChanges(ctx, keys, addRecord)
+		floors, gaps, err = j.scanLastChanges(ctx, keys, addRecord)
 	default:
 		err = j.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(j.timestamp)}, addRecord)
 	}
@@ -237,12 +237,12 @@ func (j *exportJob) exportPart(ctx context.Context, keys keyrange.Range, queue c
 	return sendChunk()
 }
 
-// scanLastChanges is ScanVersionsAfter that passes only the last version of each key.
-func (j *exportJob) scanLastChanges(ctx context.Context, keys keyrange.Range, yield func(tree.Entry) bool) (gaps []head.HistoryFloor, err error) {
+// scanLastChanges is ScanVersionsAfter that passes only the last version of each key, and returns only the floors of erasures.
+func (j *exportJob) scanLastChanges(ctx context.Context, keys keyrange.Range, yield func(tree.Entry) bool) (floors, gaps head.HistoryFloors, err error) {
 	var last tree.Entry
 	yieldLast := func() bool { return last.Key == "" || last.Flags&head.FlagErased == 0 && yield(last) }
 	hasMore := true
-	_, gaps, err = j.reader.ScanVersionsAfter(ctx, keys, j.since, j.timestamp, func(version tree.Entry) bool {
+	floors, gaps, err = j.reader.ScanVersionsAfter(ctx, keys, j.since, j.timestamp, func(version tree.Entry) bool {
 		if hasMore = version.Key == last.Key || yieldLast(); hasMore {
 			last = version
 		}
@@ -251,5 +251,5 @@ func (j *exportJob) scanLastChanges(ctx context.Context, keys keyrange.Range, yi
 	if err == nil && (!hasMore || !yieldLast()) && last.Flags&head.FlagErased != 0 {
 		err = read.ErrVersionErased
 	}
-	return gaps, err
+	return selectErasures(floors), gaps, err
 }

@@ -70,7 +70,15 @@ func (j *importJob) mergeIncrements(visit func(tree.Entry) error) (historyBounds
 	if len(j.increments) == 0 {
 		return readRecords(j.input, j.wallTime, false, visit)
 	}
-	return j.readChain(len(j.increments), visit)
+	filter := &erasureFilter{visit: visit}
+	for _, next := range j.increments {
+		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
+	}
+	bounds, err := j.readChain(len(j.increments), filter.addVersion)
+	if err != nil {
+		return historyBounds{}, err
+	}
+	return bounds, filter.addVersion(tree.Entry{})
 }
 
 // readChain passes the records of the input and its first incrementCount increments to visit, in the order of an export.

@@ -110,6 +110,41 @@ func TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries(t *testing.T) {
 	})
 }
 
+// The floor of such an erasure is the timestamp of the deletion, so the increment has no replaced keys.
+func TestIncrementPassesOnErasureOfEarlierVersions(t *testing.T) {
+	runWithAndWithoutHistory(t, func(t *testing.T, chain *exportChain) {
+		orgs := table.NewGroup[string]("orgs")
+		contacts := table.NewTable[string, string]("contacts", table.InGroup(orgs))
+		table.NewUniqueIndex(contacts, "email", func(_, email string) string { return email })
+		ctx, db := t.Context(), openDatabase(t, newSlowStore(t, 1))
+		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			contacts.InsertRecord(tx, "first", "secret@test")
+			contacts.InsertRecord(tx, "second", "kept@test")
+			for _, key := range []string{"erased/rewritten", "erased/secret"} {
+				tx.PutValue(key, []byte("secret"))
+			}
+			tx.PutValue("kept", []byte("old"))
+			return nil
+		})
+		mustSucceed(t, err)
+		chain.addExport(t, db)
+		mustPutValue(t, db, "kept", []byte("new"))
+		_, err = db.RunTransaction(ctx, func(tx *ledger.Tx) error {
+			tx.DeleteRange(ledger.KeyRange{Prefix: "erased/"})
+			return nil
+		})
+		mustSucceed(t, errors.Join(err, orgs.DeleteParent(ctx, db, "first")))
+		chain.addExport(t, db)
+		mustSucceed(t, errors.Join(orgs.EraseParent(ctx, db, "first"), db.EraseRange(ctx, ledger.KeyRange{Prefix: "erased/"})))
+		mustPutValue(t, db, "erased/rewritten", []byte("new"))
+		chain.addExport(t, db)
+		restored := chain.requireSameExport(t, db, chain.files...)
+		if versions := exportDatabase(t, restored, admin.ExportOptions{History: true}); strings.Contains(versions, "secret") {
+			t.Fatalf("the restored database has an erased key or value:\n%s", versions)
+		}
+	})
+}
+
 func TestIncrementReadsOnlyChangedNodes(t *testing.T) {
 	runWithAndWithoutHistory(t, func(t *testing.T, chain *exportChain) {
 		const recordCount, maxGetCount = 20_000, 20

@@ -29,6 +29,9 @@ var parentMutations = []Mutation{
 	{"increment-omits-replaced-keys", "admin", "TestIncrementPassesOnRemovalsOfRecordsAndIndexEntries", []Edit{
 		{"internal/read/versions.go", `gap.Keys.ContainsKey(version.Key) &&`, `false &&`},
 	}},
+	{"increment-keeps-earlier-erased-versions", "admin", "TestIncrementPassesOnErasureOfEarlierVersions", []Edit{
+		{"admin/import_erasures.go", `floor.Pattern.MatchesKey(key)`, `false`},
+	}},
 	{"import-accepts-missing-increment", "admin", "TestBrokenChainOfIncrementsIsRefused", []Edit{
 		{"admin/import_increments.go", `next.Since > earlier.Timestamp`, `false`},
 	}},

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// selectErasures returns the floors of the erasures that remove keys.
+func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal != head.RemovalErased })
+}
+
+// erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure
+// is no change for an increment if the versions ended before that, but the earlier exports have them.
+type erasureFilter struct {
+	visit func(tree.Entry) error
+	// activeFloors contain the key of pending, and laterFloors start above it.
+	activeFloors, laterFloors head.HistoryFloors
+	// pending is the last version, which has not been visited. floorTimestamp is that of its key, or 0.
+	pending        tree.Entry
+	floorTimestamp uint64
+}
+
+// addVersion takes the versions in the order of an export, and then the zero value.
+func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
+	isLastVersion := next.Key != f.pending.Key
+	switch {
+	case f.pending.Key == "":
+	case f.floorTimestamp == 0 || f.pending.Timestamp > f.floorTimestamp, !f.pending.IsTombstone() && (isLastVersion || next.Timestamp > f.floorTimestamp):
+		err = f.visit(f.pending)
+	case isLastVersion:
+		err = f.visit(tree.Entry{Key: f.pending.Key, Flags: tree.FlagTombstone}) // See isRemovedKey.
+	}
+	if f.pending = next; isLastVersion {
+		f.floorTimestamp = f.findFloorTimestamp(next.Key)
+	}
+	return err
+}
+
+func (f *erasureFilter) findFloorTimestamp(key string) (timestamp uint64) {
+	for len(f.laterFloors) > 0 && f.laterFloors[0].Keys.Start <= key {
+		f.activeFloors, f.laterFloors = append(f.activeFloors, f.laterFloors[0]), f.laterFloors[1:]
+	}
+	f.activeFloors = slices.DeleteFunc(f.activeFloors, func(floor head.HistoryFloor) bool { return !floor.Keys.ContainsKey(key) })
+	for _, floor := range f.activeFloors {
+		if floor.Pattern.MatchesKey(key) {
+			timestamp = max(timestamp, floor.Timestamp)
+		}
+	}
+	return timestamp
+}
