@@ -33,8 +33,9 @@ func newListing[K, V any](records *collection[K, V]) listing[K, V] {
 func (l listing[K, V]) GetRange(reader ledger.Reader, query Query) ([]Record[K, V], error) {
 	return readInRun(reader, func(run *engine.Run) ([]Record[K, V], error) {
 		return read.GetLimitedRange(query.Limit, func(limit int) ([]Record[K, V], error) {
-			query.Limit = limit
-			return l.getPage(run, query)
+			limited := query // A snapshot may repeat the run.
+			limited.Limit = limit
+			return l.getPage(run, limited)
 		})
 	})
 }

@@ -35,3 +35,17 @@ func TestSnapshotHandleReadsTablesAndIndexesOnAnotherInstance(t *testing.T) {
 		}
 	})
 }
+
+// The first read of a built index loads the catalog, and so runs twice.
+func TestSnapshotHandleRepeatsUnlimitedIndexRange(t *testing.T) {
+	const agentCount, orgCount = 6, 3
+	runDeployment(t, orgCount, func(t *testing.T, d deployment) {
+		db, s := d.openDatabase(), newSchema("name")
+		newSchema().insertAgents(t, db, agentCount, orgCount)
+		requireSuccess(t, s.byName.BuildIndex(t.Context(), db, table.BuildOptions{}))
+		snapshot := requireResult(d.openDatabase().OpenSnapshot(t.Context()))(t)
+		if records := requireResult(s.byName.GetRange(snapshot, table.Query{}))(t); len(records) != agentCount {
+			t.Fatalf("the index has %d records, expected %d", len(records), agentCount)
+		}
+	})
+}
