@@ -19,12 +19,18 @@ type ValueFields struct {
 // EncodeValue sets Value if the encoder of NewEncoder writes that byte for byte.
 func EncodeValue(value []byte) (fields ValueFields) {
 	var compact bytes.Buffer
-	if json.Compact(&compact, value) == nil && compact.Len() == len(value) && utf8.Valid(value) && !bytes.ContainsFunc(value, isHiddenCharacter) && !hasUnpairedSurrogate(value) {
+	if json.Compact(&compact, value) == nil && compact.Len() == len(value) && utf8.Valid(value) && !bytes.ContainsFunc(value, isHiddenCharacter) && !hasUnpairedSurrogate(value) && canNestValue(value) {
 		fields.Value = value
 	} else {
 		fields.ValueText, fields.ValueBase64 = EncodeBytes(string(value))
 	}
 	return fields
+}
+
+// canNestValue reports whether value, which is JSON, stays within the depth limit of encoding/json as a field of a line.
+func canNestValue(value []byte) bool {
+	const maxDepth = 10000
+	return len(value) < 2*maxDepth || json.Valid(fmt.Appendf(nil, "[%s]", value))
 }
 
 // DecodeValue is the inverse of EncodeValue.
