@@ -270,3 +270,49 @@ the nodes that hold the busiest orgs. Ranges cover three runs, with 0 violations
 | `after` | 99.95-100% | 100% | 183-188 / 462-931 |
 | `loss` | 100% | 100% | 183-188 / 429-1,576 |
 | `replaced` | 99.5-100% | 99.9-100% | 187-191 / 727-3,569 |
+
+## Summary of the other workloads on one machine
+
+`ledger bench ARGUMENTS --scale 0.1` on 32 cores, whose host withheld less than 4% of the CPU time.
+
+| Arguments | Runs | Figure | Target | Measured |
+| --- | --- | --- | --- | --- |
+| `fleet --zipf 0.99 --duration 25s` | 1 | `publish` p99 | ≤ 500 ms | 313 |
+| `fleet --phase 30s --phase 30s,kill=2`, second phase | 1 | `publish` p99 | ≤ 500 ms | 306 |
+| | | Publishes answered | ≥ 99.9% | 99.98 |
+| `fleet --profile realistic --duration 25s` | 1 | `publish` p99 | ≤ 400 ms | 321 |
+| | | Bill per million commits | ≤ $22 | 20.02 |
+| `fleet --status dedicated --duration 25s` (not the default) | 1 | `publish` p99 | ≤ 400 ms | **428** |
+| | | `publish` p50 | ≤ 190 ms | **196** |
+| | | Bill per million commits | ≤ $22 | **33.41** |
+| | | `list` p99 | ≤ 250 ms | **412** |
+| `poll-only --duration 15s`, `bare-get --duration 15s` | 1 | CPU per read, 469 µs over 305 µs | ≤ 2 | 1.53 |
+| `publish-checked --duration 25s` | 1 | `publish` p99 | ≤ 900 ms | 428 |
+| `shared-read --duration 25s` | 1 | `publish` p99 | ≤ 900 ms | 691 |
+| | | `publish` rate | 600/s | 603 |
+| `abandoned --duration 90s` | 1 | `publish` p99 | ≤ 500 ms | 311 |
+| | | Extra round trips to read an abandoned key, mean | ≤ 1 | 0.96 |
+| | | Overwriting such a key, p99 | ≤ 2 s | 1.29 |
+| | | Growth of the intent backlog | ≤ 1.25 | 1.02 |
+| `hot-counter --kill-combiner-every 5s --duration 25s` | 1 | p99 | ≤ 900 ms | 810 |
+| `hot-index --duration 25s` | 1 | Commits | ≥ 800/s | 1,056 |
+| | | p99 | ≤ 700 ms | 451 |
+| `listing --duration 20s --warm-up 5s` | 3 | Newest page, p99 | ≤ 200 ms | 155 to 156 |
+| | | Random page, p99 | ≤ 350 ms | 331 to **351** |
+| | | Scan | ≥ 500,000/s | 668,000 to 706,000 |
+| | | Instance memory | ≤ 256 MiB | 201 to 207 |
+| `large-transaction --duration 60s --seed N`, with seeds 1, 2 and 4 | 1 each | 30 keys, p99 | ≤ 1 s | 0.54 to 0.67 |
+| | | 200 keys, p99 | ≤ 2 s | 0.76 to 0.99 |
+| | | Failed transactions | 0 | 0 |
+| The same for 120 s, with seeds 2, 4 and 9, on earlier builds | 1 each | 200 keys, p99 | ≤ 2 s | 0.98 to 1.98 |
+| `churn --duration 120s` | 1 | Growth of the listing p50 | ≤ 1.25 | 1.12 |
+| | | Stored bytes per byte of versions | ≤ 1.5 | 0.77 |
+| | | Live objects per MiB of versions | ≤ 256 | 117 |
+
+- A million commits cost $21.86 with Zipf 0.99,
+  $23.88 in `abandoned` and $31.11 in `shared-read`. Short runs [understate the cost of flushes](../docs/benchmarks.md#data).
+- `fleet` meets every target up to 1.5 times its rates. At twice the rates, the machine is saturated.
+- `fleet` needs about 17 cores. Most workloads miss their targets on a host that withholds 15 to 33% of the CPU time.
+- A 60 s `large-transaction` run has fewer than 40 transactions of 200 keys, so their p99 is the slowest one. All its runs but one shared the machine with `churn`.
+- At 2% per minute, a 30 s phase kills at most one of the 60 instances. A short `abandoned` run takes few samples of the backlog.
+- In `churn`, a page from the deleted end takes 68 GETs on average, and its p50 is 590 ms.

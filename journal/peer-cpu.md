@@ -73,3 +73,19 @@ The first rule looked only at the arrivals since the last answers. Once the grou
 With dedicated status a hot key is an intent, and a closure cannot read an undecided one without a dependency between status objects. The limit is one commit in
 two round trips, 10 per second. The Resolve now passes the turn and the version, which gives 7.9 with 60 writers in virtual time.
 **With 300 it gives 5.5, and some writers still time out after 60 s.** Waiting for the turn for 7/8 of the timeout instead of half gave 5.4, and was not kept.
+
+## Store-only mode afterwards
+
+Three alternating runs of ea88b77 and a079457, in order. The host withheld 14%, 1% and 15% of the CPU time from the first, and 10%, 13% and 5% from the second,
+so differences in latency below about 10% mean nothing.
+
+| Figure | ea88b77 | a079457 |
+| --- | --- | --- |
+| `publish` p99, ms | 626, 312, 359 | 335, 324, 329 |
+| `fleet`, $ per million commits | 19.79, 18.99, 19.46 | 13.93, 13.90, 13.94 |
+| `hot-counter` commits/s | 1,179, 1,342, 1,176 | 1,375, 1,271, 1,292 |
+| Its p99 and bill | 522, 412, 463; 8.84, 8.42, 8.25 | 384, 498, 501; 8.02, 8.35, 8.07 |
+| `hot-index` commits/s | 955, 1,042, 1,045 | 987, 737, 981 |
+| Its p99 and bill | 635, 470, 479; 30.61, 30.04, 29.90 | 500, 714, 494; 26.23, 26.48, 26.20 |
+| `hot-closure` commits/s | 22.0, 21.4, 22.1 | 20.8, 20.3, 21.3 |
+| Its bill | 38.45, 39.34, 37.24 | 37.69, 40.43, 40.15 |
