@@ -79,6 +79,11 @@ Reading the head from the last poll, instead of a further GET, gained nothing me
 With dedicated status, 300 closures on one key committed nothing for 6 s. All had read the first value. They waited behind each other and placed advisory locks, although
 the head would reject each. A blocked attempt now checks its reads first, and they commit 2 to 5 in every second from the start. That is still far below the 20 of colocated status.
 
+## A race that turned into a queue
+
+`hot-closure` sometimes fell from 30 commits per second to 4, and writers timed out: 2 of 12 runs averaged under 20. A racing Commit that the watermark passed twice counted as failed, and took a lock.
+That delayed others past the watermark, which took locks too. Such a Commit now counts as another lost race. Thirty runs then had 27.8 to 32.4 commits per second, and no timeout.
+
 ## Progress failures in the simulation
 
 | Seed | Cause | Change |

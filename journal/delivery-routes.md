@@ -15,6 +15,15 @@ forbids a rejection without a PUT once a copy of the request exists elsewhere.
 
 Commit `ea88b77` is the reference for the speed of this restructuring: it has the fixes of the first release's wrong answers.
 
+Later runs in virtual time, with three seeds each unless noted. They have no CPU cost, so they do not replace runs on real processes.
+
+| Workload | p99 at `ea88b77` / now, ms | $ per million commits |
+| --- | --- | --- |
+| `fleet`, `publish` | 310-314 / 325-328 | 19.59-19.73 / 14.48-14.58 |
+| `hot-counter`, with 8 ms of network delay | 401-569 / 449-490 | 8.40-8.53 / 8.04-8.21 |
+| `hot-index`, two seeds | 607-609 / 572-604 | 41.82-42.03 / 38.19-38.50 |
+| `hot-closure`, 2 seeds against 10 | 27,853-28,140 / 27,730-29,266 | 47-50 / 48-51, and two runs of 58 and 68 |
+
 ## Lines of code
 
 The restructuring was to leave the library smaller. **It did not:** by itself it removed 49 lines of 25,349, and the fixes and features that were built beside it added 16,011.
