@@ -92,7 +92,7 @@ var mergeMutations = []Mutation{
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
 		{"internal/txn/commit.go", `|| submission.MayApply())`, `|| submission.MayApply() && result.Code != head.CodeWrongRange)`},
 		// The background Abort would hide the missing one, unless it is lost or late.
-		{"internal/txn/resolve.go", `a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)`, ``},
+		{"internal/txn/resolve.go", `a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)`, ``},
 	}},
 	{"early-commit-ignores-merge", scenarios, "TestEarlyCommitIsDroppedAfterMergeOfItsTwoPartitions", []Edit{
 		{"internal/txn/conditional.go", `isMerged || `, `isMerged && false || `},

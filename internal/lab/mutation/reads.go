@@ -32,7 +32,7 @@ var readMutations = []Mutation{
 		{"internal/read/session.go", `holder = anchor`, ``},
 	}},
 	{"read-takes-no-locks", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
-		{"internal/read/cut.go", `cutCount >= policy.MaxUnlockedCutCount &&`, `false &&`},
+		{"internal/read/cut.go", `cutCount >= policy.MaxUnlockedCutCount &&`, `cutCount >= policy.MaxUnlockedCutCount && false &&`},
 	}},
 	{"locks-end-before-dependent-read", scenarios, "TestReadWhoseKeysDependOnBusyKeyEnds", []Edit{
 		{"internal/read/cut.go", `keepsLocks, ranges = true,`, `keepsLocks, ranges = false,`},
