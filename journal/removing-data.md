@@ -99,6 +99,7 @@ A process now cannot pause again until all its goroutines have resumed, and remo
 | A split copied a compaction cursor, which is a key, to an idle head above it | Tenant seeds | A cursor below its range is dropped |
 | A killed writer's intent had entries of the record, which no manifest lists | Tenant seeds | The walk rolls back every failed attempt that names a key of the index. Collecting only the record's entries would miss the attempt's other intents |
 | After two kills, a purge listed entries whose manifests were gone | Tenant seeds | The walk finishes the purges in the index |
+| A transaction that queued for its keys kept the primary key of its failed run, an entry that it no longer wrote | 1 of 800 tenant seeds | It takes the prefix of the index instead |
 | Backfill checkpoints kept record keys of an erased parent, in base64 | Review | They are erased too |
 
 Most are keys that were copied to a head that never owned them. The search finds only plain text, so it could not have found the last one.

@@ -36,6 +36,8 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	if err := a.loadPrimary(ctx, key); err != nil {
 		return err
 	}
+	// The next run may not write key. An erasure of that entry would then miss a later commit record under it.
+	a.owner.PrimaryKey = max(head.CutIndexValue(key), a.statusView.Keys.Start)
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
 	a.startLease(parts)
 	defer a.startRenewing(0)()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -92,5 +93,32 @@ func TestErasureOfParentRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
 			}
 			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
 		}
+	})
+}
+
+// The first runs have their status object in the index, and fail. The last one no longer writes the entry.
+func TestRerunStoresNoCommitRecordUnderEntryOfEarlierRun(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putMember(memberKey{"acme", 1}, member{})
+		d.splitHead(head.IndexEntryPrefix)
+		time.Sleep(time.Minute)
+		writer, entry := d.openInstance().DB, makeEmailEntryRange("secret@test").Start
+		_, err := writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			if tx.PutValue("plain", nil); writer.GetStats().Counters["attempts:locked"] > 0 {
+				return nil
+			}
+			transaction := engine.UnwrapHandle(tx).GetTransaction()
+			_, err := transaction.GetEntries(t.Context(), head.IndexEntryPrefix+"z")
+			transaction.AddWrite(head.Write{Operation: head.OperationAdd, Key: entry})
+			d.commitWrites(func(tx *ledger.Tx) {
+				engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Key: head.IndexEntryPrefix + "z"})
+			})
+			return err
+		})
+		d.requireError(err, nil)
+		time.Sleep(time.Minute)
+		_, err = admin.CollectGarbage(t.Context(), d.db, admin.GCOptions{Full: true})
+		d.requireError(err, nil)
+		d.requireSecretCount(0)
 	})
 }

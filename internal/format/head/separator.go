@@ -31,11 +31,19 @@ func cutAfterTerminator(key string, length int) string {
 	return key[:min(max(length, strings.LastIndex(extended, stringTerminator)+len(stringTerminator)), len(key))]
 }
 
+// CutIndexValue returns the prefix of the index of an entry, and any other key as it is.
+func CutIndexValue(key string) string {
+	elements, isEntry := strings.CutPrefix(key, IndexEntryPrefix)
+	if !isEntry {
+		return key
+	}
+	id, _, _ := tuple.CutElements(elements, 1)
+	return key[:len(IndexEntryPrefix)+len(id)]
+}
+
 // holdsIndexValue reports whether key is in an index, and has a complete element above maxSharedElementSize after the index ID.
 func holdsIndexValue(key string) bool {
-	rest, isEntry := strings.CutPrefix(key, IndexEntryPrefix)
-	_, rest, _ = tuple.CutElements(rest, 1)
-	for isEntry {
+	for rest, isEntry := key[len(CutIndexValue(key)):], true; isEntry; {
 		var element string
 		if element, rest, isEntry = tuple.CutElements(rest, 1); isEntry && len(element) > maxSharedElementSize {
 			return true
