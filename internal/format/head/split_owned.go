@@ -9,19 +9,20 @@ import (
 // operations in their order of arrival, into at most pieceCount pieces.
 //
 // It separates the keys of one operation only if such operations start at many
-// keys. They then span two key families, such as orgs and slugs, and not one entity.
+// keys, and few of them at the same one. They then span two key families, such as orgs and slugs, and not one entity.
 func (h *Head) PlanOwnedSplit(spans []keyrange.Range, pieceCount int) []string {
 	var samples []sample
-	wideCount, wideStarts := 0, map[string]bool{}
+	wideCount, maxStartCount, wideStarts := 0, 0, map[string]int{}
 	for index, span := range spans {
 		if h.Keys.ContainsRange(span) {
 			if samples = append(samples, sample{span, index}); !span.IsSingleKey() {
-				wideCount, wideStarts[span.Start] = wideCount+1, true
+				wideStarts[span.Start]++
+				wideCount, maxStartCount = wideCount+1, max(maxStartCount, wideStarts[span.Start])
 			}
 		}
 	}
 	pieceCount = min(pieceCount, policy.GetMaxPieceCount(len(h.Results)))
-	if separators := findSeparators(sortSamples(samples), pieceCount); len(separators) > 0 || 4*len(wideStarts) <= wideCount {
+	if separators := findSeparators(sortSamples(samples), pieceCount); len(separators) > 0 || 4*len(wideStarts) <= wideCount || 4*maxStartCount > wideCount {
 		return separators
 	}
 	return h.separateBounds(samples, 2)
