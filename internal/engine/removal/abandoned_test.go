@@ -158,7 +158,10 @@ func TestAbortedWriteLeavesNoIndexValue(t *testing.T) {
 
 func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		d.splitHead(head.IndexEntryPrefix)
+		for _, email := range []string{"t", "m"} {
+			d.splitHead(makeEmailEntryRange(email).Start)
+			time.Sleep(time.Minute)
+		}
 		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
 		d.requireError(members.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
 		time.Sleep(2 * time.Hour)

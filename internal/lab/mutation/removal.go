@@ -22,8 +22,8 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
 		{"internal/engine/removal/settle.go", `hasRejectionOf(view, keys)`, `false`},
 	}},
-	{"erasure-keeps-earlier-purge", removalTests, "TestErasureWaitsForPurgeOfInterruptedErasure", []Edit{
-		{"internal/engine/removal/purge.go", `(!erasesKeys(purge) ||`, `(true ||`},
+	{"erasure-keeps-earlier-purge", removalTests, "TestRepeatedErasureFinishesPurgeOfUnlistedEntry", []Edit{
+		{"internal/engine/removal/settle.go", `view, err = r.FinishCompaction(ctx, view)`, ``},
 	}},
 	{"expiry-ignores-intents", removalTests, "TestPassExpiresValueThatIsStillAnIntent", []Edit{
 		{"internal/engine/removal/expiry.go", `len(intents) > 0`, `len(intents) < 0`},
