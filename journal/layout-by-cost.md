@@ -3,7 +3,7 @@
 An owner sends at most one PUT and five GETs of a head per round trip. At 50 ms, a head therefore costs at most $363 a month,
 whatever its load. Fewer heads are cheaper, until an owner runs out of CPU.
 
-The *demand* of a head is what its operations would cost if none shared a request, in PUTs per second. Neighbors merge while their
+The *demand* of a head is its writes per second, plus a share of its reads. Neighbors merge while their
 sum is below a target, and a head splits at 1.8 times the target. Two pieces of a split then sum to more than the target, so the
 layout does not oscillate. The ratio was 2.5 at first. That left heads at up to 625, and an owner needs a whole core at 500.
 
@@ -75,3 +75,20 @@ I considered delaying the splits of a cut from 10 s to a minute. They pay, thoug
 | The same on instances that have just started | p99 876 and 1,306 ms in the first second of two runs |
 
 I had blamed the slow first seconds on the splits. They come before the first one: instances that have not joined yet race for the one head.
+
+## The weight of a read
+
+All figures above have a read at 0.08 of a write, the ratio of their prices. That was the wrong measure: a busy head costs the same at any load, so the
+target bounds the owner's CPU time, of which a read takes about a quarter of a write's. At full load, read-only index heads had over 3,000 reads per second.
+Their owners refused calls, 3.5% of the lookups failed, and nothing split, because a refused call is no demand.
+
+| Change | Effect in virtual time |
+| --- | --- |
+| A read counts as 0.2 | About 110 org heads instead of 70. $65,000 a month instead of $52,000, and $76,000 instead of $62,000 at 50,000 records per org |
+| An owner that is overloaded for 2 s splits its busiest head, down to half the target | Only a scripted test. A slow store can also fill an owner's handlers, and so split a head once or twice for nothing |
+
+The run at a target of 30 then cut through the transactions of the busiest org, and 4% of its publishes timed out. In a sample of 21 spans, a few listings had made
+its operations seem to start at many keys. Such a cut now also needs that no start key has a quarter of them. Why publishes over three owned heads were that slow is not diagnosed.
+
+What remains of the $76,000: $46,000 for commits, mostly the PUTs of heads, whose count the owners' CPU time sets; and $30,000 for reads. A cheaper read path in the owner
+would allow a higher target, and is the way to $72,000.
