@@ -21,6 +21,7 @@ type Record[K, V any] struct {
 	// Exists is false for an absent key in GetRecords, and for a deletion in a history.
 	Exists bool
 	// Timestamp and TransactionID are zero for an absent key and for a transaction's own write.
+	// In a listing of a Log they are those of the append, also after an import or a restore of its parent.
 	Timestamp     ledger.Timestamp
 	TransactionID ledger.TransactionID
 	// Removal is set only in a history, where Exists is false.

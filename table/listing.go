@@ -76,7 +76,7 @@ func (l listing[K, V]) readIndex(state *runState, query Query) ([]Record[K, V], 
 func (l listing[K, V]) decodeRecords(listedLayout layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.records.decodeListedRecord(version, listedLayout.getPosition(listed[index].Key)); err != nil {
+		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), listedLayout.getPosition(listed[index].Key)); err != nil {
 			return nil, err
 		}
 	}
@@ -200,7 +200,7 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.records.decodeListedRecord(version, r.layout.getPosition(listed.Key))
+				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), r.layout.getPosition(listed.Key))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})

@@ -1,9 +1,12 @@
 package table
 
 import (
+	"encoding/hex"
+
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // Log is a declaration of immutable events of type V, in streams with keys of
@@ -34,4 +37,14 @@ func (l *Log[K, V]) AppendRecord(tx *ledger.Tx, stream K, event V) {
 		return
 	}
 	transaction.AddWrite(write)
+}
+
+// restoreAppendCommit gives an event the timestamp and transaction ID in its key. An import or a restore writes it as a new version.
+func (c *collection[K, V]) restoreAppendCommit(version tree.Entry) tree.Entry {
+	if c.suffixSize > 0 {
+		_, version.Timestamp, _ = head.ParseAppendKey(version.Key)
+		id := version.Key[len(version.Key)-eventIDSize:][:2*len(version.Transaction)]
+		_, _ = hex.Decode(version.Transaction[:], []byte(id)) // An import has checked the digits.
+	}
+	return version
 }
