@@ -137,7 +137,9 @@ func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 				isFinished = d.interruptAfter(delay, change)
 				late := d.openDatabase()
 				for _, index := range requireResult(s.agents.ListIndexes(t.Context(), late))(t) {
-					seenStates = append(seenStates, index.State)
+					if !slices.Contains(seenStates, index.State) { // The durations of two runs differ by up to two round trips.
+						seenStates = append(seenStates, index.State)
+					}
 				}
 				for number := range orgCount {
 					key, initial := getInitialAgent(number, orgCount)
@@ -160,7 +162,7 @@ func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 		if isDrop {
 			expected = []table.IndexState{table.IndexReady, table.IndexDropping}
 		}
-		if seenStates = slices.Compact(seenStates); !slices.Equal(seenStates, expected) {
+		if !slices.Equal(seenStates, expected) {
 			t.Errorf("%s: crashes left the states %v, expected %v", name, seenStates, expected)
 		}
 	}
