@@ -43,7 +43,10 @@ Every erasure in a table now ends by rewriting one key. Each transaction of a re
 
 The first plan was to fail below a history floor, as a feed does. But a policy with only `MaxAge` keeps its floor one pass behind the present, and the erasure
 of a record raises that of a whole index. Daily increments would never have worked. An increment therefore holds such keys completely, and says so.
-That also carries range erasures into the restored database.
+
+Wrong guess: that this carries every range erasure into the restored database. A floor is the end of the last removed version, so a tenant that was deleted
+before one export and erased after it came back with its history. Every increment now lists the floors of erasures, and an import drops the versions that
+ended at or below them. Raising the floor to the time of the erasure would also have ended the feeds that had already passed the deletion.
 
 An import merges the chain into one sorted stream for the bulk loader, which keeps timestamps and tables. Applying a lone increment to a database
 would be cheaper for a standby, but nothing there records which export it equals, so a skipped increment would go unnoticed.
