@@ -38,7 +38,7 @@ Without that limit, 60,000 agents on a busy machine got no publish through.
 | The reads of waits bypassed admission, and after a lost renewal each called the owner | A third class in admission; one GET per head and instance | Not measured alone |
 | A wait on a range polled for ever once the range had split | Validation cuts the reads at the new bounds | 12 reads per second for two waits, to none |
 | A wait retained its session and two contexts | They exist only during a read | 2.1 to 1.3 KB of heap, and 1.4 after the later changes |
-| An idle wait used just over a quarter of its 16 KiB stack, so the runtime never shrank it. Near the memory limit, collections took 22% of the CPU time | The attributes of a span left the frame | 79 to 41 MiB of stacks per instance |
+| An idle wait used just over a quarter of its 16 KiB stack, so the runtime never shrank it. Near the memory limit, collections took 22% of the CPU time | The attributes of a span left the frame | 79 to 41 MiB of stacks per instance. With 300,000 agents, `notify` p99 went from 2,413 to 277 ms, but that run also had half an hour of other commits and no CPU profiling |
 
 Running each read on another goroutine would keep stacks small under deeper callers too. It was not built: a blocked read would hold two stacks,
 and a closure's panic would lose its trace.
