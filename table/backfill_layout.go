@@ -24,12 +24,12 @@ func (b backfill) spreadIndex(ctx context.Context, records []tree.Entry) (bool, 
 		keys[position] = records[position*len(records)/sampleCount].Key
 	}
 	sample, err := newCurrentSession(b.engine).GetEntries(ctx, keys...)
-	keys = nil
+	var entryKeys []string
 	for _, record := range sample {
 		entries, _ := b.index.table.computeEntries([]*boundIndex{b.index}, record) // The record's transaction reports the error.
-		keys = append(keys, listEntryKeys(entries)...)
+		entryKeys = append(entryKeys, listEntryKeys(entries)...)
 	}
-	separators := selectSeparators(keys)
+	separators := selectSeparators(entryKeys)
 	if err != nil || len(separators) == 0 {
 		return false, err
 	}

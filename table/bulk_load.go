@@ -57,14 +57,22 @@ type stagedRecord struct {
 	key, value string
 }
 
-// NewBulkLoad returns an empty load. The caller must call Close.
-func NewBulkLoad(options BulkLoadOptions) *BulkLoad {
+// NewBulkLoad returns an empty load of tables. The caller must call Close.
+func NewBulkLoad(options BulkLoadOptions, tables ...Declaration) *BulkLoad {
 	l := &BulkLoad{
 		options: options, catalog: &catalog{Format: catalogFormat, Version: 1, Tables: map[string]*storedTable{}},
 		tables: map[*tableDeclaration]*boundTable{}, sorters: map[string]*bulk.Sorter{},
 	}
 	l.failure, l.recordFailure = context.WithCancelCause(context.Background())
 	l.sorts.SetLimit(min(maxSortWidth, runtime.GOMAXPROCS(0)))
+	// Index IDs are in the keys, so a load that resumes must assign the same.
+	for _, table := range slices.SortedStableFunc(slices.Values(tables), func(first, second Declaration) int {
+		return cmp.Compare(first.getDeclaration().name, second.getDeclaration().name)
+	}) {
+		if err := l.addTable(table.getDeclaration()); err != nil {
+			l.recordFailure(err)
+		}
+	}
 	return l
 }
 
@@ -84,9 +92,9 @@ func (t *Table[K, V]) StageRecord(load *BulkLoad, key K, value V) error {
 func (l *BulkLoad) addRecord(d *tableDeclaration, write head.Write) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	table, err := l.bindTable(d)
-	if err = cmp.Or(l.failure.Err(), err); err != nil {
-		return err
+	table := l.tables[d]
+	if err := l.failure.Err(); err != nil || table == nil {
+		return cmp.Or(err, fmt.Errorf("%w: table %q was not passed to NewBulkLoad", ledger.ErrInvalidArgument, d.name))
 	}
 	l.run = append(l.run, stagedRecord{table, write.Key, write.Value})
 	if l.runSize += (&tree.Entry{Key: write.Key, Value: write.Value}).GetSize(); l.runSize >= bulk.RunSize {
@@ -95,19 +103,16 @@ func (l *BulkLoad) addRecord(d *tableDeclaration, write head.Write) error {
 	return nil
 }
 
-func (l *BulkLoad) bindTable(d *tableDeclaration) (*boundTable, error) {
-	if table := l.tables[d]; table != nil {
-		return table, nil
-	}
+func (l *BulkLoad) addTable(d *tableDeclaration) error {
 	if l.catalog.Tables[d.name] == nil {
 		l.catalog.addTable(d)
 	}
 	table, err := l.catalog.bindTable(d)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(table.unbuiltIndexes) > 0 {
-		return nil, fmt.Errorf("%w: earlier records were staged without %v", ErrSchemaMismatch, table.unbuiltIndexes[0].indexDeclaration)
+		return fmt.Errorf("%w: another declaration in the load lacks %v", ErrSchemaMismatch, table.unbuiltIndexes[0].indexDeclaration)
 	}
 	addSorter := func(start string) {
 		l.sorters[start] = cmp.Or(l.sorters[start], &bulk.Sorter{Directory: l.options.TemporaryDirectory})
@@ -117,7 +122,7 @@ func (l *BulkLoad) bindTable(d *tableDeclaration) (*boundTable, error) {
 		addSorter(index.prefix)
 	}
 	l.tables[d] = table
-	return table, nil
+	return nil
 }
 
 func (l *BulkLoad) startSort() {

@@ -20,7 +20,7 @@ import (
 
 // stageAgents returns a load with the records of insertAgents, which two goroutines have staged.
 func (s schema) stageAgents(t *testing.T, agentCount int) *table.BulkLoad {
-	load := table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()})
+	load := table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()}, s.agents, Configs, Slugs)
 	t.Cleanup(load.Close)
 	var stagers sync.WaitGroup
 	for first := range 2 {
@@ -72,8 +72,6 @@ func TestBulkLoadedTablesAcceptReadsAndWrites(t *testing.T) {
 func TestBulkLoadOfInvalidRecordWritesNothing(t *testing.T) {
 	s := newSchema("name")
 	usedKey, usedValue := getInitialAgent(5, 7)
-	withIndex := newSchema("name")
-	table.NewUniqueIndex(withIndex.agents, "other", getName)
 	for _, test := range []struct {
 		schema       schema
 		key          agentKey
@@ -86,8 +84,7 @@ func TestBulkLoadOfInvalidRecordWritesNothing(t *testing.T) {
 		{s, agentKey{}, agent{Name: strings.Repeat("n", ledger.MaxKeySize)}, ledger.ErrTooLarge, `record ("", 0)`},
 		{s, agentKey{}, agent{Region: strings.Repeat("r", ledger.MaxValueSize)}, ledger.ErrTooLarge, `record ("", 0)`},
 		{s, agentKey{}, agent{Region: "\xff"}, ledger.ErrInvalidArgument, `record ("", 0)`},
-		{newSchema(), agentKey{}, agent{}, table.ErrSchemaMismatch, `index "name"`},
-		{withIndex, agentKey{}, agent{}, table.ErrSchemaMismatch, `index "other"`},
+		{newSchema(), agentKey{}, agent{}, ledger.ErrInvalidArgument, "not passed to NewBulkLoad"},
 	} {
 		load, store := s.stageAgents(t, 20), memstore.NewStore()
 		_ = test.schema.agents.StageRecord(load, test.key, test.value)
@@ -126,4 +123,23 @@ func TestInterruptedBulkLoadResumesWithoutGarbage(t *testing.T) {
 		other.Close()
 		requireError(t, other.CreateDatabase(t.Context(), memstore.NewStore()), ledger.ErrClosed)
 	})
+}
+
+func TestBulkLoadDoesNotDependOnOrderOfTables(t *testing.T) {
+	s, store := newSchema("name"), memstore.NewStore()
+	for _, tables := range [][]table.Declaration{{s.agents, Members}, {Members, s.agents}} {
+		load := table.NewBulkLoad(table.BulkLoadOptions{}, tables...)
+		defer load.Close()
+		requireSuccess(t, errors.Join(s.agents.StageRecord(load, firstKey, agent{Name: "first"}), Members.StageRecord(load, MemberKey{}, Member{})))
+		requireSuccess(t, load.CreateDatabase(t.Context(), store))
+	}
+}
+
+func TestBulkLoadRefusesDifferentDeclarationsOfOneTable(t *testing.T) {
+	indexed, plain := newSchema("name").agents, newSchema().agents
+	for _, tables := range [][]table.Declaration{{indexed, plain}, {plain, indexed}} {
+		load := table.NewBulkLoad(table.BulkLoadOptions{}, tables...)
+		defer load.Close()
+		requireError(t, load.CreateDatabase(t.Context(), memstore.NewStore()), table.ErrSchemaMismatch)
+	}
 }

@@ -15,7 +15,8 @@ import (
 func TestLargeBuildSpreadsIndexAndFindsDistantDuplicate(t *testing.T) {
 	const agentCount, orgCount = policy.BackfillSpreadCount + 100, 10
 	synctest.Test(t, func(t *testing.T) {
-		d, unindexed, load := deployment{t, ledgertest.NewDatabase(t)}, newSchema(), table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()})
+		d, unindexed := deployment{t, ledgertest.NewDatabase(t)}, newSchema()
+		load := table.NewBulkLoad(table.BulkLoadOptions{TemporaryDirectory: t.TempDir()}, unindexed.agents)
 		defer load.Close()
 		lastKey := agentKey{Org: getOrg(orgCount)}
 		for number := range agentCount {

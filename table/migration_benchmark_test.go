@@ -81,7 +81,7 @@ func BenchmarkMigration(b *testing.B) {
 		runtime.GC()
 		mutex.Unlock()
 		b.Cleanup(store.Close)
-		load := table.NewBulkLoad(table.BulkLoadOptions{})
+		load := table.NewBulkLoad(table.BulkLoadOptions{}, plans, s.agents)
 		defer load.Close()
 		var stagers sync.WaitGroup
 		for first := range stagerCount {

@@ -18,7 +18,7 @@ func TestPageAcrossParentsReadsLeavesInParallel(t *testing.T) {
 	plans := table.NewTable[string, int]("plans", table.InGroup(Orgs))
 	for _, partitionCount := range []int{1, orgCount} {
 		synctest.Test(t, func(t *testing.T) {
-			d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{})
+			d, load := deployment{t, ledgertest.NewDatabase(t)}, table.NewBulkLoad(table.BulkLoadOptions{}, plans, Configs)
 			defer load.Close()
 			for org := range orgCount {
 				requireSuccess(t, plans.StageRecord(load, getOrg(org), org))
