@@ -78,6 +78,9 @@ cannot lower it further. The report has the load as `recovery_rate_per_s`.
 
 ## What remains
 
+Of the new seeds 5001-5106, 71 met every property, 13 missed one, and 22 were stopped. The first 24 ran before the change to the slot search, which one of them prompted.
+
+- Six seeds still fail a few transactions at the load after the overload: 5013, 5032, 5038, 5045, 5051 and 5071. Only 5013 is examined. One of its kinds takes 3 s of its 5 at that load.
 - Where all transactions share a key, the queue has about half the throughput of a race (3024).
 - A transaction of many keys finds longer queues, and joins less often (4011, 4% answered).
 - On stores of 1-3 ms, the answers of 5006 fell by 45% in the step to 1,067 transactions per second. That run was stopped after 10 CPU-minutes, and is not diagnosed.
