@@ -31,4 +31,4 @@ A new instance also resolves a backlog of expired intents, flushes a full head w
 ## Unsorted imports
 
 I expected these fixes to repair the import of 1 million unsorted records. It still had not finished after 170 s: each batch of 4,000 random keys reads nearly every leaf.
-Sorting runs of 24 MiB in memory brought it to 64 s and 321 MiB on a busy machine, without the other fixes. A merge sort would be linear at any size, but needs temporary files.
+Sorting runs of 24 MiB in memory brought it to 64 s and 321 MiB on a busy machine, without the other fixes. A merge sort would be linear at any size, but needs temporary files. It came later, with the [bulk load](migration-speed.md).

@@ -62,3 +62,26 @@ partition would then transfer, and the upper levels of the other partition befor
 ## Limited ranges
 
 A limited range read ahead only heads, so each partition cost a round trip for its leaf. It now reads ahead the trees that its limit will reach, judged by the last partition.
+
+## Second pass: skipping entries after all
+
+Only cursors and waits need the rewrite. The options for them, by reasoning:
+
+| Option | Verdict |
+| --- | --- |
+| A cursor's snapshot covers the table too | Every cursor takes a PUT per partition, and locks a busy group. Not strict above 64 partitions |
+| A snapshot at the wall clock | Misses acknowledged updates under clock skew |
+| A lock on the entry instead of a write | Saves a version and no PUT |
+| An option in the declaration | The default needs one of the above |
+| The first cursor turns the rewrite on, behind a fence | Chosen: it pays once what the first option pays each time, and no guarantee changes |
+
+An update of an unindexed field now takes 2 round trips and 1 PUT. Lookups did not get slower, as the prototype's had: a unique entry is only a hint, since
+a record that has the value proves that no other has it. `lookup` takes 2.1 GETs and has a p50 of 80 ms, against 4.05 and 148 ms with raw keys.
+Range reads of an unversioned index do pay the validation in the table above.
+
+The first lookup reached 5 round trips without moving the catalog. Its trace showed one for the directory page, and two for the head and inner node of the last key. The first
+heads of both namespaces have known names, so they load beside that page. The second pass then has to reload both, and starts beside the last leaf.
+
+In peer mode the `publish` p99.9 was 20% and 36% above raw keys, in two seeds. Nearly all slow commits had no `AbsenceRevision`. Commits without prewrites get none, and the refusals of failed
+idempotent calls are such commits. Checking absence in the pooled cache there too gave +6%, in one run that also had other changes to the commit path.
+The second page of members stays 12-25% slower at p50 in store-only mode, for its larger records.
