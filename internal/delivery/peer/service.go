@@ -31,7 +31,7 @@ const (
 	methodReadRevision
 	methodReadSubtree
 	methodSubmitRequest
-	// MethodReserveMerge, MethodFinishMerge and MethodCreateHead are served by package partition.
+	// MethodReserveMerge and the methods after it are served by package partition.
 	MethodReserveMerge
 	MethodFinishMerge
 	MethodCreateHead

@@ -183,7 +183,7 @@ func TestReplyToEarlierCallDoesNotHideFailure(t *testing.T) {
 }
 
 func TestIsolatedInstanceHasNoOwnerUntilPeerReplies(t *testing.T) {
-	runFleet(t, 20, func(t *testing.T, f *testFleet) {
+	runFleet(t, 20, func(_ *testing.T, f *testFleet) {
 		caller := f.instances[0]
 		countOwners := func() (count int) {
 			for hash := range uint64(100) {
