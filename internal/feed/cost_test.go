@@ -85,7 +85,7 @@ func TestMeasureCatchingUp(t *testing.T) {
 					reader := database.OpenInstance()
 					reader.SetProfile(faultstore.GetStandardProfile())
 					startedAt, initial, deliveredCount := time.Now(), reader.GetRequestCounts(), 0
-					for batch, err := range reader.DB.FollowChanges(t.Context(), ledger.Query{}, options) {
+					for batch, err := range reader.FollowChanges(t.Context(), ledger.Query{}, options) {
 						requireNoError(t, err)
 						deliveredCount += len(batch.Changes)
 					}
@@ -122,7 +122,7 @@ func TestMeasureIdlePartitions(t *testing.T) {
 			var lags []time.Duration
 			var consumer sync.WaitGroup
 			consumer.Go(func() {
-				for batch, err := range instances[0].DB.FollowChanges(ctx, ledger.Query{}, ledger.FeedOptions{StartsNow: true}) {
+				for batch, err := range instances[0].FollowChanges(ctx, ledger.Query{}, ledger.FeedOptions{StartsNow: true}) {
 					if err != nil && ctx.Err() == nil {
 						t.Error(err)
 					}
