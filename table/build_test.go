@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -14,7 +15,10 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -118,6 +122,18 @@ func (d deployment) interruptAfter(delay time.Duration, change func(context.Cont
 	return err == nil
 }
 
+// listStoredStates returns the successive states of the only index, from the history of the catalog.
+func listStoredStates(t *testing.T, db *ledger.DB) (states []table.IndexState) {
+	pattern := regexp.MustCompile(`"state":"(.*?)"`)
+	requireSuccess(t, engine.UnwrapHandle(db).GetReader().ScanHistory(t.Context(), read.HistoryScan{Key: "ta"}, read.Options{}, func(version tree.Entry) bool {
+		if match := pattern.FindStringSubmatch(version.Value); match != nil {
+			states = append(states, table.IndexState(match[1]))
+		}
+		return true
+	}))
+	return slices.Compact(states)
+}
+
 // After a crash at each round trip, writers with every cached schema change records,
 // and a reader gets either ErrIndexNotReady or the right answer.
 func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
@@ -137,9 +153,7 @@ func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 				isFinished = d.interruptAfter(delay, change)
 				late := d.openDatabase()
 				for _, index := range requireResult(s.agents.ListIndexes(t.Context(), late))(t) {
-					if !slices.Contains(seenStates, index.State) { // The durations of two runs differ by up to two round trips.
-						seenStates = append(seenStates, index.State)
-					}
+					seenStates = append(seenStates, index.State)
 				}
 				for number := range orgCount {
 					key, initial := getInitialAgent(number, orgCount)
@@ -156,13 +170,23 @@ func TestSchemaChangeResumesAfterCrashAtEveryStep(t *testing.T) {
 				} else if report := s.requireConsistentIndexes(t, early, 1); report.EntryCount != agentCount {
 					t.Fatalf("delay=%v: entryCount=%d, expected %d", delay, report.EntryCount, agentCount)
 				}
+				expected := []table.IndexState{table.IndexDeleteOnly, table.IndexBuilding, table.IndexReady}
+				if isDrop {
+					expected = append(expected, table.IndexDropping)
+				}
+				if states := listStoredStates(t, late); !slices.Equal(states, expected) {
+					t.Fatalf("%s delay=%v: the catalog has had the states %v, expected %v", name, delay, states, expected)
+				}
 			})
 		}
 		expected := []table.IndexState{table.IndexDeleteOnly, table.IndexBuilding, table.IndexReady}
 		if isDrop {
 			expected = []table.IndexState{table.IndexReady, table.IndexDropping}
 		}
-		if !slices.Equal(seenStates, expected) {
+		// The durations of the runs differ, so each has checked the order of the states itself.
+		slices.Sort(seenStates)
+		slices.Sort(expected)
+		if seenStates = slices.Compact(seenStates); !slices.Equal(seenStates, expected) {
 			t.Errorf("%s: crashes left the states %v, expected %v", name, seenStates, expected)
 		}
 	}
