@@ -32,6 +32,19 @@ five eighths of an owner's handlers, so that new reads do not displace the reque
 The last row was a fault of its own. Each half had an owner, and the one that wrote back to back won every race. An owner
 whose request has lost three races now posts to the head's inboxes, as a store-only instance does.
 
+## Throttled instances
+
+With 5% of the instances limited to a quarter of their CPU time, the `publish` p99 should be 500 ms. **That is missed.** Those instances give up their heads,
+and the median is unchanged. But 5% of all calls still arrive at them, and each step of such a call waits for the next period of 100 ms. One run each, with about 40 instances on one machine:
+
+| Variant | Publishes answered | Polls answered |
+| --- | --- | --- |
+| **`throttle`, which stops a process for a fixed part of each period** | 96.5% | 97.6% |
+| A limit on the measured CPU time instead, which is closer to a real quota | 98.2% | 98.7% |
+| The same, and admission prefers writes to reads | 97.6% | 96.9% |
+
+Neither variant was kept. Only a load balancer that avoids such an instance can answer all calls.
+
 ## Wrong guesses
 
 - I expected random pauses in virtual time (`pause=5`, with 75 MB/s per server) to reproduce a collapse. The old code recovered from them too.

@@ -3,6 +3,7 @@ package storeio
 import (
 	"context"
 	"errors"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -27,7 +28,8 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 	return result.object, result.err
 }
 
-// ListObjects returns every object whose name starts with prefix.
+// ListObjects returns every object whose name starts with prefix. It omits hidden files, which Ledger
+// never writes: a server on a file system may list the temporary file of a PUT in progress.
 func (c *Client) ListObjects(ctx context.Context, prefix string) (objects []objectstore.ObjectInfo, err error) {
 	err = c.VisitObjects(ctx, prefix, func(object objectstore.ObjectInfo) { objects = append(objects, object) })
 	return objects, err
@@ -47,7 +49,9 @@ func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(obj
 			return result.err
 		}
 		for _, object := range result.page.Objects {
-			visit(object)
+			if !strings.Contains(object.Name, "/.") {
+				visit(object)
+			}
 		}
 		if token = result.page.NextToken; token == "" {
 			return nil
