@@ -159,7 +159,7 @@ func (r *Resolver) pushStatusObject(ctx context.Context, attempt head.Attempt, t
 		return status, err
 	}
 	r.Telemetry.CountEvent(telemetry.IntentPushed)
-	if view, err = r.Partitions.AdvanceClock(ctx, view, attempt.PrimaryKey, timestamp); err != nil {
+	if view, err = r.Partitions.AdvanceContendedClock(ctx, view, attempt.PrimaryKey, timestamp); err != nil {
 		return status, err
 	}
 	status, _, err = r.readStatus(ctx, view, attempt)

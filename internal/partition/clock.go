@@ -39,6 +39,16 @@ func (m *Manager) GetMaxWallMicros() uint64 {
 // AdvanceClock returns a view of key's head whose clock is at least timestamp. It
 // waits for a timestamp in the near future, and returns ErrInvalidArgument for a later one.
 func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
+	return m.advanceClock(ctx, view, key, timestamp, false)
+}
+
+// AdvanceContendedClock is AdvanceClock for a clock that other instances probably advance
+// at the same time. It polls the head during its PUT, since their PUTs usually suffice.
+func (m *Manager) AdvanceContendedClock(ctx context.Context, view *View, key string, timestamp uint64) (*View, error) {
+	return m.advanceClock(ctx, view, key, timestamp, true)
+}
+
+func (m *Manager) advanceClock(ctx context.Context, view *View, key string, timestamp uint64, isLatencyCritical bool) (*View, error) {
 	if view.Clock < timestamp {
 		// A cached revision is often behind a clock that needs no PUT.
 		freshness := Freshness{MaxAge: m.Store.GetDelay(policy.Timeout(policy.MaxWriteBaseAge))}
@@ -59,7 +69,7 @@ func (m *Manager) AdvanceClock(ctx context.Context, view *View, key string, time
 	}
 	// Advancing to the wall time serves the readers that follow, too.
 	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
-	result, err := m.SubmitRequest(ctx, view, request)
+	result, err := m.submitRequest(ctx, view, request, isLatencyCritical)
 	return result.View, err
 }
 

@@ -128,8 +128,12 @@ func (s *Submission) MayApply() bool { return s.mayApply }
 // SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits
 // for its outcome. If view is an excerpt, the result's view may be one with all intents.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
+	return m.submitRequest(ctx, view, request, false)
+}
+
+func (m *Manager) submitRequest(ctx context.Context, view *View, request *head.Request, isLatencyCritical bool) (Result, error) {
 	submission := m.NewSubmission(request, Freshness{})
-	submission.extent = getWideExtent(view)
+	submission.extent, submission.isLatencyCritical = getWideExtent(view), isLatencyCritical
 	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
 	return submission.WaitForOutcome(ctx)

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // sealAppends makes sure that no append can later appear below one that the session has read,
@@ -78,8 +79,43 @@ func (s *Session) findLastEntry(ctx context.Context, p *pin, keys keyrange.Range
 	if err != nil || len(committed) == 0 && !slices.ContainsFunc(selectIntents(p.view, keys), isBelowVersion) {
 		return tree.Entry{}, false, err
 	}
-	entries := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: true, ExpectedCount: 1}, nil)
-	defer entries.closeScanners()
-	entries.addEntries(committed)
-	return entries.getNextEntry()
+	return s.reader.findLastValue(ctx, p.view, keys, committed)
+}
+
+// findLastValue returns the highest of keys that has a value among the versions of view and committed.
+func (r Reader) findLastValue(ctx context.Context, view *partition.View, keys keyrange.Range, committed []tree.Entry) (tree.Entry, bool, error) {
+	head.SortEntries(committed)
+	scanRange := func(keys keyrange.Range) (tree.Entry, bool, error) {
+		entries := newMerger(ctx, r.Partitions.Objects, view, tree.ScanOptions{Keys: keys, Reverse: true, ExpectedCount: 1}, nil)
+		defer entries.closeScanners()
+		entries.addEntries(tree.SelectEntries(committed, keys))
+		return entries.getNextEntry()
+	}
+	if buffered := tree.SelectEntries(view.Live, keys); len(buffered) > 0 {
+		// The last buffered key is usually above all nodes, so this scan takes no GET.
+		if last, found, err := scanRange(keyrange.Range{Start: buffered[len(buffered)-1].Key, End: keys.End}); found || err != nil {
+			return last, found, err
+		}
+	}
+	return scanRange(keys)
+}
+
+// startPushingAppends starts the pushes that sealAppends will probably need in segment, so that
+// they overlap the status lookups. No result depends on them: sealTail checks each clock itself.
+func (r Reader) startPushingAppends(ctx context.Context, segment partition.Segment) {
+	for _, in := range selectIntents(segment.View, segment.Keys) {
+		// Where every write is an intent first, most are about to commit, and a push would race their flips.
+		if in.MinTimestamp > segment.View.MaxCommitTimestamp || hasNoFlips(segment.View) {
+			continue
+		}
+		for _, keys := range mergeRanges(in.GetAppendRanges(segment.Keys)) {
+			r.startPrefetch(ctx, func(ctx context.Context) error {
+				entry, found, err := r.findLastValue(ctx, segment.View, keys, nil)
+				if found && err == nil {
+					_, err = r.Resolver.PushAttempt(ctx, in.Attempt, entry.Timestamp)
+				}
+				return err
+			})
+		}
+	}
 }

@@ -56,10 +56,15 @@ func listCommitted(view *partition.View) (ids []tree.TransactionID) {
 	return ids
 }
 
+// hasNoFlips reports whether view shows that no commit has recently flipped on its head.
+func hasNoFlips(view *partition.View) bool {
+	return view.Excerpt == nil && len(listCommitted(view)) == 0
+}
+
 // loadCut returns a cut after the reads of s, which a change in the head of key has invalidated.
 func (s *Session) loadCut(ctx context.Context, key string) (*cut, error) {
 	for _, p := range s.pins {
-		if view := p.view; view.Keys.ContainsKey(key) && view.Excerpt == nil && len(view.Intents) > 0 && len(listCommitted(view)) == 0 {
+		if view := p.view; view.Keys.ContainsKey(key) && len(view.Intents) > 0 && hasNoFlips(view) {
 			key = view.Intents[len(view.Intents)-1].PrimaryKey // No commit flips there, so the change was a Resolve.
 		}
 	}

@@ -51,6 +51,9 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 		// Fetch the page's nodes beside the status lookups.
 		r.startPrefetch(ctx, func(ctx context.Context) error { return r.fetchNodes(ctx, segments[0].View, scan) })
 	}
+	for _, segment := range segments {
+		r.startPushingAppends(ctx, segment)
+	}
 	if err := s.pinSegments(ctx, segments); err != nil {
 		return nil, err
 	}

@@ -43,7 +43,7 @@ var readMutations = []Mutation{
 	{"cursor-trusts-head-without-included-intent", scenarios, "TestPageOfOneHeadWithCommittedIntentNeedsNoPut", []Edit{
 		{"internal/read/snapshot.go", `len(snapshot.Included) > 0`, `false`},
 	}},
-	{"listing-skips-append-push", scenarios, "TestEveryRangeReadPushesPendingAppend", []Edit{
+	{"listing-skips-append-push", scenarios, "TestPageWaitsForPushOfPendingAppend", []Edit{
 		{"internal/read/listing.go", `err := s.sealAppends(ctx);`, `err := ctx.Err();`},
 	}},
 	{"writeless-transaction-skips-append-push", scenarios, "TestEveryRangeReadPushesPendingAppend", []Edit{
@@ -57,6 +57,9 @@ var readMutations = []Mutation{
 	}},
 	{"consumer-ignores-late-push", scenarios, "TestConsumerRereadsIfAppendCommitsBeforeItsPush", []Edit{
 		{"internal/read/appends.go", `if status.State == head.StateCommitted &&`, `if false &&`},
+	}},
+	{"consumer-stops-at-deleted-append", scenarios, "TestPendingAppendIsPushedPastFlushedAppend", []Edit{
+		{"internal/read/appends.go", `found || err != nil {`, `true {`},
 	}},
 	{"fence-spares-locked-reader", "table", "TestReaderOfDroppedIndexDoesNotCommit", []Edit{
 		{"internal/engine/engine.go", `!in.HasLockIn(segment.Keys)`, `true`},
