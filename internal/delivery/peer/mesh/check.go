@@ -65,15 +65,16 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {
+		checkedAt := repliedAt
 		for interval := min(time.Since(sentAt), policy.MaxPingTimeout); background.SleepFor(ctx, interval) == nil; interval = max(interval, timeout) {
 			m.mutex.Lock()
 			lastRepliedAt := p.repliedAt
 			m.mutex.Unlock()
-			if !lastRepliedAt.After(repliedAt) {
+			if !lastRepliedAt.After(checkedAt) {
 				m.markUnreachable(p, errPingTimeout)
 				return
 			}
-			repliedAt = lastRepliedAt // That reply may have preceded a failure.
+			checkedAt = lastRepliedAt // That reply may have preceded a failure.
 		}
 	})
 	defer timer.Stop()
