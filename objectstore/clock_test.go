@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 

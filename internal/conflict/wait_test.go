@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/partitiontest"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 

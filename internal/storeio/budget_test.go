@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 

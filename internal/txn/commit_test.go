@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/partitiontest"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 )
 
 // writeKeys returns a closure that adds 1 to each key that ends in "+", and puts the others.

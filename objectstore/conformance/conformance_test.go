@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/conformance"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"

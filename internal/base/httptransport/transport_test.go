@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 )
 
 const refusingAddress = "127.0.0.3:80"

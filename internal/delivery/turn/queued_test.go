@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 )
 
 func TestOnlyResolveOfCommitPassesTurnWithItsVersion(t *testing.T) {

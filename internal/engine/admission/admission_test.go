@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 

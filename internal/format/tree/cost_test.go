@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 )
 
 // The tests in this file count requests, and round trips on the virtual clock of synctest.

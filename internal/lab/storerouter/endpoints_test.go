@@ -17,6 +17,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/storenode/control"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
