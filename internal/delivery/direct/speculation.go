@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// planSwap returns the PUT that replaces view by next. It spends extra requests on transactions
+// planSwap returns the PUT that replaces view by next. It spends extra requests on pushes, and on transactions
 // that are about to be among the slowest percent. journal/heuristics.md has the gain of each.
 func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delivery.Pending, isWide bool) storeio.Swap {
 	swap := storeio.Swap{Name: r.host.GetHeadName(r.start), Body: head.EncodeHead(next), ExpectedETag: view.ETag}
@@ -19,6 +19,9 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 		switch kind := p.Request.Kind; {
 		case view.Load.Group != 0:
 			swap.DuplicatesPut = swap.DuplicatesPut || kind == head.KindCommit && r.hasTailAge(p, policy.CombinedTailAge)
+		case kind == head.KindAdvanceClock:
+			// An owner cannot tell a push from another advance.
+			swap.PollsObject = swap.PollsObject || p.IsForwarded
 		case (kind == head.KindCommit || kind == head.KindPrewrite) && len(p.Request.Reads) == 0 && !isWide:
 			// A request that has reads may be one of many closures on one key, which lose most races and then start over.
 			swap.DuplicatesGet = swap.DuplicatesGet || r.hasTailAge(p, 0)
