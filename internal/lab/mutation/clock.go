@@ -24,7 +24,7 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `if errors.Is(err, errTimestampReached) {`, `if true {`},
 	}},
 	{"clock-follows-near-future-read", scenarios, "TestFutureReadMovesNoLaterTimestamp", []Edit{
-		{"internal/partition/clock.go", `return background.SleepFor(ctx, time.Duration(lead)*time.Microsecond)`, `return nil`},
+		{"internal/partition/clock.go", `SleepFor(ctx, time.Duration(lead)*time.Microsecond)`, `SleepFor(ctx, 0)`},
 	}},
 	{"clock-refuses-commit-timestamp", scenarios, "TestReadAcceptsFutureTimestampOfCommitInAnotherPartition", []Edit{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},

@@ -65,7 +65,8 @@ func TestMutations(t *testing.T) {
 				t.Fatalf("package %s has no %s", m.Package, m.Test)
 			}
 			if *isMutating {
-				output := runMutated(t, cache, m, m.Package, "-timeout=2m", "-run=^"+m.Test+"$")
+				// Some faults show only with some of the random owners and delays of a test.
+				output := runMutated(t, cache, m, m.Package, "-timeout=5m", "-count=20", "-failfast", "-run=^"+m.Test+"$")
 				if t.Logf("%.1500s", output); !strings.Contains(output, "--- FAIL: "+m.Test+" ") {
 					t.Errorf("%s did not fail", m.Test)
 				}
