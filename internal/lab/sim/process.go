@@ -57,6 +57,7 @@ type process struct {
 	pauseEnd, disconnectEnd time.Time
 	pausedGoroutineCount    int
 	slowObjectEnds          map[string]time.Time
+	killedAt                time.Time
 }
 
 func (p *process) String() string {
@@ -141,6 +142,7 @@ func (p *process) drawTimerOffset() time.Duration {
 // replaceProcessLocked kills p and starts its instance again.
 func (s *simulation) replaceProcessLocked(p *process) {
 	s.traceEvent("%v is killed", p)
+	p.killedAt = time.Now()
 	if p.kill(); p.node != nil {
 		p.node.KillNode()
 	}

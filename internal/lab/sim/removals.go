@@ -60,7 +60,7 @@ func RunRemovalSeed(t *testing.T, seed uint64, fleet workload.Fleet, trace io.Wr
 			run.counters["removal/unavailable"]++
 		}
 	}
-	return Result{Violations: append(checker.CheckRemovals(run.calls, stored.ObjectNames), run.violations...), Counters: run.counters}
+	return Result{Violations: append(run.addOrigins(checker.CheckRemovals(run.calls, stored.ObjectNames)), run.violations...), Counters: run.counters}
 }
 
 func (s *removalRun) runClients() {

@@ -91,6 +91,7 @@ type simulation struct {
 	latencyLimit      time.Duration // Bounds the mean latency of every process.
 	maxEntryCount     uint64        // Of any tree so far.
 	heldObject        *heldObject
+	origins           map[string]objectOrigin // By object name.
 	counters          map[string]uint64
 	violations        []checker.Violation
 }

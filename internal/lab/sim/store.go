@@ -50,6 +50,9 @@ func (p *process) PutObject(ctx context.Context, name string, body []byte, expec
 	}
 	return callStore(ctx, p, "PUT", name, func() (objectstore.ETag, error) {
 		eTag, err := p.simulation.store.PutObject(context.Background(), name, body, expectedETag)
+		if err == nil {
+			p.recordOrigin(name)
+		}
 		if err == nil && h != nil {
 			p.simulation.traceHead(h)
 			p.simulation.inspectStoredHead(h)
