@@ -169,36 +169,48 @@ func (m *Manager) storeNodes(ctx context.Context, view *View, edit *head.Edit, e
 		edit.Reclaimed, err = m.reclaimOldGarbage(ctx, view, spares)
 		return err
 	})
-	if err != nil {
-		return nil, err
-	}
 	ids := make([]tree.ObjectID, len(nodes))
 	for index, node := range nodes {
 		if ids[index] = node.ID; node.ID.IsReusing() {
 			edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)
 		}
 	}
+	if err != nil {
+		m.discardNodes(ctx, view, ids)
+		return nil, err
+	}
 	return ids, nil
+}
+
+// discardNodes reclaims ids, the nodes of an edit of view's head that has not applied and never will.
+func (m *Manager) discardNodes(ctx context.Context, view *View, ids []tree.ObjectID) {
+	m.runReclamation(ctx, view, func(ctx context.Context) error { return m.Objects.ReclaimObjects(ctx, ids) })
+}
+
+// runReclamation calls reclaim for the nodes of a failed edit, and again in a task if that fails. After
+// a pause, ctx may have expired, the nodes may hold erased values, and their epoch may have been swept.
+func (m *Manager) runReclamation(ctx context.Context, view *View, reclaim func(context.Context) error) {
+	if reclaim(ctx) != nil {
+		m.startLoggedTask("reclaim", view, reclaim)
+	}
 }
 
 // submitEdit is the last step of installEdit. ids are the edit's stored nodes.
 func (m *Manager) submitEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, ids []tree.ObjectID) (*View, error) {
 	result, err := m.SubmitRequest(ctx, view, &head.Request{Kind: kind, BaseRevision: view.Revision, RoutingKey: view.Keys.Start, Edit: edit})
-	if err != nil {
-		return nil, err
-	}
-	if result.Code == head.CodeDone && result.Rejection.Reason == head.ReasonNone {
+	if err == nil && result.Code == head.CodeDone && result.Rejection.Reason == head.ReasonNone {
 		m.Objects.rememberInstalled(ids)
 		m.reclaimLater(view, edit.Replaced)
 		return result.View, nil
 	}
-	m.Telemetry.CountEvent(telemetry.MaintenanceLost)
-	if result.Code == head.CodeDone || result.View.TreeVersion == view.TreeVersion {
-		// The edit has not applied and never will.
-		err = m.Objects.ReclaimObjects(ctx, ids)
+	if err == nil {
+		m.Telemetry.CountEvent(telemetry.MaintenanceLost)
+	}
+	if err == nil && (result.Code == head.CodeDone || result.View.TreeVersion == view.TreeVersion) {
+		m.discardNodes(ctx, view, ids)
 	} else if m.SweepListedObjects != nil {
-		// After a pause, the nodes may hold erased values, and their epoch may have been swept.
-		err = m.SweepListedObjects(ctx, view.Keys.Start, ids)
+		// The edit may have applied.
+		m.runReclamation(ctx, view, func(ctx context.Context) error { return m.SweepListedObjects(ctx, view.Keys.Start, ids) })
 	}
 	return nil, err
 }

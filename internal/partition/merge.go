@@ -103,7 +103,7 @@ func (m *Manager) MergeHead(ctx context.Context, view *View) error {
 }
 
 // MergeBusyHead merges upper into lower, whatever it holds. It stores all nodes before the Freeze, so writes wait only for the
-// Absorb, unless either head is flushed meanwhile. If it is not ready to freeze by deadline, it changes no range.
+// Absorb, unless either head is flushed meanwhile. If the nodes are stale once stored, or deadline has passed, it changes no range.
 func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadline time.Time) error {
 	start := upper.Keys.Start
 	if err := m.CleanUpHead(ctx, upper, head.Edit{IsCopied: true}); err != nil {
@@ -113,7 +113,8 @@ func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadlin
 	if err != nil {
 		return err
 	}
-	if time.Now().Before(deadline) {
+	isCurrent, err := m.hasCurrentTrees(ctx, lower, upper)
+	if isCurrent && time.Now().Before(deadline) {
 		m.merges.mutex.Lock()
 		m.merges.prepared[start] = prepared
 		m.merges.mutex.Unlock()
@@ -124,7 +125,20 @@ func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadlin
 			return err
 		}
 	}
-	return errors.Join(err, m.Objects.ReclaimObjects(ctx, prepared.nodeIDs))
+	m.discardNodes(ctx, lower, prepared.nodeIDs)
+	return err
+}
+
+// hasCurrentTrees reports whether the heads of views are active and still have the same trees. The sweep of any erasure then
+// starts later, and lists the nodes that were copied from views. Otherwise those may hold values whose sweep has passed.
+func (m *Manager) hasCurrentTrees(ctx context.Context, views ...*View) (bool, error) {
+	isCurrent := make([]bool, len(views))
+	err := background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
+		current, err := m.LoadHeadByStart(ctx, views[index].Keys.Start)
+		isCurrent[index] = err == nil && current.IsActive() && current.TreeVersion == views[index].TreeVersion
+		return err
+	})
+	return !slices.Contains(isCurrent, false), err
 }
 
 // finishMerge waits for a task that has frozen absorbed. The task outlives ctx, so that

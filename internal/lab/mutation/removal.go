@@ -82,6 +82,15 @@ var removalMutations = []Mutation{
 	{"late-flush-keeps-its-nodes", scenarios, "TestFlushThatResumesAfterErasureLeavesNothing", []Edit{
 		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
 	}},
+	{"merge-freezes-with-stale-nodes", scenarios, "TestMergeReclaimsErasedValuesBeforeFreeze", []Edit{
+		{"internal/partition/merge.go", ` && current.TreeVersion == views[index].TreeVersion`, ``},
+	}},
+	{"failed-upload-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
+		{"internal/partition/maintenance.go", "m.discardNodes(ctx, view, ids)\n\t\treturn", `return`},
+	}},
+	{"cancelled-edit-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
+		{"internal/partition/maintenance.go", `m.startLoggedTask("reclaim", view, reclaim)`, ``},
+	}},
 	{"purged-tombstone-passes-validation", scenarios, "TestPausedTransactionCannotCopyErasedValue", []Edit{
 		{"internal/format/head/versions.go", ` || h.HistoryFloors.hidesChange(&read)`, ``},
 	}},
