@@ -73,6 +73,32 @@ One machine, which other work overloaded for much of the time. These are all run
 
 At `1fa8785`, on idle machines, `--duration 5m --peers --seed 71` checked 12,037 commits and `--duration 5m --seed 72` 10,238. Neither had a violation.
 
+### After feeds, tenant operations and merges of busy heads
+
+A model that wrote none of those changes ran each command once, on a machine of 32 cores with a load average of 20 to 100. The three chaos runs were concurrent.
+
+| Commit | Command | Calls | Commits | Values checked | Forwarded | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `dca9d11` | `audit --duration 3m --peers --seed 80` | 29,222 | 6,817 | 74,449 | | 145 | 0 |
+| `04867ea` | `audit --duration 4m --peers --seed 81` | 43,062 | 10,280 | 110,367 | | 193 | 0 |
+| `04867ea` | `chaos --duration 2m --fleet store-only --seed 82` | 9,247 | 2,013 | | 0 | 92 | 0 |
+| `04867ea` | `chaos --duration 2m --fleet mixed --seed 83` | 8,725 | 2,103 | | 106,345 | 89 | 0 |
+| `04867ea` | `chaos --duration 2m --fleet peers --seed 84` | 13,677 | 3,365 | | 293,935 | 91 | 0 |
+
+The recovery and final read of the store-only run took between 2.5 and 4 minutes, against 58 s and 21 s in the others. The cause is unknown.
+Neither command covers exports, imports, tenant operations or bulk loads, where the review found most of its faults:
+
+| Finding | Correction |
+| --- | --- |
+| A tenant that was deleted before one export and erased after it came back from a chain of increments | [The import applies the floors of erasures](tenant-operations.md#incremental-exports) |
+| After an import or restore of a parent, its events were listed with the time of that operation | Listings take the commit from the event's key |
+| On a snapshot handle, an instance's first unlimited range read of a built index gave `ErrTooLarge` | The rerun no longer inherits the internal limit |
+| A bulk load did not resume if its tables were first staged in another order | `NewBulkLoad` takes the tables, and numbers their indexes by name |
+| A parent's export with a value of exactly 10,000 JSON levels could not be imported | That value is exported as text |
+
+Reading the skipped second pass, the skipped index entries, the fences, the ages of refusals and the merges showed no fault. After a failed call, a repetition
+on another instance got `ErrRetryable` in 0 of 400 cases at 20-80 ms per request, and in 28 of 400 at 100-400 ms.
+
 ## Review of the corrections
 
 Reading the cuts, listings and store adapters showed no further fault. The rest:
