@@ -104,6 +104,24 @@ A process now cannot pause again until all its goroutines have resumed, and remo
 
 Most are keys that were copied to a head that never owned them. The search finds only plain text, so it could not have found the last one.
 
+## Nodes that are stored after the sweep
+
+One of 4,000 removal seeds ended with erased values in a node, and passed 300 repeats. I suspected the sweep's end revision and its list of former owners.
+But only the final search had failed, so the node was written after the erasure began. That search follows a `gc --full` in every run with a random kill, a pause
+or a late request. With those three faults off no collection runs, and the failure recurred: in 2 of about 400 runs of that seed, and in one other seed.
+The message now names the object's writer, the time of its PUT and that of its kill. Two traces had a node PUT about 70 ms after the sweep's LIST:
+
+| Cause | Fix |
+| --- | --- |
+| A merge timed out after it had stored its nodes. Its instance lived on, but an edit that returned an error reclaimed nothing | Every failed edit reclaims its nodes, and retries in a task with a new timeout |
+| A merge stored nodes from before the purge, sent its Freeze, and was killed before it noticed that they were stale | It reads both heads after its node PUTs. Unchanged trees mean that any sweep comes later; otherwise it reclaims the nodes and does not freeze. That costs two GETs, for which no writer waits |
+
+Which of them the first failure had is unknown. With the same faults off, 2,237 runs of that seed and 4,000 store-only seeds then had no violation.
+
+Open: a process that dies between a late PUT and its reclamation still leaves the node until `gc --full`, as the manual says. A second LIST would only move that window.
+Closing it needs the names of nodes in the head before their PUTs, so that an erasure can store markers first: one more head PUT per flush. Not built.
+The simulation runs no collection for a kill after a Freeze or an Absorb, so it still fails if such a kill interrupts another late edit of that process.
+
 ## Start keys
 
 Eight writers of one index value made a split between two of its entries, and the value stayed in the descriptor after its erasure.
