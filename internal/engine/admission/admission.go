@@ -102,7 +102,9 @@ func (c *Controller) AdmitOperation(ctx context.Context, class Class, getGroupNa
 	hasEnoughTime := deadline.Sub(now) >= policy.GetRequiredTime(c.meanDurations[class])
 	maxWait := policy.GetMaxAdmissionWait(deadline.Sub(now))
 	switch {
-	case !hasEnoughTime && now.Before(c.excludingUntil):
+	case !hasEnoughTime && now.Before(c.excludingUntil),
+		// The retries of refused operations arrive for a while longer, with less time each.
+		deadline.Sub(now) < 2*c.meanDurations[class] && now.Before(c.sheddingUntil.Add(policy.MaxRequiredTime)):
 		c.sleepLocked(ctx, maxWait, nil)
 	case c.countWaitersLocked() == 0 && c.hasCapacityLocked():
 		c.runningCount++
