@@ -169,3 +169,18 @@ Tried without success:
 - Adding the time for a slow store to that for a congested head refused a fifth of the publishes that would have succeeded. It is now the larger of the two.
 - Real processes on a host with several times more runnable threads than cores end a third of their failed publishes as unknown outcomes, which is 4% of all failures. A moving average of each head's
   commit time, as the time required, showed no gain in two pairs of harsher runs (631 and 425 against 538 and 132), and was not kept.
+
+## Open finding: publishes that fail at their deadline
+
+`TestOverloadedStoreGivesRetryableErrorsAndRecovers/refusing` requires ten refused publishes for each one that reaches its deadline. Its limits are unchanged,
+and it still fails in about 4% of its runs. Nearly all of those late publishes return `ErrRetryable` too. They come alone, as a last retry with little time,
+or in bursts of about 20 whose `Commit` is known not to have applied. The cause of the bursts is not known.
+
+| Change | Failed runs |
+| --- | --- |
+| None | 3 of 56 |
+| **Admission refuses calls with little time for 2 s after it has shed load** | 14 of 350 |
+| Also: an overload that begins during a call ends its prewrites early | 8 of 200 |
+| Also, instead: a `Commit` whose head has split is refused after half of its time | 8 of 256 |
+
+These counts do not show that any of the changes helps. With the first, fewer runs had a single late retry.
