@@ -99,6 +99,32 @@ Neither command covers exports, imports, tenant operations or bulk loads, where 
 Reading the skipped second pass, the skipped index entries, the fences, the ages of refusals and the merges showed no fault. After a failed call, a repetition
 on another instance got `ErrRetryable` in 0 of 400 cases at 20-80 ms per request, and in 28 of 400 at 100-400 ms.
 
+### After the reclamation of failed edits and the overlapped pushes
+
+A model that wrote none of those changes ran each command once at `4b83245`. All four were concurrent, on 32 cores with a load average of 79 before and 40 after.
+
+| Command | Calls | Commits | Values checked | Forwarded | Faults | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `audit --duration 3m --peers --seed 85` | 29,759 | 7,053 | 76,694 | | 134 | 0 |
+| `chaos --duration 1m --fleet store-only --seed 86` | 4,786 | 1,143 | | 0 | 47 | 0 |
+| `chaos --duration 1m --fleet mixed --seed 87` | 6,277 | 1,593 | | 38,981 | 48 | 0 |
+| `chaos --duration 1m --fleet peers --seed 88` | 6,319 | 1,558 | | 118,139 | 51 | 0 |
+
+The chaos runs took 92, 92 and 142 s in all. The cause of the last one's delay is unknown.
+
+Reading `002a19e`, `5213fc9` and `1ae93a7` showed no data loss or wrong answer. An early push only raises a clock, and `sealTail` does not depend on it.
+No path was found on which a failed edit reclaims a node that was or will be installed:
+
+| Failure | Why reclamation is safe |
+| --- | --- |
+| A node's PUT fails, or a prepared merge is stale | The edit was never submitted. A retry has new node IDs, and only one caller gets a merge from `takePrepared` |
+| Another node is in a reused object | `reclaimSlot` compares the node's ID, and its PUT is conditional on the ETag |
+| The edit is rejected, or is below the watermark with an unchanged tree version | Both are final. An installed edit raises the tree version, which no merge lowers |
+| The outcome is unknown | The sweep needs a horizon above the edit's base revision or an inactive head, and then a fresh head that does not reach the node |
+
+Two leaks remain, by reading, and neither was reproduced. `discardNodes` takes an absent object as reclaimed, so a cancelled PUT that takes effect
+after its GET leaves a node. A failed reclamation is repeated only once. In both cases the instance is alive, and the node may hold an erased value in an epoch that was already swept.
+
 ## Review of the corrections
 
 Reading the cuts, listings and store adapters showed no further fault. The rest:
