@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"strings"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -28,6 +29,8 @@ func startProcess(ctx context.Context, commandLine, environment []string, settin
 	p := &process{hasExited: make(chan struct{}), responses: map[int]chan Response{}}
 	ctx, p.cancel = context.WithCancel(ctx)
 	command := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
+	// The kernel can send SIGHUP to an orphaned process group that has a paused member.
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	var stderr strings.Builder
 	command.Env, command.Stderr = append(os.Environ(), environment...), &stderr
 	input, err := command.StdinPipe()
