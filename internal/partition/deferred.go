@@ -42,7 +42,7 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	isDue := d.count > maxDeferredCount || d.isDraining
 	d.mutex.Unlock()
 	if h.turns.NoticeRequest(p, view); isDue {
-		h.enqueueRequests(view.Keys.Start, view)
+		h.queues.EnqueueRequests(view.Keys.Start, view)
 	}
 }
 
@@ -57,7 +57,7 @@ func (h routeHost) HastenResolves(view *View, intents []head.Intent) (statuses [
 	if start := view.Keys.Start; len(statuses) > 0 && h.deferred.markHastened(start) {
 		h.Tasks.StartGoroutine(func(ctx context.Context) {
 			if background.SleepFor(ctx, h.Store.GetRoundTrip()/2) == nil && h.deferred.isHastened(start) {
-				h.enqueueRequests(start, view)
+				h.queues.EnqueueRequests(start, view)
 			}
 		})
 	}
@@ -120,7 +120,7 @@ func (m *Manager) startFlushingResolves() {
 			})
 			d.mutex.Unlock()
 			for _, start := range slices.Sorted(maps.Keys(due)) {
-				m.enqueueRequests(start, nil)
+				m.queues.EnqueueRequests(start, nil)
 				m.Tasks.StartTask(policy.RoundTimeout, func(ctx context.Context) {
 					_ = background.SleepUnless(ctx, policy.RoundTimeout, due[start][0].Done) // Close waits for the PUT.
 				})

@@ -70,7 +70,7 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 		return nil, err
 	}
 	extent := head.Extent{Keys: keyrange.ForKey(key)}
-	if cached := m.getCachedView(start); cached != nil && cached.Phase == head.PhaseForwarding {
+	if cached := m.heads.GetView(start); cached != nil && cached.Phase == head.PhaseForwarding {
 		return m.LoadExcerpt(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
 	}
 	view, err := callOwner(start, &extent)
@@ -94,7 +94,7 @@ func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshnes
 // LocateHead is PreviewKey for the plan of a write. Its keys share a call, or a recent reply, so the view may lack key's intents.
 func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
-		if view := m.findRecentExcerpt(start, freshness.MaxAge); view != nil {
+		if view := m.replies.FindRecentExcerpt(start, freshness.MaxAge); view != nil {
 			return view, nil
 		}
 		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent) })
@@ -104,7 +104,7 @@ func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshnes
 // loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
 func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*View, error) {
 	if m.Peers != nil && needed.extent != nil {
-		if cached := m.getCachedView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
+		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			return cached, nil
 		}
 		if view, err := m.loadOwnerExcerpt(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {
@@ -112,35 +112,31 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
 	}
-	return m.loadStoredView(ctx, start, needed.Freshness)
+	return m.heads.LoadView(ctx, start, needed.Freshness)
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
-	if cached := h.getCachedView(start); cached != nil && !cached.IsActive() {
+	if cached := h.heads.GetView(start); cached != nil && !cached.IsActive() {
 		return cached, nil // It is final, and its lower neighbor tells whether it is current.
 	}
-	return h.loadStoredView(ctx, start, freshness)
+	return h.heads.LoadView(ctx, start, freshness)
 }
 
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 	h.observeClocks(view.Head)
 	h.learnStarts(view)
-	h.evictEarlierView(view)
-	h.recordReply(view)
+	h.heads.EvictEarlierView(view)
+	h.replies.RecordReply(view)
 	if view.Phase == head.PhaseForwarding && view.Excerpt != nil {
 		view.Excerpt = nil // The record is final and has no other content.
-		h.storeView(new(*view))
+		h.heads.StoreView(new(*view))
 	}
 	for _, status := range statuses {
 		h.OnFinalStatus(status)
 	}
 }
 
-// evictEarlierView keeps a retry from reading again the cached revision that a peer's view supersedes.
-func (m *Manager) evictEarlierView(view *View) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if cached, found := m.views.getValue(view.Keys.Start); found && cached.Revision < view.Revision {
-		m.views.removeValue(view.Keys.Start)
-	}
+// FindRevisionBefore returns a revision of the head at keys.Start that owned all of keys, and was stored before sequence.
+func (m *Manager) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
+	return m.replies.FindRevisionBefore(keys, sequence)
 }

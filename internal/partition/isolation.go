@@ -12,7 +12,8 @@ import (
 // isolation precedes the routes that write a head. It holds a large request back while it splits the
 // request's keys off, so that other tenants' PUTs do not carry it. It declines all other requests.
 type isolation struct {
-	queue *queue
+	manager *Manager
+	wake    chan struct{}
 	// splits has a channel for each request that has caused a split, which is closed at the end of that.
 	splits map[*delivery.Pending]chan struct{}
 }
@@ -20,7 +21,7 @@ type isolation struct {
 func (i isolation) ReleaseRequest(p *delivery.Pending) { delete(i.splits, p) }
 
 func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
-	m := i.queue.manager
+	m := i.manager
 	requests = slices.DeleteFunc(requests, func(p *delivery.Pending) bool {
 		if done := i.splits[p]; done != nil {
 			return !background.IsClosed(done)
@@ -32,14 +33,14 @@ func (i isolation) DeliverRequests(ctx context.Context, view *View, requests []*
 		done := make(chan struct{})
 		i.splits[p] = done
 		m.startLoggedTask("split", view, func(ctx context.Context) error {
-			defer background.NotifyChannel(i.queue.wake)
+			defer background.NotifyChannel(i.wake)
 			defer close(done)
 			return m.splitOwnedHead(ctx, view, separators)
 		})
 		return true
 	})
 	if len(requests) == 0 {
-		return nil, background.SleepUnless(ctx, m.Store.GetDelay(policy.OverloadTimeout), i.queue.wake)
+		return nil, background.SleepUnless(ctx, m.Store.GetDelay(policy.OverloadTimeout), i.wake)
 	}
 	return requests, nil
 }

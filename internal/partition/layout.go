@@ -181,7 +181,7 @@ func (m *Manager) isOwner(start string) bool {
 func (m *Manager) startLayoutTaskLocked(name string, owned *ownedHead, work func(context.Context, *View) error) {
 	owned.busyUntil = time.Now().Add(policy.MaintenanceTimeout)
 	m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
-		view, err := m.loadStoredView(ctx, owned.keys.Start, Freshness{})
+		view, err := m.heads.LoadView(ctx, owned.keys.Start, Freshness{})
 		isCurrent := err == nil && view.IsActive() && view.Keys == owned.keys
 		if isCurrent {
 			if err = work(ctx, view); err != nil {
@@ -213,7 +213,7 @@ func (m *Manager) pauseFlushes(ctx context.Context, view *View, minRevision uint
 	if err := cmp.Or(background.SleepFor(ctx, m.Store.GetSlowRoundTrip()), m.WaitForMaintenance(ctx, view.Keys.Start)); err != nil {
 		return nil, err
 	}
-	current, err := m.loadStoredView(ctx, view.Keys.Start, Freshness{})
+	current, err := m.heads.LoadView(ctx, view.Keys.Start, Freshness{})
 	if err != nil || !current.IsActive() || current.Keys != view.Keys {
 		return nil, err
 	}

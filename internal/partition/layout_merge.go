@@ -62,7 +62,7 @@ func (m *Manager) serveReservation(ctx context.Context, d *codec.Decoder, e *cod
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	view, err := m.loadStoredView(ctx, keys.Start, Freshness{})
+	view, err := m.heads.LoadView(ctx, keys.Start, Freshness{})
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func (m *Manager) serveMerge(ctx context.Context, d *codec.Decoder, e *codec.Enc
 		return err
 	}
 	e.PutBool(true)
-	view, err := m.loadStoredView(ctx, start, Freshness{})
+	view, err := m.heads.LoadView(ctx, start, Freshness{})
 	if err == nil && view.IsActive() {
 		view, err = m.LoadHeadByStart(ctx, start)
 	}

@@ -58,7 +58,7 @@ func (m *Manager) serveCreation(ctx context.Context, d *codec.Decoder, e *codec.
 	if e.PutBool(true); link.InitialState != head.OmittedState {
 		return m.createOwnedHead(ctx, link)
 	}
-	parent, err := m.loadStoredView(ctx, parentStart, Freshness{})
+	parent, err := m.heads.LoadView(ctx, parentStart, Freshness{})
 	if err != nil {
 		return err
 	}
@@ -72,14 +72,14 @@ func (m *Manager) serveCreation(ctx context.Context, d *codec.Decoder, e *codec.
 // createOwnedHead is createLinkedHead that also caches the head.
 func (m *Manager) createOwnedHead(ctx context.Context, link head.Link) error {
 	object := objectstore.Object{Body: []byte(link.InitialState)}
-	view, err := m.decodeView(link.Start, object, nil)
-	if err != nil || m.getCachedView(link.Start) != nil {
+	view, err := m.heads.DecodeView(link.Start, object, nil)
+	if err != nil || m.heads.GetView(link.Start) != nil {
 		return err
 	}
 	view.Sequence, view.RequestedAt = m.GetSequence(), time.Now()
 	if view.ETag, err = m.Store.PutIdempotently(ctx, m.GetHeadName(link.Start), object.Body, objectstore.NoETag); err == nil {
 		m.layout.unwritten.Add(strings.Clone(link.Start), struct{}{})
-		m.storeView(view)
+		m.heads.StoreView(view)
 	} else if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return nil
 	}

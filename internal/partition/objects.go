@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -16,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/cache"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -31,8 +31,7 @@ type Objects struct {
 	installed, marked *lru.Cache[tree.ObjectID, struct{}]
 	spares            sparePool
 
-	mutex   sync.Mutex
-	nodes   *cache[tree.ObjectID, cachedNode]
+	nodes   *cache.Cache[tree.ObjectID, cachedNode]
 	fetches background.SharedCalls[tree.ObjectID, *tree.Node]
 }
 
@@ -43,17 +42,11 @@ type cachedNode struct {
 }
 
 func newObjects(client *storeio.Client, names storeio.Names, budget int) *Objects {
-	o := &Objects{client: client, names: names, nodes: newCache[tree.ObjectID, cachedNode](budget)}
+	o := &Objects{client: client, names: names, nodes: cache.NewCache[tree.ObjectID, cachedNode](budget)}
 	// New fails only for a size below 1.
 	o.installed, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
 	o.marked, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
 	return o
-}
-
-func (o *Objects) getCacheSize() int {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.nodes.getSize()
 }
 
 // NewID returns the ID of an object that a request with baseRevision installs in view's head.
@@ -65,9 +58,7 @@ func (o *Objects) NewID(view *View, baseRevision uint64) tree.ObjectID {
 
 // GetCachedNode implements tree.Source.
 func (o *Objects) GetCachedNode(id tree.ObjectID) *tree.Node {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	cached, found := o.nodes.getValue(id)
+	cached, found := o.nodes.GetValue(id)
 	if found {
 		o.client.Telemetry.CountEvent(telemetry.CacheNodeHit)
 	}
@@ -98,17 +89,13 @@ func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, 
 }
 
 func (o *Objects) storeNode(node *tree.Node, eTag objectstore.ETag) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	o.nodes.setValue(node.ID, cachedNode{node, eTag})
+	o.nodes.SetValue(node.ID, cachedNode{node, eTag})
 }
 
 // evictNode removes a node from the cache, and returns its ETag or NoETag.
 func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	cached, _ := o.nodes.getValue(id)
-	o.nodes.removeValue(id)
+	cached, _ := o.nodes.GetValue(id)
+	o.nodes.RemoveValue(id)
 	return cached.eTag
 }
 

@@ -4,21 +4,22 @@ import (
 	"context"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/direct"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/partition/queue"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-func (m *Manager) newRoutes(q *queue) (routes []delivery.Route) {
+func (h routeHost) NewRoutes(q *queue.Queue) (routes []delivery.Route) {
+	m := h.Manager
 	if m.Peers != nil {
-		routes = append(routes, m.Peers.NewRoute(q.start, q.wake))
+		routes = append(routes, m.Peers.NewRoute(q.Start, q.Wake))
 	}
-	return append(routes, m.newStarvationRoute(), settlement{q}, isolation{q, map[*delivery.Pending]chan struct{}{}},
-		m.outboxes.NewRoute(q.start, q.wake), m.outboxes.NewInboxRoute(q.start, q.wake),
-		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.start, q.wake))
+	return append(routes, m.newStarvationRoute(), q.NewSettlement(), isolation{m, q.Wake, map[*delivery.Pending]chan struct{}{}},
+		m.outboxes.NewRoute(q.Start, q.Wake), m.outboxes.NewInboxRoute(q.Start, q.Wake),
+		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.Start, q.Wake))
 }
 
 // PrepareWrite announces a request to view's head that follows in about one round
@@ -47,23 +48,31 @@ func (m *Manager) FindIndirectHead(ctx context.Context, key string) delivery.Ind
 	return nil
 }
 
-// routeHost has the methods of a Manager that only its routes may call.
+// routeHost has the methods of a Manager that only its caches, queues and routes may call.
 type routeHost struct{ *Manager }
 
 func (h routeHost) EnqueueRequest(view *View, p *delivery.Pending) {
-	h.enqueueRequests(view.Keys.Start, view, p)
+	h.queues.EnqueueRequests(view.Keys.Start, view, p)
 }
 
 func (h routeHost) IsActingOwner(start string) bool {
 	return h.Peers != nil && h.Peers.IsActingOwner(start)
 }
 
-func (h routeHost) WakeQueues() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, q := range h.queues {
-		background.NotifyChannel(q.wake)
-	}
+func (h routeHost) WakeQueues() { h.queues.WakeQueues() }
+
+func (h routeHost) GetCachedView(start string) *View { return h.heads.GetView(start) }
+
+func (h routeHost) TakeDeferredRequests(start string) []*delivery.Pending {
+	return h.deferred.takeRequests(start)
+}
+
+func (h routeHost) NoticeQueuedRequest(p *delivery.Pending, view *View) {
+	h.turns.NoticeRequest(p, view)
+}
+
+func (h routeHost) WaitForFirstRound(ctx context.Context, start string) {
+	h.gatherReroutedRequests(ctx, start)
 }
 
 func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.GetCombineRate(next) }
@@ -81,10 +90,10 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 }
 
 func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent Freshness, sentAt time.Time) (*View, error) {
-	view, err := h.decodeView(earlier.Keys.Start, object, earlier)
+	view, err := h.heads.DecodeView(earlier.Keys.Start, object, earlier)
 	if err == nil {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
-		h.storeView(view)
+		h.heads.StoreView(view)
 	}
 	return view, err
 }

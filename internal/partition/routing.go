@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -44,7 +45,7 @@ func (m *Manager) routePosition(ctx context.Context, start string, position dire
 		// A revision of any age leads towards the keys that it does not own. If the
 		// head has absorbed those since, their former head leads back to it.
 		previous := view
-		if view = m.getCachedView(link.Start); view == nil || view.IsActive() && position.IsIn(view.Keys) {
+		if view = m.heads.GetView(link.Start); view == nil || view.IsActive() && position.IsIn(view.Keys) {
 			if view, err = m.followLink(ctx, link, previous, needed); err != nil {
 				return nil, err
 			}
@@ -162,13 +163,27 @@ func (m *Manager) LoadHeadByStart(ctx context.Context, start string) (*View, err
 	return m.followLink(ctx, head.Link{Start: start}, nil, demand{Freshness: m.RequireFresh()})
 }
 
+// StartReload sends a GET of a head, unless one is waiting to be sent. A new revision wakes its queue.
+func (m *Manager) StartReload(start string) {
+	if m.heads.HasUnsentFetch(start) {
+		return
+	}
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		// The sender of a posted request has no other source of its result, however slow the GET is.
+		ctx, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
+		defer cancel()
+		_, err := m.LoadHeadByStart(ctx, start)
+		m.Telemetry.ReportFailure(ctx, "reload head", err)
+	})
+}
+
 // FindCachedHead returns the cached view that owns key, of any age, or nil.
 func (m *Manager) FindCachedHead(ctx context.Context, key string) *View {
 	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
 	if err != nil {
 		return nil
 	}
-	if view := m.getCachedView(start); view != nil && view.IsActive() && view.Keys.ContainsKey(key) {
+	if view := m.heads.GetView(start); view != nil && view.IsActive() && view.Keys.ContainsKey(key) {
 		return view
 	}
 	return nil

@@ -70,11 +70,9 @@ func (p *sparePool) takeSpare(view *View) (spare, bool) {
 }
 
 func (o *Objects) listSpares(ids []tree.ObjectID) []spare {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
 	spares := make([]spare, len(ids))
 	for index, id := range ids {
-		cached, _ := o.nodes.getValue(id)
+		cached, _ := o.nodes.GetValue(id)
 		spares[index] = spare{id, cached.eTag}
 	}
 	return spares

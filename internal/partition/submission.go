@@ -69,7 +69,7 @@ func (s *Submission) SendRequest(view *View) {
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.manager.recordOwnDemand(view, s.request)
-	s.manager.enqueueRequests(view.Keys.Start, view, s.pending)
+	s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
 }
 
 // WaitForOutcome returns the outcome from the head that owns the routing key. The code is

@@ -167,11 +167,11 @@ var libraryMutations = []Mutation{
 	{"observed-blocker-invalidates-read", scenarios, "TestPrewriteBehindObservedWriteIsNotRepaired", []Edit{
 		{"internal/format/head/intent.go", ` && !slices.Contains(read.Observed, in.ID)`, ``},
 	}},
-	{"slow-get-replaces-cached-head", "internal/partition", "TestEarlierRevisionDoesNotReplaceCachedHead", []Edit{
-		{"internal/partition/manager.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
+	{"slow-get-replaces-cached-head", "internal/partition/cache", "TestEarlierRevisionDoesNotReplaceCachedHead", []Edit{
+		{"internal/partition/cache/heads.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
-		{"internal/partition/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
+		{"internal/partition/cache/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
 	}},
 	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
 		{"internal/format/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},

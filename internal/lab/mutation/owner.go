@@ -24,10 +24,10 @@ var ownerMutations = []Mutation{
 		{"internal/read/unchanged.go", `return unknownRevision`, `return entry.Revision`},
 	}},
 	{"earlier-version-uses-later-reply", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
-		{"internal/partition/replies.go", `observed.sequence < sequence`, `true`},
+		{"internal/partition/cache/replies.go", `observed.sequence < sequence`, `true`},
 	}},
 	{"earlier-version-ignores-merge", scenarios, "TestReadOfAbsorbedVersionTakesSecondPass", []Edit{
-		{"internal/partition/replies.go", ` && previous.view.Keys.ContainsRange(view.Keys)`, ``},
+		{"internal/partition/cache/replies.go", ` && previous.view.Keys.ContainsRange(view.Keys)`, ``},
 	}},
 	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
 		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness.MaxAge = time.Second`},
@@ -37,7 +37,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness = delivery.Freshness{Sequence: uint64(query.maxAge)}`},
 	}},
 	{"owner-answers-from-earlier-request", scenarios, "TestOwnerAnswersNoReadFromEarlierStoreRequest", []Edit{
-		{"internal/partition/fetch.go", ` && f.sent[0].sequence <= view.Sequence`, ``},
+		{"internal/partition/cache/fetch.go", ` && f.sent[0].sequence <= view.Sequence`, ``},
 	}},
 	{"owner-ignores-max-age", scenarios, "TestOwnerBoundsStaleness", []Edit{
 		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: query.maxAge}`, `delivery.Freshness{}`},
@@ -55,7 +55,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/submit.go", `view.Revision < f.minRevision`, `false`},
 	}},
 	{"owner-bypass-is-behind-excerpt", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
-		{"internal/partition/queue.go", `p.MinRevision > view.Revision`, `false`},
+		{"internal/partition/queue/settlement.go", `p.MinRevision > view.Revision`, `false`},
 	}},
 	{"owner-treats-deferred-intent-as-abandoned", scenarios, "TestDeferredResolveTakesNoPutOfItsOwn", []Edit{
 		{"internal/conflict/cleanup.go", `; isDeferred {`, `; isDeferred && false {`},

@@ -18,7 +18,7 @@ var turnMutations = []Mutation{
 		{"internal/format/head/watch.go", ` || !h.Keys.ContainsRange(read.Keys)`, ``},
 	}},
 	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
-		{"internal/partition/excerpts.go", `h.evictEarlierView(view)`, ``},
+		{"internal/partition/excerpts.go", `h.heads.EvictEarlierView(view)`, ``},
 	}},
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},

@@ -1,4 +1,4 @@
-package partition
+package queue
 
 import (
 	"cmp"
@@ -13,7 +13,7 @@ import (
 
 // waitForNextCommits delays an owner's next PUT if the callers that it has just answered, among requests, are about
 // to commit again. They would otherwise miss that PUT, and each commit would take two. It reports whether it has waited.
-func (q *queue) waitForNextCommits(ctx context.Context, requests []*delivery.Pending) bool {
+func (q *Queue) waitForNextCommits(ctx context.Context, requests []*delivery.Pending) bool {
 	var answeredCount, arrivalCount int
 	var totalOffset time.Duration
 	for _, p := range requests {
@@ -30,10 +30,10 @@ func (q *queue) waitForNextCommits(ctx context.Context, requests []*delivery.Pen
 	if answeredCount == 0 {
 		return false
 	}
-	delay := cmp.Or(policy.GetGroupCommitDelay(arrivalCount, totalOffset, time.Since(q.answeredAt), q.manager.Store.GetSlowRoundTrip()), q.sufficientDelay)
+	delay := cmp.Or(policy.GetGroupCommitDelay(arrivalCount, totalOffset, time.Since(q.answeredAt), q.table.store.GetSlowRoundTrip()), q.sufficientDelay)
 	isComplete := func() bool { return q.getLength() >= len(requests)+answeredCount }
 	for q.answeredAt = time.Now(); time.Since(q.answeredAt) < delay && !isComplete(); {
-		if background.SleepUnless(ctx, delay-time.Since(q.answeredAt), q.wake) != nil {
+		if background.SleepUnless(ctx, delay-time.Since(q.answeredAt), q.Wake) != nil {
 			break
 		}
 	}
@@ -43,8 +43,7 @@ func (q *queue) waitForNextCommits(ctx context.Context, requests []*delivery.Pen
 	return delay > 0
 }
 
-func (q *queue) getLength() int {
-	q.manager.mutex.Lock()
-	defer q.manager.mutex.Unlock()
-	return len(q.requests)
+func (q *Queue) getLength() (length int) {
+	q.table.updateState(q.Start, func(s *state) { length = len(s.requests) })
+	return length
 }

@@ -1,10 +1,12 @@
-package partition
+package cache
 
 import (
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -16,10 +18,10 @@ const (
 	maxObservationCount = 8
 )
 
-// replyHistory is what an owner's replies have shown of one head. Manager.mutex guards it.
+// replyHistory is what an owner's replies have shown of one head.
 type replyHistory struct {
 	// view has the highest revision so far, and no Sequence.
-	view       View
+	view       delivery.View
 	receivedAt time.Time
 	// observations are at least policy.ObservationInterval apart, oldest first.
 	observations []observation
@@ -34,43 +36,56 @@ func (h *replyHistory) GetMemorySize() int {
 	return 2*h.view.MemorySize + fixedSize
 }
 
-func (m *Manager) recordReply(view *View) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
+// Replies has what other members have reported of each head.
+type Replies struct {
+	heads     *Heads
+	mutex     sync.Mutex
+	histories *Cache[string, *replyHistory]
+}
+
+// NewReplies returns an empty Replies for the instance of heads.
+func NewReplies(heads *Heads) *Replies {
+	return &Replies{heads: heads, histories: NewCache[string, *replyHistory](heads.store.Settings.CacheSize / replyCacheRatio)}
+}
+
+// RecordReply remembers view, unless a later revision is known.
+func (r *Replies) RecordReply(view *delivery.View) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	next := &replyHistory{view: *view, receivedAt: time.Now()}
-	previous, found := m.replies.getValue(view.Keys.Start)
+	previous, found := r.histories.GetValue(view.Keys.Start)
 	if found && previous.view.Revision > view.Revision {
 		return
 	}
 	if found && previous.view.Keys.ContainsRange(view.Keys) { // The revisions before a merge say nothing about the absorbed keys.
 		next.observations, next.observedAt = previous.observations, previous.observedAt
 	}
-	if time.Since(next.observedAt) >= m.Store.GetDelay(policy.ObservationInterval) {
+	if time.Since(next.observedAt) >= r.heads.store.GetDelay(policy.ObservationInterval) {
 		next.observations = next.observations[max(len(next.observations)+1-maxObservationCount, 0):]
-		next.observations, next.observedAt = append(next.observations, observation{view.Revision, m.GetSequence()}), next.receivedAt
+		next.observations, next.observedAt = append(next.observations, observation{view.Revision, r.heads.GetSequence()}), next.receivedAt
 	}
-	m.replies.setValue(strings.Clone(view.Keys.Start), next)
+	r.histories.SetValue(strings.Clone(view.Keys.Start), next)
 }
 
-// findRecentExcerpt returns the last excerpt of the head at start if it is younger than maxAge and shows no contention, or nil.
-func (m *Manager) findRecentExcerpt(start string, maxAge time.Duration) *View {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	history, found := m.replies.getValue(start)
+// FindRecentExcerpt returns the last excerpt of the head at start if it is younger than maxAge and shows no contention, or nil.
+func (r *Replies) FindRecentExcerpt(start string, maxAge time.Duration) *delivery.View {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	history, found := r.histories.GetValue(start)
 	if !found || history.view.Excerpt == nil || len(history.view.Intents) > 0 || time.Since(history.receivedAt) >= maxAge {
 		return nil
 	}
-	if cached, found := m.views.getValue(start); found && cached.Revision > history.view.Revision {
+	if cached, found := r.heads.views.GetValue(start); found && cached.Revision > history.view.Revision {
 		return nil
 	}
 	return &history.view
 }
 
 // FindRevisionBefore returns a revision of the head at keys.Start that owned all of keys, and was stored before sequence.
-func (m *Manager) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if history, found := m.replies.getValue(keys.Start); found && history.view.Keys.ContainsRange(keys) {
+func (r *Replies) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if history, found := r.histories.GetValue(keys.Start); found && history.view.Keys.ContainsRange(keys) {
 		for _, observed := range slices.Backward(history.observations) {
 			if observed.sequence < sequence {
 				return observed.revision, true

@@ -1,4 +1,4 @@
-package partition
+package cache
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
@@ -18,7 +20,15 @@ import (
 
 const testLatency = 50 * time.Millisecond
 
-func openTestManager(t *testing.T) (*Manager, *faultstore.Store) {
+type nopObserver struct{}
+
+func (nopObserver) NoticeDecodedHead(*head.Head)          {}
+func (nopObserver) NoticeFetchedLinks(*delivery.View)     {}
+func (nopObserver) NoticeFetchedIntents(*delivery.View)   {}
+func (nopObserver) NoticeCachedViewLocked(*delivery.View) {}
+func (nopObserver) NoticeCachedView(*delivery.View)       {}
+
+func openTestHeads(t *testing.T) (*Heads, *faultstore.Store) {
 	t.Helper()
 	store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: testLatency, MaxLatency: testLatency}, 1)
 	t.Cleanup(store.Close)
@@ -31,15 +41,15 @@ func openTestManager(t *testing.T) (*Manager, *faultstore.Store) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	m := NewManager(client, dir)
-	if _, err := m.LoadHead(t.Context(), keyrange.UserNamespace, Freshness{}); err != nil {
+	heads := NewHeads(client, dir.Names, client.Settings.CacheSize, nopObserver{})
+	if _, err := heads.LoadView(t.Context(), keyrange.UserNamespace, delivery.Freshness{}); err != nil {
 		t.Fatal(err)
 	}
-	return m, store
+	return heads, store
 }
 
 // readForOneSecond starts a read of one head every millisecond. It returns the count of GETs and of failed reads.
-func readForOneSecond(t *testing.T, m *Manager, store *faultstore.Store, timeout time.Duration) (getCount int64, failureCount int) {
+func readForOneSecond(t *testing.T, heads *Heads, store *faultstore.Store, timeout time.Duration) (getCount int64, failureCount int) {
 	t.Helper()
 	var reads sync.WaitGroup
 	var mutex sync.Mutex
@@ -49,7 +59,7 @@ func readForOneSecond(t *testing.T, m *Manager, store *faultstore.Store, timeout
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			defer cancel()
 			startedAt := time.Now()
-			view, err := m.LoadHead(ctx, keyrange.UserNamespace, m.RequireFresh())
+			view, err := heads.LoadView(ctx, keyrange.UserNamespace, delivery.Freshness{Sequence: heads.GetSequence()})
 			mutex.Lock()
 			defer mutex.Unlock()
 			if err != nil {
@@ -61,18 +71,18 @@ func readForOneSecond(t *testing.T, m *Manager, store *faultstore.Store, timeout
 		time.Sleep(time.Millisecond)
 	}
 	reads.Wait()
-	synctest.Wait() // A fetch answers its readers before it leaves m.fetches.
-	if len(m.fetches) > 0 {
-		t.Errorf("fetches=%v after the last read, expected none", m.fetches)
+	synctest.Wait() // A fetch answers its readers before it leaves heads.fetches.
+	if starts := heads.fetches.ListKeys(); len(starts) > 0 {
+		t.Errorf("heads with fetches=%q after the last read, expected none", starts)
 	}
 	return store.GetCounts().GetCount - earlierCount, failureCount
 }
 
 func TestReadersOfOneHeadShareTheNextGet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, store := openTestManager(t)
+		heads, store := openTestHeads(t)
 		const maxGetCount = maxFetchCount * int64(time.Second/testLatency+1)
-		if getCount, failureCount := readForOneSecond(t, m, store, 2*testLatency); getCount > maxGetCount || failureCount > 0 {
+		if getCount, failureCount := readForOneSecond(t, heads, store, 2*testLatency); getCount > maxGetCount || failureCount > 0 {
 			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
 		}
 	})
@@ -81,16 +91,16 @@ func TestReadersOfOneHeadShareTheNextGet(t *testing.T) {
 // A reply can be decoded while a later request is answered.
 func TestEarlierRevisionDoesNotReplaceCachedHead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		m, _ := openTestManager(t)
-		earlier, err := m.LoadHead(t.Context(), keyrange.UserNamespace, m.RequireFresh())
+		heads, _ := openTestHeads(t)
+		earlier, err := heads.LoadView(t.Context(), keyrange.UserNamespace, delivery.Freshness{Sequence: heads.GetSequence()})
 		if err != nil {
 			t.Fatal(err)
 		}
 		later := *earlier.Head
 		later.Revision++
-		m.storeView(&View{Head: &later})
-		m.storeView(earlier)
-		if revision := m.FindCachedHead(t.Context(), keyrange.UserNamespace).Revision; revision != later.Revision {
+		heads.StoreView(&delivery.View{Head: &later})
+		heads.StoreView(earlier)
+		if revision := heads.GetView(keyrange.UserNamespace).Revision; revision != later.Revision {
 			t.Errorf("cached revision=%d, expected %d", revision, later.Revision)
 		}
 	})
@@ -106,7 +116,7 @@ func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				m, store := openTestManager(t)
+				heads, store := openTestHeads(t)
 				setProfile := func(profile faultstore.Profile) {
 					profile.MinLatency, profile.MaxLatency = testLatency, testLatency
 					if err := store.SetProfile(profile); err != nil {
@@ -114,17 +124,17 @@ func TestOverloadedHeadGetsFewRequestsAndRecovers(t *testing.T) {
 					}
 				}
 				setProfile(test.profile)
-				readForOneSecond(t, m, store, time.Second)
-				if getCount, _ := readForOneSecond(t, m, store, time.Second); getCount > test.maxGetCount {
+				readForOneSecond(t, heads, store, time.Second)
+				if getCount, _ := readForOneSecond(t, heads, store, time.Second); getCount > test.maxGetCount {
 					t.Errorf("getCount=%d for 1000 reads, expected at most %d", getCount, test.maxGetCount)
 				}
 				setProfile(faultstore.Profile{})
 				for range 3 {
-					if _, failureCount := readForOneSecond(t, m, store, 5*time.Second); failureCount > 0 {
+					if _, failureCount := readForOneSecond(t, heads, store, 5*time.Second); failureCount > 0 {
 						t.Errorf("failureCount=%d after the overload, expected 0", failureCount)
 					}
 				}
-				if m.Store.IsCongested(m.GetHeadName(keyrange.UserNamespace)) {
+				if heads.store.IsCongested(heads.getName(keyrange.UserNamespace)) {
 					t.Error("the head is still congested 3 s after the overload")
 				}
 			})

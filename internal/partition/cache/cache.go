@@ -1,0 +1,86 @@
+// Package cache has what an instance remembers of stored objects, and the GETs that its readers share.
+package cache
+
+import (
+	"math"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// evictedKeyCount is how many keys a Cache remembers after it has evicted their values.
+const evictedKeyCount = 4096
+
+// Sized is a value that counts against the budget of a Cache.
+type Sized interface{ GetMemorySize() int }
+
+// Cache is a 2Q cache with a byte budget. A value enters the recent segment, and
+// moves to the frequent one only if it is needed again after its eviction. The
+// many values that are read once therefore do not displace the upper nodes of an index.
+type Cache[K comparable, V Sized] struct {
+	mutex            sync.Mutex
+	recent, frequent *segment[K, V]
+	evicted          *simplelru.LRU[K, struct{}]
+	budget           int
+}
+
+type segment[K comparable, V Sized] struct {
+	*simplelru.LRU[K, V]
+	size int
+}
+
+// NewLRU fails only for a size below 1.
+func newSegment[K comparable, V Sized]() *segment[K, V] {
+	s := &segment[K, V]{}
+	s.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ K, value V) { s.size -= value.GetMemorySize() })
+	return s
+}
+
+// NewCache returns an empty Cache of at most budget bytes.
+func NewCache[K comparable, V Sized](budget int) *Cache[K, V] {
+	evicted, _ := simplelru.NewLRU[K, struct{}](evictedKeyCount, nil)
+	return &Cache[K, V]{recent: newSegment[K, V](), frequent: newSegment[K, V](), evicted: evicted, budget: budget}
+}
+
+// GetSize returns the bytes of all values.
+func (c *Cache[K, V]) GetSize() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.recent.size + c.frequent.size
+}
+
+// GetValue returns the value of key, and marks it as used.
+func (c *Cache[K, V]) GetValue(key K) (V, bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if value, found := c.recent.Get(key); found {
+		return value, true
+	}
+	return c.frequent.Get(key)
+}
+
+// RemoveValue removes the value of key, if there is one.
+func (c *Cache[K, V]) RemoveValue(key K) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.recent.Remove(key)
+	c.frequent.Remove(key)
+}
+
+// SetValue stores value, and evicts values until the budget holds.
+func (c *Cache[K, V]) SetValue(key K, value V) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	target := c.recent
+	if c.recent.Remove(key); c.frequent.Remove(key) || c.evicted.Remove(key) {
+		target = c.frequent
+	}
+	target.Add(key, value)
+	for target.size += value.GetMemorySize(); c.recent.size+c.frequent.size > c.budget; {
+		if c.frequent.size > c.budget/2 {
+			c.frequent.RemoveOldest()
+		} else if evictedKey, _, found := c.recent.RemoveOldest(); found {
+			c.evicted.Add(evictedKey, struct{}{})
+		}
+	}
+}

@@ -1,0 +1,105 @@
+package cache
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/keyed"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// Observer is told what Heads learns. No method may block.
+type Observer interface {
+	// NoticeDecodedHead sees each revision that is decoded.
+	NoticeDecodedHead(decoded *head.Head)
+	// NoticeFetchedLinks sees the result of a GET that may show a split or a merge, before any reader does.
+	NoticeFetchedLinks(view *delivery.View)
+	// NoticeFetchedIntents sees the result of a GET that has intents.
+	NoticeFetchedIntents(view *delivery.View)
+	// NoticeCachedViewLocked sees a head's cached views in order, under its lock and before any reader does.
+	NoticeCachedViewLocked(view *delivery.View)
+	// NoticeCachedView follows NoticeCachedViewLocked, without the lock.
+	NoticeCachedView(view *delivery.View)
+}
+
+// Heads has the latest known revision of each head, and its outstanding GETs.
+type Heads struct {
+	store    *storeio.Client
+	names    storeio.Names
+	observer Observer
+	sequence atomic.Uint64
+	// fetches has the lock of each head. A change of a head's entry in views needs it too.
+	fetches keyed.Map[headFetches]
+	views   *Cache[string, *delivery.View]
+}
+
+// NewHeads returns an empty cache of at most budget bytes.
+func NewHeads(store *storeio.Client, names storeio.Names, budget int, observer Observer) *Heads {
+	return &Heads{store: store, names: names, observer: observer, views: NewCache[string, *delivery.View](budget)}
+}
+
+// GetSequence returns a number above those of all GETs and PUTs sent so far.
+func (h *Heads) GetSequence() uint64 { return h.sequence.Add(1) }
+
+// GetSize returns the bytes of the cached views.
+func (h *Heads) GetSize() int { return h.views.GetSize() }
+
+func (h *Heads) getName(start string) string { return h.names.GetHeadName(head.GetID(start)) }
+
+// GetView returns the cached view of the head that starts at start, of any age, or nil.
+func (h *Heads) GetView(start string) *delivery.View {
+	view, _ := h.views.GetValue(start)
+	return view
+}
+
+// DecodeView decodes a revision that must not precede earlier, which was known before
+// the request for object was sent. earlier may be nil.
+func (h *Heads) DecodeView(start string, object objectstore.Object, earlier *delivery.View) (*delivery.View, error) {
+	if cached := h.GetView(start); cached != nil && cached.ETag == object.ETag && earlier != nil && cached.Revision > earlier.Revision {
+		return &delivery.View{Head: cached.Head, ETag: object.ETag, MemorySize: cached.MemorySize}, nil // A concurrent request has returned the same revision.
+	}
+	decoded, memorySize, err := head.DecodeHead(start, object.Body)
+	if err != nil {
+		return nil, &failure.ObjectError{Name: h.getName(start), Err: err}
+	}
+	if earlier != nil && decoded.Revision < earlier.Revision {
+		return nil, failure.NewCorruptionError(h.getName(start),
+			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
+	}
+	h.observer.NoticeDecodedHead(decoded)
+	return &delivery.View{Head: decoded, ETag: object.ETag, MemorySize: memorySize}, nil
+}
+
+// StoreView caches view unless a later revision is cached, and returns the later of the two.
+func (h *Heads) StoreView(view *delivery.View) *delivery.View {
+	start := strings.Clone(view.Keys.Start)
+	h.updateFetches(start, func(fetches *headFetches) {
+		cached := h.GetView(start)
+		view = delivery.SelectLaterView(cached, view)
+		h.views.SetValue(start, view)
+		h.observer.NoticeCachedViewLocked(view)
+		fetches.answerFetches(view)
+	})
+	h.observer.NoticeCachedView(view)
+	return view
+}
+
+// EvictEarlierView keeps a retry from reading again the cached revision that a peer's view supersedes.
+func (h *Heads) EvictEarlierView(view *delivery.View) {
+	isSuperseded := func() bool {
+		cached := h.GetView(view.Keys.Start)
+		return cached != nil && cached.Revision < view.Revision
+	}
+	if isSuperseded() {
+		h.updateFetches(view.Keys.Start, func(*headFetches) {
+			if isSuperseded() {
+				h.views.RemoveValue(view.Keys.Start)
+			}
+		})
+	}
+}
