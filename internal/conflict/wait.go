@@ -77,6 +77,8 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 		return nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
+	ctx, step := telemetry.BeginStep(ctx, telemetry.StepConflict, blockers[0].Holder.Keys.Start)
+	defer step.EndStep()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	waits := make([]blockerWait, len(blockers))

@@ -5,6 +5,7 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
@@ -33,6 +34,8 @@ type Pending struct {
 	IsDeferrable bool
 	// Span is that of the operation that waits for the request, or nil.
 	Span trace.Span
+	// Step is the wait of that operation.
+	Step telemetry.OpenStep
 	// MayApply means that a copy exists outside this process, in a message, an outbox or in a
 	// PUT with an unknown outcome, so only a stored result settles the request.
 	MayApply bool

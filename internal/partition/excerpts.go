@@ -103,6 +103,8 @@ func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshnes
 
 // loadView returns a view of the head that starts at start, or objectstore.ErrNotFound.
 func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*View, error) {
+	ctx, step := telemetry.BeginStep(ctx, telemetry.StepReadHead, start)
+	defer step.EndStep()
 	if m.Peers != nil && needed.extent != nil {
 		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			return cached, nil

@@ -70,6 +70,7 @@ func (o *Objects) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 	if node := o.GetCachedNode(id); node != nil {
 		return node, nil
 	}
+	defer telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepReadNode, "").EndStep()
 	return o.fetches.ShareCall(ctx, id, func() (*tree.Node, error) { return o.fetchNode(ctx, id) })
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -26,7 +27,10 @@ type Submission struct {
 	wasLongLived, hasFlushed        bool
 	extent                          *head.Extent
 	span                            trace.Span
+	callerStep                      telemetry.OpenStep
 }
+
+var stepKinds = map[head.RequestKind]telemetry.StepKind{head.KindPrewrite: telemetry.StepPrewrite, head.KindCommit: telemetry.StepCommit}
 
 // NewRequestID returns a random ID other than 0.
 func (m *Manager) NewRequestID() uint64 { return m.Settings.GetRandom() | 1 }
@@ -42,8 +46,10 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 // MarkLatencyCritical spends a GET on each PUT, so that a lost race costs one round trip instead of two.
 func (s *Submission) MarkLatencyCritical() { s.isLatencyCritical = true }
 
-// JoinTrace makes the span of an owner a child of that in ctx.
-func (s *Submission) JoinTrace(ctx context.Context) { s.span = trace.SpanFromContext(ctx) }
+// JoinTrace makes the span of an owner a child of that in ctx, and the wait a step of ctx's call.
+func (s *Submission) JoinTrace(ctx context.Context) {
+	s.span, s.callerStep = trace.SpanFromContext(ctx), telemetry.GetOpenStep(ctx)
+}
 
 // AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt.
 func (s *Submission) AcceptExcerpt() {
@@ -68,6 +74,7 @@ func (s *Submission) SendRequest(view *View) {
 	s.pending = delivery.NewPending(s.request)
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
+	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
 	s.manager.recordOwnDemand(view, s.request)
 	s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
 }
@@ -79,7 +86,9 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 		p := s.pending
 		select {
 		case <-p.Done:
+			p.Step.EndStep()
 		case <-ctx.Done():
+			p.Step.EndStep()
 			close(p.Cancelled)
 			s.mayApply = true
 			return Result{}, ctx.Err()

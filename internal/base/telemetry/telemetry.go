@@ -29,6 +29,11 @@ const (
 	StoreHedge
 	StoreError
 	StoreConflict
+	HeadPut
+	HeadRequest
+	HeadPutTime
+	HeadQueueTime
+	HeadBytesWritten
 	AdmissionRefused
 	CacheHeadHit
 	CacheHeadMiss
@@ -95,6 +100,7 @@ const (
 var counterNames = [counterCount]string{
 	StoreGet: "store.requests:get", StorePut: "store.requests:put", StoreList: "store.requests:list",
 	StoreHedge: "store.events:hedge", StoreError: "store.events:error", StoreConflict: "store.events:conflict",
+	HeadPut: "head.writes:put", HeadRequest: "head.writes:request", HeadPutTime: "head.time:put", HeadQueueTime: "head.time:queue", HeadBytesWritten: "head.io:written",
 	AdmissionRefused: "admission:refused",
 	CacheHeadHit:     "cache.lookups:head_hit", CacheHeadMiss: "cache.lookups:head_miss",
 	CacheNodeHit: "cache.lookups:node_hit", CacheNodeMiss: "cache.lookups:node_miss",
@@ -125,6 +131,9 @@ var counterNames = [counterCount]string{
 var metricMetadata = map[string]struct{ unit, description string }{
 	"store.requests": {"{request}", "Requests sent to the object store."},
 	"store.events":   {"{event}", "Repeated, failed and conflicting store requests."},
+	"head.writes":    {"{write}", "PUTs of heads, and the requests that they carried."},
+	"head.time":      {"us", "Total duration of the PUTs of heads, and of the requests' waits for those."},
+	"head.io":        {"By", "Size of the PUTs of heads."},
 	"admission":      {"{operation}", "Operations refused because the instance is overloaded."},
 	"cache.lookups":  {"{lookup}", "Lookups in the head and node caches."},
 	"retries":        {"{retry}", "Repetitions of transactions and reads, by cause."},

@@ -113,6 +113,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	swap := r.planSwap(view, next, applied, isWide)
 	sent, sentAt := r.host.RequireFresh(), time.Now()
 	object, isOwn, err := r.store.SwapObject(ctx, swap)
+	r.recordPut(sentAt, len(swap.Body), applied)
 	if storeio.IsUnapplied(err) {
 		return err
 	}
@@ -135,6 +136,18 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 		return nil
 	}
 	return r.handleConflict(ctx, current, applied, ignoredCount)
+}
+
+func (r *route) recordPut(sentAt time.Time, size int, applied []*delivery.Pending) {
+	var queueTime time.Duration
+	for _, p := range applied {
+		queueTime += sentAt.Sub(p.EnqueuedAt)
+	}
+	r.Telemetry.CountEvent(telemetry.HeadPut)
+	r.Telemetry.AddCount(telemetry.HeadRequest, len(applied))
+	r.Telemetry.AddCount(telemetry.HeadBytesWritten, size)
+	r.Telemetry.AddCount(telemetry.HeadPutTime, int(time.Since(sentAt).Microseconds()))
+	r.Telemetry.AddCount(telemetry.HeadQueueTime, int(queueTime.Microseconds()))
 }
 
 // applyRequests returns the next revision and the requests that changed it.

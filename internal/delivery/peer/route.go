@@ -7,6 +7,7 @@ import (
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -82,7 +83,7 @@ func (r *route) startCall(p *delivery.Pending) *call {
 	if p.Request.Status.IsPresumed || p.IsForwarded {
 		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
 	}
-	ctx, cancel := context.WithCancel(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span))
+	ctx, cancel := context.WithCancel(telemetry.WithOpenStep(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span), p.Step))
 	c := &call{cancel: cancel, done: make(chan struct{})}
 	s.Tasks.StartGoroutine(func(context.Context) {
 		defer background.NotifyChannel(r.wake)

@@ -183,7 +183,7 @@ func (d *driver) startTicker(ctx context.Context, first, interval time.Duration,
 // executeCall sends c, retries it while its error is retryable, and records it.
 func (d *driver) executeCall(ctx context.Context, c call) Response {
 	deadline := c.arrival.Add(cmp.Or(c.timeout, defaultTimeout))
-	sample := report.Sample{Name: c.name, Arrival: c.arrival.Sub(d.startTime), IsRead: c.isRead, OrgRank: c.orgRank}
+	sample := report.Sample{Name: c.name, Arrival: c.arrival.Sub(d.startTime), IsRead: c.isRead, OrgRank: c.orgRank, MachineIndex: d.options.MachineIndex}
 	var response Response
 	for retryDelay := initialRetryDelay; ; retryDelay = min(2*retryDelay, maxRetryDelay) {
 		response = d.pool.sendOperation(ctx, c.slotIndex, c.operation, deadline)
@@ -199,7 +199,7 @@ func (d *driver) executeCall(ctx context.Context, c call) Response {
 		sample.RetryCount++
 	}
 	sample.Latency = time.Since(c.arrival) - response.SetupTime
-	sample.EntryCount = response.EntryCount
+	sample.EntryCount, sample.Steps = response.EntryCount, response.Steps
 	sample.IsCommit = response.CommitTimestamp != 0
 	switch response.ErrorClass {
 	case "", c.expectedClass:

@@ -19,6 +19,8 @@ type snapshot struct {
 	sums, counters map[string]float64
 	usage          storecluster.Usage
 	peakRSSBytes   int64
+	machine        report.MachineUsage
+	statuses       []*instanceStatus
 }
 
 // takeSnapshot reads the counters at offset. Machine 0 also reads those of the
@@ -44,7 +46,7 @@ func (d *driver) takeSnapshot(ctx context.Context, offset time.Duration) snapsho
 	}
 	group.Wait()
 	driverCPUSeconds, _ := processHost{}.getResourceUsage()
-	result.counters, result.peakRSSBytes = totals.counters, totals.peakRSSBytes
+	result.counters, result.peakRSSBytes, result.statuses, result.machine = totals.counters, totals.peakRSSBytes, totals.statuses, readMachineUsage()
 	maps.Copy(result.sums, map[string]float64{
 		report.SumInstancePuts:       float64(totals.requests.PutCount),
 		report.SumInstanceLists:      float64(totals.requests.ListCount),
@@ -88,8 +90,7 @@ func (d *driver) startMonitors(ctx context.Context) {
 		first := <-snapshots[0]
 		for index, next := range snapshots[1:] {
 			last := <-next
-			sums, counters := last.subtractSnapshot(first)
-			d.recorder.RecordPhaseTotals(index, sums, counters, last.peakRSSBytes)
+			d.recorder.RecordPhaseTotals(index, last.measurePeriod(first, d.options.MachineIndex))
 			first = last
 		}
 	})

@@ -29,6 +29,9 @@ func (s *server) configurePeers(settings *config.Config) {
 	if s.settings.PeerHost != "" {
 		peers, err := s.host.listenForPeers(s.settings.PeerHost)
 		settings.Peers, settings.OptionError = cuttableTransport{peers, &s.arePeersCut}, err
+		if err == nil {
+			s.peerAddress = peers.GetEndpoint().Address
+		}
 	}
 }
 

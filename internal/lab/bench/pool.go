@@ -246,6 +246,8 @@ type poolTotals struct {
 	peerReadGetCount int64
 	// peakRSSBytes is a maximum.
 	peakRSSBytes int64
+	// statuses are in the order of the instances' starts.
+	statuses []*instanceStatus
 }
 
 func (p *pool) collectTotals(ctx context.Context) poolTotals {
@@ -266,6 +268,7 @@ func (p *pool) collectTotals(ctx context.Context) poolTotals {
 		}
 		totals.requests = totals.requests.AddCounts(status.Requests)
 		totals.peerReadGetCount += status.PeerReadGetCount
+		totals.statuses = append(totals.statuses, status)
 		totals.cpuSeconds += status.CPUSeconds
 		totals.peakRSSBytes = max(totals.peakRSSBytes, status.PeakRSSBytes)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
@@ -100,11 +101,13 @@ type Response struct {
 	// VersionSize is the size of the keys and values that a commit wrote.
 	VersionSize int
 	Status      *instanceStatus
+	Steps       []telemetry.Step
 }
 
 // instanceStatus holds the totals of an instance since its start.
 type instanceStatus struct {
 	IsCombiner   bool
+	PeerAddress  string
 	Counters     map[string]uint64
 	Requests     storecluster.RequestCounts
 	CPUSeconds   float64
@@ -123,11 +126,12 @@ type host interface {
 
 // server is one stateless API instance.
 type server struct {
-	db       *ledger.DB
-	store    *meteredStore
-	data     *dataset.Dataset
-	settings InstanceSettings
-	host     host
+	db          *ledger.DB
+	store       *meteredStore
+	data        *dataset.Dataset
+	settings    InstanceSettings
+	host        host
+	peerAddress string
 	// clockOffset is the time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
 	arePeersCut atomic.Bool
@@ -176,6 +180,7 @@ func (s *server) handleRequest(ctx context.Context, request Request) Response {
 	meter := &getMeter{}
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, getMeterKey{}, meter), request.Timeout)
 	defer cancel()
+	ctx, steps := telemetry.WithStepLog(ctx)
 	if err := request.Operation.executeOperation(ctx, s, &response); err != nil {
 		response.ErrorClass, response.ErrorText = classifyError(err), err.Error()
 		if unknown, matches := errors.AsType[*ledger.UnknownOutcomeError](err); matches {
@@ -183,6 +188,7 @@ func (s *server) handleRequest(ctx context.Context, request Request) Response {
 		}
 	}
 	response.GetCount, response.RoundTripCount = meter.getCounts()
+	response.Steps = steps.GetCriticalPath()
 	return response
 }
 
@@ -232,7 +238,7 @@ type statusOperation struct{}
 
 func (statusOperation) executeOperation(_ context.Context, s *server, response *Response) error {
 	stats := s.db.GetStats()
-	response.Status = &instanceStatus{IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
+	response.Status = &instanceStatus{PeerAddress: s.peerAddress, IsCombiner: stats.IsCombiner, Counters: stats.Counters, Requests: s.store.getCounts(), PeerReadGetCount: s.store.peerReadGetCount.Load()}
 	response.Status.CPUSeconds, response.Status.PeakRSSBytes = s.host.getResourceUsage()
 	return nil
 }

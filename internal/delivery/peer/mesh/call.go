@@ -63,6 +63,9 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 		return message{}, ErrUnavailable
 	}
 	defer m.endCall(p, call)
+	step := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepPeerCall, "")
+	defer step.EndStep()
+	step.SetMember(p.endpoint.Address)
 	reply, err := m.exchangeMessages(ctx, p, request)
 	if reply.kind == kindSuccess {
 		m.callTimes[request.method].addSample(time.Since(call.startedAt))

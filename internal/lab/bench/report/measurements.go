@@ -36,6 +36,7 @@ type OperationTotals struct {
 	GetCount, RoundTripCount, RetryCount, EntryCount int64
 	BusyTime                                         time.Duration
 	ErrorCounts                                      map[string]int64
+	Steps                                            StepProfile
 }
 
 // Second holds the operations that arrived in one second, and named values.
@@ -58,6 +59,8 @@ type Period struct {
 	// FirstRead and PeakRSSBytes cover the run from its start to the end of the period.
 	FirstRead    Latencies
 	PeakRSSBytes int64
+	Instances    map[string]*InstanceUsage
+	Machines     map[string]*MachineUsage
 }
 
 // Measurements is the mergeable result of one or more machines.
@@ -115,6 +118,7 @@ func addOperations(sums *map[string]*OperationTotals, operations map[string]*Ope
 	for name, source := range operations {
 		totals := getOrCreate(sums, name)
 		totals.Latencies.addLatencies(&source.Latencies)
+		totals.Steps.addProfile(source.selectSlowest(exportedShare))
 		totals.GetCount += source.GetCount
 		totals.RoundTripCount += source.RoundTripCount
 		totals.RetryCount += source.RetryCount
@@ -129,6 +133,7 @@ func (p *Period) addPeriod(other *Period) {
 	for group, operations := range other.Ranks {
 		addOperations(&p.Ranks[group], operations)
 	}
+	p.addUsage(other)
 	p.MachineCount += other.MachineCount
 	p.Lag.addLatencies(&other.Lag)
 	p.FirstRead.addLatencies(&other.FirstRead)
@@ -153,7 +158,7 @@ func (m *Measurements) getWindow() *Period {
 }
 
 // addValues adds values to sums, which may be nil, and returns sums.
-func addValues[Key comparable, Number int64 | float64](sums, values map[Key]Number) map[Key]Number {
+func addValues[Key comparable, Number ~int64 | float64](sums, values map[Key]Number) map[Key]Number {
 	if sums == nil {
 		sums = map[Key]Number{}
 	}

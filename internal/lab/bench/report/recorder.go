@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 // Sample is the result of one operation.
@@ -22,7 +24,10 @@ type Sample struct {
 	GetCount, RoundTripCount int64
 	RetryCount, EntryCount   int64
 	// OrgRank is the popularity rank of the org, from 1, or 0 if the operation has none.
-	OrgRank int
+	OrgRank      int
+	MachineIndex int
+	// Steps is the critical path of the last try.
+	Steps []telemetry.Step
 }
 
 // Recorder collects the Measurements of one machine. It is safe for concurrent use.
@@ -83,7 +88,9 @@ func (r *Recorder) RecordSample(sample Sample) {
 
 func (p *Period) addSample(sample *Sample) {
 	p.Lag.addSample(sample.Lag, false, phasePrecision)
-	getOrCreate(&p.Operations, sample.Name).addSample(sample)
+	totals := getOrCreate(&p.Operations, sample.Name)
+	totals.addSample(sample)
+	totals.Steps.addSample(sample)
 	if sample.OrgRank > 0 {
 		getOrCreate(&p.Ranks[findRankGroup(sample.OrgRank)], sample.Name).addSample(sample)
 	}
@@ -125,10 +132,11 @@ func (r *Recorder) EndPhase() {
 }
 
 // RecordPhaseTotals adds what the instances and the store counted during a phase.
-func (r *Recorder) RecordPhaseTotals(phaseIndex int, sums, counters map[string]float64, peakRSSBytes int64) {
+func (r *Recorder) RecordPhaseTotals(phaseIndex int, totals *Period) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.data.Phases[phaseIndex].addPeriod(&Period{MachineCount: 1, Sums: sums, Counters: counters, PeakRSSBytes: peakRSSBytes})
+	totals.MachineCount = 1
+	r.data.Phases[phaseIndex].addPeriod(totals)
 }
 
 // RecordFigures adds figures of the whole run to Report.Totals.

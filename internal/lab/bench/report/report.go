@@ -59,6 +59,7 @@ type Operation struct {
 	RoundTripsPerOperation float64          `json:"round_trips_per_operation"`
 	RetryCount             int64            `json:"retries"`
 	Errors                 map[string]int64 `json:"errors"`
+	Slowest                Attribution      `json:"slowest"`
 }
 
 // Requests holds request counts by type.
@@ -101,6 +102,7 @@ type Figures struct {
 	CPUMicroseconds      float64              `json:"instance_cpu_us_per_operation"`
 	Totals               map[string]float64   `json:"totals"`
 	Counters             map[string]float64   `json:"counters"`
+	Usage                Usage                `json:"usage"`
 	// OrgRanks is keyed by the group of ranks, and then by the operation.
 	OrgRanks map[string]map[string]RankOperation `json:"org_ranks,omitempty"`
 }
@@ -168,7 +170,7 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		Operations:   map[string]Operation{},
 		GeneratorLag: p.Lag.getQuantiles(), FirstRead: p.FirstRead.getQuantiles(),
 		PeakRSSMiB: computeRatio(float64(p.PeakRSSBytes), 1<<20),
-		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(),
+		Totals:     p.Sums, Counters: addValues(nil, p.Counters), OrgRanks: p.summarizeRanks(), Usage: p.summarizeUsage(r.DurationSeconds),
 	}
 	r.USDPerMonth = math.Round(monthlyCommitMillions*r.USDPerMillionCommits + monthlyReadMillions*r.USDPerMillionReads)
 	if r.Workload == "watch" {
@@ -206,6 +208,7 @@ func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation 
 		RoundTripsPerOperation: computeRatio(float64(t.RoundTripCount), float64(count)),
 		RetryCount:             t.RetryCount,
 		Errors:                 addValues(nil, t.ErrorCounts),
+		Slowest:                t.summarizeSlowest(),
 	}
 }
 

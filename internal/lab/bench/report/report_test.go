@@ -17,7 +17,7 @@ func newTestRecorder() *Recorder { return NewRecorder(time.Second, 11*time.Secon
 
 // endRun returns the measurements of a run with one phase, in which the store counted sums.
 func endRun(recorder *Recorder, sums map[string]float64) *Measurements {
-	recorder.RecordPhaseTotals(0, sums, nil, 0)
+	recorder.RecordPhaseTotals(0, &Period{Sums: sums})
 	recorder.RecordFinalCheck(0, true)
 	return recorder.GetMeasurements()
 }
@@ -99,7 +99,7 @@ func TestRecoveryEndsAfterTheLastSlowSecond(t *testing.T) {
 	for second, milliseconds := range []int{900, 900, 300, 500, 300, 300, 300, 500} {
 		recorder.RecordSample(Sample{Name: "publish", Arrival: time.Duration(second) * time.Second, Latency: time.Duration(milliseconds) * time.Millisecond})
 	}
-	recorder.RecordPhaseTotals(1, nil, nil, 0)
+	recorder.RecordPhaseTotals(1, &Period{})
 	measurements, targets := endRun(recorder, nil), []Target{NewOperationTarget("publish", MetricP99, 400)}
 	result := SummarizeMeasurements(testSettings, measurements, nil)
 	result.AddPhase(PhaseSettings{StartSeconds: 1, DurationSeconds: 5}, &measurements.Phases[0], targets)

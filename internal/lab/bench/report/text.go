@@ -65,6 +65,7 @@ func (f *Figures) formatFigures() string {
 	fmt.Fprintf(&text, "Instances: peak RSS %.0f MiB, %.0f µs of CPU per operation, first read p50 %.0f ms, max %.0f ms\n",
 		f.PeakRSSMiB, f.CPUMicroseconds, f.FirstRead.P50, f.FirstRead.Max)
 	fmt.Fprintf(&text, "Generator lag: p50 %.1f ms, p99 %.1f ms, max %.1f ms\n", f.GeneratorLag.P50, f.GeneratorLag.P99, f.GeneratorLag.Max)
+	text.WriteString(f.Usage.formatUsage() + f.formatAttributions())
 	fmt.Fprintf(&text, "Totals: %s\nCounters: %s\n", formatValues(f.Totals), formatValues(f.Counters))
 	text.WriteString(f.formatRanks() + "\n")
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
