@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -57,6 +58,7 @@ type Mesh struct {
 	view         atomic.Pointer[view]
 	refresher    refresher
 	service      service
+	meter        placement.Meter
 	measureDelay func(context.Context, time.Duration) time.Duration
 	// pingTime and callTimes, which is indexed by Method, are measured over all members.
 	pingTime  durationEstimator
