@@ -102,17 +102,21 @@ func (w *fleetWorkload) getTargets(o *Options) []report.Target {
 func getPeerTargets(o *Options) (targets []report.Target) {
 	limit := report.NewOperationTarget
 	if o.ReadFactor > 0 {
-		targets = append(targets, report.NewMaximumTarget("usd_per_month", 100_000, func(r *report.Report) float64 { return r.USDPerMonth }))
+		targets = append(targets, report.NewMaximumTarget("usd_per_month", 80_000, func(r *report.Report) float64 { return r.USDPerMonth }))
 	}
+	pollLimit, lookupLimit, listLimit := 140.0, 250.0, 170.0
 	if o.MachineCount > 1 {
-		return append(targets, limit("publish", report.MetricP99, 400))
+		pollLimit, lookupLimit, listLimit = 150, 280, 190
+		targets = append(targets, limit("publish", report.MetricP99, 320), limit("publish", report.MetricP999, 600),
+			report.NewMaximumTarget("instance_cpu_us_per_operation", 1200, func(r *report.Report) float64 { return r.CPUMicroseconds }))
+	} else {
+		targets = append(targets, limit("publish", report.MetricP50, 165), limit("publish", report.MetricP99, 280), limit("publish", report.MetricP999, 400))
 	}
-	targets = append(targets, limit("publish", report.MetricP50, 165), limit("publish", report.MetricP99, 280), limit("publish", report.MetricP999, 400))
 	if o.ReadFactor == 0 {
 		return targets
 	}
 	return append(targets,
-		limit("poll", report.MetricP99, 140), limit("lookup", report.MetricP99, 250), limit("list", report.MetricP99, 170), limit("history", report.MetricP99, 240))
+		limit("poll", report.MetricP99, pollLimit), limit("lookup", report.MetricP99, lookupLimit), limit("list", report.MetricP99, listLimit), limit("history", report.MetricP99, 240))
 }
 
 func (w *fleetWorkload) prepareData(ctx context.Context, d *driver) (err error) {
