@@ -20,9 +20,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// MemberID is the random, non-zero ID of one open instance.
-type MemberID uint64
-
 // Method selects a Handler.
 type Method byte
 
@@ -81,7 +78,7 @@ func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
 	m.view.Store(&view{replaced: make(chan struct{})})
 	m.refresher.requested, m.refresher.finished = make(chan struct{}, 1), make(chan struct{})
 	if m.Settings.Peers != nil {
-		m.self = Member{ID: MemberID(max(m.Settings.GetRandom(), 1)), Endpoint: m.Settings.Peers.GetEndpoint()}
+		m.self = Member{ID: makeMemberID(m.Settings.GetRandom(), roleWorker), Endpoint: m.Settings.Peers.GetEndpoint()}
 		m.service.beginTerm()
 	}
 	return m
