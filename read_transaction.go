@@ -45,7 +45,7 @@ func (db *DB) WaitForChange(ctx context.Context, query Query) error {
 	if err != nil {
 		return err
 	}
-	return db.getEngine().WaitForChange(ctx, scan.Keys, head.IsVisibleKey, nil)
+	return db.getEngine().WaitForChange(ctx, &read.Wait{}, scan.Keys, head.IsVisibleKey, nil)
 }
 
 // ReadTx is a read-only transaction. It is not safe for concurrent use, and panics

@@ -6,6 +6,8 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // WaitForChange reads the partitions of query, and returns when a later commit has written one of its records or, on an
@@ -16,10 +18,17 @@ func (l listing[K, V]) WaitForChange(ctx context.Context, db *ledger.DB, query Q
 		return fmt.Errorf("%w: the query of a wait has Since or Until", ledger.ErrInvalidArgument)
 	}
 	e := engine.UnwrapHandle(db)
+	// A change of the catalog repeats the function. The wait continues, so that it misses no commit in between.
+	var wait read.Wait
+	var keys keyrange.Range
 	return l.runSnapshotRead(ctx, e, query, nil, func(r snapshotRead) error {
+		if wait.IsOpen() && (r.isUnversioned() || r.scan.Keys != keys) {
+			return nil // The index has been dropped, and another one has its name.
+		}
 		if r.isUnversioned() {
 			return errUnversioned
 		}
-		return e.WaitForChange(ctx, r.scan.Keys, r.layout.hasRecordKey, r.options.Fences)
+		keys = r.scan.Keys
+		return e.WaitForChange(ctx, &wait, keys, r.layout.hasRecordKey, r.options.Fences)
 	})
 }

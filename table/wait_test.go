@@ -97,3 +97,32 @@ func TestWaitForChangeSeesFlushedDeletion(t *testing.T) {
 		requireSuccess(t, <-results)
 	})
 }
+
+// The waiter meets the new fence and the change in one read.
+func TestIndexWaitSeesChangeBesideNewCatalog(t *testing.T) {
+	s, key := newSchema("name"), agentKey{"acme", 1}
+	for name, change := range map[string]func(*testing.T, *ledger.DB){
+		"table dropped": func(t *testing.T, db *ledger.DB) { requireSuccess(t, s.agents.DropTable(t.Context(), db)) },
+		"index rebuilt": func(t *testing.T, db *ledger.DB) {
+			requireSuccess(t, s.agents.DropIndex(t.Context(), db, "name"))
+			requireSuccess(t, s.byName.BuildIndex(t.Context(), db, table.BuildOptions{RebuildDropped: true}))
+			requireSuccess(t, s.putAgent(t, db, key, agent{Name: "second"}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				const pollInterval = 10 * time.Minute
+				database := ledgertest.NewDatabase(t)
+				writer, waiter := database.OpenInstance().DB, database.OpenInstance(ledger.WithPollInterval(pollInterval)).DB
+				requireSuccess(t, s.putAgent(t, writer, key, agent{Name: "first"}))
+				ctx, cancel := context.WithTimeout(t.Context(), 3*pollInterval)
+				defer cancel()
+				results := make(chan error, 1)
+				go func() { results <- s.byName.WaitForChange(ctx, waiter, table.Query{}) }()
+				time.Sleep(time.Minute)
+				change(t, writer)
+				requireSuccess(t, <-results)
+			})
+		})
+	}
+}

@@ -82,17 +82,18 @@ func (e *Engine) admitWait(ctx context.Context) (admission.Admission, error) {
 	}
 }
 
-// WaitForChange waits as read.Reader.OpenWait describes.
-func (e *Engine) WaitForChange(ctx context.Context, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) error {
+// WaitForChange waits as read.Reader.OpenWait describes. wait is the zero value, or that of a call with
+// the same keys that returned ErrFenced. The changes since that call's first read then end this one.
+func (e *Engine) WaitForChange(ctx context.Context, wait *read.Wait, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) error {
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		var wait read.Wait
-		err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
-			wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
+		if wait.IsOpen() {
+			wait.ReplaceFences(fences)
+		} else if err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
+			*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
 			return err
-		})
-		if err != nil {
+		}); err != nil {
 			return err
 		}
-		return e.GetReader().WaitForChange(ctx, &wait)
+		return e.GetReader().WaitForChange(ctx, wait)
 	})
 }

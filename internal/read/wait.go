@@ -54,10 +54,19 @@ func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited fun
 	if err == nil {
 		err = s.pinSegments(ctx, segments)
 	}
+	if err != nil {
+		return Wait{}, err
+	}
 	w := s.NewWait()
 	w.isAwaited, w.trustsHint = isAwaited, false
-	return w, err
+	return w, nil
 }
+
+// IsOpen returns false for the zero value.
+func (w *Wait) IsOpen() bool { return w.isAwaited != nil }
+
+// ReplaceFences lets w continue after ErrFenced.
+func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 
 // WaitForChange returns when a read of w is stale, or ctx ends, or the instance is closed.
 //
@@ -109,7 +118,9 @@ func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) erro
 			groups[index] = append(groups[index], head.Read{Keys: cloneRange(keys), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
 		})
 	})
-	w.reads = slices.Concat(groups...)
+	if err == nil {
+		w.reads = slices.Concat(groups...)
+	}
 	return err
 }
 

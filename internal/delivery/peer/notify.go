@@ -69,7 +69,7 @@ func (h *watchedHead) removeMember(member *memberWatches) {
 }
 
 func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	start, id, version := d.GetString(), mesh.MemberID(d.GetUint()), d.GetUint()
+	start, id, version, nextVersion := d.GetString(), mesh.MemberID(d.GetUint()), d.GetUint(), d.GetUint()
 	member := &memberWatches{id: id, waiting: map[uint64]*watch{}, fired: map[uint64]struct{}{}}
 	// An update without a member is a removal.
 	updates := codec.GetList(d, func(d *codec.Decoder) *watch {
@@ -101,7 +101,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	case version != 0:
 		member = known
 	}
-	h.members[id], member.version, member.renewedAt = member, version+1, time.Now()
+	h.members[id], member.version, member.renewedAt = member, nextVersion, time.Now()
 	for _, w := range updates {
 		if h.endWatch(member, w.id); w.member != nil {
 			w.member = member

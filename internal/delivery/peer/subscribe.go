@@ -18,8 +18,9 @@ import (
 // A wait subscribes to its reads at their owners. A notification is a hint: the wait then validates its reads. An
 // instance renews its subscriptions to one head with one call, whose reply repeats the notifications.
 
+// An earlier release uses methods 20 and 21. Its waits poll if their owner lacks those, and so do the waits of this one.
 const (
-	methodSubscribe mesh.Method = iota + 20
+	methodSubscribe mesh.Method = iota + 24
 	methodNotify
 )
 
@@ -72,15 +73,17 @@ func (s *Service) AddSubscription(start string, subscription *Subscription) (can
 	}
 }
 
-// renewSubscriptions runs while h has subscriptions. version counts the updates that the owner has, and 0 replaces them.
+// renewSubscriptions runs while h has subscriptions. version names the last update that the owner has, and 0
+// replaces all. It is random: a former owner, or one that has received a late call, could have an equal count of other updates.
 func (s *Service) renewSubscriptions(ctx context.Context, start string, h *subscribedHead) {
 	for version := uint64(0); background.SleepUnless(ctx, policy.SubscriptionRenewal, h.wake) == nil; {
-		update := s.encodeUpdate(start, h, version)
+		nextVersion := max(s.Settings.GetRandom(), 1)
+		update := s.encodeUpdate(start, h, version, nextVersion)
 		if update == nil {
 			return
 		}
 		d, err := s.CallOwner(ctx, HashHead(start), methodSubscribe, update)
-		switch version++; {
+		switch version = nextVersion; {
 		case err != nil:
 			version = 0
 			s.subscriber.mutex.Lock()
@@ -96,7 +99,7 @@ func (s *Service) renewSubscriptions(ctx context.Context, start string, h *subsc
 }
 
 // encodeUpdate returns the next call for h. If h has no subscriptions, it removes h and returns nil.
-func (s *Service) encodeUpdate(start string, h *subscribedHead, version uint64) []byte {
+func (s *Service) encodeUpdate(start string, h *subscribedHead, version, nextVersion uint64) []byte {
 	s.subscriber.mutex.Lock()
 	defer s.subscriber.mutex.Unlock()
 	if len(h.subscriptions) == 0 {
@@ -114,6 +117,7 @@ func (s *Service) encodeUpdate(start string, h *subscribedHead, version uint64) 
 	e.PutString(start)
 	e.PutUint(uint64(s.Mesh.GetSelf()))
 	e.PutUint(version)
+	e.PutUint(nextVersion)
 	codec.PutList(&e, ids, func(e *codec.Encoder, id uint64) {
 		subscription := h.subscriptions[id]
 		e.PutUint(id)

@@ -18,7 +18,7 @@ var watchMutations = []Mutation{
 		{"internal/format/head/versions.go", `key, _ := ParseHistoryKey(entry.Key)`, `key := entry.Key`},
 	}},
 	{"wait-keeps-one-part-after-split", scenarios, "TestWaitsReturnToSubscriptionsAfterSplitAndMerge", []Edit{
-		{"internal/read/wait.go", `w.reads = slices.Concat(groups...)`, `if err == nil { w.reads = groups[0][:1] }`},
+		{"internal/read/wait.go", `w.reads = slices.Concat(groups...)`, `w.reads = groups[0][:1]`},
 	}},
 	{"owner-lists-no-range-deletion", scenarios, "TestOwnerNotifiesOfEveryKindOfChange", []Edit{
 		{"internal/format/head/watch.go", `case write.End != "":`, `case false:`},
@@ -31,6 +31,12 @@ var watchMutations = []Mutation{
 	}},
 	{"wait-returns-speculative-read", scenarios, "TestWaitAfterWakeUpTakesNoReadAndReturnsNoStaleValue", []Edit{
 		{"internal/engine/wait.go", `last.HasViewBefore(wait.Freshness.SpeculativeSequence)`, `false`},
+	}},
+	{"subscription-version-is-a-count", scenarios, "TestReturningOwnerLearnsSubscriptionsOfItsSubstitute", []Edit{
+		{peerPackage + "/subscribe.go", `max(s.Settings.GetRandom(), 1)`, `version + 1`},
+	}},
+	{"wait-restarts-after-fence", "table", "TestIndexWaitSeesChangeBesideNewCatalog", []Edit{
+		{"internal/read/wait.go", `return w.isAwaited != nil`, `return false`},
 	}},
 	{"wait-shares-no-call", scenarios, "TestWaitsOnOneKeyShareTheirRequests", []Edit{
 		{"internal/read/wait.go", `SharesCalls: true`, `SharesCalls: false`},

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // The reader pins a merged head that owns a and b and has only one of the two intents.
@@ -70,7 +71,7 @@ func TestObservedAppendIsNoChange(t *testing.T) {
 		}, withDedicatedStatus, withLongExpiry)
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
 		defer cancel()
-		err := engine.UnwrapHandle(c.openInstance().DB).WaitForChange(ctx, keyrange.ForPrefix(makeInternalKey("log/")), head.IsVisibleKey, nil)
+		err := engine.UnwrapHandle(c.openInstance().DB).WaitForChange(ctx, &read.Wait{}, keyrange.ForPrefix(makeInternalKey("log/")), head.IsVisibleKey, nil)
 		requireErrorIs(c.t, err, context.DeadlineExceeded)
 	})
 }

@@ -112,3 +112,17 @@ func TestOwnerStopsReadingWithoutSubscriptions(t *testing.T) {
 		requireEqual(c.t, "GETs of the head", len(owner.GetRequests(c.matchHead(scenario.MethodGet, "a"))), 0)
 	})
 }
+
+// The first owner and its substitute have each received one update when the first returns.
+func TestReturningOwnerLearnsSubscriptionsOfItsSubstitute(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		owner, caller := c.openFleet(3).selectRoles("a")
+		caller.startWaiting("a1")
+		owner.SetCut(true, true)
+		results := caller.startWaiting("a2")
+		owner.SetCut(false, false)
+		time.Sleep(policy.SubscriptionExpiry * 2)
+		caller.commitValues("a2=done")
+		c.requireWakeUps(results, 1, time.Second)
+	})
+}
