@@ -91,7 +91,7 @@ func countHeads(segments []partition.Segment) (count int) {
 
 // exclusion is a transaction that a snapshot lacks, and that may commit at or below its timestamp.
 type exclusion struct {
-	// attempt has only an ID if the transaction was found as a version.
+	// attempt has only an ID if the transaction was found as a version or a range deletion.
 	attempt      head.Attempt
 	minTimestamp uint64
 }
@@ -165,10 +165,10 @@ func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (e
 				exclusions = append(exclusions, exclusion{in.Attempt, in.MinTimestamp})
 			}
 		}
-		// A commit that is neither a version nor an intent in p is above p's clock.
-		return r.visitVersionsBetween(ctx, segment, p.view.Clock, timestamp, func(entry *tree.Entry) {
-			if !slices.Contains(p.observed, entry.Transaction) {
-				exclusions = append(exclusions, exclusion{head.Attempt{ID: entry.Transaction}, entry.Timestamp})
+		// A commit that is not a version, a range deletion or an intent in p is above p's clock.
+		return r.visitCommitsBetween(ctx, segment, p.view.Clock, timestamp, func(id tree.TransactionID, committedAt uint64) {
+			if !slices.Contains(p.observed, id) {
+				exclusions = append(exclusions, exclusion{head.Attempt{ID: id}, committedAt})
 			}
 		})
 	}
@@ -184,11 +184,16 @@ func (r Reader) listExclusions(ctx context.Context, p *pin, timestamp uint64) (e
 	return exclusions, nil
 }
 
-// visitVersionsBetween passes the versions in segment with a timestamp in (lower, upper] to visit.
-func (r Reader) visitVersionsBetween(ctx context.Context, segment partition.Segment, lower, upper uint64, visit func(*tree.Entry)) error {
+// visitCommitsBetween calls visit for each version and range deletion in segment with a timestamp in (lower, upper].
+func (r Reader) visitCommitsBetween(ctx context.Context, segment partition.Segment, lower, upper uint64, visit func(id tree.TransactionID, timestamp uint64)) error {
 	view, historyKeys := segment.View, head.GetHistoryRange(segment.Keys)
 	if view.MaxCommitTimestamp <= lower {
 		return nil
+	}
+	for _, deletion := range view.RangeDeletions {
+		if deletion.Timestamp > lower && deletion.Timestamp <= upper && deletion.Keys.OverlapsRange(segment.Keys) {
+			visit(deletion.Transaction, deletion.Timestamp)
+		}
 	}
 	window := tree.Window{MinTimestamp: lower + 1, EndTimestamp: upper + 1}
 	sources := newVersionMerger(ctx, r.Partitions.Objects, segment, historyKeys, tree.ScanOptions{Window: window})
@@ -202,7 +207,7 @@ func (r Reader) visitVersionsBetween(ctx context.Context, segment partition.Segm
 				break
 			}
 			if source.current.Timestamp > lower && source.current.Timestamp <= upper {
-				visit(source.current)
+				visit(source.current.Transaction, source.current.Timestamp)
 			}
 			source.isLoaded = false
 		}

@@ -2,6 +2,9 @@ package mutation
 
 // readMutations break the strict serializability of reads, and the order of appends for their consumers.
 var readMutations = []Mutation{
+	{"cursor-includes-unseen-range-deletion", scenarios, "TestCursorExcludesLaterRangeDeletionBelowItsTimestamp", []Edit{
+		{"internal/read/listing.go", `visit(deletion.Transaction, deletion.Timestamp)`, ``},
+	}},
 	{"listing-follows-timestamp-order", scenarios, "TestRangeReadFollowsRealTimeAtAnyClockOffset", []Edit{
 		{"internal/read/listing.go", `countHeads(segments) > MaxStrictPartitionCount`, `countHeads(segments) > 1`},
 	}},

@@ -135,6 +135,27 @@ func TestCursorExcludesLaterCommitsBelowItsTimestamp(t *testing.T) {
 	}
 }
 
+func TestCursorExcludesLaterRangeDeletionBelowItsTimestamp(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			c.operator.commitValues("b1=old", "b2=old")
+			c.operator.commitValues("a1=old")
+			reader, deleter := c.openInstance(), c.openInstance(withSlowClock)
+			advance := reader.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+			waitForEntries := reader.startRangeRead(rangeReaders["ListPage"], ledger.Query{})
+			c.waitForMatch(advance)
+			if !isCompacted {
+				deleter.HoldRequests(matchObjectPut)
+			}
+			deleter.commitTransaction(deleteRange("b", "c"))
+			time.Sleep(10 * scenario.RoundTrip)
+			requireEqual(c.t, "isCompacted", len(c.loadHead("b").RangeDeletions) == 0, isCompacted)
+			advance.ReleaseRequests()
+			requireEqual(c.t, "entries", formatEntries(waitForEntries()), "a1=old b1=old b2=old")
+		})
+	}
+}
+
 // The second instance has cached a revision that has the cursor's timestamp as its clock, and lacks the intent.
 func TestPageOfOneHeadWithCommittedIntentNeedsNoPut(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
