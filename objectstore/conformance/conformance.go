@@ -64,6 +64,7 @@ var checks = []check{
 	{"atomic-reads", "a GET during updates returns one whole, current version with its ETag", checkAtomicReads},
 	{"list-prefix", "LIST returns the names with a prefix in order, with current ETags and sizes", checkListPrefix},
 	{"list-paging", "LIST pages through 1,100 objects without a gap or duplicate", checkListPaging},
+	{"no-expiration", "no reply announces that a lifecycle rule will delete the object", checkNoExpiration},
 }
 
 // RunChecks runs every check on store, and calls onResult, if it is not nil,

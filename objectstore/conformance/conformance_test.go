@@ -222,3 +222,16 @@ func TestRunChecksReportsInaccessibleStore(t *testing.T) {
 		}
 	})
 }
+
+type expiringStore struct{ objectstore.Store }
+
+func (expiringStore) GetBucketSettings() objectstore.BucketSettings {
+	return objectstore.BucketSettings{Expiration: `rule-id="cleanup"`}
+}
+
+func TestAnnouncedExpirationFailsItsCheck(t *testing.T) {
+	report, err := conformance.RunChecks(t.Context(), expiringStore{memstore.NewStore()}, nil)
+	if failed := report.ListFailedChecks(); err != nil || !slices.Equal(failed, []string{"no-expiration"}) {
+		t.Fatalf("failed checks=%q error=%v, expected only no-expiration", failed, err)
+	}
+}

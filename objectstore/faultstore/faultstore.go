@@ -20,8 +20,9 @@ var (
 	// ErrNoReply is the error of a request whose reply did not arrive within
 	// Profile.ReplyTimeout. The effect of the request is unknown.
 	ErrNoReply = errors.New("injected fault: no reply from the store")
-	// ErrClosed is the error of a request that Close interrupted or preceded.
-	ErrClosed = fmt.Errorf("%w: fault store is closed", objectstore.ErrRejected)
+	// ErrClosed is the error of a request that Close interrupted or preceded. An interrupted PUT
+	// may have been applied. Only a request that Close preceded also matches objectstore.ErrRejected.
+	ErrClosed = errors.New("fault store is closed")
 )
 
 // Counts holds totals since NewStore. Failed and cancelled requests count.
@@ -127,7 +128,7 @@ func (s *Store) startRequest(name string, request Counts) (schedule, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
-		return schedule{}, ErrClosed
+		return schedule{}, fmt.Errorf("%w: %w", objectstore.ErrRejected, ErrClosed)
 	}
 	s.calls.Add(1)
 	result := s.profile.drawSchedule(s.random, request.PutCount > 0)

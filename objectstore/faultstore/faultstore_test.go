@@ -183,3 +183,18 @@ func TestSetProfileRejectsInvalidValues(t *testing.T) {
 		}
 	}
 }
+
+func TestCloseRejectsOnlyPutsThatWereNotSent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		inner := memstore.NewStore()
+		store := faultstore.NewStore(inner, faultstore.Profile{MinLatency: time.Hour, MaxLatency: time.Hour}, 1)
+		time.AfterFunc(time.Hour-time.Nanosecond, store.Close)
+		for _, name := range []string{"interrupted", "unsent"} {
+			_, err := store.PutObject(t.Context(), name, body, objectstore.NoETag)
+			isApplied := hasObject(t, inner, name)
+			if !errors.Is(err, faultstore.ErrClosed) || isApplied != (name == "interrupted") || errors.Is(err, objectstore.ErrRejected) == isApplied {
+				t.Errorf("name=%s isApplied=%t: error=%v, expected ErrClosed, with ErrRejected only for the unsent PUT", name, isApplied, err)
+			}
+		}
+	})
+}

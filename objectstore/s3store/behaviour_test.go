@@ -175,3 +175,24 @@ func TestRefusedConnectionFailsOverToNextEndpoint(t *testing.T) {
 	}
 	verifyErrorKind(t, sendOperation(t, openTestStore(t, stopped.URL, stopped.URL), operationPut), nil)
 }
+
+func TestStoreReportsBucketSettingsOfResponses(t *testing.T) {
+	const rule = `expiry-date="Sun, 23 Dec 2035 00:00:00 GMT", rule-id="cleanup"`
+	for header, expected := range map[[2]string]objectstore.BucketSettings{
+		{"x-amz-expiration", rule}:             {Expiration: rule},
+		{"x-amz-expiration", "NotImplemented"}: {},
+		{"x-amz-version-id", "3HL4kqtJ"}:       {IsVersioned: true},
+		{"x-amz-version-id", "null"}:           {},
+	} {
+		server := startMockServer(t, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set(header[0], header[1])
+			writeSuccess(writer, request)
+		})
+		for _, operation := range []operation{operationGet, operationPut} {
+			store := openTestStore(t, server.URL)
+			if err := sendOperation(t, store, operation); err != nil || store.GetBucketSettings() != expected {
+				t.Errorf("%s with header %q: settings=%+v error=%v, expected %+v", operation, header, store.GetBucketSettings(), err, expected)
+			}
+		}
+	}
+}

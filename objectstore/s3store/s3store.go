@@ -24,13 +24,15 @@ type Store struct {
 	clients      []*bucketClient // One per endpoint.
 	requestCount atomic.Uint64
 	clock        serverClock
+	settings     observedSettings
 	bucket       string
 	keyPrefix    string // Empty, or ends in '/'.
 }
 
 var (
-	_ objectstore.Store = (*Store)(nil)
-	_ objectstore.Clock = (*Store)(nil)
+	_ objectstore.Store          = (*Store)(nil)
+	_ objectstore.Clock          = (*Store)(nil)
+	_ objectstore.BucketReporter = (*Store)(nil)
 )
 
 // GetTimeBounds implements objectstore.Clock, from the Date headers of responses.
@@ -47,6 +49,7 @@ func (s *Store) sendRequest(ctx context.Context, input *request) (output respons
 			break
 		}
 	}
+	s.settings.recordHeader(output.header)
 	return output, err
 }
 

@@ -1,0 +1,34 @@
+package s3store
+
+import (
+	"net/http"
+	"sync/atomic"
+
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// observedSettings accumulates objectstore.BucketSettings from response headers.
+type observedSettings struct {
+	expiration  atomic.Pointer[string]
+	isVersioned atomic.Bool
+}
+
+func (o *observedSettings) recordHeader(header http.Header) {
+	// A directory bucket sends "NotImplemented" instead of a rule.
+	if expiration := header.Get("X-Amz-Expiration"); expiration != "" && expiration != "NotImplemented" {
+		o.expiration.Store(new(expiration))
+	}
+	// The version ID of an object that was written without versioning is "null".
+	if versionID := header.Get("X-Amz-Version-Id"); versionID != "" && versionID != "null" {
+		o.isVersioned.Store(true)
+	}
+}
+
+// GetBucketSettings implements objectstore.BucketReporter.
+func (s *Store) GetBucketSettings() objectstore.BucketSettings {
+	settings := objectstore.BucketSettings{IsVersioned: s.settings.isVersioned.Load()}
+	if expiration := s.settings.expiration.Load(); expiration != nil {
+		settings.Expiration = *expiration
+	}
+	return settings
+}
