@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
@@ -16,6 +17,7 @@ import (
 //     other read is locked or has been validated after those intents were placed.
 //   - The writes of an intent never change, and an attempt has at most one intent in a head.
 //   - The commit timestamp is above the clock of every head at the time of the attempt's Prewrite there.
+//   - A Commit fails a condition only on a revision that was current while all reads of the attempt were valid.
 //   - While isInDoubt is set, only the status object can tell the outcome. Otherwise an attempt
 //     that has not committed never will, and may roll back its intents without recording that.
 //
@@ -67,6 +69,10 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
 	defer a.prioritizeHead(ctx, a.statusView.Keys.Start)()
+	if slices.ContainsFunc(a.prewritten, (*part).hasChainedRead) {
+		// The version of a chained read may have been stored only just before its Prewrite.
+		a.conditionFreshness = a.partitions.RequireFresh()
+	}
 	submission := a.newSubmission(commit)
 	if a.isInDoubt {
 		submission.MarkCopySent()

@@ -196,13 +196,15 @@ func (c *call) newStatusKey() string {
 	return keyrange.StatusNamespace + string(suffix[:])
 }
 
-// isChained reports whether read names a transaction that may not have committed, so that only a head can validate it.
-func isChained(read head.Read) bool { return read.IsChained }
+// hasChainedRead reports whether a read names a transaction that may not have committed, so that only a head can validate it.
+func (p *part) hasChainedRead() bool {
+	return slices.ContainsFunc(p.reads, func(read head.Read) bool { return read.IsChained })
+}
 
 // takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
 func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && !slices.ContainsFunc(p.reads, isChained) && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
+		if len(p.writes) == 0 && p.view.Load.IsShared() && !p.hasChainedRead() && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
 			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)

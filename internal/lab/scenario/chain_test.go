@@ -102,3 +102,26 @@ func TestVersionReadInChainHasItsTimestamp(t *testing.T) {
 		c.requireValues(fmt.Sprintf("a=%d", previous.Timestamp))
 	})
 }
+
+// The condition is false only before a=0x1 commits, and the closure writes only if it reads a=0x1.
+func TestConditionIsEvaluatedAfterChainedReadIsStored(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance()
+		c.operator.commitValues("b=old")
+		first, put := startChain(c, writer)
+		second := writer.startTransaction(func(tx *ledger.Tx) error {
+			value, err := tx.GetValue("a")
+			if string(value) == "0x1" {
+				tx.CompareAndSetValue("b", []byte("new"), []byte("last"))
+			}
+			return err
+		})
+		time.Sleep(3 * scenario.RoundTrip)
+		writer.requireEvent("attempts:chained")
+		c.operator.commitValues("b=new")
+		put.ReleaseRequests()
+		first.requireCommit()
+		second.requireCommit()
+		c.requireValues("b=last")
+	})
+}
