@@ -23,7 +23,7 @@ func (e *Engine) RunStep(ctx context.Context, name string, step func(context.Con
 		if cancel(); !errors.Is(err, failure.ErrRetryable) {
 			return err
 		}
-		if err := background.SleepFor(ctx, settings.AddJitter(settings.IntentExpiry)); err != nil {
+		if err := background.SleepBeforeRetry(ctx, settings.AddJitter(settings.IntentExpiry)); err != nil {
 			return err
 		}
 	}

@@ -50,13 +50,13 @@ func (r Reader) newReadLocks() *readLocks {
 func (l *readLocks) acquireLocks(ctx context.Context, ranges []keyrange.Range) bool {
 	r := l.reader
 	if l.isDenied {
-		_ = background.SleepFor(ctx, r.Settings.AddJitter(r.Store.GetDelay(policy.DeniedLockBackoff)))
+		_ = background.SleepBeforeRetry(ctx, r.Settings.AddJitter(r.Store.GetDelay(policy.DeniedLockBackoff)))
 		return false
 	}
 	if len(l.parts) > 0 && time.Since(l.acquiredAt) >= l.expiry {
 		// A read that keeps failing leaves half of the time to the writers.
 		l.releaseLocks()
-		_ = background.SleepFor(ctx, r.Settings.AddJitter(l.expiry))
+		_ = background.SleepBeforeRetry(ctx, r.Settings.AddJitter(l.expiry))
 	}
 	ctx, cancel := context.WithTimeout(ctx, l.expiry)
 	defer cancel()

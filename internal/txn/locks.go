@@ -98,7 +98,7 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 	c.queueDraw = 0
 	// It then counts as a new call, so that it overtakes no member of the queue.
 	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
-	return false, background.SleepFor(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(queue, age, expiry, roundTrip)))
+	return false, background.SleepBeforeRetry(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(queue, age, expiry, roundTrip)))
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.

@@ -97,7 +97,7 @@ func (c *call) backOffFromRace(ctx context.Context) error {
 		return ctx.Err()
 	}
 	backoff := policy.GetRaceBackoff(c.raceCount-2, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
-	err := background.SleepFor(ctx, c.Settings.AddJitter(backoff))
+	err := background.SleepBeforeRetry(ctx, c.Settings.AddJitter(backoff))
 	c.freshness = c.partitions.RequireFresh()
 	return err
 }
