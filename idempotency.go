@@ -23,7 +23,7 @@ type transactionOptions = engine.TransactionOptions
 //
 // Once a call has returned ErrConditionFailed, ErrKeyExists or its closure's error,
 // no call with key that began before it can commit. A later one can: a call that fails
-// does not use up the key.
+// does not use up the key, unless it has WithFinalFailure.
 func WithIdempotencyKey(key string) TransactionOption {
 	return func(options *engine.TransactionOptions) {
 		options.IdempotencyKey, options.HasIdempotencyKey = key, true
@@ -48,6 +48,15 @@ func WithRequestDigest(request []byte) TransactionOption {
 	return func(options *engine.TransactionOptions) { options.RequestDigest = string(digest[:requestDigestSize]) }
 }
 
+// WithFinalFailure makes ErrConditionFailed, ErrKeyExists and the closure's error use up
+// the key of WithIdempotencyKey. Every other call with that key then gets ErrEarlierCallFailed.
+//
+// Use it for every key that a remote client chooses. The network can deliver that client's
+// first request after its repetition has failed, and that request is then a later call.
+func WithFinalFailure() TransactionOption {
+	return func(options *engine.TransactionOptions) { options.IsFailureFinal = true }
+}
+
 // getIdempotencyKey returns the zero value if options have no idempotency key.
 func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err error) {
 	var combined engine.TransactionOptions
@@ -55,11 +64,11 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 		option(&combined)
 	}
 	namespace, prefix, name := combined.IdempotencyNamespace, combined.IdempotencyPrefix, combined.IdempotencyKey
-	key.RequestDigest, key.StartedAt = combined.RequestDigest, time.Now()
+	key.RequestDigest, key.IsFailureFinal, key.StartedAt = combined.RequestDigest, combined.IsFailureFinal, time.Now()
 	switch {
 	case combined == engine.TransactionOptions{}:
 	case !combined.HasIdempotencyKey:
-		err = fmt.Errorf("%w: an idempotency prefix, parent or request digest requires WithIdempotencyKey", ErrInvalidArgument)
+		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest or a final failure requires WithIdempotencyKey", ErrInvalidArgument)
 	case name == "":
 		err = fmt.Errorf("%w: the idempotency key is empty", ErrInvalidArgument)
 	case prefix == "":

@@ -31,6 +31,8 @@ type IdempotencyKey struct {
 	LegacyKey string
 	// RequestDigest is "" if the caller gave none.
 	RequestDigest string
+	// IsFailureFinal makes the call's refusal final.
+	IsFailureFinal bool
 	// StartedAt is when the application made the call, before any wait for admission.
 	StartedAt time.Time
 }
@@ -38,7 +40,7 @@ type IdempotencyKey struct {
 // Idempotency is what one call knows about its idempotency record.
 //
 // Invariants:
-//   - A record goes from absent, through any count of refusals, to at most one commit.
+//   - A record goes from absent, through any count of refusals, to at most one commit or final refusal.
 //   - Every write of a record is conditional on its previous state. A refusal
 //     therefore invalidates every Commit and Prewrite that was built before it.
 //   - Every call that has failed began at least the age of a refusal before that was stored.
@@ -67,6 +69,8 @@ type Idempotency struct {
 	hasFailed bool
 	// isRefusing means that the call is writing its refusal.
 	isRefusing bool
+	// isRefusalOwn means that the refusal follows hasFailed, and not errSlowFirstRead.
+	isRefusalOwn bool
 }
 
 // RunIdempotently calls runCall, which passes its argument to RunTransaction. If the
@@ -84,7 +88,7 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
 		return commit, outcome
 	}
-	state.isRefusing = true
+	state.isRefusing, state.isRefusalOwn = true, state.hasFailed
 	replay, err := r.RunTransaction(ctx, state, func(*Transaction) error { return nil })
 	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
 		// Only the refusal is in doubt. The caller's writes were not applied.
@@ -111,7 +115,9 @@ func (c *call) startLoadingFirstView(ctx context.Context) {
 func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	state := c.idempotency
 	value := record{requestDigest: state.RequestDigest, result: t.result}
-	if state.isRefusing {
+	if state.isRefusing && state.IsFailureFinal && state.isRefusalOwn {
+		value = newFinalRefusal(state.RequestDigest)
+	} else if state.isRefusing {
 		<-state.hasFirstView
 		if err := background.SleepFor(ctx, policy.GetRefusalAge(state.firstReadDuration)-time.Since(state.latestStart)); err != nil {
 			return err
@@ -165,13 +171,15 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 	switch {
 	case err != nil:
 		return Commit{}, classifyError(err)
-	case entry.IsTombstone() || stored.refusalAge != 0:
+	case entry.IsTombstone() || stored.isReplaceable():
 		state.refusal, state.refusalAge = entry, stored.refusalAge
 		if start := time.Now().Add(-stored.refusalAge); stored.refusalAge != 0 && start.After(state.latestStart) {
 			state.latestStart = start
 		}
 	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
 		return Commit{}, failure.ErrIdempotencyKeyReused
+	case stored.refusalAge != 0:
+		return Commit{}, failure.ErrEarlierCallFailed
 	default:
 		return Commit{Timestamp: entry.Timestamp, Transaction: entry.Transaction, IsReplay: true, Result: stored.result}, nil
 	}

@@ -21,6 +21,17 @@ type record struct {
 	requestDigest, result string
 }
 
+// finalRefusalResult marks a refusal that no call replaces. Other refusals have no result.
+const finalRefusalResult = "final"
+
+// newFinalRefusal returns a refusal that uses up its key. The second release reads it as an ordinary refusal.
+func newFinalRefusal(requestDigest string) record {
+	return record{refusalAge: time.Microsecond, requestDigest: requestDigest, result: finalRefusalResult}
+}
+
+// isReplaceable reports whether r is a refusal over which a later call can commit.
+func (r record) isReplaceable() bool { return r.refusalAge != 0 && r.result != finalRefusalResult }
+
 func encodeRecord(r record) string {
 	if r == (record{result: r.result}) && !strings.HasPrefix(r.result, recordMagic) {
 		return r.result
@@ -43,7 +54,7 @@ func decodeRecord(value string) (record, error) {
 	return r, d.FinishDecoding()
 }
 
-// IsRefusal reports whether entry, which must be outside keyrange.TableNamespace, is the record of a failed call.
+// IsRefusal reports whether entry, which must be outside keyrange.TableNamespace, is the record of a failed call that has not used up its key.
 func IsRefusal(entry tree.Entry) bool {
 	if _, isRecord := keyrange.FindRecordRange(entry.Key); !isRecord && !strings.HasPrefix(entry.Key, keyrange.IdempotencyNamespace) {
 		return false
@@ -54,5 +65,5 @@ func IsRefusal(entry tree.Entry) bool {
 // IsRefusalValue is IsRefusal for the value of a key that is known to be an idempotency record.
 func IsRefusalValue(value string) bool {
 	stored, err := decodeRecord(value)
-	return err == nil && stored.refusalAge != 0
+	return err == nil && stored.isReplaceable()
 }

@@ -48,6 +48,8 @@ func classifyError(err error) *problemError {
 		return &problemError{http.StatusServiceUnavailable, "the request was not applied; repeat it"}
 	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
 		return &problemError{http.StatusUnprocessableEntity, "the Idempotency-Key was used for a different request"}
+	case errors.Is(err, ledger.ErrEarlierCallFailed):
+		return &problemError{http.StatusConflict, "an earlier request with this Idempotency-Key has failed"}
 	case errors.Is(err, ledger.ErrNotFound):
 		return &problemError{http.StatusNotFound, "the record does not exist"}
 	case errors.Is(err, ledger.ErrConditionFailed):

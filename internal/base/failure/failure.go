@@ -25,6 +25,7 @@ var (
 	ErrHistoryUnavailable = errors.New("history is unavailable")
 
 	ErrIdempotencyKeyReused = errors.New("the idempotency key was used for a different request")
+	ErrEarlierCallFailed    = errors.New("an earlier call with the idempotency key has failed")
 
 	// ErrFenced means that a fence on the keys is above the caller's version.
 	ErrFenced = errors.New("schema version is outdated")

@@ -244,6 +244,7 @@ var errorClasses = []struct {
 	{failure.ErrKeyExists, "key_exists"},
 	{failure.ErrConditionFailed, "condition_failed"},
 	{failure.ErrIdempotencyKeyReused, "idempotency_key_reused"},
+	{failure.ErrEarlierCallFailed, "earlier_call_failed"},
 	{failure.ErrHistoryUnavailable, "history_unavailable"},
 	{failure.ErrRetryable, "retryable"},
 	{failure.ErrCorrupt, "corrupt"},

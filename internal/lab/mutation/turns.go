@@ -5,6 +5,12 @@ var turnMutations = []Mutation{
 	{"stalled-holder-skips-validation", scenarios, "TestStalledHolderLosesItsTurnWithinMilliseconds", []Edit{
 		{"internal/txn/transaction.go", `reads = append(reads, *t.chainedRead)`, `_ = reads`},
 	}},
+	{"condition-precedes-chained-read", scenarios, "TestConditionIsEvaluatedAfterChainedReadIsStored", []Edit{
+		{"internal/txn/commit.go", `a.conditionFreshness = a.partitions.RequireFresh()`, ``},
+	}},
+	{"final-refusal-is-replaced", scenarios, "TestFinalFailureRefusesDelayedFirstRequest", []Edit{
+		{"internal/txn/record.go", ` && r.result != finalRefusalResult`, ``},
+	}},
 	{"queued-add-is-predicted", scenarios, "TestClosureNeverReadsPredictedSum", []Edit{
 		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
 	}},
