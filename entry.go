@@ -76,13 +76,13 @@ const (
 	RemovalGap Removal = "gap"
 )
 
-// KeyRange selects the keys that have Prefix and are in [Start, End). Empty fields
-// do not restrict it, and at least one must be set.
+// KeyRange selects the keys that have Prefix and are in [Start, End). It needs a Prefix, which the
+// bounds may restrict, or both bounds, so that an unset variable removes nothing. KeyRange{Start: "\x00"} is all keys.
 type KeyRange struct{ Prefix, Start, End string }
 
 func (r KeyRange) importRange() (keyrange.Range, error) {
-	if r == (KeyRange{}) {
-		return keyrange.Range{}, fmt.Errorf(`%w: the key range has no Prefix, Start or End; Start "\x00" selects all keys`, ErrInvalidArgument)
+	if r.Prefix == "" && (r.Start == "" || r.End == "" && r.Start != "\x00") {
+		return keyrange.Range{}, fmt.Errorf(`%w: the key range needs a Prefix, or both Start and End; Start "\x00" alone selects all keys`, ErrInvalidArgument)
 	}
 	if r.End != "" && r.End < r.Start {
 		return keyrange.Range{}, fmt.Errorf("%w: the End of the key range is below its Start", ErrInvalidArgument)

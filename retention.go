@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
@@ -21,16 +22,21 @@ type Retention struct {
 }
 
 // DeclareRetention applies retention to the keys that have prefix, in the background, until Close. Declare it
-// in every instance: they share the work. It is not stored, and if instances disagree, the shorter ages prevail.
+// in every instance: they share the work. The database stores the longest ages that were ever declared for
+// any of the keys, and those apply. A shorter declaration is logged, and takes effect only with ShortenRetention.
 //
-// It returns ErrInvalidArgument if prefix overlaps an earlier one, or if the store reports no time.
+// It returns ErrInvalidArgument if prefix is empty or overlaps an earlier one, or if the store reports no time.
 func (db *DB) DeclareRetention(prefix string, retention Retention) error {
+	if prefix == "" {
+		return fmt.Errorf("%w: the prefix of a retention is empty, which would select all keys", ErrInvalidArgument)
+	}
 	scan, err := Query{Prefix: prefix}.getScan()
 	if err != nil {
 		return err
 	}
 	return removal.NewRemover(db.getEngine()).DeclarePolicy(&removal.Policy{
-		Keys: scan.Keys, Pattern: keyrange.Pattern{Records: keyrange.WithoutRecords}, MaxAge: retention.MaxAge, HistoryAge: retention.HistoryAge,
+		Name: prefix, Keys: scan.Keys, Pattern: keyrange.Pattern{Records: keyrange.WithoutRecords},
+		MaxAge: retention.MaxAge, HistoryAge: retention.HistoryAge,
 	})
 }
 
@@ -38,12 +44,19 @@ func (db *DB) DeclareRetention(prefix string, retention Retention) error {
 // call that is repeated after that commits again. Each pass searches all keys for the records of WithIdempotencyPrefix.
 func (db *DB) DeclareIdempotencyRetention(maxAge time.Duration) error {
 	for _, namespace := range []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace} {
-		policy := &removal.Policy{Keys: keyrange.ForPrefix(namespace), Pattern: keyrange.Pattern{Records: keyrange.OnlyRecords}, MaxAge: maxAge}
+		policy := &removal.Policy{Name: "idempotency records", Keys: keyrange.ForPrefix(namespace), Pattern: keyrange.Pattern{Records: keyrange.OnlyRecords}, MaxAge: maxAge}
 		if err := removal.NewRemover(db.getEngine()).DeclarePolicy(policy); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// ShortenRetention makes the ages that this instance has declared the stored ones, even where they are shorter, and logs each change.
+// The next pass then removes the older data, which cannot be undone. Call it once, after every instance runs with the
+// new declarations, and never at startup: an instance that starts with longer ages stores those again.
+func (db *DB) ShortenRetention(ctx context.Context) error {
+	return db.getEngine().RunUnboundedOperation(ctx, "shorten_retention", removal.NewRemover(db.getEngine()).ShortenPolicies)
 }
 
 // ApplyRetention runs a pass of each declared retention now. Only a deployment without long-lived instances needs it.

@@ -205,7 +205,9 @@ func (r *recordRange) findUnlistedEntries(ctx context.Context, index *boundIndex
 	defer r.scanLock.Release(1)
 	if r.scanned[index.stored.ID] == nil {
 		found := map[string][]string{}
-		err := r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, r.scanOptions, func(entry tree.Entry) bool {
+		reader := r.engine.GetReader()
+		reader.AcceptsErasures = true // An erasure removes the record together with its entries.
+		err := reader.ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, r.scanOptions, func(entry tree.Entry) bool {
 			if key := index.getRecordKey(entry); r.keys.ContainsKey(key) {
 				found[key] = append(found[key], strings.Clone(entry.Key))
 			}

@@ -41,6 +41,10 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err != nil {
 		return err
 	}
+	return r.RunErasure(ctx, removal.Erasure{Keys: r.keys, Timestamp: timestamp}, func() error { return r.purgeVersions(ctx, timestamp, newPurge) })
+}
+
+func (r *recordRange) purgeVersions(ctx context.Context, timestamp uint64, newPurge func(timestamp uint64) head.Purge) error {
 	c, err := loadCatalog(ctx, r.engine)
 	if err != nil {
 		return err
@@ -183,7 +187,9 @@ func (c *entryCollector) addKeys(indexID uint64, keys ...string) {
 
 func (c *entryCollector) takePurges() (purges []head.Purge) {
 	for _, id := range slices.Sorted(maps.Keys(c.entries)) {
-		purges = append(purges, removal.NewKeyPurge(c.timestamp, keyrange.ForPrefix(getEntryPrefix(id)), c.entries[id]...))
+		purge := removal.NewKeyPurge(c.timestamp, keyrange.ForPrefix(getEntryPrefix(id)), c.entries[id]...)
+		purge.SetEntryFingerprint()
+		purges = append(purges, purge)
 	}
 	clear(c.entries)
 	c.size = 0
@@ -215,7 +221,7 @@ func (c *entryCollector) listTrimmedIndexPurges(indexes []*boundIndex) (purges [
 	for _, index := range indexes {
 		var timestamp uint64
 		for _, floor := range c.floors {
-			if floor.Removal == head.RemovalTrimmed && floor.OverlapsRange(c.selectTableKeys(index.table)) {
+			if floor.Removal == head.RemovalTrimmed && !floor.IsErasure() && floor.OverlapsRange(c.selectTableKeys(index.table)) {
 				timestamp = max(timestamp, floor.Timestamp)
 			}
 		}

@@ -14,4 +14,15 @@ const (
 	MaxRetentionInterval  = 24 * time.Hour
 	// RetentionLeaseDuration is how long after the death of its instance a pass is taken over.
 	RetentionLeaseDuration = time.Minute
+
+	// ProtectionDuration is how long a protected timestamp outlasts its last renewal.
+	ProtectionDuration        = 15 * time.Minute
+	ProtectionRenewalInterval = ProtectionDuration / 5
+	// UnconfirmedExpiryDelay is the clock error that protections tolerate on a store that reports no time.
+	UnconfirmedExpiryDelay = 24 * time.Hour
 )
+
+// GetRegistryBackoff returns the delay after lossCount lost races for the registry, the last of which took attemptTime.
+func GetRegistryBackoff(attemptTime time.Duration, lossCount int) time.Duration {
+	return max(min(attemptTime, time.Second), time.Millisecond) << min(lossCount, 5) / 2
+}

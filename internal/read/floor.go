@@ -6,20 +6,33 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
+func (s *Session) getFloorFilter() head.FloorFilter {
+	return head.FloorFilter{IncludesRecords: s.includesRecords, AcceptsErasures: s.reader.AcceptsErasures}
+}
+
+// checkKeyFloor is checkHistoryFloor for a read of one key that has found entry. An erasure removes
+// the oldest versions of a key first, so it cannot have removed a later one than a version that was found.
+func (s *Session) checkKeyFloor(p *pin, keys keyrange.Range, entry *tree.Entry) error {
+	filter := s.getFloorFilter()
+	filter.AcceptsErasures = filter.AcceptsErasures || entry.Timestamp != 0
+	return s.checkHistoryFloor(p, keys, filter)
+}
+
 // checkHistoryFloor returns ErrHistoryUnavailable if the session's snapshot is below a floor of keys.
-func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, includesRecords bool) error {
+func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, filter head.FloorFilter) error {
 	if s.snapshot == nil {
 		return nil
 	}
-	return checkTimestampIsAvailable(p, keys, includesRecords, s.snapshot.StableTimestamp)
+	return checkTimestampIsAvailable(p, keys, filter, s.snapshot.StableTimestamp)
 }
 
-func checkTimestampIsAvailable(p *pin, keys keyrange.Range, includesRecords bool, timestamp uint64) error {
-	if floor := p.view.HistoryFloors.GetMinTimestamp(keys, includesRecords); timestamp < floor {
+func checkTimestampIsAvailable(p *pin, keys keyrange.Range, filter head.FloorFilter, timestamp uint64) error {
+	if floor := p.view.HistoryFloors.GetMinTimestamp(keys, filter); timestamp < floor {
 		return fmt.Errorf("%w: timestamp %d is below %d (%s), where the history of the keys starts",
 			failure.ErrHistoryUnavailable, timestamp, floor, time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339Nano))
 	}
@@ -30,7 +43,7 @@ func checkTimestampIsAvailable(p *pin, keys keyrange.Range, includesRecords bool
 // missing. A key's history is complete from its oldest stored version, which may be below the floor.
 // The timestamp just before that version is that of the entry that marks the gap.
 func (s *Session) checkHistoryPosition(ctx context.Context, p *pin, scan HistoryScan) error {
-	floorErr := checkTimestampIsAvailable(p, keyrange.ForKey(scan.Key), true, scan.After)
+	floorErr := checkTimestampIsAvailable(p, keyrange.ForKey(scan.Key), head.FloorFilter{IncludesRecords: true}, scan.After)
 	if scan.After == 0 || floorErr == nil {
 		return nil
 	}

@@ -47,6 +47,9 @@ func (s *stream) loadNext(reverse bool) (err error) {
 
 // merger yields, for each key in a range of one head, the newest visible version.
 type merger struct {
+	// acceptsStubs makes an erased version an entry instead of an error.
+	acceptsStubs bool
+
 	streams  []*stream
 	reverse  bool
 	snapshot *Snapshot // nil: every version is visible.
@@ -138,6 +141,9 @@ func (m *merger) takeNewestVersion(key string) (newest tree.Entry, found bool, e
 	}
 	if newest.Key = key; len(m.deletions) > 0 {
 		newest = m.deletions.ApplyDeletions(newest)
+	}
+	if m.acceptsStubs {
+		return newest, found, nil
 	}
 	return newest, found, checkNotErased(&newest)
 }

@@ -124,7 +124,7 @@ func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tre
 func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry) error {
 	lastKey, isContinuation := strings.CutSuffix(keys.Start, "\x00")
 	prefix, timestamp, isAppend := head.ParseAppendKey(lastKey)
-	if !isContinuation || !isAppend {
+	if !isContinuation || !isAppend || s.reader.AcceptsErasures {
 		return nil
 	}
 	if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {

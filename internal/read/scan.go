@@ -129,6 +129,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 		return err
 	}
 	entries.addEntries(committed)
+	entries.acceptsStubs = s.reader.AcceptsErasures
 	entries.deletions = s.getDeletions(p)
 	var lastKey string
 	var skipped keyrange.Range

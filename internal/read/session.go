@@ -29,6 +29,9 @@ type Reader struct {
 	Store      *storeio.Client
 	Partitions *partition.Manager
 	Resolver   *conflict.Resolver
+	// AcceptsErasures makes reads at a timestamp continue where they would return ErrHistoryUnavailable
+	// for an erasure. An erased version is then a stub, or is absent if its key was destroyed.
+	AcceptsErasures bool
 }
 
 // NewReader returns a Reader.
@@ -261,11 +264,15 @@ func (s *Session) recordReadFrom(p *pin, keys keyrange.Range, validFrom uint64) 
 }
 
 // getCommittedEntries returns the visible versions that p's intents hold in keys.
-// Every read of p calls it with the keys that it covers, so it also checks their history floor.
+// Every range read of p calls it with the keys that it covers, so it also checks their history floor.
 func (s *Session) getCommittedEntries(ctx context.Context, p *pin, keys keyrange.Range) ([]tree.Entry, error) {
-	if err := s.checkHistoryFloor(p, keys, s.includesRecords); err != nil {
+	if err := s.checkHistoryFloor(p, keys, s.getFloorFilter()); err != nil {
 		return nil, err
 	}
+	return s.listIntentEntries(ctx, p, keys)
+}
+
+func (s *Session) listIntentEntries(ctx context.Context, p *pin, keys keyrange.Range) ([]tree.Entry, error) {
 	intents := selectIntents(p.view, keys)
 	if len(intents) == 0 {
 		return nil, nil
@@ -390,11 +397,14 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 	if len(selectIntents(p.view, keys)) > 0 {
 		s.reader.PrefetchVersion(ctx, p.view, key)
 	}
-	committed, err := s.getCommittedEntries(ctx, p, keys)
+	committed, err := s.listIntentEntries(ctx, p, keys)
 	if err != nil {
 		return tree.Entry{}, err
 	}
 	entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, s.snapshot)
+	if err == nil {
+		err = s.checkKeyFloor(p, keys, &entry)
+	}
 	if len(p.view.Intents) > 0 {
 		entry = s.getDeletions(p).ApplyDeletions(entry)
 	}
@@ -413,6 +423,7 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 	if err == nil && snapshot != nil && (!found || !snapshot.includesVersion(&entry)) {
 		versions := newMerger(ctx, r.Partitions.Objects, view, tree.ScanOptions{Keys: keyrange.ForKey(key), ExpectedCount: 1}, snapshot)
 		defer versions.closeScanners()
+		versions.acceptsStubs = r.AcceptsErasures
 		entry, found, err = versions.getNextEntry()
 	}
 	if !found {
@@ -424,7 +435,7 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 // loadValues replaces the references in entries with the values.
 func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
 	err := r.loadValuesOrStubs(ctx, entries)
-	for index := 0; index < len(entries) && err == nil; index++ {
+	for index := 0; index < len(entries) && err == nil && !r.AcceptsErasures; index++ {
 		err = checkNotErased(&entries[index])
 	}
 	return err

@@ -23,14 +23,54 @@ func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp
 func (r Reader) ScanVersionsAfter(ctx context.Context, keys keyrange.Range, after, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, gaps []head.HistoryFloor, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
 	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: keys}, isDone: keys.IsEmpty()}, after: after}
-	walk.visit = func(entry tree.Entry) bool { return walk.skipsVersion(&entry) || values.addEntry(ctx, entry) }
+	buffer := &keyBuffer{walk: walk, yield: func(entry tree.Entry) bool { return walk.skipsVersion(&entry) || values.addEntry(ctx, entry) }}
+	walk.visit = buffer.addVersion
 	for !walk.isDone && err == nil {
 		// A session per head keeps no head after the walk has left it.
 		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
 		walk.session.includesRecords = true
-		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return walk.visitVersions(ctx, p) })
+		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return buffer.finishPin(walk.visitVersions(ctx, p)) })
 	}
 	return walk.floors, walk.allGaps, values.finishStream(ctx, err)
+}
+
+// keyBuffer holds back the versions of the key that a versionWalk has reached, up to scanBatchSize of them. If the
+// pin fails, the next one starts that key again. A purge in between then cannot leave a gap in the key's history.
+type keyBuffer struct {
+	walk     *versionWalk
+	yield    func(tree.Entry) bool
+	versions []tree.Entry
+	// passedKey is that of the last version yielded.
+	passedKey string
+}
+
+func (b *keyBuffer) addVersion(version tree.Entry) bool {
+	if len(b.versions) > 0 && b.versions[0].Key != version.Key && !b.flushVersions() {
+		return false
+	}
+	b.versions = append(b.versions, version)
+	return version.Key != b.passedKey && len(b.versions) < scanBatchSize || b.flushVersions()
+}
+
+func (b *keyBuffer) flushVersions() bool {
+	versions := b.versions
+	b.versions = versions[:0]
+	for _, version := range versions {
+		if b.passedKey = version.Key; !b.yield(version) {
+			return false
+		}
+	}
+	return true
+}
+
+// finishPin returns pinErr, the result of the walk in one pin.
+func (b *keyBuffer) finishPin(pinErr error) error {
+	if pinErr == nil {
+		b.walk.isDone = !b.flushVersions() || b.walk.isDone
+	} else if len(b.versions) > 0 {
+		b.versions, b.walk.lastTimestamp, b.walk.rangeTombstone = b.versions[:0], 0, tree.Entry{}
+	}
+	return pinErr
 }
 
 // versionWalk is the progress of ScanVersions. It survives the replacement of a pin.

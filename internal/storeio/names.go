@@ -89,6 +89,9 @@ func (n Names) GetScheduleName(id [8]byte) string {
 	return n.prefix + "retention/" + hex.EncodeToString(id[:])
 }
 
+// GetRegistryName returns the name of the object with the retention policies and the protected timestamps.
+func (n Names) GetRegistryName() string { return n.prefix + "retention/registry" }
+
 // GetLeaseName returns the name of the object that names a group's combiner.
 func (n Names) GetLeaseName(group uint64) string {
 	return fmt.Sprintf("%sleases/%d/lease", n.prefix, group)

@@ -50,7 +50,7 @@ func NewKeyPurge(timestamp uint64, scope keyrange.Range, ranges ...keyrange.Rang
 // waits for the flushes of its heads, so that a series of them leaves room for the application's writes.
 func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error) error {
 	var last *txn.Transaction
-	err := r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+	err := r.runStep(ctx, func(ctx context.Context) error {
 		_, err := r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
 			last = tx.GetTransaction()
 			return run(tx.GetRun())
@@ -74,7 +74,7 @@ func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error
 
 // GetTimestamp returns a timestamp at or above every acknowledged commit in keys.
 func (r Remover) GetTimestamp(ctx context.Context, keys keyrange.Range) (timestamp uint64, err error) {
-	err = r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+	err = r.runStep(ctx, func(ctx context.Context) error {
 		snapshot, err := r.engine.GetReader().OpenSnapshot(ctx, keys, r.partitions.RequireFresh())
 		if err == nil {
 			timestamp = snapshot.Timestamp
@@ -150,7 +150,9 @@ func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
 	if err != nil {
 		return err
 	}
-	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
+	return r.RunErasure(ctx, Erasure{Keys: keys, Timestamp: timestamp}, func() error {
+		return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
+	})
 }
 
 // EraseVersions returns when no stored object has a version that the purges select, and no

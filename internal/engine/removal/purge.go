@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
 // maxPurgeSize bounds the bytes of keys that one purge adds to a head.
@@ -28,11 +29,17 @@ type Remover struct {
 	engine     *engine.Engine
 	resolver   *conflict.Resolver
 	partitions *partition.Manager
+	registry   registry.Registry
 }
 
 // NewRemover returns a Remover.
 func NewRemover(e *engine.Engine) Remover {
-	return Remover{e, e.GetResolver(), e.GetResolver().Partitions}
+	partitions := e.GetResolver().Partitions
+	return Remover{e, e.GetResolver(), partitions, registry.NewRegistry(partitions.Store, partitions.Directory.Names)}
+}
+
+func (r Remover) runStep(ctx context.Context, step func(context.Context) error) error {
+	return r.engine.RunStep(ctx, "removal_step", step)
 }
 
 // TrimVersions returns when no tree has a version that purges select. Garbage collection reclaims the replaced objects.

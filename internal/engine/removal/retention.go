@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
 // MinAge is the lowest age of a policy.
@@ -20,6 +21,8 @@ const MinAge = time.Second
 
 // Policy is the retention of the keys in Keys that match Pattern.
 type Policy struct {
+	// Name describes the keys in log records.
+	Name    string
 	Keys    keyrange.Range
 	Pattern keyrange.Pattern
 	// MaxAge, if set, is the age at which a current value is deleted. HistoryAge, if set, is how
@@ -39,6 +42,13 @@ func (p *Policy) getPassInterval() time.Duration {
 	return min(max(age/policy.RetentionPassesPerAge, policy.MinRetentionInterval), policy.MaxRetentionInterval)
 }
 
+func (p *Policy) getScope() registry.Scope { return registry.Scope{Keys: p.Keys, Pattern: p.Pattern} }
+
+// getAges keeps an ended version for one more pass if HistoryAge is not set, for the cursors that are open.
+func (p *Policy) getAges() registry.Ages {
+	return registry.Ages{ValueAge: cmp.Or(p.MaxAge, registry.UnlimitedAge), VersionAge: cmp.Or(p.HistoryAge, p.MaxAge), EndAge: cmp.Or(p.HistoryAge, p.getPassInterval())}
+}
+
 // getIdentity is equal for the policies that select the same keys.
 func (p *Policy) getIdentity() string {
 	return fmt.Sprintf("%q %q %d", p.Keys, p.Pattern.Infix, p.Pattern.Records)
@@ -50,7 +60,7 @@ type declarations struct {
 	policies []*Policy
 }
 
-// DeclarePolicy makes the instance take part in applying policy until it is closed.
+// DeclarePolicy stores policy in the background, and makes the instance take part in applying it until it is closed.
 func (r Remover) DeclarePolicy(policy *Policy) error {
 	isInvalid := func(age time.Duration) bool { return age != 0 && age < MinAge }
 	if isInvalid(policy.MaxAge) || isInvalid(policy.HistoryAge) || policy.MaxAge == 0 && policy.HistoryAge == 0 {
@@ -66,23 +76,67 @@ func (r Remover) DeclarePolicy(policy *Policy) error {
 	declared := engine.GetExtensionState[declarations](r.engine)
 	declared.mutex.Lock()
 	defer declared.mutex.Unlock()
-	if slices.ContainsFunc(declared.policies, func(other *Policy) bool {
-		return other.Keys.OverlapsRange(policy.Keys) && other.Pattern == policy.Pattern
-	}) {
+	if slices.ContainsFunc(declared.policies, func(other *Policy) bool { return other.getScope().OverlapsScope(policy.getScope()) }) {
 		return fmt.Errorf("%w: a retention is already declared for some of the keys", failure.ErrInvalidArgument)
 	}
 	declared.policies = append(declared.policies, policy)
-	r.partitions.Tasks.StartGoroutine(func(ctx context.Context) { r.schedulePasses(ctx, policy) })
+	// Close waits for the first attempt, so that a short-lived instance stores its policies too.
+	r.partitions.Tasks.StartTask(r.partitions.Settings.OperationTimeout, func(ctx context.Context) {
+		isStored := r.storePolicy(ctx, policy) == nil
+		r.partitions.Tasks.StartGoroutine(func(ctx context.Context) { r.schedulePasses(ctx, policy, isStored) })
+	})
+	return nil
+}
+
+func (r Remover) listPolicies() []*Policy {
+	declared := engine.GetExtensionState[declarations](r.engine)
+	declared.mutex.Lock()
+	defer declared.mutex.Unlock()
+	return declared.policies
+}
+
+// storePolicy stores the ages of policy that are longer than the stored ones, and logs any difference.
+func (r Remover) storePolicy(ctx context.Context, policy *Policy) error {
+	declared := policy.getAges()
+	previous, err := r.registry.ExtendPolicy(ctx, policy.getScope(), declared)
+	switch logger := r.partitions.Settings.Logger; {
+	case err != nil || previous == declared:
+	case declared.ExtendAges(previous) == declared:
+		logger.InfoContext(ctx, "ledger: stored a retention policy", "policy", policy.Name, "previous", previous.String(), "stored", declared.String())
+	default:
+		logger.WarnContext(ctx, "ledger: the declared retention is shorter than the stored one, which applies until ShortenRetention is called",
+			"policy", policy.Name, "declared", declared.String(), "stored", previous.String())
+	}
+	return err
+}
+
+// ShortenPolicies replaces the stored ages of each declared policy with the declared ones.
+func (r Remover) ShortenPolicies(ctx context.Context) error {
+	policies := r.listPolicies()
+	if len(policies) == 0 {
+		return fmt.Errorf("%w: the instance has declared no retention", failure.ErrInvalidArgument)
+	}
+	for _, policy := range policies {
+		err := r.runStep(ctx, func(ctx context.Context) error {
+			declared := policy.getAges()
+			previous, err := r.registry.ReadAges(ctx, policy.getScope(), declared)
+			if err != nil || previous == declared {
+				return err
+			}
+			// The record precedes the PUT, which may apply even if the call fails.
+			r.partitions.Settings.Logger.WarnContext(ctx, "ledger: shortening a retention policy", "policy", policy.Name, "previous", previous.String(), "stored", declared.String())
+			return r.registry.ReplacePolicy(ctx, policy.getScope(), declared)
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
 // ApplyPolicies runs one pass of each declared policy.
 func (r Remover) ApplyPolicies(ctx context.Context) error {
-	declared := engine.GetExtensionState[declarations](r.engine)
-	declared.mutex.Lock()
-	policies := declared.policies
-	declared.mutex.Unlock()
-	for _, policy := range policies {
+	for _, policy := range r.listPolicies() {
 		if err := r.ApplyPolicy(ctx, policy); err != nil {
 			return err
 		}
@@ -98,7 +152,7 @@ func (r Remover) getConfirmedTime() (time.Time, error) {
 	return now, nil
 }
 
-// ApplyPolicy runs one pass: it deletes the expired values, and then trims the history.
+// ApplyPolicy runs one pass: it deletes the expired values, and then trims the history. Stored ages that are longer replace those of policy.
 func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 	now, err := r.getConfirmedTime()
 	if err != nil {
@@ -109,19 +163,41 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 
 // ApplyPolicyAt is ApplyPolicy for a time that is known to have been reached.
 func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, now time.Time) error {
+	var ages registry.Ages
+	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
+		return err
+	})
 	getCutoff := func(age time.Duration) uint64 { return uint64(max(now.Add(-age).UnixMicro(), 0)) }
-	if policy.MaxAge != 0 {
-		if err := r.expireValues(ctx, policy, getCutoff(policy.MaxAge)); err != nil {
-			return err
-		}
+	if err == nil && ages.ValueAge != registry.UnlimitedAge {
+		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
 	}
-	// Without HistoryAge, an ended version outlasts one more pass, for the cursors that are open.
-	purge := head.Purge{
-		Ranges: keyrange.Set{policy.Keys}, Scope: policy.Keys, Pattern: policy.Pattern, Removal: head.RemovalTrimmed,
-		MaxTimestamp:    getCutoff(cmp.Or(policy.HistoryAge, policy.MaxAge)),
-		MaxEndTimestamp: getCutoff(cmp.Or(policy.HistoryAge, policy.getPassInterval())),
+	if err != nil {
+		return err
 	}
-	purge.MaxStatusTimestamp = purge.MaxTimestamp
+	var trim registry.Trim
+	err = r.runStep(ctx, func(ctx context.Context) (err error) {
+		trim, err = r.registry.BeginTrim(ctx, registry.Trim{Scope: policy.getScope(), MaxTimestamp: getCutoff(ages.VersionAge), MaxEndTimestamp: getCutoff(ages.EndAge)})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := r.trimHistory(ctx, policy, newTrimPurge(trim)); err != nil {
+		return err
+	}
+	return r.runStep(ctx, func(ctx context.Context) error { return r.registry.FinishTrim(ctx, trim) })
+}
+
+func newTrimPurge(trim registry.Trim) head.Purge {
+	return head.Purge{
+		Ranges: keyrange.Set{trim.Keys}, Scope: trim.Keys, Pattern: trim.Pattern, Removal: head.RemovalTrimmed,
+		MaxTimestamp: trim.MaxTimestamp, MaxEndTimestamp: trim.MaxEndTimestamp, MaxStatusTimestamp: trim.MaxTimestamp,
+	}
+}
+
+// trimHistory runs purge in the dependent ranges of policy, and then in its own keys.
+func (r Remover) trimHistory(ctx context.Context, policy *Policy, purge head.Purge) error {
 	if policy.ListDependentRanges != nil {
 		ranges, err := policy.ListDependentRanges(ctx)
 		if err != nil {

@@ -27,6 +27,7 @@ const (
 	KindRoster        Kind = 'M'
 	KindJoinRecord    Kind = 'J'
 	KindSchedule      Kind = 'S'
+	KindRegistry      Kind = 'E'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'

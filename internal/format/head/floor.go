@@ -34,9 +34,6 @@ const (
 	RemovalErased
 )
 
-// maxFloorCount is the count of floors above which a head replaces two by one.
-const maxFloorCount = 256
-
 // OverlapsRange reports whether f may apply to one of keys.
 func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
 	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys)
@@ -75,11 +72,19 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 	return floors
 }
 
-// GetMinTimestamp returns the lowest timestamp at which all of keys can be read. It
-// ignores the floors of idempotency records, unless the read includes those.
-func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range, includesRecords bool) (timestamp uint64) {
+// FloorFilter selects the floors that apply to a read.
+type FloorFilter struct {
+	// IncludesRecords means that the read returns idempotency records.
+	IncludesRecords bool
+	// AcceptsErasures means that the read may lack erased versions.
+	AcceptsErasures bool
+}
+
+// GetMinTimestamp returns the lowest timestamp at which all of keys can be read.
+func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range, filter FloorFilter) (timestamp uint64) {
 	for _, floor := range floors {
-		if floor.OverlapsRange(keys) && (includesRecords || floor.Pattern.Records != keyrange.OnlyRecords) {
+		isIgnored := !filter.IncludesRecords && floor.Pattern.Records == keyrange.OnlyRecords || filter.AcceptsErasures && floor.IsErasure()
+		if !isIgnored && floor.OverlapsRange(keys) && floor.mayHideEntries(keys) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}
@@ -108,22 +113,6 @@ func (floors HistoryFloors) hidesStatus(attempt Attempt) bool {
 	})
 }
 
-// limitFloors replaces the oldest neighbors by one floor, which also covers the keys between them, until maxFloorCount remain.
-func (floors HistoryFloors) limitFloors() HistoryFloors {
-	for len(floors) > maxFloorCount {
-		oldest := 0
-		for index := range len(floors) - 1 {
-			if max(floors[index].Timestamp, floors[index+1].Timestamp) < max(floors[oldest].Timestamp, floors[oldest+1].Timestamp) {
-				oldest = index
-			}
-		}
-		first, second := floors[oldest], floors[oldest+1]
-		both := HistoryFloor{Keys: first.Keys.ExtendRange(second.Keys), Removal: RemovalTrimmed}.RaiseFloor(first).RaiseFloor(second)
-		floors = slices.Concat(floors[:oldest], floors[oldest+2:]).AddFloors(both)
-	}
-	return floors
-}
-
 // SelectFloors returns the floors that overlap keys.
 func (floors HistoryFloors) SelectFloors(keys keyrange.Range) HistoryFloors {
 	return slices.DeleteFunc(slices.Clone(floors), func(floor HistoryFloor) bool { return !floor.Keys.OverlapsRange(keys) })
@@ -132,13 +121,13 @@ func (floors HistoryFloors) SelectFloors(keys keyrange.Range) HistoryFloors {
 // RaiseHistoryFloors adds the floors that overlap h, which must be modifiable.
 func (h *Head) RaiseHistoryFloors(floors HistoryFloors) {
 	h.HistoryFloors = h.HistoryFloors.AddFloors(floors.SelectFloors(h.Keys)...)
-	h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, h.HistoryFloors.GetMinTimestamp(h.Keys, true))
+	h.MaxCommitTimestamp = max(h.MaxCommitTimestamp, h.HistoryFloors.GetMinTimestamp(h.Keys, FloorFilter{IncludesRecords: true}))
 	h.Clock = max(h.Clock, h.MaxCommitTimestamp)
 }
 
 func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
 	e.PutRange(floor.Keys)
-	putPattern(e, floor.Pattern)
+	PutPattern(e, floor.Pattern)
 	e.PutUint(floor.Timestamp)
 	e.PutByte(byte(floor.Removal))
 	e.PutUint(floor.Revision)
@@ -146,5 +135,5 @@ func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
 }
 
 func getHistoryFloor(d *codec.Decoder) HistoryFloor {
-	return HistoryFloor{d.GetRange(), getPattern(d), d.GetUint(), Removal(d.GetByte()), d.GetUint(), d.GetUint()}
+	return HistoryFloor{d.GetRange(), GetPattern(d), d.GetUint(), Removal(d.GetByte()), d.GetUint(), d.GetUint()}
 }

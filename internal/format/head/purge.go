@@ -142,14 +142,16 @@ func (h *Head) RecordExpiry(version *tree.Entry) {
 	}
 }
 
-func putPattern(e *codec.Encoder, pattern keyrange.Pattern) {
+// PutPattern appends pattern.
+func PutPattern(e *codec.Encoder, pattern keyrange.Pattern) {
 	e.PutUint(pattern.Offset)
 	e.PutUint(pattern.ElementCount)
 	e.PutString(pattern.Infix)
 	e.PutByte(byte(pattern.Records))
 }
 
-func getPattern(d *codec.Decoder) keyrange.Pattern {
+// GetPattern reads what PutPattern wrote.
+func GetPattern(d *codec.Decoder) keyrange.Pattern {
 	return keyrange.Pattern{Offset: d.GetUint(), ElementCount: d.GetUint(), Infix: d.GetString(), Records: keyrange.RecordFilter(d.GetByte())}
 }
 
@@ -172,7 +174,7 @@ func getPurgedRange(d *codec.Decoder) keyrange.Range {
 func putPurge(e *codec.Encoder, purge Purge) {
 	e.PutUint(purge.ID)
 	codec.PutList(e, purge.Ranges, putPurgedRange)
-	putPattern(e, purge.Pattern)
+	PutPattern(e, purge.Pattern)
 	e.PutUint(purge.MaxTimestamp)
 	e.PutUint(purge.MaxEndTimestamp)
 	e.PutUint(purge.MaxStatusTimestamp)
@@ -182,7 +184,7 @@ func putPurge(e *codec.Encoder, purge Purge) {
 }
 
 func getPurge(d *codec.Decoder) Purge {
-	return Purge{d.GetUint(), codec.GetList(d, getPurgedRange), getPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), d.GetString()}
+	return Purge{d.GetUint(), codec.GetList(d, getPurgedRange), GetPattern(d), d.GetUint(), d.GetUint(), d.GetUint(), Removal(d.GetByte()), d.GetRange(), d.GetString()}
 }
 
 func putCompaction(e *codec.Encoder, c *Compaction) {

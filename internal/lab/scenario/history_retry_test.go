@@ -2,7 +2,6 @@ package scenario_test
 
 import (
 	"fmt"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -82,27 +81,44 @@ func TestHistoryScanFailsIfYieldedVersionWasErased(t *testing.T) {
 	}, withSmallNodes)
 }
 
+// exportDuringTrim writes versionCount versions of one key, and trims them while an export with history waits for a late leaf.
+func (c *cluster) exportDuringTrim(versionCount int) (string, error) {
+	pairs := formatKeys("a/1=v%d", versionCount)
+	pairs[versionCount*5/6] = "a/1=secret"
+	var timestamp uint64
+	for _, pair := range pairs {
+		timestamp = uint64(c.operator.commitValues(pair).Timestamp)
+	}
+	c.flushHead("a/1")
+	c.waitForReclaim()
+	exporter, result, leafName := c.openInstance(), make(chan error, 1), c.searchStore().ObjectNames["secret"]
+	laterLeaf := exporter.HoldRequests(func(request scenario.Request) bool { return request.Name == leafName })
+	var output strings.Builder
+	go func() {
+		result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, &output, admin.ExportOptions{History: true}))
+	}()
+	c.waitForMatch(laterLeaf)
+	keys := keyrange.ForPrefix(makeInternalKey("a/"))
+	purge := head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+	requireNoError(c.t, removal.NewRemover(engine.UnwrapHandle(c.operator.DB)).TrimVersions(c.t.Context(), purge))
+	c.waitForReclaim()
+	laterLeaf.ReleaseRequests()
+	err := waitForChannel(c.t, "export", result)
+	return output.String(), err
+}
+
 // A gap entry marks only the start of a history, so an export must not omit versions in its middle.
 func TestExportFailsIfRetentionRemovesItsNextVersions(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		pairs := formatKeys("a/1=v%d", erasedVersionCount)
-		pairs[erasedVersionCount-4] = "a/1=secret"
-		var timestamp uint64
-		for _, pair := range pairs {
-			timestamp = uint64(c.operator.commitValues(pair).Timestamp)
-		}
-		c.flushHead("a/1")
-		exporter, result, leafName := c.openInstance(), make(chan error, 1), c.searchStore().ObjectNames["secret"]
-		laterLeaf := exporter.HoldRequests(func(request scenario.Request) bool { return request.Name == leafName })
-		go func() {
-			result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, io.Discard, admin.ExportOptions{History: true}))
-		}()
-		c.waitForMatch(laterLeaf)
-		keys := keyrange.ForPrefix(makeInternalKey("a/"))
-		purge := head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
-		requireNoError(c.t, removal.NewRemover(engine.UnwrapHandle(c.operator.DB)).TrimVersions(c.t.Context(), purge))
-		c.waitForReclaim()
-		laterLeaf.ReleaseRequests()
-		requireErrorIs(c.t, waitForChannel(c.t, "export", result), ledger.ErrHistoryUnavailable)
+		requireErrorIs(c.t, getError(c.exportDuringTrim(400)), ledger.ErrHistoryUnavailable)
+	}, withSmallNodes)
+}
+
+// The export has written none of a short history, so it reads that again.
+func TestExportRestartsKeyWhoseVersionsWereTrimmed(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		output, err := c.exportDuringTrim(erasedVersionCount)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "exported versions", strings.Count(output, `"key":"a/1"`), 1)
 	}, withSmallNodes)
 }

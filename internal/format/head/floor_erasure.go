@@ -1,0 +1,128 @@
+package head
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// The floor of an erasure is wider than the erased keys in an index, where it must not name them, and once it
+// has been joined with another. It then has a fingerprint: a Bloom filter of the first elements of the erased entries.
+// That is stored as the Offset of a Pattern without an Infix, which selects keys as if it were 0.
+
+const (
+	// fullFingerprint matches every key.
+	fullFingerprint = math.MaxUint64
+	// A head has up to maxFloorCount floors, and up to maxFingerprintCount of them in one index.
+	maxFloorCount       = 256
+	maxFingerprintCount = 8
+)
+
+func (f HistoryFloor) getFingerprint() uint64 {
+	if f.Pattern.Infix != "" {
+		return 0
+	}
+	return f.Pattern.Offset
+}
+
+// IsErasure reports whether f hides only erased records, keys and ranges. In an index, a floor
+// without a fingerprint may also stand for the entries of records that were not erased.
+func (f HistoryFloor) IsErasure() bool {
+	return f.getFingerprint() != 0 || f.Removal == RemovalErased && !strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
+}
+
+// cutFirstValue returns the part of an index entry's key that ends with the first element after the index ID.
+func cutFirstValue(key string) (prefix string, found bool) {
+	elements, isEntry := strings.CutPrefix(key, IndexEntryPrefix)
+	_, rest, found := tuple.CutElements(elements, 2)
+	return key[:len(key)-len(rest)], isEntry && found
+}
+
+// computeFingerprint sets two of 64 bits. One value in 2,000 has the same result, so that identifies nobody.
+func computeFingerprint(prefix string) uint64 {
+	digest := sha256.Sum256([]byte(prefix))
+	return 1<<(digest[0]%64) | 1<<(digest[1]%64)
+}
+
+// SetEntryFingerprint gives the floor of p, whose Ranges are single index entries, their fingerprint. A key
+// that is only one element, such as a unique email address, leaves none: no listing has it as a prefix.
+func (p *Purge) SetEntryFingerprint() {
+	for _, keys := range p.Ranges {
+		if prefix, found := cutFirstValue(keys.Start); found && prefix != keys.Start {
+			p.Pattern.Offset |= computeFingerprint(prefix)
+		} else {
+			p.Pattern.Offset = fullFingerprint
+		}
+	}
+}
+
+// mayHideEntries reports false only if the fingerprint of f excludes all of keys.
+func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
+	fingerprint := f.getFingerprint()
+	if fingerprint == 0 || fingerprint == fullFingerprint {
+		return true
+	}
+	prefix, found := cutFirstValue(keys.Start)
+	return !found || !keyrange.ForPrefix(prefix).ContainsRange(keys) || computeFingerprint(prefix)&^fingerprint == 0
+}
+
+// limitFloors joins neighbors until the limits on their count hold.
+func (floors HistoryFloors) limitFloors() HistoryFloors {
+	for {
+		first, second, found := floors.findOldestFingerprints()
+		if !found && len(floors) <= maxFloorCount {
+			return floors
+		}
+		if !found {
+			first, second = floors.findClosestNeighbors()
+		}
+		floors = slices.Concat(floors[:first], floors[first+1:second], floors[second+1:]).AddFloors(floors[first].joinFloor(floors[second]))
+	}
+}
+
+// findOldestFingerprints returns the two oldest floors of an index that has too many.
+func (floors HistoryFloors) findOldestFingerprints() (first, second int, found bool) {
+	indexesByKeys := map[keyrange.Range][]int{}
+	for index, floor := range floors {
+		if floor.getFingerprint() == 0 {
+			continue
+		}
+		indexesByKeys[floor.Keys] = append(indexesByKeys[floor.Keys], index)
+		if indexes := indexesByKeys[floor.Keys]; len(indexes) > maxFingerprintCount {
+			return indexes[0], indexes[1], true
+		}
+	}
+	return 0, 0, false
+}
+
+// findClosestNeighbors returns two successive erasures, or two successive other floors, with the longest common
+// prefix, and the oldest of those. So the floors of one tenant are joined before any that enclose another tenant.
+func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
+	maxLength, minTimestamp, previousIndexes := -1, uint64(0), map[bool]int{}
+	for index, floor := range floors {
+		if previous, found := previousIndexes[floor.IsErasure()]; found {
+			length := len(keyrange.FindSeparator(floors[previous].Keys.Start, floor.Keys.Start+"\x00"))
+			if timestamp := max(floors[previous].Timestamp, floor.Timestamp); length > maxLength || length == maxLength && timestamp < minTimestamp {
+				first, second, maxLength, minTimestamp = previous, index, length, timestamp
+			}
+		}
+		previousIndexes[floor.IsErasure()] = index
+	}
+	return first, second
+}
+
+// joinFloor returns a floor that covers f, other and the keys between them. Those were not erased, so it is RemovalTrimmed.
+func (f HistoryFloor) joinFloor(other HistoryFloor) HistoryFloor {
+	joined := HistoryFloor{Keys: f.Keys.ExtendRange(other.Keys), Removal: RemovalTrimmed}.RaiseFloor(f).RaiseFloor(other)
+	switch {
+	case f.Keys == other.Keys && f.getFingerprint() != 0 && other.getFingerprint() != 0:
+		joined.Removal, joined.Pattern.Offset = min(f.Removal, other.Removal), f.getFingerprint()|other.getFingerprint()
+	case f.IsErasure() && other.IsErasure():
+		joined.Pattern.Offset = fullFingerprint
+	}
+	return joined
+}

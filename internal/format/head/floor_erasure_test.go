@@ -1,0 +1,58 @@
+package head
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+func TestJoinedFloorsCoverTheirErasuresAndNoOtherTenant(t *testing.T) {
+	const erasureCount = 2 * maxFloorCount
+	getErasedKeys := func(index int) keyrange.Range {
+		return keyrange.ForPrefix(fmt.Sprintf("k%c/%03d", "ac"[min(index, 1)], index))
+	}
+	trimmed := HistoryFloor{Keys: keyrange.ForPrefix("kc/10-sessions"), Timestamp: 1, Removal: RemovalTrimmed}
+	floors := HistoryFloors{trimmed}
+	for index := range erasureCount {
+		floors = floors.AddFloors(HistoryFloor{Keys: getErasedKeys(index), Timestamp: uint64(index + 2), Removal: RemovalErased}).limitFloors()
+	}
+	for index := range erasureCount {
+		if timestamp := floors.GetMinTimestamp(getErasedKeys(index), FloorFilter{}); timestamp < uint64(index+2) {
+			t.Fatalf("erasure %d: minTimestamp=%d, expected at least %d", index, timestamp, index+2)
+		}
+	}
+	neighbor, accepted := floors.GetMinTimestamp(keyrange.ForPrefix("kb/"), FloorFilter{}), floors.GetMinTimestamp(keyrange.Range{}, FloorFilter{AcceptsErasures: true})
+	if len(floors) > maxFloorCount || neighbor != 0 || accepted != trimmed.Timestamp {
+		t.Fatalf("floorCount=%d neighborTimestamp=%d acceptedTimestamp=%d, expected at most %d, 0 and %d", len(floors), neighbor, accepted, maxFloorCount, trimmed.Timestamp)
+	}
+}
+
+func TestFingerprintsAreBoundedAndHideEveryErasedEntry(t *testing.T) {
+	const erasureCount = 100
+	values, err := tuple.NewCodec[string]()
+	if err != nil {
+		t.Fatal(err)
+	}
+	indexPrefix := IndexEntryPrefix + values.EncodeKey("index ID")
+	getPrefix := func(index int) string { return indexPrefix + values.EncodeKey(fmt.Sprint("team", index)) }
+	var floors HistoryFloors
+	for index := range erasureCount {
+		purge := Purge{Ranges: keyrange.Set{keyrange.ForKey(getPrefix(index) + values.EncodeKey("record"))}}
+		purge.SetEntryFingerprint()
+		floors = floors.AddFloors(HistoryFloor{Keys: keyrange.ForPrefix(indexPrefix), Pattern: purge.Pattern, Timestamp: uint64(index + 1), Removal: RemovalErased}).limitFloors()
+	}
+	affectedCount := 0
+	for index := range erasureCount {
+		if timestamp := floors.GetMinTimestamp(keyrange.ForPrefix(getPrefix(index)), FloorFilter{}); timestamp <= uint64(index) {
+			t.Fatalf("erasure %d: minTimestamp=%d, expected at least %d", index, timestamp, index+1)
+		}
+		if floors.GetMinTimestamp(keyrange.ForPrefix(getPrefix(erasureCount+index)), FloorFilter{}) > erasureCount-maxFingerprintCount+1 {
+			affectedCount++
+		}
+	}
+	if len(floors) > maxFingerprintCount || affectedCount > 2 {
+		t.Fatalf("floorCount=%d, and the newest erasures affect %d of %d other values; expected at most %d and 2", len(floors), affectedCount, erasureCount, maxFingerprintCount)
+	}
+}

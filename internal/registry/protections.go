@@ -1,0 +1,113 @@
+package registry
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// sharedID marks the protections that all feeds without a backlog share. Those are never released.
+const sharedID = 0
+
+// protection keeps trims from removing a version of keys that ends above timestamp.
+type protection struct {
+	id        uint64
+	keys      keyrange.Range
+	timestamp uint64
+	// expiryTime is in Unix microseconds.
+	expiryTime int64
+}
+
+var errProtectionExpired = fmt.Errorf("%w: the protection of the timestamp was not renewed for %v", failure.ErrHistoryUnavailable, policy.ProtectionDuration)
+
+// NewProtectionID returns the ID of one reader's protection.
+func (r Registry) NewProtectionID() uint64 { return max(r.store.Settings.GetRandom(), sharedID+1) }
+
+// getExpiryTime uses the later of the instance's and the store's clock, and expireProtections the earlier.
+// So one wrong clock ends no protection early.
+func (r Registry) getExpiryTime(duration time.Duration) int64 {
+	return r.store.GetLatestTime().Add(duration).UnixMicro()
+}
+
+// expireProtections also lowers the expiry times that a wrong clock has set.
+func (r Registry) expireProtections(s *state) {
+	now, isKnown := r.store.GetConfirmedTime()
+	if !isKnown {
+		// Such a store has no retention, and nothing confirms the instance's clock.
+		now = r.store.Settings.GetWallTime().Add(-policy.UnconfirmedExpiryDelay)
+	}
+	s.protections = slices.DeleteFunc(s.protections, func(p protection) bool { return p.expiryTime < now.UnixMicro() })
+	for index := 0; index < len(s.protections) && isKnown; index++ {
+		s.protections[index].expiryTime = min(s.protections[index].expiryTime, r.getExpiryTime(policy.ProtectionDuration))
+	}
+}
+
+func (s *state) findProtection(id uint64) (*protection, error) {
+	index := slices.IndexFunc(s.protections, func(p protection) bool { return p.id == id })
+	if index < 0 {
+		return nil, errProtectionExpired
+	}
+	return &s.protections[index], nil
+}
+
+func (s *state) removeProtections(id uint64) {
+	s.protections = slices.DeleteFunc(s.protections, func(p protection) bool { return p.id == id })
+}
+
+// AddProtection protects timestamp in keys for policy.ProtectionDuration. It returns the
+// unfinished trims that precede the protection, and may still make timestamp unreadable.
+func (r Registry) AddProtection(ctx context.Context, id uint64, keys keyrange.Range, timestamp uint64) (unfinished []Trim, err error) {
+	err = r.updateState(ctx, func(s *state) error {
+		s.removeProtections(id)
+		s.protections = append(s.protections, protection{id, keys, timestamp, r.getExpiryTime(policy.ProtectionDuration)})
+		unfinished = slices.DeleteFunc(slices.Clone(s.trims), func(trim Trim) bool { return trim.MaxEndTimestamp <= timestamp || !trim.Keys.OverlapsRange(keys) })
+		return nil
+	})
+	return unfinished, err
+}
+
+// RenewProtection returns ErrHistoryUnavailable if the protection has been dropped.
+func (r Registry) RenewProtection(ctx context.Context, id uint64) error {
+	return r.updateState(ctx, func(s *state) error {
+		p, err := s.findProtection(id)
+		if err == nil {
+			p.expiryTime = r.getExpiryTime(policy.ProtectionDuration)
+		}
+		return err
+	})
+}
+
+// ReleaseProtection ends a protection before its expiry.
+func (r Registry) ReleaseProtection(ctx context.Context, id uint64) error {
+	return r.updateState(ctx, func(s *state) error {
+		s.removeProtections(id)
+		return nil
+	})
+}
+
+// ProtectFeed replaces the protection of the feed id, which needs the changes of keys above timestamp.
+// It protects the keys of whole policies, so it writes nothing if keys have none. With isShared it also
+// writes nothing if another feed has recently done so, which bounds the PUTs for any count of feeds.
+func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set, timestamp uint64, isShared bool) error {
+	return r.updateState(ctx, func(s *state) error {
+		s.removeProtections(id)
+		added := protection{id: id, timestamp: timestamp, expiryTime: r.getExpiryTime(policy.ProtectionDuration)}
+		if isShared {
+			added.id = sharedID
+		}
+		minExpiryTime := r.getExpiryTime(policy.ProtectionDuration - policy.ProtectionRenewalInterval)
+		for _, stored := range s.policies {
+			if added.keys = stored.Keys; keys.OverlapsRange(stored.Keys) && !slices.ContainsFunc(s.protections, func(p protection) bool {
+				return (p.id == sharedID || p.id == id) && p.keys.ContainsRange(stored.Keys) && p.timestamp <= timestamp && p.expiryTime >= minExpiryTime
+			}) {
+				s.protections = append(s.protections, added)
+			}
+		}
+		return nil
+	})
+}
