@@ -45,7 +45,7 @@ func (m *Manager) sampleCongestedRead(view *View, key string) {
 	if keys == nil || m.Settings.GetRandomFraction() >= policy.ReadSplitProbability {
 		return
 	}
-	if separators := view.PlanReadSplit(keys, m.Settings, m.Store.GetConvergentMicros()); len(separators) > 0 {
+	if separators := view.PlanReadSplit(keys, m.Store.GetConvergentMicros()); len(separators) > 0 {
 		m.startLoggedTask("split", view, func(ctx context.Context) error { return m.SplitHead(ctx, view, separators) })
 	}
 }

@@ -30,8 +30,8 @@ const (
 	minEarlyRequestCount = 12
 	// From firstSplitRate requests per second, the only head of a namespace splits even between the keys of each request.
 	firstSplitRate = 32
-	// MaxCombinerStall is how long a combined head counts as being written, since reads may be what stops its PUTs.
-	MaxCombinerStall = 2 * time.Minute
+	// MaxWriteStall is how long a head counts as being written, since reads may be what stops its PUTs.
+	MaxWriteStall = 2 * time.Minute
 
 	// MaxSampleCount bounds a head's samples. One with long keys counts several times: see GetSampleWeight.
 	MaxSampleCount  = 128

@@ -18,7 +18,7 @@ func (h *Head) PlanIsolation(r *Request, settings *config.Config) []string {
 	for length < len(r.Span.Start) && keyrange.ForPrefix(r.Span.Start[:length+1]).ContainsRange(r.Span) {
 		length++
 	}
-	prefix, _, _ := strings.Cut(r.Span.Start[:length], appendMarker)
+	prefix, _, _ := strings.Cut(CutIdentifier(r.Span.Start[:length]), appendMarker)
 	return slices.DeleteFunc([]string{prefix, keyrange.ForPrefix(prefix).End}, func(separator string) bool {
 		return separator == h.Keys.Start || !h.Keys.ContainsKey(separator) || !IsAllowedStartKey(separator)
 	})

@@ -163,6 +163,9 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 	if !h.IsActive() {
 		return false
 	}
+	if len(h.Purges) > 0 {
+		h.Load.Samples = nil // They may name keys outside the ranges of the purge.
+	}
 	needsSplit := len(h.PlanSplit(settings, wallTime)) > 0
 	if !needsSplit && h.Load.hasSampled(settings.SplitRequestCount, settings, wallTime) {
 		h.Load.restartSampling(settings, wallTime)

@@ -1,29 +1,37 @@
 package head
 
 import (
+	"regexp"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-// A start key names its head for as long as the store exists, and so cannot be erased.
-// It therefore ends inside the first element of an index entry that could identify anyone.
+// A start key names its head for as long as the store exists, and so cannot be erased. It therefore ends
+// inside the first identifier of a key: the first element of a record key or an index entry that could identify
+// anyone. The parent key of a group is exempt, because the bounds of its erasure keep it anyway.
 
 const (
 	// maxSharedElementSize is the encoded size of an integer of 16 bits. Booleans and empty strings are not larger.
 	maxSharedElementSize = 3
 	stringTerminator     = "\x00\x01"
+	groupPrefix          = keyrange.TableNamespace + "g"
+	groupRecordTag       = "i"
 )
+
+// textIdentifier matches the identifiers that are recognizable in a key without known elements: the domain of an
+// email address, and a delimited number of 9 or more digits, such as that of a phone or an account.
+var textIdentifier = regexp.MustCompile(`@[\w.-]{3}|\b0{0,2}[1-9]\d{8,}\W`)
 
 // FindStartKey returns the shortest key in (lower, upper], and whether a split may choose it as a start key.
 func FindStartKey(lower, upper string) (start string, isAllowed bool) {
 	start = keyrange.FindSeparator(lower, upper)
-	return start, IsAllowedStartKey(start) && !holdsIndexValue(cutAfterTerminator(lower, len(start))) && !holdsIndexValue(cutAfterTerminator(upper, len(start)))
+	return start, IsAllowedStartKey(start) && !holdsIdentifier(cutAfterTerminator(lower, len(start))) && !holdsIdentifier(cutAfterTerminator(upper, len(start)))
 }
 
 // IsAllowedStartKey is IsValidSeparator for a key that is derived from stored keys.
-func IsAllowedStartKey(key string) bool { return IsValidSeparator(key) && !holdsIndexValue(key) }
+func IsAllowedStartKey(key string) bool { return IsValidSeparator(key) && !holdsIdentifier(key) }
 
 // cutAfterTerminator returns the first length bytes of key, with the terminator of a string whose text ends in them.
 func cutAfterTerminator(key string, length int) string {
@@ -41,13 +49,48 @@ func CutIndexValue(key string) string {
 	return key[:len(IndexEntryPrefix)+len(id)]
 }
 
-// holdsIndexValue reports whether key is in an index, and has a complete element above maxSharedElementSize after the index ID.
-func holdsIndexValue(key string) bool {
-	for rest, isEntry := key[len(CutIndexValue(key)):], true; isEntry; {
-		var element string
-		if element, rest, isEntry = tuple.CutElements(rest, 1); isEntry && len(element) > maxSharedElementSize {
-			return true
+func holdsIdentifier(key string) bool { return len(CutIdentifier(key)) < len(key) }
+
+// CutIdentifier returns the part of key that precedes its first complete identifier, or all of key if it has none.
+func CutIdentifier(key string) string {
+	offset, hasElements := findApplicationOffset(key)
+	if !hasElements {
+		if match := textIdentifier.FindStringIndex(key[offset:]); match != nil {
+			return key[:offset+match[0]]
+		}
+		return key
+	}
+	for {
+		element, _, isComplete := tuple.CutElements(key[offset:], 1)
+		if !isComplete {
+			return key
+		}
+		if len(element) > maxSharedElementSize {
+			return key[:offset]
+		}
+		offset += len(element)
+	}
+}
+
+// findApplicationOffset returns the length of the namespace, the schema names and the parent key in key.
+// hasElements means that tuple elements follow those. docs/storage-format.md specifies the keys.
+func findApplicationOffset(key string) (offset int, hasElements bool) {
+	rest, isTable := strings.CutPrefix(key, keyrange.TableNamespace)
+	if !isTable {
+		return min(len(keyrange.UserNamespace), len(key)), false
+	}
+	if grouped, isGrouped := strings.CutPrefix(key, groupPrefix); isGrouped {
+		header, parent, isComplete := tuple.CutElements(grouped, 2)
+		if isComplete { // The last byte of the header is the element count of the parent key.
+			_, rest, isComplete = tuple.CutElements(parent, int(header[len(header)-1]))
+		}
+		if !isComplete {
+			return len(key), false
+		}
+		if idempotencyKey, isRecord := strings.CutPrefix(rest, groupRecordTag); isRecord {
+			return len(key) - len(idempotencyKey), false
 		}
 	}
-	return false
+	_, elements, _ := tuple.CutElements(rest[min(1, len(rest)):], 1) // A tag byte precedes the name or the index ID.
+	return len(key) - len(elements), true
 }

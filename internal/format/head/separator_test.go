@@ -1,13 +1,15 @@
 package head
 
 import (
+	"strings"
 	"testing"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-func TestStartKeyHoldsNoIndexValue(t *testing.T) {
+func TestStartKeyHoldsNoElementOfRecordKeyOrIndexEntry(t *testing.T) {
 	for _, test := range []struct {
 		lower, upper    tuple.Tuple
 		expectedAllowed bool
@@ -26,12 +28,43 @@ func TestStartKeyHoldsNoIndexValue(t *testing.T) {
 	} {
 		lower, _ := tuple.EncodeTuple(test.lower)
 		upper, _ := tuple.EncodeTuple(test.upper)
-		if start, isAllowed := FindStartKey(IndexEntryPrefix+lower, IndexEntryPrefix+upper); isAllowed != test.expectedAllowed {
-			t.Errorf("lower=%v upper=%v: start=%q isAllowed=%t, expected %t", test.lower, test.upper, start, isAllowed, test.expectedAllowed)
+		parent, _ := tuple.EncodeTuple(tuple.Tuple{"orgs", 2, "acme@test", 4_915_100_000})
+		for _, prefix := range []string{IndexEntryPrefix, "tr", "tc", "tg" + parent + "r", "tg" + parent + "l"} {
+			if start, isAllowed := FindStartKey(prefix+lower, prefix+upper); isAllowed != test.expectedAllowed {
+				t.Errorf("lower=%v upper=%v: start=%q isAllowed=%t, expected %t", test.lower, test.upper, start, isAllowed, test.expectedAllowed)
+			}
 		}
-		if start, isAllowed := FindStartKey("k"+lower, "k"+upper); !isAllowed {
-			t.Errorf("start=%q of plain keys is refused", start)
+	}
+}
+
+func TestStartKeyHoldsNoRecognizableIdentifierOfUnstructuredKey(t *testing.T) {
+	parent, _ := tuple.EncodeTuple(tuple.Tuple{"orgs", 1, "acme"})
+	for commonPrefix, expectedAllowed := range map[string]bool{
+		"user/ada@acme.test/device/": false,
+		"phone/+4915100000/call/":    false,
+		"015100000000:":              false,
+		"user/ada.":                  true,
+		"org/37a1b2c3/config/":       true,
+		"org/000000000042/config/":   true,
+		"day/20270108/":              true,
+		"order/17000000000":          true,
+		"@":                          true,
+	} {
+		for _, prefix := range []string{"k" + commonPrefix, "tg" + parent + "i" + commonPrefix} {
+			if start, isAllowed := FindStartKey(prefix+"1x", prefix+"7x"); isAllowed != expectedAllowed {
+				t.Errorf("start=%q isAllowed=%t, expected %t", start, isAllowed, expectedAllowed)
+			}
 		}
+	}
+}
+
+func TestIsolationOfLargeRequestLeavesNoIdentifierInStartKeys(t *testing.T) {
+	record, _ := tuple.EncodeTuple(tuple.Tuple{"devices", "secret"})
+	h, settings := NewHead(keyrange.Range{Start: "t"}), config.NewConfig()
+	h.Load.IsCoarse, h.Load.MeanInterval = true, 1
+	r := &Request{Span: keyrange.ForPrefix("tr" + record), Writes: []Write{{Value: strings.Repeat("v", 2*settings.MaxHeadSize)}}}
+	if separators := h.PlanIsolation(r, settings); len(separators) != 2 || strings.Contains(strings.Join(separators, ""), "secret") {
+		t.Errorf("separators=%q, expected 2 without the record key", separators)
 	}
 }
 

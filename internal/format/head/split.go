@@ -1,6 +1,7 @@
 package head
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 	"strings"
@@ -130,9 +131,9 @@ func (h *Head) joinSmallPieces(separators []string, minEntryCount float64) (kept
 // PlanReadSplit returns the ascending separators that divide the reads of keys, which
 // are in the order of their reads. The part of h that is being written stays whole,
 // because only the spans of the writes show where it can be cut.
-func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime uint64) []string {
+func (h *Head) PlanReadSplit(keys []string, wallTime uint64) []string {
 	isWritten := func(string) bool { return false }
-	if written, found := h.findWrittenRange(settings, wallTime); found {
+	if written, found := h.findWrittenRange(wallTime); found {
 		isWritten = written.ContainsKey
 	}
 	var samples []sample
@@ -147,20 +148,23 @@ func (h *Head) PlanReadSplit(keys []string, settings *config.Config, wallTime ui
 	return slices.DeleteFunc(findSeparators(sortSamples(samples), policy.ReadPieceCount), isWritten)
 }
 
-// findWrittenRange returns the range of the recent writes of h, if it is being written.
-func (h *Head) findWrittenRange(settings *config.Config, wallTime uint64) (written keyrange.Range, found bool) {
-	maxAge := maxInterval
-	if h.Load.Group != 0 {
-		maxAge = uint64(policy.MaxCombinerStall.Microseconds())
-	}
-	if len(h.Live) == 0 || h.Load.GetRate() < settings.SplitRate || GetDistance(wallTime, h.Load.UpdatedAt) >= maxAge {
+// findWrittenRange returns the range of the recent writes of h, if it is being written. Its write rate is
+// irrelevant: a store that refuses reads refuses writes too.
+func (h *Head) findWrittenRange(wallTime uint64) (written keyrange.Range, found bool) {
+	if h.Load.UpdatedAt == 0 || GetDistance(wallTime, h.Load.UpdatedAt) >= uint64(policy.MaxWriteStall.Microseconds()) {
 		return written, false
 	}
-	written = keyrange.ForKey(h.Live[0].Key).ExtendRange(keyrange.ForKey(h.Live[len(h.Live)-1].Key))
-	for _, span := range h.Load.Samples { // A flush may have left only some of a transaction's keys in the buffer.
-		written = written.ExtendRange(span)
+	spans := slices.Clone(h.Load.Samples) // A flush may have left only some of a transaction's keys in the buffer.
+	for index := range h.Live {
+		spans = append(spans, keyrange.ForKey(h.Live[index].Key))
 	}
-	return written, true
+	for index := range h.Statuses {
+		spans = append(spans, keyrange.ForKey(h.Statuses[index].PrimaryKey))
+	}
+	for _, span := range spans {
+		written = cmp.Or(written, span).ExtendRange(span)
+	}
+	return written, true // Without any span, the zero range protects all keys.
 }
 
 // spansKeyFamilies reports whether the sorted samples belong to several entities, and each reaches into another key

@@ -35,16 +35,16 @@ func TestCongestedHeadSplitsBetweenFamiliesOfFewEntities(t *testing.T) {
 }
 
 // No PUT has succeeded for 20 s, and the last flush has left one of the keys of a transaction in the buffer.
-func TestReadsDoNotSplitEntityWhoseCombinerIsStalled(t *testing.T) {
+func TestReadsDoNotSplitEntityWhoseWritesAreStalled(t *testing.T) {
 	p := newPartitions(t)
 	h := p.heads[0]
 	h.Live = []tree.Entry{{Key: "org/channel"}}
-	h.Load = Load{Group: 1, MeanInterval: 1000, Sampling: Sampling{Samples: []keyrange.Range{{Start: "org/audit/", End: "org/config/z"}}}}
+	h.Load = Load{UpdatedAt: 1, MeanInterval: maxInterval, Sampling: Sampling{Samples: []keyrange.Range{{Start: "org/audit/", End: "org/config/z"}}}}
 	var keys []string
 	for range 32 {
 		keys = append(keys, "org/config/"+p.drawKey()[0])
 	}
-	if separators := h.PlanReadSplit(keys, p.environment.Settings, 2*maxInterval); len(separators) > 0 {
+	if separators := h.PlanReadSplit(keys, 2*maxInterval); len(separators) > 0 {
 		t.Errorf("separators=%q inside the span of the writes, expected none", separators)
 	}
 }

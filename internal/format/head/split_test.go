@@ -163,24 +163,24 @@ func TestSplitsKeepEachEntityWhole(t *testing.T) {
 
 func TestReadSplitAvoidsKeysThatAreBeingWritten(t *testing.T) {
 	p := newPartitions(t)
-	h, settings := p.heads[0], p.environment.Settings
+	h := p.heads[0]
 	h.Live = []tree.Entry{{Key: "org/1"}, {Key: "org/9"}}
 	h.Load.MeanInterval, h.Load.UpdatedAt = uint64(microsPerSecond), 1
 	var indexKeys, orgKeys []string
 	for range 32 {
 		indexKeys, orgKeys = append(indexKeys, "index/"+p.drawKey()[0]), append(orgKeys, "org/5"+p.drawKey()[0])
 	}
-	separators := h.PlanReadSplit(slices.Concat(orgKeys[:8], indexKeys), settings, 1)
+	separators := h.PlanReadSplit(slices.Concat(orgKeys[:8], indexKeys), 1)
 	if len(separators) < 3 || slices.ContainsFunc(separators, func(separator string) bool { return !strings.HasPrefix(separator, "index/") }) {
 		t.Errorf("separators=%q, expected at least 3, all in the index", separators)
 	}
-	if separators := h.PlanReadSplit(orgKeys, settings, 1); len(separators) > 0 {
+	if separators := h.PlanReadSplit(orgKeys, 1); len(separators) > 0 {
 		t.Errorf("separators=%q among the written keys, expected none", separators)
 	}
-	if separators := h.PlanReadSplit(orgKeys, settings, 2*maxInterval); len(separators) == 0 {
+	if separators := h.PlanReadSplit(orgKeys, uint64(time.Hour.Microseconds())); len(separators) == 0 {
 		t.Error("no separators after the writes have ended, expected some")
 	}
-	if separators := h.PlanReadSplit(slices.Repeat([]string{"index/hot"}, 32), settings, 1); len(separators) > 0 {
+	if separators := h.PlanReadSplit(slices.Repeat([]string{"index/hot"}, 32), 1); len(separators) > 0 {
 		t.Errorf("separators=%q for one hot key, expected none", separators)
 	}
 }
