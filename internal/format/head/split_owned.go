@@ -1,6 +1,8 @@
 package head
 
 import (
+	"strings"
+
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -16,8 +18,9 @@ func (h *Head) PlanOwnedSplit(spans []keyrange.Range, pieceCount int) []string {
 	for index, span := range spans {
 		if h.Keys.ContainsRange(span) {
 			if samples = append(samples, sample{span, index}); !span.IsSingleKey() {
-				wideStarts[span.Start]++
-				wideCount, maxStartCount = wideCount+1, max(maxStartCount, wideStarts[span.Start])
+				start := getEntityPrefix(span)
+				wideStarts[start]++
+				wideCount, maxStartCount = wideCount+1, max(maxStartCount, wideStarts[start])
 			}
 		}
 	}
@@ -33,4 +36,15 @@ func (h *Head) PostponeMaintenance(wallTime uint64) {
 	if !h.HasFrozenNeighbor && !h.Load.isClaimed(wallTime) {
 		h.Load.ClaimedAt, h.Load.ClaimRevision, h.Load.ClaimCount = wallTime, h.LowWatermark, 1
 	}
+}
+
+// getEntityPrefix returns the start of span without the part that varies within a parent or an idempotency prefix.
+func getEntityPrefix(span keyrange.Range) string {
+	if records, isRecord := keyrange.FindRecordRange(span.Start); isRecord {
+		return records.Start
+	}
+	if offset, _ := findApplicationOffset(span.Start); strings.HasPrefix(span.Start, groupPrefix) {
+		return span.Start[:offset]
+	}
+	return span.Start
 }
