@@ -6,6 +6,13 @@ import "time"
 // It sets the cost of membership, so it does not depend on the store.
 const RosterPollInterval = 4 * time.Second
 
+// A member proves every ProofInterval that it can still write the store, which costs one PUT and two GETs.
+// It becomes a suspect after ProofAttemptCount failures in a row.
+const (
+	ProofInterval     = time.Minute
+	ProofAttemptCount = 2
+)
+
 // A caller's fallback to the store.
 const (
 	// MaxOwnerCount is how many members a caller tries.
@@ -31,8 +38,9 @@ const (
 	JoinTimeout = Timeout(time.Second)
 	// JoinListDelay is the time between the LISTs of a member that admits others. It scales as JoinTimeout does.
 	JoinListDelay = JoinTimeout / 10
-	// LeaveTimeout bounds what leaving the roster adds to Close.
-	LeaveTimeout = Timeout(400 * time.Millisecond)
+	// Close makes up to MaxLeaveAttemptCount attempts to leave the roster, and stops after one that takes LeaveTimeout.
+	LeaveTimeout         = Timeout(400 * time.Millisecond)
+	MaxLeaveAttemptCount = 8
 	// EvictionDelay lets a live suspect poll the roster and clear the suspicion.
 	EvictionDelay = Timeout(RosterPollInterval*3/2) + 3*JoinTimeout
 	// EvictionStagger is the time in which a member that is closer to a failed one can change the roster first.

@@ -12,3 +12,8 @@ func (n Names) GetJoinRecordPrefix() string { return n.prefix + "members/joins/"
 func (n Names) GetJoinRecordName(slot int) string {
 	return fmt.Sprintf("%s%03d", n.GetJoinRecordPrefix(), slot)
 }
+
+// GetProofName returns the name of an object that a member writes to show that it can.
+func (n Names) GetProofName(slot uint64) string {
+	return fmt.Sprintf("%smembers/proofs/%04d", n.prefix, slot)
+}

@@ -16,6 +16,15 @@ var meshMutations = []Mutation{
 	{"mesh-evicts-without-objection", meshPackage, "TestIsolatedMemberEvictsNoOne", []Edit{
 		{meshPackage + "/evict.go", ` - m.store.GetDelay(policy.EvictionDelay)`, ``},
 	}},
+	{"mesh-trusts-claimed-proof", meshPackage, "TestMemberWithoutWriteAccessIsEvicted", []Edit{
+		{meshPackage + "/proof.go", `return errWrongProof`, `return nil`},
+	}},
+	{"mesh-accepts-delegated-proof", meshPackage, "TestProofNamesItsWriter", []Edit{
+		{meshPackage + "/proof.go", `e.PutUint(uint64(writer))`, ``},
+	}},
+	{"mesh-readmits-outdated-join-record", meshPackage, "TestNewRosterAdmitsNoEarlierJoinRecord", []Edit{
+		{meshPackage + "/join.go", `range outdated {`, `range outdated[:0] {`},
+	}},
 	{"mesh-accepts-any-server", tlsnetPackage, "TestServerWithAnotherKeyReceivesNoRequest", []Edit{
 		{tlsnetPackage + "/client.go", `if key != target.Key {`, `if false && key != target.Key {`},
 	}},

@@ -97,6 +97,9 @@ func (m *Mesh) prepareMessage(outgoing message) []byte {
 	if m.service.isCPULimited.Load() {
 		outgoing.flags |= flagCPULimited
 	}
+	if m.Tasks.IsDraining() {
+		outgoing.flags |= flagLeaving
+	}
 	encoded := encodeMessage(outgoing)
 	m.Telemetry.AddCount(telemetry.PeerBytesSent, len(encoded))
 	return encoded

@@ -41,10 +41,12 @@ type testFleet struct {
 
 type testInstance struct {
 	*Mesh
-	fleet                  *testFleet
-	node                   *memnet.Node
-	isStoreCut, isReadOnly atomic.Bool
-	schedulingDelay        atomic.Int64
+	fleet                             *testFleet
+	node                              *memnet.Node
+	isStoreCut, isReadOnly, isRevoked atomic.Bool
+	// discardsPuts makes PUTs succeed without any effect, so that the instance claims an access that it lacks.
+	discardsPuts    atomic.Bool
+	schedulingDelay atomic.Int64
 }
 
 func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
@@ -144,7 +146,9 @@ func sendDelayed[T any](ctx context.Context, i *testInstance, counter *atomic.In
 	if err := background.SleepFor(ctx, halfLatency); err != nil || i.isStoreCut.Load() {
 		return result, cmp.Or(err, errors.New("store is unreachable"))
 	}
-	counter.Add(1)
+	if counter.Add(1); i.isRevoked.Load() {
+		return result, objectstore.ErrRejected
+	}
 	result, err = send()
 	return result, cmp.Or(background.SleepFor(ctx, halfLatency), err)
 }
@@ -157,6 +161,9 @@ func (i *testInstance) PutObject(ctx context.Context, name string, body []byte, 
 	return sendDelayed(ctx, i, &i.fleet.putCount, func() (objectstore.ETag, error) {
 		if i.isReadOnly.Load() {
 			return objectstore.NoETag, objectstore.ErrRejected
+		}
+		if i.discardsPuts.Load() {
+			return "discarded", nil
 		}
 		return i.fleet.store.PutObject(ctx, name, body, etag)
 	})

@@ -30,6 +30,7 @@ type peer struct {
 	isResigned, isCPULimited bool
 	flaggedAt                time.Time
 	lag                      time.Duration
+	isLeaving                bool
 
 	calls map[*pendingCall]struct{}
 	// watchdog runs checkCalls while there are calls.
@@ -60,6 +61,18 @@ func (m *Mesh) getPeerLocked(id MemberID) *peer {
 	p.endpoint.Address = strings.Clone(p.endpoint.Address) // It would keep the whole roster in memory.
 	m.peers[id] = p
 	return p
+}
+
+func (m *Mesh) isUnreachable(id MemberID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peers[id] != nil && !m.peers[id].unreachableAt.IsZero()
+}
+
+func (m *Mesh) isLeaving(member Member) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peers[member.ID] != nil && m.peers[member.ID].isLeaving
 }
 
 // beginCall returns nil if the member is unknown or down.
@@ -113,7 +126,7 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	wasDown, wasCPULimited := p.isDown(), p.isCPULimited
-	p.repliedAt, p.lag = time.Now(), reply.lag
+	p.repliedAt, p.lag, p.isLeaving = time.Now(), reply.lag, p.isLeaving || reply.flags&flagLeaving != 0
 	if m.lostCount > 0 {
 		m.lostCount = 0
 		m.isolatedAt.Store(nil)

@@ -51,8 +51,20 @@ func (m *Mesh) isListed(current *view) bool {
 
 // joinRoster makes one attempt to add this instance, or to clear a suspicion of it. One object
 // takes few PUTs per second, so the losers of a race post join records, and the winner admits them all.
-func (m *Mesh) joinRoster(ctx context.Context, base *view) error {
-	isOwn, err := m.changeRoster(ctx, base, func(next *roster) { next.putMember(m.self) })
+func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
+	var outdated []joinRecord
+	if base.etag == objectstore.NoETag {
+		// Records that precede the roster are left from a deleted one. Their members may have lost access since.
+		if outdated, err = m.listJoinRecords(ctx, base); err != nil {
+			return err
+		}
+	}
+	isOwn, err := m.changeRoster(ctx, base, func(next *roster) {
+		next.putMember(m.self)
+		for _, record := range outdated {
+			next.admittedTags[record.slot] = record.tag
+		}
+	})
 	if err != nil {
 		return err
 	}
@@ -136,7 +148,7 @@ func (m *Mesh) admitRecords(ctx context.Context, records []joinRecord) (isOwn bo
 	for !isOwn && err == nil {
 		base := m.view.Load()
 		records = slices.DeleteFunc(records, func(record joinRecord) bool { return base.admittedTags[record.slot] != record.previousTag })
-		if len(records) == 0 {
+		if len(records) == 0 || base.etag == objectstore.NoETag {
 			break
 		}
 		isOwn, err = m.changeRoster(ctx, base, func(next *roster) {
@@ -150,19 +162,27 @@ func (m *Mesh) admitRecords(ctx context.Context, records []joinRecord) (isOwn bo
 	return isOwn, err
 }
 
-// loadJoinRecords returns the records that the roster has not admitted.
-func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
+// listJoinRecords returns the records that current has not admitted, without their members.
+func (m *Mesh) listJoinRecords(ctx context.Context, current *view) ([]joinRecord, error) {
 	objects, err := m.store.ListObjects(ctx, m.names.GetJoinRecordPrefix())
 	if err != nil {
 		return nil, err
 	}
-	current := m.view.Load()
 	var records []joinRecord
 	for _, object := range objects {
 		slot, err := strconv.Atoi(path.Base(object.Name))
 		if err == nil && slot >= 0 && slot < joinSlotCount && object.Name == m.names.GetJoinRecordName(slot) && computeTag(object.ETag) != current.admittedTags[slot] {
-			records = append(records, joinRecord{slot: slot, previousTag: current.admittedTags[slot]})
+			records = append(records, joinRecord{slot: slot, tag: computeTag(object.ETag), previousTag: current.admittedTags[slot]})
 		}
+	}
+	return records, nil
+}
+
+// loadJoinRecords returns the records that the roster has not admitted.
+func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
+	records, err := m.listJoinRecords(ctx, m.view.Load())
+	if err != nil {
+		return nil, err
 	}
 	return records, background.RunParallel(ctx, len(records), func(ctx context.Context, index int) error {
 		record := &records[index]
@@ -179,14 +199,21 @@ func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
 	})
 }
 
-// leaveRoster tells the peers first, which moves ownership at once. If the instance then loses
-// the races for the roster, its peers evict it.
+// leaveRoster tells the peers first, which moves ownership at once. It also removes the peers that are leaving, so
+// that any count of them needs few PUTs. If the store does not answer in time, the remaining members evict it.
 func (m *Mesh) leaveRoster(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.LeaveTimeout))
-	defer cancel()
 	m.announceState()
-	for current := m.view.Load(); current.hasJoined; current = m.view.Load() {
-		if _, err := m.changeRoster(ctx, current, func(next *roster) { next.removeMember(m.self.ID) }); err != nil {
+	for range policy.MaxLeaveAttemptCount {
+		current := m.view.Load()
+		if !current.hasJoined {
+			return
+		}
+		attemptContext, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.LeaveTimeout))
+		_, err := m.changeRoster(attemptContext, current, func(next *roster) {
+			next.removeMember(m.self.ID)
+			next.members = slices.DeleteFunc(next.members, m.isLeaving)
+		})
+		if cancel(); err != nil {
 			return
 		}
 	}

@@ -61,6 +61,8 @@ type Mesh struct {
 	pingTime  durationEstimator
 	callTimes [256]durationEstimator
 
+	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
+	isRejected atomic.Bool
 	// isolatedAt is set once several members have become unreachable since the last reply of any. It may be in the future.
 	isolatedAt atomic.Pointer[time.Time]
 
@@ -97,6 +99,7 @@ func (m *Mesh) Start() {
 	m.Tasks.StartGoroutine(m.connectNewMembers)
 	m.Tasks.StartGoroutine(m.monitorMembers)
 	m.Tasks.StartGoroutine(m.monitorLag)
+	m.Tasks.StartGoroutine(m.verifySuccessors)
 	m.Tasks.BeginTask()
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
 		defer m.Tasks.EndTask()
@@ -122,7 +125,7 @@ func (m *Mesh) GetMemberCount() int {
 // hash. If those are down, it returns the best member that is not, unless this instance seems to reach none.
 func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
 	current := m.view.Load()
-	if !current.hasJoined {
+	if !current.hasJoined || m.isRejected.Load() {
 		return 0, false
 	}
 	var limitedOwner MemberID

@@ -23,6 +23,8 @@ const (
 	kindFailure
 	kindOverloaded
 	kindRefused
+	// kindControl is a request that legacy members refuse.
+	kindControl
 )
 
 type messageFlags byte
@@ -33,6 +35,8 @@ const (
 	flagCPULimited
 	// flagSpan means that a span context follows the header. It exists only in the encoding.
 	flagSpan
+	// flagLeaving means that the sender is closing, so that any member may remove it from the roster.
+	flagLeaving
 )
 
 const (
@@ -80,7 +84,7 @@ func decodeMessage(encoded []byte) (message, error) {
 	if m.flags = messageFlags(encoded[12]); m.flags&flagSpan != 0 {
 		spanSize, m.flags = spanContextSize, m.flags&^flagSpan
 	}
-	if m.kind < kindCall || m.kind > kindRefused || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {
+	if m.kind < kindCall || m.kind > kindControl || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {
 		return message{}, errMalformedMessage
 	}
 	if spanSize != 0 {

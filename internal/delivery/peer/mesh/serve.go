@@ -72,6 +72,8 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 	case err != nil:
 	case request.kind == kindCall:
 		reply = m.serveCall(ctx, request)
+	case request.kind == kindControl:
+		reply = m.serveControl(ctx, request)
 	case request.kind == kindPing:
 		reply.kind = kindSuccess
 	case request.kind == kindStateChange && len(request.payload) == 8:

@@ -162,6 +162,9 @@ func (m *Mesh) followRoster(ctx context.Context) {
 func (m *Mesh) loadRoster(ctx context.Context) error {
 	base := m.view.Load()
 	object, err := m.store.GetObject(ctx, m.names.GetRosterName(), base.etag)
+	if ctx.Err() == nil {
+		m.isRejected.Store(errors.Is(err, objectstore.ErrRejected))
+	}
 	if errors.Is(err, objectstore.ErrNotModified) {
 		return nil
 	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {

@@ -1,0 +1,50 @@
+package mesh
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+)
+
+// The methods of kindControl, which the mesh serves itself, also in a member that takes no work.
+const (
+	controlProveAccess Method = iota + 1
+)
+
+// callControl returns the reply of another member, which must not be a legacy one.
+func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) (*codec.Decoder, error) {
+	m.mutex.Lock()
+	p := m.getPeerLocked(id)
+	m.mutex.Unlock()
+	if p == nil {
+		return nil, ErrUnavailable
+	}
+	reply, err := m.exchangeMessages(ctx, p, message{kind: kindControl, method: method, payload: payload})
+	switch reply.kind {
+	case kindSuccess:
+		return codec.TakeBytes(reply.payload), nil
+	case kindFailure:
+		return nil, RemoteError(reply.payload)
+	default:
+		return nil, cmp.Or(err, ErrUnavailable)
+	}
+}
+
+func (m *Mesh) serveControl(ctx context.Context, request message) message {
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+	defer cancel()
+	var e codec.Encoder
+	var err error
+	switch d := codec.TakeBytes(request.payload); request.method {
+	case controlProveAccess:
+		err = m.serveProof(ctx, d)
+	default:
+		err = fmt.Errorf("control method %d is unknown", request.method)
+	}
+	if err != nil {
+		return message{kind: kindFailure, payload: fmt.Appendf(nil, "%.1000s", err)}
+	}
+	return message{kind: kindSuccess, payload: e.Bytes}
+}
