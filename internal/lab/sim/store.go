@@ -133,7 +133,8 @@ func (p *process) beginCall(method, name string) workload.Random {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.counters[counterStorePrefix+method]++
-	if !strings.Contains(name, "/members/") || method != "GET" { // An idle peer polls the roster.
+	// An idle peer polls the roster and the assignment, and proves its access.
+	if isPoll := strings.Contains(name, "/members/") && method == "GET"; !isPoll && !strings.Contains(name, "/members/proofs/") {
 		s.lastCallTime = time.Now()
 	}
 	nameChecksum := crc32.ChecksumIEEE([]byte(name))
