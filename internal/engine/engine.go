@@ -54,6 +54,8 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 		_ = client.Close(ctx) // It can only report the cancellation.
 		return nil, err
 	}
+	settings.GetWallTime() // The first comparison with the store's time, from which a later step of either clock is measured.
+	client.LogBucketExpiration()
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects

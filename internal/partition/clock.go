@@ -22,18 +22,13 @@ const MaxClockLead = uint64(2 * time.Second / time.Microsecond)
 // errTimestampReached ends the search of WaitUntilReached.
 var errTimestampReached = errors.New("a head has reached the timestamp")
 
-// observedClocks has the maxima over all heads that the instance has decoded.
-type observedClocks struct{ clock, wallTime atomicmax.Uint64 }
-
-func (o *observedClocks) observeHead(h *head.Head) {
-	o.clock.RaiseValue(h.Clock)
-	o.wallTime.RaiseValue(h.MaxWallTime)
-}
+// observedClocks has the maximum over all heads that the instance has decoded.
+type observedClocks struct{ clock atomicmax.Uint64 }
 
 // GetMaxWallMicros returns the highest known reading of any instance's wall clock. It is
 // not extrapolated, so a wrong clock stops affecting it once the real time has passed that reading.
 func (m *Manager) GetMaxWallMicros() uint64 {
-	return max(m.Settings.GetWallMicros(), m.observed.wallTime.GetValue())
+	return max(m.Settings.GetWallMicros(), m.Store.GetStoredWallMicros())
 }
 
 // AdvanceClock returns a view of key's head whose clock is at least timestamp. It

@@ -117,7 +117,8 @@ func (m *Manager) GetHeadName(start string) string {
 
 func (m *Manager) observeClocks(h *head.Head) {
 	m.Store.ObserveConvergentMicros(h.GetLatestWriteTime())
-	m.observed.observeHead(h)
+	m.Store.ObserveStoredWallMicros(h.MaxWallTime)
+	m.observed.clock.RaiseValue(h.Clock)
 }
 
 func (h routeHost) NoticeDecodedHead(decoded *head.Head) { h.observeClocks(decoded) }

@@ -34,9 +34,9 @@ type Client struct {
 	refusals                  refusalShare
 	congestion                congestionTable
 	convergentClock           convergentClock
-	// getLocalTime is the wall clock without its correction.
-	getLocalTime func() time.Time
-	lastFailure  atomic.Pointer[transientFailure]
+	wallClock                 wallClock
+	hasLoggedExpiration       atomic.Bool
+	lastFailure               atomic.Pointer[transientFailure]
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64
 	exchangeCount   atomic.Int64
@@ -47,7 +47,7 @@ type Client struct {
 	probes       singleflight.Group
 }
 
-// NewClient returns a Client, and makes the wall clock of settings follow the time of store.
+// NewClient returns a Client, and checks the wall clock of settings against the time of store.
 // The caller must call Close.
 func NewClient(store objectstore.Store, settings *config.Config) (*Client, error) {
 	if store == nil {

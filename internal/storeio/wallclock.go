@@ -4,38 +4,86 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// storeTimeTolerance is how far a wall clock may be outside the store's time bounds and
-// stay uncorrected. Synchronized wall clocks agree better than estimates of the store's
-// time do, and a server may round or cache the time that it reports.
-const storeTimeTolerance = 2 * time.Second
+// wallClock is the state behind the corrected Settings.GetWallTime.
+type wallClock struct {
+	// getLocalTime is the wall clock without its correction.
+	getLocalTime func() time.Time
+	// storedMicros is the highest reading of any instance's clock that a head has shown.
+	storedMicros atomicmax.Uint64
+	// searchLock has capacity 1, and guards nextSearchUptime.
+	searchLock       chan struct{}
+	nextSearchUptime time.Duration
 
-// installClockCorrection makes Settings.GetWallTime return the store's time while the wall
-// clock contradicts it. That is the lower bound, so that no timestamp is ahead of the store.
+	mutex   sync.Mutex // Guards the fields below.
+	arbiter clockArbiter
+	// nextReportUptime is when a verdict for the wall clock has to be stored again.
+	nextReportUptime time.Duration
+	// loggedSource is the source of the last warning.
+	loggedSource clockSource
+}
+
+// clockReading is a sample and the arbiter's selection.
+type clockReading struct {
+	clockSample
+	source    clockSource
+	isDecided bool
+}
+
+// installClockCorrection makes Settings.GetWallTime return the time of the clock that the arbiter selects.
 func (c *Client) installClockCorrection() {
-	c.getLocalTime = c.Settings.GetWallTime
-	var warning sync.Once
+	c.wallClock.getLocalTime, c.wallClock.searchLock = c.Settings.GetWallTime, make(chan struct{}, 1)
 	c.Settings.GetWallTime = func() time.Time {
-		localTime := c.getLocalTime()
-		bounds, isKnown := objectstore.GetTimeBounds(c.store)
-		if !isKnown || max(bounds.Earliest.Sub(localTime), localTime.Sub(bounds.Latest)) <= storeTimeTolerance {
-			return localTime
-		}
-		warning.Do(func() {
-			c.Settings.Logger.Warn("the wall clock differs from the store's time, which replaces it", "offset", localTime.Sub(bounds.Earliest))
-		})
-		return bounds.Earliest
+		reading := c.readClocks()
+		return reading.getTime(reading.source)
 	}
 }
+
+// sampleClocks uses the wall time as the bounds of a store that reports no time.
+func (c *Client) sampleClocks() (sample clockSample, hasStoreTime bool) {
+	sample = clockSample{wallTime: c.wallClock.getLocalTime().Round(0), uptime: c.GetUptime()}
+	if sample.bounds, hasStoreTime = objectstore.GetTimeBounds(c.store); !hasStoreTime {
+		sample.bounds = objectstore.TimeBounds{Earliest: sample.wallTime, Latest: sample.wallTime}
+	}
+	return sample, hasStoreTime
+}
+
+func (c *Client) readClocks() clockReading {
+	sample, hasStoreTime := c.sampleClocks()
+	if !hasStoreTime {
+		return clockReading{sample, sourceWall, true}
+	}
+	if sample.hasDisagreement() {
+		sample, _ = c.sampleClocks() // The process may have been paused between two of the clocks.
+	}
+	clock := &c.wallClock
+	clock.mutex.Lock()
+	source, isDecided := clock.arbiter.selectSource(sample, time.UnixMicro(int64(clock.storedMicros.GetValue())))
+	needsWarning := sample.hasDisagreement() && source != clock.loggedSource
+	if needsWarning {
+		clock.loggedSource = source
+	}
+	clock.mutex.Unlock()
+	if needsWarning {
+		c.Settings.Logger.Warn("the wall clock differs from the store's time", "offset", sample.getWallOffset(), "uses_store_time", source == sourceStore)
+	}
+	return clockReading{sample, source, isDecided}
+}
+
+// ObserveStoredWallMicros records the MaxWallTime of a head.
+func (c *Client) ObserveStoredWallMicros(wallMicros uint64) {
+	c.wallClock.storedMicros.RaiseValue(wallMicros)
+}
+
+// GetStoredWallMicros returns the highest argument of ObserveStoredWallMicros.
+func (c *Client) GetStoredWallMicros() uint64 { return c.wallClock.storedMicros.GetValue() }
 
 // GetConfirmedTime returns a time that neither the wall clock nor the store's clock can
 // advance alone. isKnown is false if the store reports no time.
 func (c *Client) GetConfirmedTime() (confirmedTime time.Time, isKnown bool) {
-	bounds, isKnown := objectstore.GetTimeBounds(c.store)
-	if localTime := c.getLocalTime(); localTime.Before(bounds.Earliest) {
-		return localTime, isKnown
-	}
-	return bounds.Earliest, isKnown
+	sample, isKnown := c.sampleClocks()
+	return sample.getEarlierTime(), isKnown
 }

@@ -101,6 +101,9 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		r.Telemetry.CountEvent(telemetry.CommitOverloaded)
 		return Commit{}, fmt.Errorf("%w: more than %d transactions are running in this instance", failure.ErrRetryable, maxRunningCount)
 	}
+	if err := r.prepareStore(ctx); err != nil {
+		return Commit{}, classifyError(err)
+	}
 	c := r.newCall(idempotency)
 	if idempotency != nil {
 		idempotency.hasFailed = false

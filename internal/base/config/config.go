@@ -33,6 +33,8 @@ var ErrNoCommitReply = errors.New("injected fault: no reply to the commit")
 type Config struct {
 	// GetWallTime is the wall clock. Timeouts use the monotonic clock of package time.
 	GetWallTime func() time.Time
+	// ClockID identifies the clock behind GetWallTime. 0 stands for that of the machine.
+	ClockID uint64
 	// GetRandom is the source of IDs and jitter. It is safe for concurrent use.
 	GetRandom func() uint64
 	// BeforeFlip, if set, runs after an attempt's prewrites. If it returns an

@@ -28,6 +28,7 @@ const (
 	KindJoinRecord    Kind = 'J'
 	KindSchedule      Kind = 'S'
 	KindRegistry      Kind = 'E'
+	KindClockReports  Kind = 'K'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'

@@ -15,7 +15,7 @@ var clockMutations = []Mutation{
 		{"internal/txn/commitwait.go", `d.maxAcknowledged.RaiseValue(timestamp)`, ``},
 	}},
 	{"clock-waits-for-other-wall-clocks", scenarios, "TestWallClockAheadDelaysNoCommit", []Edit{
-		{"internal/partition/clock.go", `o.wallTime.RaiseValue(h.MaxWallTime)`, ``},
+		{"internal/partition/manager.go", `m.Store.ObserveStoredWallMicros(h.MaxWallTime)`, ``},
 	}},
 	{"clock-leads-after-freeze", scenarios, "TestMergeLeavesNoClockAheadOfRealTime", []Edit{
 		{"internal/format/head/merge.go", `Timestamp: wallTime,`, `Timestamp: wallTime + 1e6,`},
@@ -30,7 +30,22 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
-		{"internal/storeio/wallclock.go", `if !isKnown || `, `if true || !isKnown || `},
+		{"internal/storeio/wallclock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
+	}},
+	{"clock-ignores-step", scenarios, "TestStepOfEitherClockShiftsNoTimestamp", []Edit{
+		{"internal/storeio/clockarbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
+	}},
+	{"clock-ignores-stored-time", scenarios, "TestNewInstanceSelectsClockByCommitInAnotherPartition", []Edit{
+		{"internal/storeio/clockarbiter.go", `if lag <= 2*clockTolerance ||`, `if true ||`},
+	}},
+	{"clock-counts-machine-twice", scenarios, "TestProcessesOfOneMachineDoNotOutvoteStoreClock", []Edit{
+		{"internal/storeio/clockreports.go", `report.clockID != clockID`, `true`},
+	}},
+	{"clock-skips-uncertainty-wait", scenarios, "TestCommitAtStoreTimeFollowsAcknowledgedCommit", []Edit{
+		{"internal/storeio/clockcheck.go", `first.uptime+uncertainty-`, `0*uncertainty-`},
+	}},
+	{"clock-reports-do-not-delay-retention", scenarios, "TestUndecidedClockExpiresNothingEarly", []Edit{
+		{"internal/storeio/clockreports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},

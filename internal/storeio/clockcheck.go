@@ -1,0 +1,134 @@
+package storeio
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+)
+
+// clockSearchInterval is the time between the searches of an undecided instance for another clock's reading.
+const clockSearchInterval = time.Minute
+
+// PrepareCommitClock must precede each transaction. While the wall clock and the store's clock agree, it does nothing.
+// Otherwise it looks for a third source, and stores what other instances and retention need to know.
+// readHeads fetches current heads, which report their wall times to ObserveStoredWallMicros.
+func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads func(context.Context) error) error {
+	first := c.readClocks()
+	if !first.hasDisagreement() {
+		return nil
+	}
+	if !first.isDecided {
+		if err := c.searchStoredTimes(ctx, names, readHeads); err != nil {
+			return err
+		}
+	}
+	if err := c.exchangeClockReports(ctx, names); err != nil {
+		return err
+	}
+	if c.readClocks().source != sourceStore {
+		return nil
+	}
+	// A timestamp is the lower bound of the store's time. An acknowledged commit can be as late as the upper bound.
+	uncertainty := min(first.bounds.Latest.Sub(first.bounds.Earliest), clockTolerance)
+	return background.SleepFor(ctx, first.uptime+uncertainty-c.GetUptime())
+}
+
+// searchStoredTimes lets the arbiter decide for the later clock if a head has passed the earlier one.
+// It decides for the earlier clock if that is the time of a running writer that is not undecided too.
+func (c *Client) searchStoredTimes(ctx context.Context, names Names, readHeads func(context.Context) error) error {
+	clock := &c.wallClock
+	select {
+	case clock.searchLock <- struct{}{}:
+		defer func() { <-clock.searchLock }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	if c.GetUptime() < clock.nextSearchUptime {
+		return nil
+	}
+	hasWriter, err := c.findWriterAtEarlierTime(ctx, readHeads)
+	if err != nil {
+		return err
+	}
+	if clock.nextSearchUptime = c.GetUptime() + clockSearchInterval; !hasWriter {
+		return nil
+	}
+	stored, err := c.LoadClockReports(ctx, names)
+	reading := c.readClocks()
+	if err == nil && !slices.ContainsFunc(stored.reports, func(report clockReport) bool { return report.matchesSample(reading.clockSample) }) {
+		c.decideClock(reading, reading.source)
+	}
+	return err
+}
+
+// findWriterAtEarlierTime reports whether the stored wall time is near the earlier clock, and is advancing.
+func (c *Client) findWriterAtEarlierTime(ctx context.Context, readHeads func(context.Context) error) (bool, error) {
+	if err := readHeads(ctx); err != nil {
+		return false, err
+	}
+	reading, storedMicros := c.readClocks(), c.GetStoredWallMicros()
+	if reading.isDecided || reading.getEarlierTime().Sub(time.UnixMicro(int64(storedMicros))).Abs() > clockTolerance {
+		return false, nil
+	}
+	if err := background.SleepFor(ctx, 4*c.GetRoundTrip()); err != nil {
+		return false, err
+	}
+	err := readHeads(ctx)
+	return c.GetStoredWallMicros() > storedMicros, err
+}
+
+// decideClock sets the verdict, unless reading has one.
+func (c *Client) decideClock(reading clockReading, verdict clockSource) {
+	c.wallClock.mutex.Lock()
+	defer c.wallClock.mutex.Unlock()
+	if !reading.isDecided {
+		c.wallClock.arbiter.setVerdict(reading.clockSample, verdict)
+	}
+}
+
+// exchangeClockReports adopts the verdict that the stored reports support, and keeps the instance's own report current.
+func (c *Client) exchangeClockReports(ctx context.Context, names Names) error {
+	if !c.needsClockReport(c.readClocks()) {
+		return nil
+	}
+	clockID := cmp.Or(c.Settings.ClockID, getMachineClockID())
+	stored, err := c.LoadClockReports(ctx, names)
+	for err == nil {
+		if reading := c.readClocks(); stored.supportsWallClock(reading.clockSample, clockID) {
+			c.decideClock(reading, sourceWall)
+		}
+		reading := c.readClocks()
+		if !c.needsClockReport(reading) {
+			return nil
+		}
+		reports, isChanged := stored.addReport(reading, clockID)
+		if !isChanged {
+			c.recordClockReport(reading)
+			return nil
+		}
+		object, _, swapErr := c.SwapObject(ctx, Swap{Name: names.GetClockReportsName(), Body: encodeClockReports(reports), ExpectedETag: stored.eTag})
+		if swapErr != nil {
+			return swapErr
+		}
+		stored, err = c.decodeClockReports(object)
+	}
+	return err
+}
+
+// needsClockReport is always true for an undecided instance, which must not miss the verdict of another.
+func (c *Client) needsClockReport(reading clockReading) bool {
+	c.wallClock.mutex.Lock()
+	defer c.wallClock.mutex.Unlock()
+	return !reading.isDecided || reading.hasDisagreement() && reading.source == sourceWall && reading.uptime >= c.wallClock.nextReportUptime
+}
+
+func (c *Client) recordClockReport(reading clockReading) {
+	c.wallClock.mutex.Lock()
+	defer c.wallClock.mutex.Unlock()
+	if reading.isDecided {
+		c.wallClock.nextReportUptime = reading.uptime + clockReportLifetime/2
+	}
+}
