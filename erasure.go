@@ -55,6 +55,6 @@ func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...Transaction
 		return err
 	}
 	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
-		return removal.NewRemover(db.getEngine()).EraseKeys(ctx, key.RecordKey)
+		return removal.NewRemover(db.getEngine()).EraseIdempotencyRecord(ctx, key)
 	})
 }

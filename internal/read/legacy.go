@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // legacyProgressPrefix starts the key that every transaction of a format 1 import wrote.
@@ -35,4 +36,18 @@ func (r Reader) LoadLegacyImports(ctx context.Context) (LegacyImports, error) {
 func (imports LegacyImports) MayBeRecord(entry tree.Entry) bool {
 	return strings.HasPrefix(entry.Key, keyrange.UserNamespace) &&
 		(entry.Flags&tree.FlagLegacyInsert != 0 || entry.Flags&tree.FlagLegacyPut != 0 && imports[entry.Transaction])
+}
+
+// FindLegacyRecord returns the newest version of key that is not a tombstone, and whether that may be a record.
+// A range deletion or a retention cannot tell a record of format 1 from an ordinary key, so a deleted one still counts.
+func (r Reader) FindLegacyRecord(ctx context.Context, key string, freshness partition.Freshness) (newest tree.Entry, isRecord bool, err error) {
+	err = r.ScanHistory(ctx, HistoryScan{Key: key, Reverse: true}, Options{Freshness: freshness}, func(version tree.Entry) bool {
+		newest = version
+		return version.IsTombstone()
+	})
+	var imports LegacyImports
+	if err == nil && newest.Flags&tree.FlagLegacyPut != 0 {
+		imports, err = r.LoadLegacyImports(ctx)
+	}
+	return newest, err == nil && imports.MayBeRecord(newest), err
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 var (
@@ -134,6 +133,7 @@ func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	if key := state.LegacyKey; key != "" {
 		// It writes nothing, and so does not count toward the limits.
 		t.writes[key] = append(t.writes[key], head.Write{Operation: head.OperationCheckLegacy, Key: key, Expected: state.ordinaryDigest})
+		return c.checkLegacyHistory(ctx, t)
 	}
 	return nil
 }
@@ -193,11 +193,7 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 // loadRecord returns the current version of the record, in either format, and its content.
 func (c *call) loadRecord(ctx context.Context) (tree.Entry, record, error) {
 	state := c.idempotency
-	keys := []string{state.RecordKey}
-	if state.LegacyKey != "" {
-		keys = append(keys, state.LegacyKey)
-	}
-	entries, err := c.reader.NewSession(c.freshness, tree.TransactionID{}).GetEntries(ctx, keys...)
+	entries, err := c.reader.NewSession(c.freshness, tree.TransactionID{}).GetEntries(ctx, state.RecordKey)
 	if err != nil {
 		return tree.Entry{}, record{}, err
 	}
@@ -206,16 +202,9 @@ func (c *call) loadRecord(ctx context.Context) (tree.Entry, record, error) {
 	if isCommit := !current.IsTombstone() && stored.refusalAge == 0; err != nil || isCommit || state.LegacyKey == "" {
 		return current, stored, err
 	}
-	legacy := entries[1]
-	var imports read.LegacyImports
-	if legacy.Flags&tree.FlagLegacyPut != 0 {
-		if imports, err = c.reader.LoadLegacyImports(ctx); err != nil {
-			return current, stored, err
-		}
-		state.ordinaryDigest = sha256.Sum256([]byte(legacy.Value))
-	}
-	if imports.MayBeRecord(legacy) {
+	legacy, isRecord, err := c.loadLegacyRecord(ctx)
+	if isRecord {
 		return legacy, record{result: legacy.Value}, nil
 	}
-	return current, stored, nil
+	return current, stored, err
 }

@@ -17,6 +17,11 @@ const maxReleasedValueCount = 128
 func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head.Piece, items []item) error {
 	var rewrites [2]tree.Rewrite
 	retainedKey := ""
+	retainKey := func(key string) {
+		if retainedKey = key; s.Result.Cursor != "" {
+			s.Result.Cursor = max(s.Result.Cursor, getEndOfVersions(key))
+		}
+	}
 	for index := range items {
 		current := &items[index]
 		if current.key == retainedKey {
@@ -35,8 +40,11 @@ func (s *Step) removeItems(ctx context.Context, editor *tree.Editor, piece *head
 		case !isKnown:
 		case !current.IsTombstone() && (successor == nil || current.Timestamp > s.purge.MaxTimestamp), s.isLastExpiredEvent(items[index:]):
 			// Without its tombstone, a retained value would become current again.
-			if retainedKey = current.key; s.Result.Cursor != "" {
-				s.Result.Cursor = max(s.Result.Cursor, getEndOfVersions(retainedKey))
+			retainKey(current.key)
+		case s.mayBeLegacyRecord(items[index:]):
+			retainKey(current.key)
+			if err := s.trimLegacyRecord(current, successor, &rewrites[current.section]); err != nil {
+				return err
 			}
 		default:
 			if err := s.removeVersion(current, successor, &rewrites[current.section]); err != nil {

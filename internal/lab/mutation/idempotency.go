@@ -2,6 +2,12 @@ package mutation
 
 // idempotencyMutations break idempotency records, refusals, and the replay of records of format 1.
 var idempotencyMutations = []Mutation{
+	{"deleted-legacy-record-is-forgotten", scenarios, "TestLegacyIdempotencyRecordsReplayAfterRangeDeletion", []Edit{
+		{"internal/txn/legacy.go", `if !c.partitions.Directory.Format.MayHaveLegacyValues() {`, `if true {`},
+	}},
+	{"retention-removes-legacy-record", scenarios, "TestRetentionDestroysLegacyResultAndKeepsCallCommitted", []Edit{
+		{"internal/format/compaction/purge.go", `case s.mayBeLegacyRecord(items[index:]):`, `case false:`},
+	}},
 	{"record-is-ordinary-key", scenarios, "TestIdempotencyRecordIsHiddenFromReadsAndWrites", []Edit{
 		{"idempotency.go", `prefix + keyrange.RecordMarker + name`, `prefix + "#" + name`},
 	}},

@@ -130,3 +130,51 @@ func TestImportedRefusalDoesNotReplaceIdempotencyRecord(t *testing.T) {
 		})
 	}
 }
+
+func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, export string) {
+		for index, database := range []*cluster{c, c.restoreExport(export, true), c.restoreExport(export, false)} {
+			hasTables := index < 2
+			database.operator.commitTransaction(joinClosures(deleteRange("a/b", "a/c"), deleteRange("b", "d")))
+			database.requireLegacyReplays(hasTables)
+			database.ageDatabase()
+			database.requireLegacyReplays(hasTables)
+			database.operator.requireUnusedKey(withRecord("b/", "plan")...)
+		}
+	})
+}
+
+func (c *cluster) countStoredResults(key string) (count int) {
+	c.t.Helper()
+	for version, err := range c.operator.ScanHistory(c.t.Context(), key, ledger.HistoryQuery{}) {
+		if requireNoError(c.t, err); len(version.Value) > 0 {
+			count++
+		}
+	}
+	return count
+}
+
+func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		expirer := c.openClockedInstance(1, clockOffsets{})
+		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
+		time.Sleep(time.Minute)
+		requireEqual(c.t, "stored results", c.countStoredResults("b/flushed"), 0)
+		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed")...)
+		c.requireValues("a/charges=6", "b/flushed="+absent)
+		c.requireIntact()
+	})
+}
+
+func TestErasureCoversLegacyIdempotencyRecordOnly(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		c.operator.commitTransaction(deleteRange("a/b", "a/c"))
+		for _, pair := range [][2]string{{"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}} {
+			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord(pair[0], pair[1])...))
+			requireEqual(c.t, "stored results", c.countStoredResults(pair[0]+pair[1]), 0)
+			c.operator.requireUnusedKey(withRecord(pair[0], pair[1])...)
+		}
+		requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "plan")...))
+		c.requireValues("b/plan=gold")
+	})
+}

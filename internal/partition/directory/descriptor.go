@@ -19,7 +19,7 @@ import (
 const (
 	// DescriptorName holds the database ID and the list of directory pages.
 	DescriptorName = "descriptor"
-	// creationMarkerName is created after the descriptor. It tells a lost descriptor from an empty store.
+	// creationMarkerName is created after the descriptor. It tells a lost descriptor from an empty store, and holds the Format.
 	creationMarkerName = "descriptor-created"
 )
 
@@ -28,6 +28,7 @@ const (
 func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, error) {
 	var descriptor listing
 	var isMissing bool
+	format := &Format{client: client}
 	steps := []func(context.Context) error{
 		func(ctx context.Context) (err error) {
 			descriptor, err = findDescriptor(ctx, client)
@@ -36,6 +37,7 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 			}
 			return err
 		},
+		format.ReloadMarker,
 		func(ctx context.Context) error {
 			if err := client.ProbeFalseConditions(ctx); !errors.Is(err, objectstore.ErrRejected) {
 				return err
@@ -43,11 +45,12 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 			return nil // The credentials may be read-only. A write repeats the probe.
 		},
 	}
+	runStep := func(ctx context.Context, index int) error { return steps[index](ctx) }
 	var err error
 	if client.Settings.CreateIfMissing {
-		err = background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) })
-	} else if err = steps[0](ctx); err == nil {
-		err = steps[1](ctx) // Not in parallel: the probe would write to a location that has no database.
+		err = background.RunParallel(ctx, len(steps), runStep)
+	} else if err = background.RunParallel(ctx, len(steps)-1, runStep); err == nil {
+		err = runStep(ctx, len(steps)-1) // Not in parallel: the probe would write to a location that has no database.
 	}
 	if err == nil && isMissing {
 		descriptor, err = createEmptyDatabase(ctx, client)
@@ -55,7 +58,9 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 	if err != nil {
 		return nil, err
 	}
-	return newDirectory(client, descriptor), nil
+	directory := newDirectory(client, descriptor)
+	directory.Format = format
+	return directory, nil
 }
 
 // CheckDatabaseExists reports whether the store holds a database.

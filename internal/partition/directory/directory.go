@@ -32,6 +32,7 @@ const (
 
 // Directory is an instance's copy of the pages that it has needed.
 type Directory struct {
+	Format     *Format
 	Names      storeio.Names
 	client     *storeio.Client
 	firstLoads background.SharedCalls[*page, listing]

@@ -1,0 +1,28 @@
+package removal
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+)
+
+// EraseIdempotencyRecord erases the record of key in either format. It keeps an ordinary value at key.LegacyKey.
+func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.IdempotencyKey) error {
+	keys := []string{key.RecordKey}
+	if key.LegacyKey == "" {
+		return r.EraseKeys(ctx, keys...)
+	}
+	err := r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+		newest, isRecord, err := r.engine.GetReader().FindLegacyRecord(ctx, key.LegacyKey, r.partitions.RequireFresh())
+		// After an interrupted erasure, the version is a stub and replaced nodes still hold its value.
+		if err == nil && (isRecord || newest.Flags == head.FlagErased) {
+			keys = append(keys, key.LegacyKey)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.EraseKeys(ctx, keys...)
+}
