@@ -208,6 +208,11 @@ func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, record
 		if entry.IsTombstone() {
 			write.Operation = head.OperationDelete
 		}
+		if format := c.engine.GetResolver().Partitions.Directory.Format; write.IsLegacyInsert && !format.MayHaveLegacyValues() {
+			if err := format.RecordLegacyValues(ctx); err != nil {
+				return err
+			}
+		}
 		t.AddWrite(write)
 	}
 	return nil

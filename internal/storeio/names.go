@@ -28,6 +28,9 @@ func (n Names) GetHeadName(id tree.HeadID) string {
 	return n.GetHeadPrefix() + digits[:3] + "/" + digits[3:]
 }
 
+// GetLegacyValuesName returns the name of the marker of a bulk load that has values of format 1.
+func (n Names) GetLegacyValuesName() string { return n.prefix + "legacy-values" }
+
 // GetHeadPrefix returns the prefix of all heads.
 func (n Names) GetHeadPrefix() string { return n.prefix + "heads/" }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // MinAge is the lowest age of a policy.
@@ -164,11 +165,15 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 // ApplyPolicyAt is ApplyPolicy for a time that is known to have been reached.
 func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, now time.Time) error {
 	var ages registry.Ages
+	var clocks storeio.ClockReports
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		if clocks, err = r.partitions.Store.LoadClockReports(ctx, r.partitions.Directory.Names); err != nil {
+			return err
+		}
 		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
 		return err
 	})
-	getCutoff := func(age time.Duration) uint64 { return uint64(max(now.Add(-age).UnixMicro(), 0)) }
+	getCutoff := func(age time.Duration) uint64 { return uint64(max(clocks.AdjustCutoff(now.Add(-age)).UnixMicro(), 0)) }
 	if err == nil && ages.ValueAge != registry.UnlimitedAge {
 		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -40,8 +41,9 @@ type Writer struct {
 	residentBudget int
 	treeSize       uint64
 	// previous is the last version added. Its successor decides which tree it goes to.
-	previous    tree.Entry
-	hasPrevious bool
+	previous        tree.Entry
+	hasPrevious     bool
+	hasLegacyValues bool
 }
 
 // NewWriter returns a Writer for keys. The caller must call Close.
@@ -137,6 +139,7 @@ func (w *Writer) AddVersion(version tree.Entry) error {
 	}
 	w.head.Clock = max(w.head.Clock, version.Timestamp)
 	w.previous, w.hasPrevious = version, true
+	w.hasLegacyValues = w.hasLegacyValues || version.Flags&tree.FlagLegacyInsert != 0
 	if len(version.Value) <= w.client.Settings.MaxInlineValueSize {
 		return nil
 	}
@@ -188,6 +191,9 @@ func (w *Writer) updateShape(addedSize int) {
 func (w *Writer) FinishPartition() error {
 	if err := w.placePrevious(); err != nil {
 		return err
+	}
+	if w.hasLegacyValues {
+		w.puts.Go(func() error { return directory.AnnounceLegacyValues(w.ctx, w.client, w.names) })
 	}
 	var liveErr, historyErr error
 	w.head.LiveRoot, liveErr = w.live.FinishTree()

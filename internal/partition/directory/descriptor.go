@@ -148,7 +148,10 @@ func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.Data
 	if err == nil && descriptor.databaseID != id {
 		err = fmt.Errorf("%w: the store already holds a database", failure.ErrKeyExists)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return recordAnnouncedValues(ctx, client, storeio.NewNames(id))
 }
 
 // createDescriptor returns the stored descriptor, which is another instance's if that came first.

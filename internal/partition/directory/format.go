@@ -69,3 +69,19 @@ func (f *Format) RecordLegacyValues(ctx context.Context) error {
 	}
 	return err
 }
+
+// AnnounceLegacyValues makes a later CreateDatabase, in any process, call RecordLegacyValues.
+func AnnounceLegacyValues(ctx context.Context, client *storeio.Client, names storeio.Names) error {
+	return client.CreateObject(ctx, names.GetLegacyValuesName(), codec.SealEnvelope(codec.KindProbe, nil))
+}
+
+func recordAnnouncedValues(ctx context.Context, client *storeio.Client, names storeio.Names) error {
+	_, err := client.GetObject(ctx, names.GetLegacyValuesName(), objectstore.NoETag)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return (&Format{client: client}).RecordLegacyValues(ctx)
+}
