@@ -91,3 +91,17 @@ Two puts in one partition and an insert in another, from a new instance, in virt
 | Commit after a failure with that key | 4, 3, 3 | 7, 11, 5 |
 
 Not measured: in a large tree the old name can need another leaf, in parallel, and an early Commit can send one more GET of its hot head, off the critical path.
+
+## A record of format 1 under a removal of ordinary keys
+
+`DeleteRange` and retention removed such a record, and its call committed again. Neither can spare it, because every ordinary insert of format 1 looks the same.
+
+| Option | Verdict |
+| --- | --- |
+| Keep its tombstone in the live tree, where the head's check sees it | Not built. Listings would step over those tombstones for ever |
+| Copy it to a reserved key when it is removed | Not built. A range deletion reads no key |
+| Read the key's history in every call with a prefix | Not built. One more round trip, also in databases that format 1 never wrote |
+| **Read the history only if the creation marker says that the database may hold such values** | Chosen. One GET beside the descriptor's. An instance that was open during an import of such values learns of them when it restarts |
+
+Trimming would remove that history. Keeping the whole version would keep every deleted insert of format 1 past its retention, so trimming
+keeps a stub: the value is destroyed, and a repetition is a replay with an empty result. A record that format 1 imported with a put gets no stub.

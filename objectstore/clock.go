@@ -10,7 +10,7 @@ import (
 type TimeBounds struct{ Earliest, Latest time.Time }
 
 // Clock is an optional interface of a Store whose replies report its time. Ledger
-// uses it to correct a wrong wall clock. A Store that wraps another one should
+// uses it to detect a wrong clock. A Store that wraps another one should
 // implement it by calling GetTimeBounds on the inner Store.
 type Clock interface {
 	// GetTimeBounds sends no request. isKnown is false until a reply has reported a time.

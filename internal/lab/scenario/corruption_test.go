@@ -169,9 +169,12 @@ func TestDamagedObjectGivesErrorThatNamesIt(t *testing.T) {
 		for _, request := range intact.GetRequests(matchGet) {
 			names[request.Name], kinds[codec.Kind(bodies[request.Name][kindOffset])] = true, true
 		}
-		requireEqual(c.t, "kinds", string(slices.Sorted(maps.Keys(kinds))), "DHNPV")
+		requireEqual(c.t, "kinds", string(slices.Sorted(maps.Keys(kinds))), "BDHNPV")
 		for name := range names {
 			for description, body := range makeDamagedBodies(bodies, name) {
+				if name == "descriptor-created" && (description == "missing" || description == "swapped with kind B") {
+					continue // Both are valid states: a creation can stop before the marker, and the probe has the same body.
+				}
 				damaged, expectedErr := maps.Clone(bodies), ledger.ErrCorrupt
 				if damaged[name] = body; description == "newer format" {
 					expectedErr = ledger.ErrNewerFormat

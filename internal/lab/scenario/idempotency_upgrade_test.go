@@ -139,8 +139,8 @@ func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
 			database.requireLegacyReplays(hasTables)
 			database.ageDatabase()
 			database.requireLegacyReplays(hasTables)
-			database.operator.requireUnusedKey(withRecord("b/", "plan")...)
 		}
+		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
 	})
 }
 

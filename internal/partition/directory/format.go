@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync/atomic"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -46,7 +47,7 @@ func (f *Format) readMarker(ctx context.Context) (objectstore.ETag, error) {
 func (f *Format) decodeMarker(body []byte) error {
 	d, err := codec.OpenEnvelope(codec.KindProbe, body)
 	if err != nil {
-		return err
+		return &failure.ObjectError{Name: creationMarkerName, Err: err}
 	}
 	if d.GetRemainingSize() > 0 && d.GetBool() {
 		f.hasLegacyValues.Store(true)

@@ -1,0 +1,27 @@
+# Which of two clocks is wrong
+
+The store's time used to replace any wall clock that differed by more than 2 s. With correct instances and a store 5 s ahead, two
+instances then used estimates that were 480 ms apart, and a snapshot showed two owners. With a store 10 minutes behind, a value
+with a `MaxAge` of 5 minutes expired as soon as the store was corrected.
+
+| Option | Verdict |
+| --- | --- |
+| Always the wall clock | Not built. One instance that is years ahead damages the database for years |
+| Always the earlier clock | Not built. A slow store shifts all timestamps, and a slow instance breaks the order |
+| Refuse commits during a disagreement | Not built. A wrong store clock stops the fleet |
+| Always the store's bounds, with commit wait | Not built. It adds a round trip to every commit, and still follows a wrong store |
+| **A third source, and the earlier clock until there is one** | Chosen. It costs no request while the clocks agree |
+
+| Third source | Covers |
+| --- | --- |
+| The monotonic clock since the last agreement | A step of either clock under a running instance |
+| A reading in a head that is past the earlier clock | A new instance with a slow clock, or on a slow store |
+| A reading that advances with the earlier clock | A new instance with a fast clock, or on a fast store |
+| Reports of two machines with one offset | A fleet that starts on a wrong store |
+
+Wrong guess: two reports are always a majority. Instances whose clocks agree write no report, so two fast machines would outvote 148
+correct ones. That is why a running writer is looked for first. Processes of one machine share a boot ID, and count once.
+
+A lone new instance on an idle database has two clocks and no third. It sees the same replies whether it is behind or the store is ahead, so
+no rule can be right in both cases. The earlier clock leaves no lasting damage except early expiry, which its stored report prevents. A report
+whose later time has still not come is ignored, so a clock that is years ahead does not stop retention.
