@@ -1,12 +1,15 @@
 package delivery
 
 import (
+	"cmp"
+	"context"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // Result is the outcome of a request, and a stored revision that shows it.
@@ -36,6 +39,9 @@ type Pending struct {
 	Span trace.Span
 	// Step is the wait of that operation.
 	Step telemetry.OpenStep
+	// Deadline and Priority are those of the same operation, or zero.
+	Deadline time.Time
+	Priority overload.Priority
 	// MayApply means that a copy exists outside this process, in a message, an outbox or in a
 	// PUT with an unknown outcome, so only a stored result settles the request.
 	MayApply bool
@@ -57,6 +63,25 @@ type Pending struct {
 // NewPending returns a Pending that is enqueued now.
 func NewPending(request *head.Request) *Pending {
 	return &Pending{Request: request, EnqueuedAt: time.Now(), Done: make(chan struct{}), Cancelled: make(chan struct{})}
+}
+
+// NewContext returns the context of the work for p alone, with its span, priority and deadline.
+func (p *Pending) NewContext(ctx context.Context) (context.Context, context.CancelFunc) {
+	ctx = overload.WithPriority(telemetry.WithOpenStep(trace.ContextWithSpan(ctx, p.Span), p.Step), p.getPriority())
+	if p.Deadline.IsZero() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, p.Deadline)
+}
+
+func (p *Pending) getPriority() overload.Priority {
+	switch kind := p.Request.Kind; {
+	case kind == head.KindCommit && p.MayApply:
+		return overload.PriorityInDoubt
+	case kind == head.KindCommit || kind == head.KindAbort || kind == head.KindHold || kind == head.KindResolve:
+		return max(p.Priority, overload.PriorityRunningCommit)
+	}
+	return cmp.Or(p.Priority, overload.PriorityMaintenance)
 }
 
 // SetOutcome finishes p with the outcome that view shows.

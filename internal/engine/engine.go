@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
@@ -130,9 +131,9 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 }
 
 func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
-	class := admission.ClassRead
+	class, priority := admission.ClassRead, overload.PriorityRead
 	if name == "transaction" || name == "resolve_token" {
-		class = admission.ClassWrite
+		class, priority = admission.ClassWrite, overload.PriorityNewCommit
 	}
 	admittedAt, err := e.admission.AdmitOperation(ctx, class, getGroupName)
 	if err != nil {
@@ -140,7 +141,7 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 		return err
 	}
 	defer e.admission.FinishOperation(admittedAt)
-	return markRetryable(ctx, run(storeio.MarkStart(ctx)))
+	return markRetryable(ctx, run(storeio.MarkStart(overload.WithPriority(ctx, priority))))
 }
 
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.

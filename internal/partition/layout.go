@@ -158,7 +158,7 @@ func (m *Manager) checkOwnedHeads(elapsedSeconds float64) {
 
 // selectHeadToRelieveLocked returns the head that a lasting overload of this instance should split, or nil.
 func (m *Manager) selectHeadToRelieveLocked(starts []string, decay float64) (busiest *ownedHead) {
-	if m.layout.overloadedShare *= decay; m.Peers.Mesh.TakeOverload() {
+	if m.layout.overloadedShare *= decay; m.Overload.IsOverloaded() {
 		m.layout.overloadedShare += 1 - decay
 	}
 	if m.layout.overloadedShare < policy.OverloadedShare {

@@ -3,13 +3,16 @@ package partition
 import (
 	"cmp"
 	"context"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -28,6 +31,8 @@ type Submission struct {
 	extent                          *head.Extent
 	span                            trace.Span
 	callerStep                      telemetry.OpenStep
+	deadline                        time.Time
+	priority                        overload.Priority
 }
 
 var stepKinds = map[head.RequestKind]telemetry.StepKind{head.KindPrewrite: telemetry.StepPrewrite, head.KindCommit: telemetry.StepCommit}
@@ -46,9 +51,10 @@ func (m *Manager) NewSubmission(request *head.Request, freshness Freshness) *Sub
 // MarkLatencyCritical spends a GET on each PUT, so that a lost race costs one round trip instead of two.
 func (s *Submission) MarkLatencyCritical() { s.isLatencyCritical = true }
 
-// JoinTrace makes the span of an owner a child of that in ctx, and the wait a step of ctx's call.
+// JoinTrace gives the request the deadline and the priority of ctx. It makes the span of an owner a child of that in ctx, and the wait a step of ctx's call.
 func (s *Submission) JoinTrace(ctx context.Context) {
-	s.span, s.callerStep = trace.SpanFromContext(ctx), telemetry.GetOpenStep(ctx)
+	s.span, s.callerStep, s.priority = trace.SpanFromContext(ctx), telemetry.GetOpenStep(ctx), overload.GetPriority(ctx)
+	s.deadline, _ = ctx.Deadline()
 }
 
 // AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt.
@@ -75,6 +81,7 @@ func (s *Submission) SendRequest(view *View) {
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
+	s.pending.Deadline, s.pending.Priority = s.deadline, s.priority
 	s.manager.recordOwnDemand(view, s.request)
 	s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
 }
@@ -94,7 +101,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 			return Result{}, ctx.Err()
 		}
 		if s.mayApply = p.MayApply || p.Err != nil && p.WasSent; p.Err != nil {
-			return Result{}, p.Err
+			return Result{}, cmp.Or(background.CheckDeadline(ctx), p.Err)
 		}
 		last := p.Result.View
 		if s.finishBlockingFlush(ctx, p.Result) {

@@ -47,12 +47,6 @@ const (
 	EvictionStagger = Timeout(time.Second)
 )
 
-// GetOwnerBackoff returns the mean wait of a call that an overloaded owner has refused, after refusedCount earlier
-// refusals. A refusal costs the owner CPU time too, so at a constant interval the waiting calls would keep it overloaded.
-func GetOwnerBackoff(refusedCount int) Timeout {
-	return Timeout(150*time.Millisecond) << (2 * min(refusedCount, 2))
-}
-
 // A fleet that is short of CPU as a whole.
 const (
 	// CommonLagMemory is how long an instance sends no pings to compare its lag, after its peers were as slow.

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -58,10 +59,14 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 		return nil, err
 	}
 	client := &Client{
-		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder}, store: store, startedAt: time.Now(),
+		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder, Overload: overload.NewState(policy.GetAdmissionDelay(settings))},
+		store:    store, startedAt: time.Now(),
 		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}, priorityDeadlines: map[string][]time.Time{}},
 	}
 	client.installClockCorrection()
+	if settings.Peers != nil {
+		client.Tasks.StartGoroutine(client.Overload.MonitorLag)
+	}
 	return client, nil
 }
 

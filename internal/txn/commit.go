@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // commitTransaction commits one run of a closure. It returns nil if the attempt has committed.
@@ -84,7 +85,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	a.call.passTurn(commit)
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
-		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
+		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
 			return a.settleOutcome(ctx, err)
 		}
 		return err
@@ -99,7 +100,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 // settleOutcome aborts the attempt if it is in doubt. It returns nil if the attempt has committed, and otherwise cause.
 func (a *attempt) settleOutcome(ctx context.Context, cause error) error {
 	if a.isInDoubt {
-		status, err := a.resolver.DecideAttempt(ctx, a.owner.Attempt)
+		status, err := a.resolver.DecideAttempt(overload.WithPriority(ctx, overload.PriorityInDoubt), a.owner.Attempt)
 		if err != nil {
 			return err
 		}

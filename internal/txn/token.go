@@ -22,8 +22,13 @@ func (e *UnknownOutcomeError) Error() string {
 	return fmt.Sprintf("%v: %v", failure.ErrUnknownOutcome, e.Err)
 }
 
-// Unwrap returns ErrUnknownOutcome and the cause.
-func (e *UnknownOutcomeError) Unwrap() []error { return []error{failure.ErrUnknownOutcome, e.Err} }
+// Unwrap returns ErrUnknownOutcome, and the cause unless that would make the commit seem safe to retry.
+func (e *UnknownOutcomeError) Unwrap() []error {
+	if errors.Is(e.Err, failure.ErrRetryable) {
+		return []error{failure.ErrUnknownOutcome}
+	}
+	return []error{failure.ErrUnknownOutcome, e.Err}
+}
 
 func (d *dependencies) encodeToken(attempt head.Attempt) string {
 	var e codec.Encoder

@@ -13,3 +13,11 @@ func MeasureSchedulingDelay(ctx context.Context, duration time.Duration) time.Du
 	runtime.Gosched()           // A timer's goroutine skips the run queue.
 	return max(time.Since(startedAt)-duration, 0)
 }
+
+// CheckDeadline is ctx.Err that also reports a deadline whose timer is due, but has not run yet.
+func CheckDeadline(ctx context.Context) error {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && !time.Now().Before(deadline) {
+		<-ctx.Done()
+	}
+	return ctx.Err()
+}

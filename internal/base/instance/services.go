@@ -5,6 +5,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // Services has no methods, so a layer that embeds it gains only these fields.
@@ -12,4 +13,5 @@ type Services struct {
 	Settings  *config.Config
 	Tasks     *background.Group
 	Telemetry *telemetry.Recorder
+	Overload  *overload.State
 }

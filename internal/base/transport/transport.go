@@ -4,6 +4,9 @@ package transport
 import (
 	"context"
 	"errors"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // MaxPayloadSize bounds the payload of a request or reply. MaxMessageSize adds room for its header.
@@ -12,8 +15,13 @@ const (
 	MaxMessageSize = MaxPayloadSize + 1<<10
 )
 
-// ErrOverloaded means that a bounded queue of the sender or the receiver is full.
-var ErrOverloaded = errors.New("peer is overloaded")
+var (
+	// ErrOverloaded means that a bounded queue of the sender or the receiver had no room for the request or its reply.
+	ErrOverloaded = errors.New("peer is overloaded")
+	// ErrRefused is the ErrOverloaded of a request that has had no effect, and never will.
+	// A Transport that may deliver another copy of the request must not return it.
+	ErrRefused = fmt.Errorf("%w, and has not handled the request", ErrOverloaded)
+)
 
 // Key is the public key of one Transport.
 type Key [32]byte
@@ -28,8 +36,11 @@ type Endpoint struct {
 type Server interface {
 	// AuthorizeKey reports whether the holder of key may send requests.
 	AuthorizeKey(ctx context.Context, key Key) bool
-	// HandleMessage returns the reply to an authorized caller. It runs in its own goroutine and
-	// owns request. ctx ends when the caller's connection does.
+	// ReserveHandler reports whether there is room for a request of size bytes. It precedes any allocation for that request.
+	ReserveHandler(priority overload.Priority, size int) bool
+	ReleaseHandler(size int)
+	// HandleMessage returns the reply to an authorized caller, or nothing for ErrRefused. It runs in its own goroutine
+	// and owns request. ctx has the caller's priority, and ends at its deadline or with its connection.
 	HandleMessage(ctx context.Context, caller Key, request []byte) []byte
 }
 
@@ -39,6 +50,6 @@ type Transport interface {
 	// ServeRequests passes requests to server until ctx ends, and then releases every resource.
 	ServeRequests(ctx context.Context, server Server)
 	// SendRequest returns the reply of target, which the caller owns. It returns promptly when ctx
-	// ends. After an error the request may still be handled. The caller never modifies request.
+	// ends. After an error other than ErrRefused, the request may still be handled. The caller never modifies request.
 	SendRequest(ctx context.Context, target Endpoint, request []byte) ([]byte, error)
 }

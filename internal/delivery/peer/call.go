@@ -3,12 +3,15 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -31,9 +34,12 @@ func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handle
 	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
 		e := codec.Encoder{Bytes: make([]byte, 0, 512)}
 		err := s.Telemetry.TracePeerCall(ctx, spanName, func(ctx context.Context) error { return serve(ctx, codec.TakeBytes(payload), &e) })
-		if errors.Is(err, mesh.ErrUnavailable) {
+		switch {
+		case errors.Is(err, mesh.ErrUnavailable):
 			return nil, err
-		} else if err != nil {
+		case errors.Is(err, overload.ErrShed):
+			return nil, mesh.ErrOverloaded
+		case err != nil:
 			return nil, ctx.Err()
 		}
 		return e.Bytes, nil
@@ -79,27 +85,36 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 	return nil, errors.Join(ErrNoOwner, err)
 }
 
-// CallOwner is CallMember for the first available owner of hash. It waits for an overloaded owner.
+// CallOwner is CallMember for the first available owner of hash. It repeats a call that an overloaded owner refuses, or
+// returns overload.ErrShed. That error also matches transport.ErrRefused if no member has handled the call, or ever will.
 func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
-	for failedCount, refusedCount := 0, 0; failedCount < policy.MaxOwnerCount; {
+	var backoff overload.Backoff
+	for failedCount, mayBeHandled := 0, false; failedCount < policy.MaxOwnerCount; {
 		owner, found := s.Mesh.FindOwner(hash)
 		if !found && s.waitUntilJoined(ctx) {
 			continue
 		} else if !found {
 			break
 		}
-		switch reply, err := s.CallMember(ctx, owner, method, payload); {
-		case errors.Is(err, mesh.ErrUnavailable):
+		reply, err := s.CallMember(ctx, owner, method, payload)
+		if mayBeHandled = mayBeHandled || !errors.Is(err, transport.ErrRefused); errors.Is(err, mesh.ErrUnavailable) {
 			failedCount++
-		case !errors.Is(err, mesh.ErrOverloaded):
+			continue
+		} else if !errors.Is(err, mesh.ErrOverloaded) {
 			return reply, err
-		case background.SleepFor(ctx, s.Settings.AddJitter(s.store.GetDelay(policy.GetOwnerBackoff(refusedCount)))) != nil:
-			return nil, ctx.Err()
-		default:
-			refusedCount++
+		}
+		if err := s.WaitForRetry(ctx, &backoff); err != nil && mayBeHandled {
+			return nil, err
+		} else if err != nil {
+			return nil, fmt.Errorf("%w: %w", err, transport.ErrRefused)
 		}
 	}
 	return nil, ErrNoOwner
+}
+
+// WaitForRetry is overload.State.WaitForRetry for a call that has failed with mesh.ErrOverloaded.
+func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) error {
+	return s.Overload.WaitForRetry(ctx, backoff, s.Settings.AddJitter(s.store.GetDelay(policy.Timeout(policy.ReferenceRoundTrip))))
 }
 
 // waitUntilJoined reports whether it has waited for the instance to join. The first calls of a new instance

@@ -2,15 +2,15 @@ package peer
 
 import (
 	"context"
+	"errors"
 	"slices"
 
-	"go.opentelemetry.io/otel/trace"
-
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -28,6 +28,8 @@ type call struct {
 	done   chan struct{}
 	result delivery.Result
 	err    error
+	// hasOtherCopy means that the request could apply before this call.
+	hasOtherCopy bool
 }
 
 // NewRoute returns the route to the head at start, whose queue waits on wake. It needs no view.
@@ -56,6 +58,14 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 			r.calls[p], isWaiting = r.startCall(p), true
 		case !background.IsClosed(c.done):
 			isWaiting = true
+		case errors.Is(c.err, transport.ErrRefused) && !c.hasOtherCopy:
+			p.MayApply = false
+			p.SetError(c.err)
+		case errors.Is(c.err, overload.ErrShed) && p.Request.Kind == head.KindCommit:
+			r.ReleaseRequest(p)
+			r.calls[p], isWaiting = r.startCall(p), true // It is in doubt now.
+		case errors.Is(c.err, overload.ErrShed) || errors.Is(c.err, context.DeadlineExceeded):
+			p.SetError(c.err)
 		case c.err != nil || c.result.Code == head.CodeUnsupported:
 			p.WasSent, declined = true, append(declined, p)
 		default:
@@ -77,14 +87,14 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 }
 
 func (r *route) startCall(p *delivery.Pending) *call {
+	s, hasOtherCopy := r.service, p.MayApply || p.WasSent
+	ctx, cancel := p.NewContext(s.Tasks.GetContext())
 	p.MayApply = true
-	s := r.service
 	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
 	if p.Request.Status.IsPresumed || p.IsForwarded {
 		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
 	}
-	ctx, cancel := context.WithCancel(telemetry.WithOpenStep(trace.ContextWithSpan(s.Tasks.GetContext(), p.Span), p.Step))
-	c := &call{cancel: cancel, done: make(chan struct{})}
+	c := &call{cancel: cancel, done: make(chan struct{}), hasOtherCopy: hasOtherCopy}
 	s.Tasks.StartGoroutine(func(context.Context) {
 		defer background.NotifyChannel(r.wake)
 		defer close(c.done)

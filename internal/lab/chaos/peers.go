@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net"
 	"sync/atomic"
@@ -96,6 +97,11 @@ func (t *faultyTransport) SendRequest(ctx context.Context, target transport.Endp
 				_, _ = t.Transport.SendRequest(ctx, target, request) // Nobody waits for the reply to a duplicate.
 			}
 		}()
+		reply, err := t.Transport.SendRequest(ctx, target, request)
+		if errors.Is(err, transport.ErrRefused) {
+			err = transport.ErrOverloaded // The duplicate may be handled.
+		}
+		return reply, err
 	}
 	return t.Transport.SendRequest(ctx, target, request)
 }

@@ -32,7 +32,7 @@ var meshMutations = []Mutation{
 		{tlsnetPackage + "/server.go", ` || !server.AuthorizeKey(handshakeCtx, key)`, ``},
 	}},
 	{"mesh-serves-evicted-caller", tlsnetPackage, "TestUnauthorizedKeyIsRefused", []Edit{
-		{tlsnetPackage + "/server.go", `if !s.server.AuthorizeKey(s.ctx, s.key) {`, `if false {`},
+		{"internal/base/transport/call.go", `if !server.AuthorizeKey(ctx, c.Caller) {`, `if false {`},
 	}},
 	{"mesh-accepts-oversized-message", tlsnetPackage, "TestOversizedMessageIsRefusedByItsHeader", []Edit{
 		{tlsnetPackage + "/frames.go", `case size > transport.MaxMessageSize:`, `case false:`},

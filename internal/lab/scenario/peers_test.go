@@ -132,6 +132,17 @@ func (m *member) waitForRelease(rules []*callRule, request []byte, isReply bool)
 	}
 }
 
+// delayedContext gives a request that the network has delayed the timeout with which it was sent.
+type delayedContext struct {
+	context.Context
+	delay time.Duration
+}
+
+func (c delayedContext) Deadline() (time.Time, bool) {
+	deadline, hasDeadline := c.Context.Deadline()
+	return deadline.Add(c.delay), hasDeadline
+}
+
 // SendRequest implements transport.Transport.
 func (m *member) SendRequest(ctx context.Context, target transport.Endpoint, request []byte) ([]byte, error) {
 	m.mutex.Lock()
@@ -140,11 +151,11 @@ func (m *member) SendRequest(ctx context.Context, target transport.Endpoint, req
 	m.mutex.Unlock()
 	var reply []byte
 	var err error
-	done := make(chan struct{})
+	done, sentAt := make(chan struct{}), time.Now()
 	go func() {
 		defer close(done)
 		m.waitForRelease(rules, request, false)
-		reply, err = m.Node.SendRequest(ctx, target, request)
+		reply, err = m.Node.SendRequest(delayedContext{ctx, time.Since(sentAt)}, target, request)
 		m.waitForRelease(rules, request, true)
 	}()
 	select {

@@ -191,14 +191,14 @@ func (n *Node) SendRequest(ctx context.Context, endpoint transport.Endpoint, req
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	faults := network.drawFaults(request)
+	call, faults := transport.Call{Header: transport.NewHeader(ctx), Caller: n.endpoint.Key, Request: request}, network.drawFaults(request)
 	if faults.isDuplicated {
-		go n.deliverRequest(target, request, messageFaults{delay: faults.delay + faults.duplicateDelay}, ctx.Done())
+		go n.deliverRequest(target, call, messageFaults{delay: faults.delay + faults.duplicateDelay}, ctx.Done())
 	}
 	replies := make(chan []byte, 1)
 	go func() {
 		stopReset := context.AfterFunc(target.lifetime, func() { cancel(errReset) })
-		reply, isHandled := n.deliverRequest(target, request, faults, ctx.Done())
+		reply, isHandled := n.deliverRequest(target, call, faults, ctx.Done())
 		if stopReset() && isHandled {
 			if faults := network.drawFaults(reply); network.waitForDelivery(target, n, faults.delay, ctx.Done()) && !faults.isLost {
 				replies <- reply
@@ -209,21 +209,28 @@ func (n *Node) SendRequest(ctx context.Context, endpoint transport.Endpoint, req
 	}()
 	select {
 	case reply := <-replies:
-		return reply, nil
+		switch {
+		case len(reply) > 0:
+			return reply, nil
+		case faults.isDuplicated:
+			return nil, transport.ErrOverloaded
+		}
+		return nil, transport.ErrRefused
 	case <-ctx.Done():
 		return nil, context.Cause(ctx)
 	}
 }
 
-func (n *Node) deliverRequest(target *Node, request []byte, faults messageFaults, callEnded <-chan struct{}) (reply []byte, isHandled bool) {
+func (n *Node) deliverRequest(target *Node, call transport.Call, faults messageFaults, callEnded <-chan struct{}) (reply []byte, isHandled bool) {
 	if !n.network.waitForDelivery(n, target, faults.delay, callEnded) || faults.isLost {
 		return nil, false
+	}
+	if !target.server.ReserveHandler(call.Priority, len(call.Request)) {
+		return nil, true
 	}
 	ctx, cancel := context.WithCancel(target.lifetime)
 	defer cancel()
 	defer context.AfterFunc(n.lifetime, cancel)()
-	if !target.server.AuthorizeKey(ctx, n.endpoint.Key) {
-		return nil, false
-	}
-	return target.server.HandleMessage(ctx, n.endpoint.Key, bytes.Clone(request)), true
+	call.Request, call.ReceivedAt = bytes.Clone(call.Request), time.Now()
+	return call.RunHandler(ctx, target.server)
 }

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,7 @@ import (
 
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -18,7 +20,7 @@ import (
 func (m *Mesh) getCallTimeout() time.Duration { return m.store.GetDelay(policy.PeerCallTimeout) }
 
 // CallMember runs the handler of method in the member id, which may be this instance. It does not
-// retain payload. The error is that of ctx, ErrUnavailable, ErrOverloaded or a RemoteError; or
+// retain payload. The error is that of ctx, ErrUnavailable, ErrOverloaded (possibly transport.ErrRefused) or a RemoteError; or
 // ErrInvalidArgument if payload exceeds MaxPayloadSize.
 func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
 	if len(payload) > MaxPayloadSize {
@@ -37,14 +39,14 @@ func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, paylo
 	case reply.kind == kindSuccess:
 		m.Telemetry.CountEvent(telemetry.PeerCallSucceeded)
 		return reply.payload, nil
-	case ctx.Err() != nil:
+	case background.CheckDeadline(ctx) != nil: // The handler has the same deadline.
 		return nil, ctx.Err()
 	case reply.kind == kindFailure:
 		m.Telemetry.CountEvent(telemetry.PeerCallFailed)
 		return nil, RemoteError(reply.payload)
 	case reply.kind == kindOverloaded || errors.Is(err, ErrOverloaded):
 		m.Telemetry.CountEvent(telemetry.PeerCallOverloaded)
-		return nil, ErrOverloaded
+		return nil, cmp.Or(err, ErrOverloaded)
 	default:
 		m.Telemetry.CountEvent(telemetry.PeerCallUnavailable)
 		return nil, ErrUnavailable

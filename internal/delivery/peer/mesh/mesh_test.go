@@ -9,10 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 	sdktrace "go.opentelemetry.io/otel/sdk/trace"
 	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 func TestMembersAgreeOnOwnersAndCallThem(t *testing.T) {
@@ -60,7 +62,9 @@ func TestCallErrors(t *testing.T) {
 				t.Errorf("%+v: err=%v", test, err)
 			}
 		}
-		target.service.runningSize.Add(maxRunningSize)
+		for hasRoom := true; hasRoom; {
+			hasRoom = target.Overload.ReserveHandler(overload.PriorityInDoubt, 0)
+		}
 		if err := caller.callSleep(target, 0); !errors.Is(err, ErrOverloaded) || !target.isOwnerFor(caller, target.findOwnedHash()) {
 			t.Errorf("err=%v, expected ErrOverloaded from a member that stays an owner", err)
 		}

@@ -6,30 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
-	"github.com/nuvola-fleet/ledger/internal/policy"
-)
-
-const (
-	// maxRunningSize bounds the memory of running handlers. Each counts as its payload plus handlerSize, for its stack and its reply.
-	maxRunningSize = 64 << 20
-	// maxMethodSize leaves room for the other methods, so that new reads do not displace the requests of running commits.
-	maxMethodSize = maxRunningSize * 5 / 8
-	handlerSize   = 32 << 10
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // service is the state of the instance as a callee.
 type service struct {
 	term         atomic.Pointer[term]
-	runningSize  atomic.Int64
-	methodSizes  [256]atomic.Int64
 	lag          atomic.Int64
 	isCPULimited atomic.Bool
-	hasRefused   atomic.Bool
 	// resignationHold belongs to the goroutine that begins the next term.
 	resignationHold holdTimer
 }
@@ -46,11 +34,6 @@ func (s *service) beginTerm() {
 	s.term.Store(&term{ctx: ctx, cancel: cancel})
 }
 
-// TakeOverload reports whether this instance has refused a call for lack of room since the last call of this method, or waits long for a CPU.
-func (m *Mesh) TakeOverload() bool {
-	return m.service.hasRefused.Swap(false) || time.Duration(m.service.lag.Load())/policy.OverloadLagRatio > m.Settings.MaxSchedulingDelay
-}
-
 func (m *Mesh) isServing() bool {
 	return !m.service.term.Load().hasEnded.Load() && !m.Tasks.IsDraining()
 }
@@ -63,6 +46,12 @@ func (s *server) AuthorizeKey(ctx context.Context, key transport.Key) bool {
 	m := (*Mesh)(s)
 	return m.view.Load().hasKey(key) || m.refreshView(ctx).hasKey(key)
 }
+
+func (s *server) ReserveHandler(priority overload.Priority, size int) bool {
+	return s.Overload.ReserveHandler(priority, size)
+}
+
+func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
 func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []byte) []byte {
 	m := (*Mesh)(s)
@@ -91,17 +80,6 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	}
 	if handler == nil {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
-	}
-	size := int64(len(request.payload) + handlerSize)
-	defer m.service.methodSizes[request.method].Add(-size)
-	if m.service.methodSizes[request.method].Add(size) > maxMethodSize {
-		m.service.hasRefused.Store(true)
-		return message{kind: kindOverloaded}
-	}
-	defer m.service.runningSize.Add(-size)
-	if m.service.runningSize.Add(size) > maxRunningSize {
-		m.service.hasRefused.Store(true)
-		return message{kind: kindOverloaded}
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()

@@ -1,13 +1,12 @@
 package tlsnet
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
-	"net/rpc"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
@@ -21,18 +20,28 @@ const maxUnansweredTime = 1500 * time.Millisecond
 // caller writes a request itself only within that size, because a write ignores its context.
 const maxNonBlockingSize = socketBufferSize / 16
 
-// client is a connection to one peer. It implements rpc.ClientCodec.
+// client is a connection to one peer.
 type client struct {
 	*link
-	// connected is closed when either err, or link and calls, are set.
+	receiveBudget *byteBudget
+	// connected is closed when either dialError or link is set.
 	connected chan struct{}
-	err       error
-	calls     *rpc.Client
+	dialError error
 	// release removes the client from its Transport and closes its socket.
-	release               context.CancelFunc
-	callCount, replyCount atomic.Int64
-	// maxUnreadSize counts the bytes sent since every request had a reply. net/rpc serializes its use.
-	maxUnreadSize int64
+	release context.CancelFunc
+
+	mutex sync.Mutex
+	// calls has the calls that wait for a reply. It is nil once the connection has failed with readError.
+	calls                 map[tag]chan<- callResult
+	readError             error
+	callCount, replyCount uint64
+	// maxUnreadSize counts the bytes sent since every request had a reply.
+	maxUnreadSize int
+}
+
+type callResult struct {
+	reply []byte
+	err   error
 }
 
 // SendRequest implements transport.Transport.
@@ -43,23 +52,97 @@ func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, 
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if c.err != nil {
-		return nil, c.err
+	if err := cmp.Or(c.dialError, ctx.Err()); err != nil {
+		return nil, err
 	}
-	var reply []byte
-	sentAt, replyCount := time.Now(), c.replyCount.Load()
+	sentAt, results := time.Now(), make(chan callResult, 1)
+	callTag, replyCount, err := c.startCall(transport.NewHeader(ctx), request, results)
+	if err != nil {
+		return nil, err
+	}
 	select {
-	case call := <-c.calls.Go(serviceMethod, request, &reply, make(chan *rpc.Call, 1)).Done:
-		if call.Error == nil && len(reply) == 0 {
-			return nil, transport.ErrOverloaded
-		}
-		return reply, call.Error
+	case result := <-results:
+		return result.reply, result.err
 	case <-ctx.Done():
-		if time.Since(sentAt) > maxUnansweredTime && c.replyCount.Load() == replyCount {
+		if c.cancelCall(callTag) == replyCount && time.Since(sentAt) > maxUnansweredTime {
 			c.release()
 		}
 		return nil, ctx.Err()
 	}
+}
+
+// startCall sends request, and returns the count of replies so far.
+func (c *client) startCall(header transport.Header, request []byte, results chan<- callResult) (callTag tag, replyCount uint64, err error) {
+	c.mutex.Lock()
+	switch unansweredCount := c.callCount - c.replyCount; {
+	case c.readError != nil || unansweredCount >= maxCallCount:
+		defer c.mutex.Unlock()
+		return 0, 0, cmp.Or(c.readError, transport.ErrRefused)
+	case unansweredCount == 0:
+		c.maxUnreadSize = 0
+	}
+	c.callCount++
+	c.maxUnreadSize += frameHeaderSize + len(request)
+	callTag, replyCount, mayBlock := newTag(c.callCount, header), c.replyCount, c.maxUnreadSize <= maxNonBlockingSize
+	c.calls[callTag] = results
+	c.mutex.Unlock()
+	if c.writer.sendMessage(callTag, request, mayBlock) != nil {
+		c.finishCall(callTag, callResult{err: transport.ErrRefused})
+	}
+	return callTag, replyCount, nil
+}
+
+// cancelCall returns the count of replies so far. The call counts as unanswered until its reply arrives.
+func (c *client) cancelCall(callTag tag) (replyCount uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.calls, callTag)
+	return c.replyCount
+}
+
+func (c *client) finishCall(callTag tag, result callResult) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.replyCount++; c.calls[callTag] != nil {
+		c.calls[callTag] <- result
+		delete(c.calls, callTag)
+	}
+}
+
+// reserveMessage refuses the reply to a cancelled call.
+func (c *client) reserveMessage(callTag tag, size int) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.calls[callTag] != nil && c.receiveBudget.reserveBytes(size)
+}
+
+func (c *client) releaseMessage(size int) { c.receiveBudget.releaseBytes(size) }
+
+// receiveReplies runs until the connection fails, and then fails the calls.
+func (c *client) receiveReplies(context.Context) {
+	for {
+		replyTag, reply, err := c.reader.readMessage()
+		switch c.releaseMessage(len(reply)); {
+		case err != nil:
+			c.failCalls(err)
+			return
+		case replyTag&refusalFlag != 0:
+			err = transport.ErrRefused
+		case len(reply) == 0:
+			err = transport.ErrOverloaded
+		}
+		c.finishCall(replyTag&^refusalFlag, callResult{reply, err})
+	}
+}
+
+func (c *client) failCalls(err error) {
+	c.release()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, results := range c.calls {
+		results <- callResult{err: err}
+	}
+	c.calls, c.readError = nil, err
 }
 
 func (t *Transport) getClient(target transport.Endpoint) *client {
@@ -73,7 +156,7 @@ func (t *Transport) getClient(target transport.Endpoint) *client {
 
 func (t *Transport) startClientLocked(target transport.Endpoint) *client {
 	lifetime, cancel := context.WithCancel(t.tasks.GetContext())
-	c := &client{connected: make(chan struct{})}
+	c := &client{receiveBudget: &t.receiveBudget, connected: make(chan struct{})}
 	c.release = sync.OnceFunc(func() {
 		cancel()
 		t.mutex.Lock()
@@ -83,17 +166,19 @@ func (t *Transport) startClientLocked(target transport.Endpoint) *client {
 	t.clients[target] = c
 	t.tasks.StartGoroutine(func(context.Context) {
 		defer close(c.connected)
-		if c.link, c.err = t.dialPeer(lifetime, target); c.err != nil {
+		connection, err := t.dialPeer(lifetime, target)
+		if c.dialError = err; err != nil {
 			c.release()
-		} else {
-			c.calls = rpc.NewClientWithCodec(c)
+			return
 		}
+		c.link, c.calls = t.newLink(connection, c), map[tag]chan<- callResult{}
+		t.tasks.StartGoroutine(c.receiveReplies) // A new goroutine does not have the large stack of the handshake.
 	})
 	return c
 }
 
-// dialPeer returns a link that closes when lifetime ends.
-func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint) (*link, error) {
+// dialPeer returns a connection that closes when lifetime ends.
+func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(lifetime, handshakeTimeout)
 	defer cancel()
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", target.Address)
@@ -109,31 +194,5 @@ func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint
 	if key != target.Key {
 		return nil, fmt.Errorf("the key of %s differs from its key in the roster", target.Address)
 	}
-	return t.newLink(connection), nil
+	return connection, nil
 }
-
-func (c *client) WriteRequest(header *rpc.Request, body any) error {
-	switch unansweredCount := c.callCount.Load() - c.replyCount.Load(); {
-	case unansweredCount >= maxCallCount:
-		return transport.ErrOverloaded
-	case unansweredCount == 0:
-		c.maxUnreadSize = 0
-	}
-	request := body.([]byte)
-	c.maxUnreadSize += int64(frameHeaderSize + len(request))
-	err := c.writer.sendMessage(header.Seq, request, c.maxUnreadSize <= maxNonBlockingSize)
-	if err == nil {
-		c.callCount.Add(1)
-	}
-	return err
-}
-
-func (c *client) ReadResponseHeader(header *rpc.Response) (err error) {
-	if header.Seq, c.received, err = c.reader.readMessage(); err != nil {
-		c.release()
-	}
-	c.replyCount.Add(1)
-	return err
-}
-
-func (c *client) ReadResponseBody(destination any) error { return c.takeBody(destination) }

@@ -17,7 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
-// A frame is a sequence number (8 bytes), the size of the whole message (4 bytes), and the next
+// A frame is a tag (8 bytes), the size of the whole message (4 bytes), and the next
 // maxFragmentSize bytes of that message, or the rest. The frames of queued messages alternate, so a
 // large message does not block small ones. An empty message replaces one that exceeded a budget.
 const (
@@ -28,7 +28,7 @@ const (
 	// socketBufferSize bounds the bytes of a large message that the kernel queues ahead of a ping.
 	socketBufferSize = 256 << 10
 	// maxBufferedSize is the limit of a byteBudget.
-	maxBufferedSize = 64 << 20
+	maxBufferedSize = 32 << 20
 	// maxExemptSize lets pings pass when a byteBudget is exhausted. maxCallCount bounds such messages.
 	maxExemptSize = 128
 	// progressTimeout releases the budget that a paused peer holds.
@@ -58,9 +58,9 @@ func (b *byteBudget) releaseBytes(size int) {
 
 // partialMessage is a message of which offset bytes have been transferred.
 type partialMessage struct {
-	sequence uint64
-	body     []byte
-	offset   int
+	tag    tag
+	body   []byte
+	offset int
 }
 
 func (m *partialMessage) takeFragment() []byte {
@@ -69,80 +69,89 @@ func (m *partialMessage) takeFragment() []byte {
 	return m.body[start:m.offset]
 }
 
+// receiver decides, by its first frame header, whether a message gets any memory.
+type receiver interface {
+	reserveMessage(messageTag tag, size int) bool
+	releaseMessage(size int)
+}
+
 // frameReader is used by one goroutine.
 type frameReader struct {
 	connection net.Conn
-	budget     *byteBudget
+	receiver   receiver
 	header     [frameHeaderSize]byte
-	// incomplete has the messages of more than one frame, by sequence number.
-	incomplete map[uint64]*incomingMessage
+	// incomplete has the messages of more than one frame.
+	incomplete map[tag]incomingMessage
 }
 
 type incomingMessage struct {
 	size, receivedSize int
-	// body is nil if the message exceeded the budget.
+	// body is nil if the receiver has refused the message.
 	body []byte
 }
 
-// readMessage returns the next complete message. It must not be called after an error.
-func (r *frameReader) readMessage() (sequence uint64, body []byte, err error) {
-	for isComplete := false; !isComplete && err == nil; {
-		if _, err = io.ReadFull(r.connection, r.header[:]); err != nil {
-			break
+// readMessage returns the next complete message, whose reservation passes to the caller. body is
+// nil if the receiver has refused the message. It must not be called after an error.
+func (r *frameReader) readMessage() (tag, []byte, error) {
+	for {
+		messageTag, message, err := r.readFrame()
+		if err == nil && message.receivedSize == message.size {
+			return messageTag, message.body, nil
 		}
-		sequence = binary.BigEndian.Uint64(r.header[:])
-		switch size := binary.BigEndian.Uint32(r.header[8:]); {
-		case size > transport.MaxMessageSize:
-			err = fmt.Errorf("peer message size %d exceeds %d bytes", size, transport.MaxMessageSize)
-		case size > maxFragmentSize:
-			body, isComplete, err = r.readFragment(sequence, int(size))
-		default:
-			body, isComplete = make([]byte, size), true
-			_, err = io.ReadFull(r.connection, body)
+		if r.incomplete == nil {
+			r.incomplete = map[tag]incomingMessage{}
+		}
+		if _, isKnown := r.incomplete[messageTag]; !isKnown {
+			r.incomplete[messageTag] = message
+		}
+		if err != nil {
+			r.discardMessages()
+			return 0, nil, err
 		}
 	}
-	if err != nil {
-		r.discardMessages()
-	}
-	return sequence, body, err
 }
 
 func (r *frameReader) discardMessages() {
 	for _, message := range r.incomplete {
-		r.budget.releaseBytes(len(message.body))
+		if message.body != nil {
+			r.receiver.releaseMessage(message.size)
+		}
 	}
 	r.incomplete = nil
 }
 
-func (r *frameReader) readFragment(sequence uint64, size int) (body []byte, isComplete bool, err error) {
-	message := r.incomplete[sequence]
-	if message == nil {
-		if message = (&incomingMessage{size: size}); r.budget.reserveBytes(size) {
+// readFrame returns the message that the next frame begins or continues, and removes it from r.incomplete.
+func (r *frameReader) readFrame() (messageTag tag, message incomingMessage, err error) {
+	if _, err := io.ReadFull(r.connection, r.header[:]); err != nil {
+		return 0, message, err
+	}
+	messageTag, size := tag(binary.BigEndian.Uint64(r.header[:])), binary.BigEndian.Uint32(r.header[8:])
+	message, isContinued := r.incomplete[messageTag]
+	switch delete(r.incomplete, messageTag); {
+	case size > transport.MaxMessageSize:
+		return messageTag, message, fmt.Errorf("peer message size %d exceeds %d bytes", size, transport.MaxMessageSize)
+	case isContinued && message.size != int(size):
+		return messageTag, message, fmt.Errorf("peer message size changed from %d to %d", message.size, size)
+	case len(r.incomplete) > maxCallCount:
+		return messageTag, message, errTooManyCalls
+	case !isContinued:
+		if message.size = int(size); r.receiver.reserveMessage(messageTag, message.size) {
 			message.body = make([]byte, size)
 		}
-		r.incomplete[sequence] = message
 	}
-	if len(r.incomplete) > maxCallCount {
-		return nil, false, errTooManyCalls
+	if size > maxFragmentSize {
+		_ = r.connection.SetReadDeadline(time.Now().Add(progressTimeout)) // The read reports a closed connection.
 	}
-	if message.size != size {
-		return nil, false, fmt.Errorf("peer message size changed from %d to %d", message.size, size)
-	}
-	_ = r.connection.SetReadDeadline(time.Now().Add(progressTimeout)) // The read reports a closed connection.
 	start := message.receivedSize
-	if message.receivedSize = min(start+maxFragmentSize, size); message.body == nil {
+	if message.receivedSize = min(start+maxFragmentSize, message.size); message.body == nil {
 		_, err = io.CopyN(io.Discard, r.connection, int64(message.receivedSize-start))
 	} else {
 		_, err = io.ReadFull(r.connection, message.body[start:message.receivedSize])
 	}
-	if message.receivedSize < size {
-		return nil, false, err
-	}
-	r.budget.releaseBytes(len(message.body))
-	if delete(r.incomplete, sequence); len(r.incomplete) == 0 {
+	if size > maxFragmentSize && message.receivedSize == message.size && len(r.incomplete) == 0 {
 		_ = r.connection.SetReadDeadline(time.Time{})
 	}
-	return message.body, true, err
+	return messageTag, message, err
 }
 
 // frameWriter has a goroutine and a buffer only while it has messages. It closes socket after an error.
@@ -162,7 +171,7 @@ var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, max
 
 // sendMessage queues a message for the writing goroutine. If there is none and mayBlock is set, it
 // writes a message of one frame itself, because a new goroutine would wake another thread.
-func (w *frameWriter) sendMessage(sequence uint64, body []byte, mayBlock bool) error {
+func (w *frameWriter) sendMessage(messageTag tag, body []byte, mayBlock bool) error {
 	if w.unsentCount.Load() > maxCallCount {
 		w.socket.Close()
 		return errTooManyCalls
@@ -173,7 +182,7 @@ func (w *frameWriter) sendMessage(sequence uint64, body []byte, mayBlock bool) e
 	w.unsentCount.Add(1)
 	w.mutex.Lock()
 	wasWriting := w.isWriting
-	w.queue, w.isWriting = append(w.queue, partialMessage{sequence: sequence, body: body}), true
+	w.queue, w.isWriting = append(w.queue, partialMessage{tag: messageTag, body: body}), true
 	w.mutex.Unlock()
 	if wasWriting {
 		return nil
@@ -230,19 +239,17 @@ func (w *frameWriter) takeQueue(active []partialMessage) []partialMessage {
 
 // writeFrame leaves errors in buffer, which then discards its input.
 func writeFrame(buffer *bufio.Writer, message *partialMessage) {
-	header := binary.BigEndian.AppendUint64(buffer.AvailableBuffer(), message.sequence)
+	header := binary.BigEndian.AppendUint64(buffer.AvailableBuffer(), uint64(message.tag))
 	_, _ = buffer.Write(binary.BigEndian.AppendUint32(header, uint32(len(message.body))))
 	for record := range slices.Chunk(message.takeFragment(), maxRecordSize) {
 		_, _ = buffer.Write(record)
 	}
 }
 
-// link is the part of the codecs of net/rpc that both ends share.
+// link is the part of a connection that both ends share.
 type link struct {
 	reader frameReader
 	writer frameWriter
-	// received is the message whose header net/rpc has read.
-	received []byte
 }
 
 // configureSocket returns the connection to use for socket.
@@ -256,21 +263,9 @@ func configureSocket(socket net.Conn) net.Conn {
 	return rawio.WrapConnection(tcpSocket)
 }
 
-func (t *Transport) newLink(connection *tls.Conn) *link {
+func (t *Transport) newLink(connection *tls.Conn, receiver receiver) *link {
 	return &link{
-		reader: frameReader{connection: connection, budget: &t.receiveBudget, incomplete: map[uint64]*incomingMessage{}},
+		reader: frameReader{connection: connection, receiver: receiver},
 		writer: frameWriter{connection: connection, socket: connection.NetConn(), budget: &t.sendBudget},
 	}
 }
-
-// takeBody moves the received message to destination, unless that is nil.
-func (l *link) takeBody(destination any) error {
-	if body, isExpected := destination.(*[]byte); isExpected {
-		*body = l.received
-	}
-	l.received = nil
-	return nil
-}
-
-// Close does not send a TLS alert, which could block.
-func (l *link) Close() error { return l.writer.socket.Close() }

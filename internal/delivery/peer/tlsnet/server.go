@@ -5,9 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"net/rpc"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,8 +14,6 @@ import (
 )
 
 const (
-	serviceName   = "Peer"
-	serviceMethod = serviceName + ".HandleRequest"
 	// maxHandshakeCount bounds unauthenticated connections. A new one displaces the oldest, so that idle ones cannot lock members out.
 	maxHandshakeCount = 1024
 	acceptRetryDelay  = 20 * time.Millisecond
@@ -50,7 +45,8 @@ func (t *Transport) ServeRequests(ctx context.Context, server transport.Server) 
 				cancel()
 				return
 			}
-			s := &session{link: t.newLink(connection), ctx: lifetime, cancel: cancel, server: server, key: key}
+			s := &session{ctx: lifetime, cancel: cancel, server: server, key: key}
+			s.link = t.newLink(connection, s)
 			// A new goroutine does not have the large stack of the handshake.
 			t.tasks.StartGoroutine(func(context.Context) { t.serveSession(s) })
 		})
@@ -65,11 +61,9 @@ func (t *Transport) serveSession(s *session) {
 	t.callers[s.key] = s
 	t.mutex.Unlock()
 	if previous != nil {
-		previous.Close()
+		previous.cancel()
 	}
-	dispatcher := rpc.NewServer()
-	_ = dispatcher.RegisterName(serviceName, s) // It fails only for a type without a suitable method.
-	dispatcher.ServeCodec(s)
+	t.receiveRequests(s)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.callers[s.key] == s {
@@ -77,16 +71,37 @@ func (t *Transport) serveSession(s *session) {
 	}
 }
 
-// session is a connection from one authenticated peer. It implements rpc.ServerCodec.
+// session is a connection from one authenticated peer.
 type session struct {
 	*link
-	ctx          context.Context
-	cancel       context.CancelFunc
-	server       transport.Server
-	key          transport.Key
-	runningCount atomic.Int64
-	// replyMutex is held while a reply is sent. Other replies then wait outside the budget, so no new handler starts.
-	replyMutex sync.Mutex
+	ctx context.Context
+	// cancel closes the socket.
+	cancel context.CancelFunc
+	server transport.Server
+	key    transport.Key
+}
+
+func (s *session) reserveMessage(callTag tag, size int) bool {
+	return s.server.ReserveHandler(callTag.getHeader().Priority, size)
+}
+
+func (s *session) releaseMessage(size int) { s.server.ReleaseHandler(size) }
+
+// receiveRequests runs until the connection fails. A refused request gets neither a buffer nor a goroutine.
+func (t *Transport) receiveRequests(s *session) {
+	defer s.cancel()
+	for {
+		callTag, request, err := s.reader.readMessage()
+		if err != nil {
+			return
+		}
+		if request == nil {
+			s.sendReply(callTag, nil)
+			continue
+		}
+		call := transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}
+		t.tasks.StartGoroutine(func(context.Context) { s.serveCall(callTag, &call) })
+	}
 }
 
 // growStack gives a new goroutine the stack that a handler needs in one step, while it has few frames to copy. index is 0.
@@ -97,42 +112,21 @@ func growStack(index int) byte {
 	return frame[index]
 }
 
-// HandleRequest checks the key again, because its member may have been evicted.
-func (s *session) HandleRequest(request []byte, reply *[]byte) error {
+func (s *session) serveCall(callTag tag, call *transport.Call) {
 	growStack(0)
-	if !s.server.AuthorizeKey(s.ctx, s.key) {
-		return s.Close()
-	}
-	if len(request) > 0 {
-		*reply = s.server.HandleMessage(s.ctx, s.key, request)
-	}
-	return nil
-}
-
-func (s *session) ReadRequestHeader(header *rpc.Request) (err error) {
-	header.ServiceMethod = serviceMethod
-	if header.Seq, s.received, err = s.reader.readMessage(); err == nil && s.runningCount.Add(1) > maxCallCount {
-		s.reader.discardMessages()
-		err = errTooManyCalls
-	}
-	if err != nil {
+	if reply, isAuthorized := call.RunHandler(s.ctx, s.server); isAuthorized {
+		s.sendReply(callTag, reply)
+	} else {
 		s.cancel()
 	}
-	return err
 }
 
-func (s *session) ReadRequestBody(destination any) error {
-	s.replyMutex.Lock()
-	defer s.replyMutex.Unlock()
-	return s.takeBody(destination)
-}
-
-func (s *session) WriteResponse(header *rpc.Response, body any) error {
-	s.replyMutex.Lock()
-	defer s.replyMutex.Unlock()
-	s.runningCount.Add(-1)
-	if reply, isReply := body.(*[]byte); isReply && s.writer.sendMessage(header.Seq, *reply, true) == nil {
-		return nil
+// sendReply sends a refusal if reply is empty.
+func (s *session) sendReply(callTag tag, reply []byte) {
+	if len(reply) == 0 {
+		callTag = callTag.getRefusal()
 	}
-	return s.writer.sendMessage(header.Seq, nil, true)
+	if s.writer.sendMessage(callTag, reply, true) != nil {
+		_ = s.writer.sendMessage(callTag, nil, true) // It fails only if it has closed the socket.
+	}
 }

@@ -1,4 +1,4 @@
-// Package tlsnet is the peer transport: net/rpc over TLS 1.3, with both ends identified by their
+// Package tlsnet is the peer transport: multiplexed calls over TLS 1.3, with both ends identified by their
 // public keys. journal/peer-transport.md compares it with other libraries.
 package tlsnet
 
@@ -39,7 +39,7 @@ type Transport struct {
 	endpoint    transport.Endpoint
 	certificate tls.Certificate
 	tasks       *background.Group
-	// sendBudget covers queued messages, and receiveBudget partly received ones.
+	// sendBudget covers queued messages, and receiveBudget partly received replies.
 	sendBudget, receiveBudget byteBudget
 
 	mutex   sync.Mutex

@@ -19,11 +19,13 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // echoServer accepts every key but refusedKey. It answers the request "block" only when its connection ends.
 type echoServer struct {
 	*Transport
+	*overload.State
 	stop         func()
 	refusedKey   atomic.Pointer[transport.Key]
 	handledCount atomic.Int64
@@ -49,7 +51,7 @@ func startServer(t testing.TB) *echoServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &echoServer{blocked: make(chan context.Context)}
+	s := &echoServer{State: overload.NewState(time.Hour), blocked: make(chan context.Context)}
 	if s.Transport, err = NewTransport(listener, ""); err != nil {
 		t.Fatal(err)
 	}
@@ -177,7 +179,7 @@ func TestStoppingEitherEndEndsCallAndHandler(t *testing.T) {
 
 func TestExhaustedBudgetRefusesOnlyLargeMessages(t *testing.T) {
 	caller, target := startServer(t), startServer(t)
-	for index, budget := range []*byteBudget{&caller.sendBudget, &target.receiveBudget, &target.sendBudget, &caller.receiveBudget} {
+	for index, budget := range []*byteBudget{&caller.sendBudget, &target.sendBudget, &caller.receiveBudget} {
 		budget.usedSize.Add(maxBufferedSize)
 		if _, err := caller.SendRequest(t.Context(), target.endpoint, make([]byte, 1<<20)); !errors.Is(err, transport.ErrOverloaded) {
 			t.Errorf("budget %d: err=%v, expected ErrOverloaded", index, err)
@@ -188,16 +190,74 @@ func TestExhaustedBudgetRefusesOnlyLargeMessages(t *testing.T) {
 	}
 }
 
-func TestUnansweredRequestsAreBounded(t *testing.T) {
+// fillServer sends blocking requests from callers in turn until one is refused, and returns the count of the others.
+func fillServer(t *testing.T, callers []*echoServer, target *echoServer, priority overload.Priority) int {
+	t.Helper()
+	for count := 0; ; count++ {
+		errs := make(chan error, 1)
+		go func() {
+			_, err := callers[count%len(callers)].SendRequest(overload.WithPriority(t.Context(), priority), target.endpoint, []byte("block"))
+			errs <- err
+		}()
+		select {
+		case <-target.blocked:
+		case err := <-errs:
+			if !errors.Is(err, transport.ErrRefused) {
+				t.Fatalf("priority=%d: err=%v, expected ErrRefused", priority, err)
+			}
+			return count
+		}
+	}
+}
+
+func TestHandlersAreBoundedOverAllConnectionsByPriority(t *testing.T) {
+	callers, target, totalCount := []*echoServer{startServer(t), startServer(t), startServer(t)}, startServer(t), 0
+	for priority := overload.PriorityWait; priority <= overload.PriorityInDoubt; priority++ {
+		count := fillServer(t, callers, target, priority)
+		if totalCount += count; count < 100 {
+			t.Errorf("priority=%d: count=%d, expected a reserve of at least 100 above the lower priorities", priority, count)
+		}
+	}
+	if handledCount := target.handledCount.Load(); totalCount > 2048 || handledCount != int64(totalCount) {
+		t.Errorf("totalCount=%d handledCount=%d, expected the same count of at most 2048", totalCount, handledCount)
+	}
+}
+
+func TestRefusedRequestIsNotAllocated(t *testing.T) {
 	caller, target := startServer(t), startServer(t)
-	for range maxCallCount {
-		go func() { _, _ = caller.SendRequest(t.Context(), target.endpoint, []byte("block")) }()
+	fillServer(t, []*echoServer{caller}, target, overload.PriorityRead)
+	request := make([]byte, 8<<20)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := caller.SendRequest(overload.WithPriority(t.Context(), overload.PriorityRead), target.endpoint, request)
+	if runtime.ReadMemStats(&after); !errors.Is(err, transport.ErrRefused) || after.TotalAlloc-before.TotalAlloc >= uint64(len(request)) {
+		t.Errorf("err=%v allocatedSize=%d, expected ErrRefused and less than %d", err, after.TotalAlloc-before.TotalAlloc, len(request))
 	}
-	for range maxCallCount {
-		<-target.blocked
+}
+
+func TestHandlerHasDeadlineAndPriorityOfItsCaller(t *testing.T) {
+	caller, target := startServer(t), startServer(t)
+	ctx, cancel := context.WithTimeout(overload.WithPriority(t.Context(), overload.PriorityRead), 10*time.Minute)
+	defer cancel()
+	go func() { _, _ = caller.SendRequest(ctx, target.endpoint, []byte("block")) }()
+	handlerCtx := <-target.blocked
+	minDeadline, _ := ctx.Deadline()
+	if deadline, _ := handlerCtx.Deadline(); deadline.Before(minDeadline) || time.Until(deadline) > 10*time.Minute || overload.GetPriority(handlerCtx) != overload.PriorityRead {
+		t.Errorf("deadline=%v priority=%d, expected about %v and %d", deadline, overload.GetPriority(handlerCtx), minDeadline, overload.PriorityRead)
 	}
-	if _, err := caller.SendRequest(t.Context(), target.endpoint, []byte("request")); !errors.Is(err, transport.ErrOverloaded) {
-		t.Errorf("err=%v, expected ErrOverloaded", err)
+}
+
+// The first release matches a reply by its whole tag, and takes an empty one for an overload.
+func TestCallerOfFirstReleaseGetsItsSequenceNumbers(t *testing.T) {
+	caller, target := startServer(t), startServer(t)
+	connection := tls.Client(dialSocket(t, target), startServer(t).buildTLSConfig())
+	for sequence, expected := range [][]byte{buildFrame(0, 5, 5), buildFrame(1, 0, 0)} {
+		_, _ = connection.Write(buildFrame(uint64(sequence), 5, 5)) // The read reports an error.
+		reply := make([]byte, len(expected))
+		if _, err := io.ReadFull(connection, reply); err != nil || !bytes.Equal(reply, expected) {
+			t.Errorf("reply=%x err=%v, expected %x", reply, err, expected)
+		}
+		fillServer(t, []*echoServer{caller}, target, overload.PriorityNewCommit)
 	}
 }
 
@@ -234,11 +294,15 @@ func TestRequestsToPausedPeerDoNotBlockTheirCaller(t *testing.T) {
 	}
 	<-c.connected
 	for range maxCallCount {
-		c.calls.Go(serviceMethod, make([]byte, maxRecordSize), new([]byte), nil)
+		_, _, _ = c.startCall(transport.Header{}, make([]byte, maxRecordSize), make(chan callResult, 1))
 	}
 	// A caller that blocks in a write would have queued nothing.
 	if c.writer.unsentCount.Load() == 0 {
 		t.Error("unsentCount=0, expected queued requests")
+	}
+	// The first release closes a connection with more unanswered requests.
+	if _, _, err := c.startCall(transport.Header{}, []byte("request"), make(chan callResult, 1)); !errors.Is(err, transport.ErrRefused) {
+		t.Errorf("err=%v after %d unanswered requests, expected ErrRefused", err, maxCallCount)
 	}
 }
 
@@ -247,17 +311,22 @@ func TestSmallMessageOvertakesLargeOne(t *testing.T) {
 	defer receiver.Close()
 	writer := frameWriter{connection: sender, socket: sender, budget: &byteBudget{}}
 	for sequence, size := range []int{1 << 20, 100 << 10, 5} {
-		if err := writer.sendMessage(uint64(sequence), make([]byte, size), true); err != nil {
+		if err := writer.sendMessage(tag(sequence), make([]byte, size), true); err != nil {
 			t.Fatal(err)
 		}
 	}
-	reader := frameReader{connection: receiver, budget: &byteBudget{}, incomplete: map[uint64]*incomingMessage{}}
-	for _, expected := range []uint64{2, 1, 0} {
+	reader := frameReader{connection: receiver, receiver: &budgetReceiver{}}
+	for _, expected := range []tag{2, 1, 0} {
 		if sequence, _, err := reader.readMessage(); err != nil || sequence != expected {
 			t.Fatalf("sequence=%d err=%v, expected %d", sequence, err, expected)
 		}
 	}
 }
+
+type budgetReceiver struct{ byteBudget }
+
+func (r *budgetReceiver) reserveMessage(_ tag, size int) bool { return r.reserveBytes(size) }
+func (r *budgetReceiver) releaseMessage(size int)             { r.releaseBytes(size) }
 
 type inputConnection struct {
 	net.Conn
@@ -273,13 +342,15 @@ func FuzzReadMessage(f *testing.F) {
 	f.Add(slices.Concat(buildFrame(1, maxFragmentSize+1, maxFragmentSize), buildFrame(2, 0, 0), buildFrame(1, maxFragmentSize+1, 1)))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		const reservedSize = maxBufferedSize - 64<<10
-		reader := frameReader{connection: inputConnection{input: bytes.NewReader(input)}, budget: &byteBudget{}, incomplete: map[uint64]*incomingMessage{}}
-		reader.budget.reserveBytes(reservedSize)
+		budget := &budgetReceiver{}
+		reader := frameReader{connection: inputConnection{input: bytes.NewReader(input)}, receiver: budget}
+		budget.reserveBytes(reservedSize)
 		decodedSize := 0
 		for _, body, err := reader.readMessage(); err == nil; _, body, err = reader.readMessage() {
 			decodedSize += frameHeaderSize + len(body)
+			budget.releaseMessage(len(body))
 		}
-		if leakedSize := reader.budget.usedSize.Load() - reservedSize; decodedSize > len(input) || leakedSize != 0 {
+		if leakedSize := budget.usedSize.Load() - reservedSize; decodedSize > len(input) || leakedSize != 0 {
 			t.Errorf("input size %d: decodedSize=%d leakedSize=%d", len(input), decodedSize, leakedSize)
 		}
 	})
@@ -317,7 +388,7 @@ func BenchmarkSendRequest(b *testing.B) {
 
 func TestOversizedMessageIsRefusedByItsHeader(t *testing.T) {
 	input := bytes.NewReader(buildFrame(0, transport.MaxMessageSize+1, 100))
-	reader := frameReader{connection: inputConnection{input: input}, budget: &byteBudget{}, incomplete: map[uint64]*incomingMessage{}}
+	reader := frameReader{connection: inputConnection{input: input}, receiver: &budgetReceiver{}}
 	if _, _, err := reader.readMessage(); err == nil || input.Len() != 100 {
 		t.Fatalf("err=%v with %d unread bytes, expected an error with 100", err, input.Len())
 	}

@@ -1,0 +1,54 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+)
+
+// ErrShed ends an operation that an overload leaves no room for. No layer may answer it with a fallback.
+var ErrShed = fmt.Errorf("%w: the database is overloaded", failure.ErrRetryable)
+
+// maxBackoffFactor bounds the growth of a backoff.
+const maxBackoffFactor = 16
+
+// getMaxWait returns how long an operation may wait for room, with remaining until its deadline. Quicker refusals
+// cost more CPU time in the application's retries than they save.
+func getMaxWait(remaining time.Duration) time.Duration { return remaining / 2 }
+
+// Backoff paces the tries of one call that a peer refuses. The zero value is ready for use.
+type Backoff struct {
+	retryCount int
+	factor     time.Duration
+	shedAt     time.Time
+}
+
+// WaitForRetry returns nil once the call may be sent again, with a token. The waits start at minDelay. A read or a commit
+// that is not in doubt gets ErrShed after half of its remaining time. Any other error is that of ctx.
+func (s *State) WaitForRetry(ctx context.Context, b *Backoff, minDelay time.Duration) error {
+	priority := GetPriority(ctx)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && b.factor == 0 && priority < PriorityMaintenance {
+		b.shedAt = time.Now().Add(getMaxWait(time.Until(deadline)))
+	}
+	for {
+		b.factor = min(max(2*b.factor, 1), maxBackoffFactor)
+		delay := b.factor * minDelay
+		isLast := !b.shedAt.IsZero() && delay >= time.Until(b.shedAt)
+		if isLast {
+			delay = time.Until(b.shedAt)
+		}
+		switch err := background.SleepFor(ctx, delay); {
+		case err != nil:
+			return err
+		case isLast:
+			return ErrShed
+		// Tokens come from answers, so the longest backoff needs none.
+		case s.TakeToken(priority, b.retryCount) || b.factor == maxBackoffFactor:
+			b.retryCount++
+			return nil
+		}
+	}
+}
