@@ -247,7 +247,7 @@ func (l *BulkLoad) newUniquenessError(duplicate tree.Entry) (err error) {
 func writePartitions(ctx context.Context, load bulk.Load, starts []string, sorters map[string]*bulk.Sorter) error {
 	return load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
 		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
-			writers[index].SetHistoryBounds(head.HistoryFloors{{Timestamp: loadTime}}, loadTime)
+			writers[index].SetHistoryBounds(head.HistoryFloors{head.NewLoadFloor(loadTime)}, loadTime)
 			return sorters[starts[index]].VisitEntries(ctx, func(entry tree.Entry) error {
 				encodedManifest := entry.Value[:entry.Timestamp]
 				entry.Value, entry.Timestamp, entry.Transaction = entry.Value[entry.Timestamp:], loadTime, tree.TransactionID(load.Digest[:])

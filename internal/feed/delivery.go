@@ -56,10 +56,8 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
 	}
 	f.holdChanges(c.changes, ceiling)
-	for _, gap := range c.gaps {
-		if !slices.Contains(f.gaps, gap) {
-			f.gaps = append(f.gaps, gap)
-		}
+	if f.addGaps(c.gaps...); len(c.changes) > 0 {
+		f.heldReads = append(f.heldReads, heldRead{c.readAt, f.newest})
 	}
 	// A cursor lists about as many keys as a directory page at most. A checkpoint joins its positions.
 	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < f.ceiling.Load() && f.scanned.getMinTimestamp() < f.scanned.getMaxTimestamp() {
@@ -152,7 +150,9 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 		}
 	}
 	f.delivered = slices.Clone(next)
-	return f.deliverBatch(ctx, changes)
+	err := f.deliverBatch(ctx, changes)
+	f.heldReads = slices.DeleteFunc(f.heldReads, func(read heldRead) bool { return len(f.held) == 0 || read.maxTimestamp <= checkpoint })
+	return err
 }
 
 // countBatchChanges returns how many of the sorted changes fill a batch that ends with the last one of a timestamp.
@@ -165,6 +165,10 @@ func (f *follower) countBatchChanges(changes []tree.Entry) (count int) {
 
 // deliverBatch passes changes, which lead to f.delivered, to the consumer.
 func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error {
+	changes, err := f.dropErasedChanges(ctx, changes)
+	if err != nil {
+		return err
+	}
 	if err := f.reader.LoadValues(ctx, changes, f.options.AcceptsRemovals); err != nil {
 		return err
 	}
@@ -174,5 +178,6 @@ func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error
 	if !f.yield(batch) {
 		return errStopped
 	}
+	f.renewProtection()
 	return nil
 }

@@ -100,6 +100,7 @@ type follower struct {
 	scanned, delivered frontier
 	held               []tree.Entry
 	heldSize           int
+	heldReads          []heldRead
 	deliveredAt        time.Time
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
 	gaps []Gap
@@ -108,6 +109,10 @@ type follower struct {
 	// newest is the highest timestamp of a change. pending has been due as the next checkpoint since pendingAt.
 	newest, pending uint64
 	pendingAt       time.Time
+	protectionID    uint64
+	protectedAt     time.Time
+	// protectsBacklog means that the protection is the feed's own, and not that which current feeds share.
+	protectsBacklog bool
 }
 
 var errStopped = errors.New("the consumer has stopped the feed")
@@ -162,6 +167,7 @@ func (f *follower) startFeed(ctx context.Context) (err error) {
 	for _, keys := range partitions {
 		f.segments = append(f.segments, &segment{keys: keys})
 	}
+	f.planProtection()(ctx)
 	return f.deliverBatch(ctx, nil)
 }
 
@@ -177,14 +183,17 @@ func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
 		return nil, fmt.Errorf("%w: FeedOptions.CheckpointInterval %v is negative", failure.ErrInvalidArgument, options.CheckpointInterval)
 	case options.Cursor != "":
 		id, start, err := decodeCursor(options.Cursor)
-		if err == nil && (id != f.id || slices.ContainsFunc(start, func(p position) bool { return !slices.Contains(f.selection.Keys.IntersectRange(p.keys), p.keys) })) {
+		if err != nil {
+			return nil, err
+		}
+		if id != f.id || slices.ContainsFunc(start, func(p position) bool { return !slices.Contains(f.selection.Keys.IntersectRange(p.keys), p.keys) }) {
 			return nil, errForeignCursor
 		}
-		return start, err
+		return start, f.checkCursorIsReached(ctx, start)
 	case options.StartsNow:
 		options.After, err = f.openSnapshot(ctx)
 	default:
-		if err = f.reader.Partitions.WaitUntilReached(ctx, options.After); err != nil {
+		if err = f.advanceFirstClock(ctx, options.After); err != nil {
 			err = fmt.Errorf("FeedOptions.After: %w", err)
 		}
 	}
@@ -212,6 +221,7 @@ func (f *follower) runRound(ctx context.Context) error {
 		f.required.RaiseValue(ceiling)
 	}
 	f.planCheckpoint(f.scanned.getMinTimestamp())
+	f.renewProtection()
 	f.startWorkers(ctx)
 	if err := f.receiveChunks(ctx, interval); err != nil {
 		return err
@@ -226,6 +236,15 @@ func (f *follower) runRound(ctx context.Context) error {
 		return nil
 	}
 	return background.SleepFor(ctx, interval-time.Since(startedAt))
+}
+
+// waitForRetry returns nil after a delay if err is retryable, and err otherwise.
+func (f *follower) waitForRetry(ctx context.Context, err error) error {
+	if !errors.Is(err, failure.ErrRetryable) {
+		return err
+	}
+	f.reader.Telemetry.ReportFailure(ctx, "read changes", err)
+	return background.SleepFor(ctx, f.reader.Settings.PollInterval)
 }
 
 // planCheckpoint decides when the heads that have not passed a change by themselves get a PUT.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -25,6 +26,8 @@ type chunk struct {
 	changes  []tree.Entry
 	gaps     []Gap
 	progress []position
+	// readAt is a time at which the oldest revision with one of changes was current.
+	readAt time.Time
 
 	worker *worker
 	// The last chunk of a worker has its error.
@@ -44,6 +47,8 @@ type worker struct {
 	// rest has the positions of the keys that follow those of found.
 	rest  frontier
 	found []*segment
+	// readAt is a time at which the revision that it reads, or an earlier one, was current.
+	readAt time.Time
 	// next is the chunk that has not been sent. It has size bytes. totalSize covers all changes read, selected or not.
 	next            chunk
 	size, totalSize int
@@ -65,15 +70,15 @@ func (w *worker) readChanges(ctx context.Context) error {
 	// Any revision is safe, except that an erasure waits only ReclaimDelay for cached ones to age.
 	freshness := partition.Freshness{MaxAge: max(min(partitions.Settings.PollInterval/2, partitions.Settings.ReclaimDelay), 1)}
 	for len(w.rest) > 0 && ctx.Err() == nil {
+		w.readAt = time.Now().Add(-freshness.MaxAge)
 		view, err := w.loadView(ctx, freshness)
 		if err == nil {
 			err = w.readHead(ctx, view)
 		}
-		if errors.Is(err, failure.ErrRetryable) {
-			partitions.Telemetry.ReportFailure(ctx, "read changes", err)
-			freshness, err = partitions.RequireFresh(), background.SleepFor(ctx, partitions.Settings.PollInterval)
-		}
 		if err != nil {
+			freshness = partitions.RequireFresh()
+		}
+		if err := w.feed.waitForRetry(ctx, err); err != nil {
 			return err
 		}
 	}
@@ -206,20 +211,23 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 // checkFloors reports the removals that may have taken changes of scan.
 func (w *worker) checkFloors(view *partition.View, scan read.ChangeScan) error {
 	for _, floor := range view.HistoryFloors {
-		if floor.Timestamp <= scan.After || !floor.OverlapsRange(scan.Keys) || !w.feed.selection.SelectsFloor(floor) {
+		if floor.Timestamp <= scan.After || floor.IsLoad() || !floor.OverlapsRange(scan.Keys) || !w.feed.selection.SelectsFloor(floor) {
 			continue
 		}
-		if !w.feed.options.AcceptsRemovals {
-			return fmt.Errorf("%w: the feed is at timestamp %d, and changes up to %d may have been removed; FeedOptions.AcceptsRemovals continues without them",
-				failure.ErrHistoryUnavailable, scan.After, floor.Timestamp)
+		gap, err := w.feed.newGap(floor, scan.Keys, scan.After)
+		if err != nil {
+			return err
 		}
-		w.next.gaps = append(w.next.gaps, Gap{floor.Keys.IntersectRange(scan.Keys), floor.Timestamp})
+		w.next.gaps = append(w.next.gaps, gap)
 	}
 	return nil
 }
 
 // addChange copies change, so that the feed does not retain its node.
 func (w *worker) addChange(ctx context.Context, change tree.Entry, until uint64) {
+	if len(w.next.changes) == 0 {
+		w.next.readAt = w.readAt
+	}
 	change.Key, change.Value = strings.Clone(change.Key), strings.Clone(change.Value)
 	w.next.changes, w.size = append(w.next.changes, change), w.size+estimateLoadedSize(&change)
 	if w.size >= w.feed.getBatchSize()/maxScanCount {

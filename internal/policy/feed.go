@@ -7,8 +7,10 @@ const (
 	// pass a commit. A feed waits that long before it spends a request on either.
 	FeedSettleDelay = Interval(400 * time.Millisecond)
 	// FeedRefreshInterval is the longest time between two reads of a head that has a subscription, and
-	// between two cursors while only other keys change. It keeps a cursor above the floors of retention policies.
+	// between two cursors while only other keys change.
 	FeedRefreshInterval = 30 * time.Second
+	// FeedProtectionInterval is the time between two checks of a feed's protected timestamp, and the least age of that timestamp.
+	FeedProtectionInterval = 2 * FeedRefreshInterval
 
 	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
 	feedPutInterval = 500 * time.Millisecond

@@ -18,6 +18,8 @@ const (
 	// ProtectionDuration is how long a protected timestamp outlasts its last renewal.
 	ProtectionDuration        = 15 * time.Minute
 	ProtectionRenewalInterval = ProtectionDuration / 5
+	// MaxFeedTrimDelay is how long a feed can keep versions beyond their policy.
+	MaxFeedTrimDelay = 24 * time.Hour
 	// UnconfirmedExpiryDelay is the clock error that protections tolerate on a store that reports no time.
 	UnconfirmedExpiryDelay = 24 * time.Hour
 )

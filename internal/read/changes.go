@@ -1,8 +1,12 @@
 package read
 
 import (
+	"cmp"
 	"context"
+	"slices"
+	"sort"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -44,6 +48,59 @@ func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan Cha
 		}
 	}
 	return "", nil
+}
+
+// RecheckChanges reads the current heads of changes. It makes a stub of each change whose value has been erased. For
+// each change that may have been removed with its key, the result has the floor that covers it, and nil for any other.
+func (r Reader) RecheckChanges(ctx context.Context, changes []tree.Entry) ([]*head.HistoryFloor, error) {
+	floors, indexes, keys := make([]*head.HistoryFloor, len(changes)), make([]int, len(changes)), make([]keyrange.Range, len(changes))
+	for index := range changes {
+		indexes[index], keys[index] = index, keyrange.ForKey(changes[index].Key)
+	}
+	slices.SortFunc(indexes, func(first, second int) int { return cmp.Compare(keys[first].Start, keys[second].Start) })
+	findKey := func(key string) int {
+		return sort.Search(len(indexes), func(position int) bool { return keys[indexes[position]].Start >= key })
+	}
+	return floors, r.Partitions.VisitHeads(ctx, keyrange.NewSet(keys...), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		err := r.Partitions.ReadTrees(ctx, view, part[0].Start, func(current *partition.View) error {
+			view = current
+			if view.MaxPurgedTimestamp == 0 {
+				return nil
+			}
+			span := part.GetSpan().IntersectRange(view.Keys)
+			owned := indexes[findKey(span.Start):findKey(span.End)]
+			return background.RunParallel(ctx, len(owned), func(ctx context.Context, position int) (err error) {
+				floors[owned[position]], err = r.recheckChange(ctx, current, &changes[owned[position]])
+				return err
+			})
+		})
+		return view, err
+	})
+}
+
+func (r Reader) recheckChange(ctx context.Context, view *partition.View, change *tree.Entry) (*head.HistoryFloor, error) {
+	if !change.IsTombstone() {
+		if change.Timestamp > view.MaxPurgedTimestamp {
+			return nil, nil
+		}
+		r.AcceptsErasures = true
+		stored, err := r.findVisibleVersion(ctx, view, change.Key, nil, NewSnapshot(change.Timestamp))
+		if err != nil {
+			return nil, err
+		}
+		if stored.Timestamp == change.Timestamp {
+			if stored.Flags&head.FlagErased != 0 {
+				change.Value, change.Flags = "", head.FlagErased
+			}
+			return nil, nil
+		}
+	}
+	for _, floor := range view.HistoryFloors {
+		if floor.Timestamp >= change.Timestamp && floor.OverlapsRange(keyrange.ForKey(change.Key)) && (floor.Removal == head.RemovalErased || !change.IsTombstone()) {
+			return &floor, nil
+		}
+	}
+	return nil, nil
 }
 
 // LoadValues replaces the references in entries with the values. A version whose value has been

@@ -36,6 +36,7 @@ func (s *state) encodeState() []byte {
 		e.PutRange(p.keys)
 		e.PutUint(p.timestamp)
 		e.PutInt(p.expiryTime)
+		e.PutBool(p.isFeed)
 	})
 	codec.PutList(&e, s.erasures, func(e *codec.Encoder, erasure storedErasure) {
 		e.PutRange(erasure.Keys)
@@ -56,7 +57,7 @@ func decodeState(body []byte) (*state, error) {
 	})
 	s.trims = codec.GetList(d, func(d *codec.Decoder) Trim { return Trim{getScope(d), d.GetUint(), d.GetUint()} })
 	s.protections = codec.GetList(d, func(d *codec.Decoder) protection {
-		return protection{d.GetUint(), d.GetRange(), d.GetUint(), d.GetInt()}
+		return protection{d.GetUint(), d.GetRange(), d.GetUint(), d.GetInt(), d.GetBool()}
 	})
 	s.erasures = codec.GetList(d, func(d *codec.Decoder) storedErasure {
 		return storedErasure{Erasure{d.GetRange(), d.GetUint()}, d.GetBool()}

@@ -19,7 +19,7 @@ type storedErasure struct {
 }
 
 func (e Erasure) affectsProtection(p protection) bool {
-	return e.Timestamp > p.timestamp && e.Keys.OverlapsRange(p.keys)
+	return !p.isFeed && e.Timestamp > p.timestamp && e.Keys.OverlapsRange(p.keys)
 }
 
 func (s *state) dropFinishedErasures() {

@@ -120,9 +120,10 @@ func (r Registry) BeginTrim(ctx context.Context, requested Trim) (allowed Trim, 
 		allowed = requested
 		for _, p := range s.protections {
 			if p.keys.OverlapsRange(allowed.Keys) && allowed.Pattern.MayMatchRange(p.keys) {
-				allowed.MaxTimestamp, allowed.MaxEndTimestamp = min(allowed.MaxTimestamp, p.timestamp), min(allowed.MaxEndTimestamp, p.timestamp)
+				allowed.MaxEndTimestamp = min(allowed.MaxEndTimestamp, p.limitCutoff(requested.MaxEndTimestamp))
 			}
 		}
+		allowed.MaxTimestamp = min(allowed.MaxTimestamp, allowed.MaxEndTimestamp)
 		index := slices.IndexFunc(s.trims, func(other Trim) bool { return other.Scope == allowed.Scope })
 		if index < 0 {
 			index, s.trims = len(s.trims), append(s.trims, allowed)

@@ -21,6 +21,16 @@ type protection struct {
 	timestamp uint64
 	// expiryTime is in Unix microseconds.
 	expiryTime int64
+	isFeed     bool
+}
+
+// limitCutoff returns the part of a trim up to cutoff that p allows. A consumer may fail at one cursor forever, so a feed's delay is bounded.
+func (p protection) limitCutoff(cutoff uint64) uint64 {
+	limit := p.timestamp
+	if p.isFeed {
+		limit = max(limit, cutoff-min(cutoff, uint64(policy.MaxFeedTrimDelay.Microseconds())))
+	}
+	return min(cutoff, limit)
 }
 
 var errProtectionExpired = fmt.Errorf("%w: the protection of the timestamp was not renewed for %v", failure.ErrHistoryUnavailable, policy.ProtectionDuration)
@@ -64,7 +74,7 @@ func (s *state) removeProtections(id uint64) {
 func (r Registry) AddProtection(ctx context.Context, id uint64, keys keyrange.Range, timestamp uint64) (unfinished []Trim, err error) {
 	err = r.updateState(ctx, func(s *state) error {
 		s.removeProtections(id)
-		s.protections = append(s.protections, protection{id, keys, timestamp, r.getExpiryTime(policy.ProtectionDuration)})
+		s.protections = append(s.protections, protection{id, keys, timestamp, r.getExpiryTime(policy.ProtectionDuration), false})
 		unfinished = slices.DeleteFunc(slices.Clone(s.trims), func(trim Trim) bool { return trim.MaxEndTimestamp <= timestamp || !trim.Keys.OverlapsRange(keys) })
 		return nil
 	})
@@ -96,7 +106,7 @@ func (r Registry) ReleaseProtection(ctx context.Context, id uint64) error {
 func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set, timestamp uint64, isShared bool) error {
 	return r.updateState(ctx, func(s *state) error {
 		s.removeProtections(id)
-		added := protection{id: id, timestamp: timestamp, expiryTime: r.getExpiryTime(policy.ProtectionDuration)}
+		added := protection{isFeed: true, id: id, timestamp: timestamp, expiryTime: r.getExpiryTime(policy.ProtectionDuration)}
 		if isShared {
 			added.id = sharedID
 		}

@@ -34,6 +34,17 @@ const (
 	RemovalErased
 )
 
+// loadPattern marks the floor of NewLoadFloor. Without an Infix, it selects every key.
+var loadPattern = keyrange.Pattern{ElementCount: 1}
+
+// NewLoadFloor returns the floor of a database whose first versions were all loaded at timestamp.
+func NewLoadFloor(timestamp uint64) HistoryFloor {
+	return HistoryFloor{Pattern: loadPattern, Timestamp: timestamp}
+}
+
+// IsLoad reports whether f is a result of NewLoadFloor. No version is missing below it.
+func (f HistoryFloor) IsLoad() bool { return f.Pattern == loadPattern }
+
 // OverlapsRange reports whether f may apply to one of keys.
 func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
 	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys)

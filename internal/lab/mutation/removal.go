@@ -4,6 +4,27 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"pass-ignores-stored-ages", removalTests, "TestShorterDeclarationRemovesNothing", []Edit{
+		{"internal/registry/policies.go", `declared.ExtendAges(current.getAges(scope))`, `declared.ExtendAges(current.getAges(Scope{}))`},
+	}},
+	{"trim-ignores-protections", removalTests, "TestProtectionKeepsOnlyItsKeysUntilRelease", []Edit{
+		{"internal/registry/protections.go", `min(cutoff, limit)`, `max(cutoff, limit)`},
+	}},
+	{"protection-ignores-earlier-trim", removalTests, "TestProtectionFinishesEarlierTrim", []Edit{
+		{"internal/engine/removal/protection.go", `range unfinished {`, `range unfinished[:0] {`},
+	}},
+	{"erasure-floor-accepts-absent-key", removalTests, "TestErasureKeepsEarlierStatesOfOtherIndexValues", []Edit{
+		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
+	}},
+	{"feed-delivers-erased-value", removalTests, "TestFeedDropsHeldChangesThatWereErased", []Edit{
+		{"internal/feed/removals.go", `slices.ContainsFunc(f.heldReads,`, `slices.ContainsFunc(f.heldReads[:0],`},
+	}},
+	{"feed-renews-no-protection", removalTests, "TestCursorOutlastsRetentionOnlyWhileItIsProtected", []Edit{
+		{"internal/feed/protection.go", `if f.isProtectionDue() {`, `if false {`},
+	}},
+	{"feed-accepts-cursor-of-lost-state", removalTests, "TestFeedRefusesCursorThatIsAheadOfCopiedDatabase", []Edit{
+		{"internal/feed/start.go", `view.Clock >= timestamp`, `true`},
+	}},
 	{"erasure-skips-tentative-entries", removalTests, "TestErasureRemovesEntriesOfDeadAttempt", []Edit{
 		{"internal/engine/removal/settle.go", `status.State != head.StateCommitted`, `status.State == head.StateCommitted`},
 	}},

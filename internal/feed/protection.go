@@ -1,0 +1,61 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/registry"
+)
+
+func (f *follower) getRegistry() registry.Registry {
+	return registry.NewRegistry(f.reader.Store, f.reader.Partitions.Directory.Names)
+}
+
+// getNeededTimestamp returns the timestamp above which the last cursor needs all versions. A segment
+// whose changes have all been delivered needs only those of later commits, however old its position is.
+func (f *follower) getNeededTimestamp() (timestamp uint64, isRecent bool) {
+	now, _ := f.reader.Store.GetConfirmedTime()
+	recent := uint64(max(now.Add(-policy.FeedProtectionInterval).UnixMicro(), 0))
+	timestamp = recent
+	for _, s := range f.segments {
+		delivered := f.delivered.selectRange(s.keys).getMinTimestamp()
+		if isCurrent := s.revision != 0 && !s.isBusy && delivered >= s.timestamp && time.Since(s.readAt) < policy.FeedProtectionInterval; !isCurrent {
+			timestamp = min(timestamp, delivered)
+		}
+	}
+	return timestamp, timestamp == recent
+}
+
+// planProtection returns the request that keeps retention policies from overtaking the
+// last cursor. Its failure does not end the feed, which finds any removal in the history floors.
+func (f *follower) planProtection() (sendRequest func(context.Context)) {
+	if _, isKnown := f.reader.Store.GetConfirmedTime(); !isKnown {
+		f.protectedAt = time.Now()
+		return func(context.Context) {} // Retention needs the store's time.
+	}
+	timestamp, isRecent := f.getNeededTimestamp()
+	f.protectedAt, f.protectsBacklog, f.protectionID = time.Now(), !isRecent, cmp.Or(f.protectionID, f.getRegistry().NewProtectionID())
+	id := f.protectionID
+	return func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, f.reader.Settings.OperationTimeout)
+		defer cancel()
+		f.reader.Telemetry.ReportFailure(ctx, "protect timestamp", f.getRegistry().ProtectFeed(ctx, id, f.selection.Keys, timestamp, isRecent))
+	}
+}
+
+// isProtectionDue is also true as soon as a backlog has been delivered.
+func (f *follower) isProtectionDue() (isDue bool) {
+	if f.protectsBacklog {
+		_, isDue = f.getNeededTimestamp()
+	}
+	return isDue || time.Since(f.protectedAt) >= policy.FeedProtectionInterval
+}
+
+// renewProtection sends a request that is due in the background, where it outlasts the feed.
+func (f *follower) renewProtection() {
+	if f.isProtectionDue() {
+		f.reader.Tasks.StartTask(f.reader.Settings.OperationTimeout, f.planProtection())
+	}
+}
