@@ -212,6 +212,9 @@ func (d *driver) executeCall(ctx context.Context, c call) Response {
 	default:
 		sample.ErrorClass, sample.ErrorText = response.ErrorClass, response.ErrorText
 	}
+	if d.isAtFaultyInstance(c.slotIndex, sample.Arrival) {
+		sample.Name, sample.OrgRank = c.name+faultySuffix, 0
+	}
 	d.recorder.RecordSample(sample)
 	return response
 }

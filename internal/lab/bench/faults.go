@@ -29,16 +29,20 @@ func (d *driver) startFaults(ctx context.Context) {
 			})
 		}
 		for slotIndex := range d.pool.slots {
-			if phases := d.options.getPhases(); phase.HasPeerCut {
-				isCutExtended := index+1 < len(phases) && phases[index+1].HasPeerCut
-				for _, offset := range []time.Duration{start, end} {
-					d.startTicker(ctx, offset, 0, func(ctx context.Context, _ arrival) {
-						d.pool.sendOperation(ctx, slotIndex, peerCutOperation{offset == start || isCutExtended}, time.Now().Add(defaultTimeout))
+			if d.hasFault(phase, slotIndex) {
+				faultEnd := end
+				for next := index + 1; next < len(d.options.Phases) && d.options.Phases[next].hasFaultOf(phase); next++ {
+					faultEnd = boundaries[next+1]
+				}
+				if index == 0 || !d.options.Phases[index-1].hasFaultOf(phase) {
+					d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
+						d.injectFault(ctx, slotIndex, phase.Fault, d.startTime.Add(faultEnd))
 					})
 				}
 			}
-			if float64(slotIndex*d.options.MachineCount+d.options.MachineIndex) < phase.ThrottlePercent*float64(d.instanceCount)/100 {
-				d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) { d.throttleSlot(ctx, slotIndex, d.startTime.Add(end)) })
+			if phase.HasRollout {
+				offset := phase.Duration * time.Duration(d.getInterleavedIndex(slotIndex)) / time.Duration(d.instanceCount)
+				d.startTicker(ctx, start+offset, 0, func(ctx context.Context, _ arrival) { d.pool.replaceInstance(ctx, slotIndex) })
 			}
 		}
 		if phase.PausePercent > 0 {
@@ -61,4 +65,51 @@ func (d *driver) startFaults(ctx context.Context) {
 			d.pool.killSlots(func(m *member) bool { return m.refreshStatus(ctx).IsCombiner })
 		})
 	}
+}
+
+// getInterleavedIndex numbers the slots of all machines so that consecutive ones are on different machines.
+func (d *driver) getInterleavedIndex(slotIndex int) int {
+	return slotIndex*d.options.MachineCount + d.options.MachineIndex
+}
+
+func (p Phase) hasFaultOf(other Phase) bool {
+	return p.Fault == other.Fault && p.FaultPercent == other.FaultPercent
+}
+
+// hasFault reports whether the fault of phase applies to a slot. FaultIsolate takes whole machines.
+func (d *driver) hasFault(phase Phase, slotIndex int) bool {
+	position := float64(d.getInterleavedIndex(slotIndex)) / float64(d.instanceCount)
+	if phase.Fault == FaultIsolate {
+		position = (float64(d.options.MachineIndex) + float64(slotIndex)/float64(len(d.pool.slots))) / float64(d.options.MachineCount)
+	}
+	return position < phase.FaultPercent/100
+}
+
+func (d *driver) injectFault(ctx context.Context, slotIndex int, fault InstanceFault, end time.Time) {
+	switch fault {
+	case FaultThrottle:
+		d.throttleSlot(ctx, slotIndex, end)
+	case FaultFreeze:
+		for target, _ := d.pool.slots[slotIndex].getMember(); target != nil && time.Now().Before(end) && ctx.Err() == nil; sleepFor(ctx, faultInterval) {
+			target.pauseFor(ctx, faultInterval)
+		}
+	default:
+		d.pool.sendOperation(ctx, slotIndex, linkFaultOperation{fault, time.Now(), end}, end)
+	}
+}
+
+// faultySuffix ends the name of an operation that an instance with a fault of its own has received.
+const faultySuffix = "_at_faulty"
+
+// isAtFaultyInstance reports whether a call from arrival until now has met a fault that spares other
+// instances. A load balancer would avoid such an instance, but not one that is only throttled.
+func (d *driver) isAtFaultyInstance(slotIndex int, arrival time.Duration) bool {
+	start := d.options.WarmUp
+	for _, phase := range d.options.Phases {
+		if phase.Fault != FaultThrottle && phase.FaultPercent < 100 && d.hasFault(phase, slotIndex) && arrival < start+phase.Duration && time.Since(d.startTime) >= start {
+			return true
+		}
+		start += phase.Duration
+	}
+	return false
 }

@@ -135,7 +135,7 @@ func (d *driver) loadDatabase(ctx context.Context, encodedPlan []byte) error {
 // configureLoader gives large partitions the tree shape of peer mode, if the run uses that. A loader sends no message.
 func (d *driver) configureLoader(settings *config.Config) {
 	if d.options.UsesPeers {
-		settings.Peers = cuttableTransport{}
+		settings.Peers = faultyTransport{}
 	}
 }
 

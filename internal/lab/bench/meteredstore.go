@@ -16,6 +16,7 @@ import (
 type meteredStore struct {
 	inner  objectstore.Store
 	prefix string
+	faults linkFaults
 
 	getCount, putCount, listCount, bytesIn, bytesOut atomic.Int64
 	peerReadGetCount                                 atomic.Int64
@@ -57,6 +58,9 @@ func (s *meteredStore) GetObject(ctx context.Context, name string, cachedETag ob
 	} else if peer.IsServingRead(ctx) {
 		s.peerReadGetCount.Add(1)
 	}
+	if err := s.faults.waitForStoreLink(ctx, false); err != nil {
+		return objectstore.Object{}, err
+	}
 	s.getCount.Add(1)
 	object, err := s.inner.GetObject(ctx, s.prefix+name, cachedETag)
 	s.bytesOut.Add(int64(len(object.Body)))
@@ -64,12 +68,18 @@ func (s *meteredStore) GetObject(ctx context.Context, name string, cachedETag ob
 }
 
 func (s *meteredStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if err := s.faults.waitForStoreLink(ctx, true); err != nil {
+		return objectstore.NoETag, err
+	}
 	s.putCount.Add(1)
 	s.bytesIn.Add(int64(len(body)))
 	return s.inner.PutObject(ctx, s.prefix+name, body, expectedETag)
 }
 
 func (s *meteredStore) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
+	if err := s.faults.waitForStoreLink(ctx, false); err != nil {
+		return objectstore.ListPage{}, err
+	}
 	s.listCount.Add(1)
 	page, err := s.inner.ListObjects(ctx, s.prefix+prefix, token)
 	for index := range page.Objects {

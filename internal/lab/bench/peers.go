@@ -3,44 +3,20 @@ package bench
 import (
 	"context"
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
-
-// cuttableTransport loses all outgoing messages while isCut is set.
-type cuttableTransport struct {
-	transport.Transport
-	isCut *atomic.Bool
-}
-
-func (t cuttableTransport) SendRequest(ctx context.Context, endpoint transport.Endpoint, request []byte) ([]byte, error) {
-	if t.isCut.Load() {
-		<-ctx.Done()
-		return nil, ctx.Err()
-	}
-	return t.Transport.SendRequest(ctx, endpoint, request)
-}
 
 // configurePeers gives the instance's main handle a transport, in peer mode.
 func (s *server) configurePeers(settings *config.Config) {
 	if s.settings.PeerHost != "" {
 		peers, err := s.host.listenForPeers(s.settings.PeerHost)
-		settings.Peers, settings.OptionError = cuttableTransport{peers, &s.arePeersCut}, err
+		settings.Peers, settings.OptionError = faultyTransport{peers, &s.store.faults}, err
 		if err == nil {
 			s.peerAddress = peers.GetEndpoint().Address
 		}
 	}
-}
-
-// peerCutOperation starts or ends the loss of the instance's peer traffic.
-type peerCutOperation struct{ IsCut bool }
-
-func (o peerCutOperation) executeOperation(_ context.Context, s *server, _ *Response) error {
-	s.arePeersCut.Store(o.IsCut)
-	return nil
 }
 
 // throttlePeriod is the default period of a Linux CPU quota.

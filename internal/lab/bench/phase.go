@@ -25,10 +25,11 @@ type Phase struct {
 	HasRestart bool
 	// HasNodeLoss kills a storage node at the start of the phase. An empty one replaces it at the end.
 	HasNodeLoss bool
-	// HasPeerCut loses all messages between instances.
-	HasPeerCut bool
-	// ThrottlePercent is the share of the instances that get a quarter of the CPU that they need.
-	ThrottlePercent float64
+	// HasRollout closes and replaces each instance once, evenly spaced over the phase.
+	HasRollout bool
+	// Fault applies to FaultPercent of the instances.
+	Fault        InstanceFault
+	FaultPercent float64
 	// PausePercent is the share of the time for which each instance is paused.
 	PausePercent float64
 }
@@ -42,7 +43,11 @@ func (*Phases) Type() string { return "phase" }
 // String implements pflag.Value.
 func (*Phases) String() string { return "" }
 
-// Set appends the phase DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,restart][,node-loss][,peer-cut][,throttle=PERCENT][,pause=PERCENT].
+// phaseSyntax is the value of one --phase.
+const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,roll][,node-loss]" +
+	"[,throttle|freeze|flap|no-put|slow-store|peer-cut|isolate[=PERCENT]]"
+
+// Set appends a phase in phaseSyntax.
 func (p *Phases) Set(text string) (err error) {
 	phase, fields := Phase{Name: strconv.Itoa(len(*p) + 1), LoadFactor: 1}, strings.Split(text, ",")
 	phase.Duration, err = time.ParseDuration(strings.TrimSpace(fields[0]))
@@ -62,8 +67,8 @@ func (p *Phases) Set(text string) (err error) {
 		return errors.New("load must be from 0.001 to 100")
 	case phase.KillPercentPerMinute != 0 && !isInRange(phase.KillPercentPerMinute, 0.001, maxKillPercentPerMinute):
 		return errors.New("kill must be 0, or from 0.001 to 6000")
-	case !isInRange(phase.ThrottlePercent, 0, 100) || !isInRange(phase.PausePercent, 0, 100):
-		return errors.New("pause and throttle must be from 0 to 100")
+	case !isInRange(phase.FaultPercent, 0, 100) || !isInRange(phase.PausePercent, 0, 100):
+		return errors.New("the percentage of pause or of a fault must be from 0 to 100")
 	case phase.ClockSkew < 0:
 		return errors.New("skew must not be negative")
 	}
@@ -81,18 +86,23 @@ func (p *Phase) setField(field string) (err error) {
 		p.KillPercentPerMinute, err = strconv.ParseFloat(value, 64)
 	case key == "skew":
 		p.ClockSkew, err = time.ParseDuration(value)
-	case key == "throttle":
-		p.ThrottlePercent, err = strconv.ParseFloat(value, 64)
+	case slices.Contains(instanceFaults, InstanceFault(key)):
+		if p.Fault != "" {
+			return fmt.Errorf("one phase cannot have both %s and %s", p.Fault, key)
+		}
+		if p.Fault, p.FaultPercent = InstanceFault(key), 100; field != key {
+			p.FaultPercent, err = strconv.ParseFloat(value, 64)
+		}
 	case key == "pause":
 		p.PausePercent, err = strconv.ParseFloat(value, 64)
-	case field == "peer-cut":
-		p.HasPeerCut = true
+	case field == "roll":
+		p.HasRollout = true
 	case field == "restart":
 		p.HasRestart = true
 	case field == "node-loss":
 		p.HasNodeLoss = true
 	default:
-		err = fmt.Errorf("unknown field %q, expected name=N, load=F, kill=PERCENT, skew=D, throttle=PERCENT, pause=PERCENT, peer-cut, restart or node-loss", field)
+		err = fmt.Errorf("unknown field %q, expected %s", field, phaseSyntax)
 	}
 	return err
 }

@@ -41,14 +41,15 @@ func findResultFiles(t *testing.T, options Options) []string {
 }
 
 func TestPhaseFlagParsesEveryField(t *testing.T) {
-	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,pause=4,restart,node-loss")
-	expected := Phases{{"1", time.Minute, 1, 0, 0, false, false, false, 0, 0}, {"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, false, 0, 4}}
+	phases := parsePhases(t, "1m", "5s, name=a.b,load=1.5,kill=2,skew=3m,pause=4,restart,node-loss,roll,flap=5")
+	expected := Phases{{"1", time.Minute, 1, 0, 0, false, false, false, "", 0, 0}, {"a.b", 5 * time.Second, 1.5, 2, 3 * time.Minute, true, true, true, FaultFlap, 5, 4}}
 	if !slices.Equal(phases, expected) {
 		t.Errorf("phases=%+v, expected %+v", []Phase(phases), []Phase(expected))
 	}
 	for text, message := range map[string]string{
 		"": "duration", "1.5s": "whole", "0s": "positive", "1s,name=1": "another", "1s,name=": "name", "1s,load=NaN": "load",
 		"1s,load=x": "syntax", "1s,kill=-1": "kill", "1s,skew=-1s": "skew", "1s,restart=no": "unknown field",
+		"1s,flap=101": "percentage", "1s,peer-cut,no-put=5": "both",
 	} {
 		if err := phases.Set(text); err == nil || !strings.Contains(err.Error(), message) {
 			t.Errorf("Set(%q) returned %v, expected an error that contains %q", text, err, message)

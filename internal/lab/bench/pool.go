@@ -17,6 +17,8 @@ const (
 	startTimeout  = 30 * time.Second
 	statusTimeout = 2 * time.Second
 	restartDelay  = 200 * time.Millisecond
+	// drainDelay lets the operations of a replaced instance end.
+	drainDelay = defaultTimeout
 	// responseGracePeriod is how long after an operation's timeout the driver
 	// still waits for the instance's own error.
 	responseGracePeriod = 3 * time.Second
@@ -49,6 +51,8 @@ type slot struct {
 	current *member
 	// ready is closed while current is not nil.
 	ready chan struct{}
+	// replacements passes an instance to the supervisor, to take the place of current.
+	replacements chan *member
 }
 
 // pool keeps one running instance in each slot.
@@ -73,7 +77,7 @@ func (p *pool) startSlots(ctx context.Context, slotCount, concurrency int) error
 	ctx, p.cancel = context.WithCancel(ctx)
 	p.slots = make([]*slot, slotCount)
 	return runInParallel(ctx, slotCount, concurrency, func(startCtx context.Context, index int) error {
-		p.slots[index] = &slot{ready: make(chan struct{})}
+		p.slots[index] = &slot{ready: make(chan struct{}), replacements: make(chan *member)}
 		started, err := p.startMember(startCtx)
 		if err != nil {
 			return fmt.Errorf("start instance %d: %w", index, err)
@@ -127,6 +131,17 @@ func (p *pool) superviseSlot(ctx context.Context, s *slot, current *member) {
 		case <-ctx.Done():
 			current.stopInstance()
 			return
+		case replacement := <-s.replacements:
+			previous := current
+			s.removeMember(previous)
+			s.setMember(replacement)
+			p.supervisors.Go(func() {
+				sleepFor(ctx, drainDelay)
+				previous.refreshStatus(ctx)
+				previous.stopInstance()
+			})
+			current = replacement
+			continue
 		case <-current.getExitChannel():
 		}
 		s.removeMember(current)
@@ -195,6 +210,23 @@ func (p *pool) killSlot(slotIndex int, shouldKill func(*member) bool) {
 		p.slots[slotIndex].removeMember(target)
 		target.killInstance()
 		p.killedCount.Add(1)
+	}
+}
+
+// replaceInstance starts a second instance for a slot, and then closes the first, as a rolling deployment does.
+func (p *pool) replaceInstance(ctx context.Context, slotIndex int) {
+	replacement, err := p.startMember(ctx)
+	if err != nil {
+		if ctx.Err() == nil {
+			p.recorder.RecordViolation("the replacement of an instance did not start: %v", err)
+		}
+		return
+	}
+	select {
+	case p.slots[slotIndex].replacements <- replacement:
+		p.killedCount.Add(1)
+	case <-ctx.Done():
+		replacement.stopInstance()
 	}
 }
 

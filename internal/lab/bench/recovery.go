@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"fmt"
 	"math"
 	"time"
 
@@ -14,7 +15,7 @@ const (
 )
 
 // getRecoveryTargets returns a target for an empty start, and for each restart,
-// node loss and fall of the load. Each is judged until the next disturbance.
+// node loss, end of an instance fault and fall of the load. Each is judged until the next disturbance.
 func (o *Options) getRecoveryTargets() (targets []report.Target) {
 	phases, boundaries := o.getPhases(), o.getBoundaries()
 	addTarget := func(event string, start time.Duration, nextIndex int, limitSeconds float64) {
@@ -32,6 +33,8 @@ func (o *Options) getRecoveryTargets() (targets []report.Target) {
 			addTarget("the restart in "+phase.Name, start+phase.getRestartOffset(), index+1, maxRecoverySeconds)
 		case phase.HasNodeLoss:
 			addTarget("the node loss in "+phase.Name, start, index+1, maxRecoverySeconds)
+		case index > 0 && phases[index-1].Fault != "" && phase.Fault == "":
+			addTarget(fmt.Sprintf("the %s of %s", phases[index-1].Fault, phases[index-1].Name), start, index+1, maxRecoverySeconds)
 		case index > 0 && phase.LoadFactor < phases[index-1].LoadFactor && phase.LoadFactor <= 1:
 			addTarget("the load of "+phases[index-1].Name, start, index+1, maxRecoverySeconds)
 		}
@@ -41,5 +44,5 @@ func (o *Options) getRecoveryTargets() (targets []report.Target) {
 
 // isDisturbance reports whether p has a fault, or more load than previous.
 func (p Phase) isDisturbance(previous Phase) bool {
-	return p.HasRestart || p.HasNodeLoss || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
+	return p.HasRestart || p.HasNodeLoss || p.Fault != "" || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
 }

@@ -51,3 +51,21 @@ func TestReportShowsStallOfOneOrg(t *testing.T) {
 		}
 	}
 }
+
+// Store-only instances do not depend on each other, so only the calls at the faulty ones suffer.
+func TestInstanceFaultsAffectOnlyTheirInstances(t *testing.T) {
+	t.Parallel()
+	options := newClusterOptions(t, "3s,slow-store=33", "4s,freeze=33", "7s,no-put=33", "7s,isolate=33", "6s", "3s,roll", "1s")
+	result := runVirtual(t, options, silentReporter{}, nil)
+	checkNoViolations(t, result)
+	for index, phase := range result.Phases[:4] {
+		healthy, faulty := phase.Operations["publish"], phase.Operations["publish"+faultySuffix]
+		if healthy.SuccessRatio < 1 || healthy.P50 > 400 || faulty.Count == 0 || faulty.Count > healthy.Count || faulty.P99 < 900 && faulty.SuccessRatio == 1 {
+			t.Errorf("fault=%s: healthy=%+v faulty=%+v, expected only a third of the publishes to be slow or to fail", options.Phases[index].Fault, healthy, faulty)
+		}
+	}
+	if rollout := result.Phases[5]; rollout.Operations["publish"].SuccessRatio < 1 || result.Totals[report.SumKilledInstances] != 6 {
+		t.Errorf("rollout=%+v, expected 6 replaced instances and no failure", rollout)
+	}
+	findTarget(t, result.Targets, "recovery_s after the isolate of 4")
+}

@@ -53,7 +53,7 @@ func registerOperations() {
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
-		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, peerCutOperation{}, watchOperation{},
+		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, linkFaultOperation{}, watchOperation{},
 		feedOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
@@ -134,7 +134,6 @@ type server struct {
 	peerAddress string
 	// clockOffset is the time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
-	arePeersCut atomic.Bool
 
 	getGeneratedSchema func() *generatedSchema
 	shortLived         shortLivedHandles
