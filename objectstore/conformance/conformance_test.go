@@ -79,6 +79,7 @@ const (
 	listsWithoutETags    defect = "lists without ETags"
 	listsOnlyFirstPage   defect = "lists only the first page"
 	repeatsFirstPage     defect = "ignores the continuation token"
+	expiresObjects       defect = "announces lifecycle expiry"
 )
 
 // raceWindow is the virtual time between the two steps of a non-atomic request.
@@ -185,6 +186,7 @@ func TestChecksDetectDefectiveStores(t *testing.T) {
 		listsWithoutETags:    {"list-prefix"},
 		listsOnlyFirstPage:   {"list-paging"},
 		repeatsFirstPage:     {"list-paging"},
+		expiresObjects:       {"no-expiration"},
 	}
 	coveredChecks := slices.Concat(slices.Collect(maps.Values(expectedFailures))...)
 	for defect, expectedNames := range expectedFailures {
@@ -223,15 +225,9 @@ func TestRunChecksReportsInaccessibleStore(t *testing.T) {
 	})
 }
 
-type expiringStore struct{ objectstore.Store }
-
-func (expiringStore) GetBucketSettings() objectstore.BucketSettings {
-	return objectstore.BucketSettings{Expiration: `rule-id="cleanup"`}
-}
-
-func TestAnnouncedExpirationFailsItsCheck(t *testing.T) {
-	report, err := conformance.RunChecks(t.Context(), expiringStore{memstore.NewStore()}, nil)
-	if failed := report.ListFailedChecks(); err != nil || !slices.Equal(failed, []string{"no-expiration"}) {
-		t.Fatalf("failed checks=%q error=%v, expected only no-expiration", failed, err)
+func (s *defectiveStore) GetBucketSettings() (settings objectstore.BucketSettings) {
+	if s.defect == expiresObjects {
+		settings.Expiration = `rule-id="cleanup"`
 	}
+	return settings
 }
