@@ -16,15 +16,17 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-const exportVersion = 2
+const exportVersion = 3
 
-// exportLine is one line of an export: a header, a record, a history floor, replaced keys or a trailer.
+// exportLine is one line of an export: a header, a record, a history floor, replaced keys, an erased key or a trailer.
 type exportLine struct {
 	Header  *exportHeader  `json:"ledger_export,omitempty"`
 	Trailer *exportTrailer `json:"ledger_export_end,omitempty"`
 	Floor   *exportFloor   `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
+	// ErasedKey names values that the exports before an incremental one may still have.
+	ErasedKey *exportErasedKey `json:"ledger_erased_key,omitempty"`
 	// ParentHeader is decoded only to refuse it.
 	ParentHeader json.RawMessage `json:"ledger_parent_export,omitempty"`
 
@@ -51,6 +53,16 @@ type exportHeader struct {
 	// Since is set in an incremental export.
 	Since  uint64 `json:"since,omitempty"`
 	Prefix []byte `json:"prefix_base64,omitempty"`
+	// DatabaseID is set from version 3.
+	DatabaseID string `json:"database_id,omitempty"`
+	// Predecessors has the timestamps of the exports that an incremental one can follow.
+	Predecessors []uint64 `json:"predecessors,omitempty"`
+}
+
+// exportErasedKey is a removal.ErasedKey.
+type exportErasedKey struct {
+	Digest    []byte `json:"digest_base64"`
+	Timestamp uint64 `json:"timestamp"`
 }
 
 // exportFloor is a head.HistoryFloor. Its bounds are internal keys.
@@ -80,6 +92,8 @@ func decodeFloor(line *exportFloor) head.HistoryFloor {
 
 type exportTrailer struct {
 	RecordCount int64 `json:"record_count"`
+	// Continues means that the export is complete only with the incremental one that follows it.
+	Continues bool `json:"continues,omitempty"`
 }
 
 func encodeRecord(entry tree.Entry) *exportLine {

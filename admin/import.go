@@ -10,12 +10,14 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -68,10 +70,7 @@ type ImportReport struct {
 // In a database that is built from anything but an export with history, reads below the
 // input's timestamp give ledger.ErrHistoryUnavailable.
 func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSeeker, options ImportOptions) (report ImportReport, err error) {
-	job := &importJob{input: input, options: options}
-	if job.offset, err = input.Seek(0, io.SeekCurrent); err != nil {
-		return report, fmt.Errorf("the input is read twice, so it must be seekable: %w", err)
-	}
+	job := &importJob{options: options}
 	err = storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) error {
 		// This also reports an unusable store before a long input is read.
 		exists, err := directory.CheckDatabaseExists(ctx, client)
@@ -79,7 +78,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 			return err
 		}
 		job.wallTime = client.Settings.GetWallMicros()
-		if err := job.checkInput(ctx); err != nil {
+		if err := job.checkInput(ctx, input); err != nil {
 			return err
 		}
 		// An empty database would stand in the way of a later restore.
@@ -114,12 +113,8 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 
 // importJob is the input of one ImportRecords call.
 type importJob struct {
-	input      io.ReadSeeker
-	offset     int64
-	options    ImportOptions
-	increments []*increment
-	// wallTime is the start of the import.
-	wallTime uint64
+	exportChain
+	options ImportOptions
 
 	// digest identifies the import. It covers the ID and the decoded records, so it
 	// does not depend on line endings or spacing.
@@ -133,9 +128,6 @@ var errInputChanged = errors.New("the input changed during the import")
 
 // readInput passes every record to visit, from the start, and returns their digest.
 func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
-	if _, err := j.input.Seek(j.offset, io.SeekStart); err != nil {
-		return digest, bounds, err
-	}
 	hash := sha256.New()
 	var e codec.Encoder
 	e.PutString(j.options.ID)
@@ -165,13 +157,40 @@ func (j *importJob) rereadInput(ctx context.Context, visit func(tree.Entry) erro
 	return err
 }
 
-func (j *importJob) checkInput(ctx context.Context) (err error) {
-	if err := j.checkIncrements(ctx); err != nil {
+func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error {
+	input, err := transfer.NewInput(stream)
+	if err != nil {
 		return err
 	}
+	j.base, j.erasedKeys = section{newReader: input.NewReader}, map[removal.KeyDigest]uint64{}
+	for index, stream := range j.options.Increments {
+		if input, err = transfer.NewInput(stream); err != nil {
+			return err
+		}
+		increments, err := j.checkIncrements(ctx, fmt.Sprint("increment ", index+1), section{newReader: input.NewReader})
+		if err != nil {
+			return err
+		}
+		j.increments = append(j.increments, increments...)
+	}
+	// Only its last line shows that the base continues with increments of its own.
+	err = j.checkRecords(ctx)
+	continuation, continues := errors.AsType[*continuationError](err)
+	if !continues {
+		return err
+	}
+	increments, err := j.checkIncrements(ctx, "the continuation of the export", section{j.base.newReader, continuation.lineCount})
+	if err != nil {
+		return err
+	}
+	j.increments, j.hasContinuation = append(increments, j.increments...), true
+	return j.checkRecords(ctx)
+}
+
+func (j *importJob) checkRecords(ctx context.Context) (err error) {
 	progress := newProgressCounter(j.options.OnProgress, "records checked", 0)
 	var previous tree.Entry
-	j.isSorted = true
+	j.recordCount, j.isSorted = 0, true
 	j.digest, j.bounds, err = j.readInput(ctx, func(entry tree.Entry) error {
 		// A version without a timestamp gets one above its predecessor's.
 		isLaterVersion := entry.Key == previous.Key && (entry.Timestamp == 0 || previous.Timestamp != 0 && entry.Timestamp > previous.Timestamp)

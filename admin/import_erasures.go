@@ -3,19 +3,32 @@ package admin
 import (
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// selectErasures returns the floors of the erasures that remove keys.
+// isErasure reports whether floor is that of an erasure that removes keys.
+func isErasure(floor head.HistoryFloor) bool { return floor.Removal >= head.RemovalErased }
+
+func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErasedKey) {
+	for _, line := range lines {
+		var digest removal.KeyDigest
+		copy(digest[:], line.Digest)
+		timestamps[digest] = max(timestamps[digest], line.Timestamp)
+	}
+}
+
 func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
-	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.Removal != head.RemovalErased })
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return !isErasure(floor) })
 }
 
 // erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure
 // is no change for an increment if the versions ended before that, but the earlier exports have them.
+// For the same reason it replaces the ended values of erasedKeys with stubs.
 type erasureFilter struct {
-	visit func(tree.Entry) error
+	visit      func(tree.Entry) error
+	erasedKeys map[removal.KeyDigest]uint64
 	// activeFloors contain the key of pending, and laterFloors start above it.
 	activeFloors, laterFloors head.HistoryFloors
 	// pending is the last version, which has not been visited. floorTimestamp is that of its key, or 0.
@@ -26,6 +39,9 @@ type erasureFilter struct {
 // addVersion takes the versions in the order of an export, and then the zero value.
 func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
 	isLastVersion := next.Key != f.pending.Key
+	if !isLastVersion && len(f.erasedKeys) > 0 && !f.pending.IsTombstone() && next.Timestamp <= f.erasedKeys[removal.ComputeKeyDigest(next.Key)] {
+		f.pending.Value, f.pending.Flags = "", tree.FlagTombstone|head.FlagErased
+	}
 	switch {
 	case f.pending.Key == "":
 	case f.floorTimestamp == 0 || f.pending.Timestamp > f.floorTimestamp, !f.pending.IsTombstone() && (isLastVersion || next.Timestamp > f.floorTimestamp):

@@ -5,18 +5,32 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"iter"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
+// exportChain is an input and the increments that apply to it.
+type exportChain struct {
+	base       section
+	increments []*increment
+	// hasContinuation means that increments starts with those with which base continues.
+	hasContinuation bool
+	// erasedKeys has those of all increments.
+	erasedKeys map[removal.KeyDigest]uint64
+	// wallTime is the start of the import.
+	wallTime uint64
+}
+
 // increment is an incremental export that has been checked.
 type increment struct {
-	input  io.ReadSeeker
-	offset int64
+	section
+	// name identifies it in errors.
+	name   string
 	bounds historyBounds
 	// replaced has the keys whose earlier records are obsolete.
 	replaced map[keyrange.Pattern]keyrange.Set
@@ -24,28 +38,38 @@ type increment struct {
 
 var errIterationStopped = errors.New("the iteration was stopped")
 
-// checkIncrements reads each increment once, because its replaced keys are at its end.
-func (j *importJob) checkIncrements(ctx context.Context) (err error) {
-	for index, input := range j.options.Increments {
-		next := &increment{input: input, replaced: map[keyrange.Pattern]keyrange.Set{}}
-		if next.offset, err = input.Seek(0, io.SeekCurrent); err == nil {
-			next.bounds, err = readRecords(input, j.wallTime, true, requireExportOrder(func(tree.Entry) error { return ctx.Err() }))
-		}
-		if header := next.bounds.onlyHeader; err == nil && (header == nil || header.Since == 0) {
-			err = fmt.Errorf("%w: expected exactly one incremental export", ledger.ErrInvalidArgument)
-		}
-		if err != nil {
-			return fmt.Errorf("increment %d: %w", index+1, err)
-		}
-		for _, gap := range next.bounds.replaced {
-			next.replaced[gap.Pattern] = append(next.replaced[gap.Pattern], gap.Keys)
-		}
-		for pattern, ranges := range next.replaced {
-			next.replaced[pattern] = keyrange.NewSet(ranges...)
-		}
-		j.increments = append(j.increments, next)
+// checkIncrement reads an increment once, because its removals are at its end.
+func (c *exportChain) checkIncrement(ctx context.Context, name string, input section) (_ *increment, err error) {
+	next := &increment{section: input, name: name, replaced: map[keyrange.Pattern]keyrange.Set{}}
+	next.bounds, err = input.readRecords(c.wallTime, true, requireExportOrder(func(tree.Entry) error { return ctx.Err() }))
+	if header := next.bounds.onlyHeader; err == nil && (header == nil || header.Since == 0) {
+		err = fmt.Errorf("%w: expected exactly one incremental export", ledger.ErrInvalidArgument)
 	}
-	return nil
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	for _, gap := range next.bounds.replaced {
+		next.replaced[gap.Pattern] = append(next.replaced[gap.Pattern], gap.Keys)
+	}
+	for pattern, ranges := range next.replaced {
+		next.replaced[pattern] = keyrange.NewSet(ranges...)
+	}
+	addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
+	return next, nil
+}
+
+// checkIncrements returns the increment in input, and those with which it continues.
+func (c *exportChain) checkIncrements(ctx context.Context, name string, input section) (increments []*increment, err error) {
+	for {
+		next, err := c.checkIncrement(ctx, name, input)
+		if err != nil {
+			return nil, err
+		}
+		if increments = append(increments, next); !next.bounds.continues {
+			return increments, nil
+		}
+		input.skippedLineCount += next.bounds.lineCount
+	}
 }
 
 func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
@@ -61,20 +85,35 @@ func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
 
 // isRemovedKey reports whether entry is the deletion that stands for a key that an erasure or a retention
 // policy has removed after an earlier export. An existing database needs it, and a new one must not get the key.
-func (j *importJob) isRemovedKey(entry tree.Entry) bool {
-	return len(j.increments) > 0 && entry.Timestamp == 0
+func (c *exportChain) isRemovedKey(entry tree.Entry) bool {
+	return len(c.increments) > 0 && entry.Timestamp == 0
 }
 
-// mergeIncrements is readRecords for the job's input with all increments applied.
-func (j *importJob) mergeIncrements(visit func(tree.Entry) error) (historyBounds, error) {
-	if len(j.increments) == 0 {
-		return readRecords(j.input, j.wallTime, false, visit)
+// continuationError says that a chain lacks the increments that follow the first lineCount lines of its base.
+type continuationError struct{ lineCount int64 }
+
+func (e *continuationError) Error() string {
+	return fmt.Sprintf("the export continues after %d lines", e.lineCount)
+}
+
+func (c *exportChain) readBase(visit func(tree.Entry) error) (historyBounds, error) {
+	bounds, err := c.base.readRecords(c.wallTime, false, visit)
+	if bounds.continues && !c.hasContinuation {
+		err = &continuationError{bounds.lineCount}
 	}
-	filter := &erasureFilter{visit: visit}
-	for _, next := range j.increments {
+	return bounds, err
+}
+
+// mergeIncrements is readRecords for the base with all increments applied.
+func (c *exportChain) mergeIncrements(visit func(tree.Entry) error) (historyBounds, error) {
+	if len(c.increments) == 0 {
+		return c.readBase(visit)
+	}
+	filter := &erasureFilter{visit: visit, erasedKeys: c.erasedKeys}
+	for _, next := range c.increments {
 		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
 	}
-	bounds, err := j.readChain(len(j.increments), filter.addVersion)
+	bounds, err := c.readChain(len(c.increments), filter.addVersion)
 	if err != nil {
 		return historyBounds{}, err
 	}
@@ -82,18 +121,18 @@ func (j *importJob) mergeIncrements(visit func(tree.Entry) error) (historyBounds
 }
 
 // readChain passes the records of the input and its first incrementCount increments to visit, in the order of an export.
-func (j *importJob) readChain(incrementCount int, visit func(tree.Entry) error) (historyBounds, error) {
+func (c *exportChain) readChain(incrementCount int, visit func(tree.Entry) error) (historyBounds, error) {
 	if incrementCount == 0 {
-		return readRecords(j.input, j.wallTime, false, requireExportOrder(visit))
+		return c.readBase(requireExportOrder(visit))
 	}
-	m := &incrementMerger{increment: j.increments[incrementCount-1], visit: visit}
-	pullRecord, stop := iter.Pull2(m.iterateRecords(j.wallTime))
+	m := &incrementMerger{increment: c.increments[incrementCount-1], visit: visit}
+	pullRecord, stop := iter.Pull2(m.iterateRecords(c.wallTime))
 	defer stop()
 	m.pullRecord = pullRecord
 	if err := m.loadNext(); err != nil {
 		return historyBounds{}, err
 	}
-	earlier, err := j.readChain(incrementCount-1, m.addEarlierRecord)
+	earlier, err := c.readChain(incrementCount-1, m.addEarlierRecord)
 	if err == nil {
 		err = m.visitRecordsWhile(func() bool { return true })
 	}
@@ -101,37 +140,39 @@ func (j *importJob) readChain(incrementCount int, visit func(tree.Entry) error) 
 		return historyBounds{}, err
 	}
 	if err := checkContinuation(earlier.onlyHeader, m.bounds.onlyHeader); err != nil {
-		return historyBounds{}, fmt.Errorf("increment %d: %w: %w", incrementCount, ledger.ErrInvalidArgument, err)
+		return historyBounds{}, fmt.Errorf("%s: %w: %w", m.name, ledger.ErrInvalidArgument, err)
 	}
 	return historyBounds{floors: earlier.floors.AddFloors(m.bounds.floors...), timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader}, nil
 }
 
 // checkContinuation fails if changes may be missing between two exports. They may overlap.
 func checkContinuation(earlier, next *exportHeader) error {
-	switch {
-	case earlier == nil:
+	if earlier == nil {
 		return errors.New("the input before it is not exactly one export")
+	}
+	switch namesDatabases := earlier.DatabaseID != "" && next.DatabaseID != ""; {
+	case next.DatabaseID != earlier.DatabaseID && namesDatabases:
+		return fmt.Errorf("it is of database %.40q, and the export before it of database %.40q; a restored database needs a new full export", next.DatabaseID, earlier.DatabaseID)
 	case next.Since > earlier.Timestamp:
 		return fmt.Errorf("it starts at timestamp %d, and the export before it ends at %d", next.Since, earlier.Timestamp)
 	case next.Timestamp < earlier.Timestamp:
 		return fmt.Errorf("it ends at timestamp %d, and the export before it at %d; give the oldest first", next.Timestamp, earlier.Timestamp)
 	case next.History != earlier.History || !bytes.Equal(next.Prefix, earlier.Prefix):
 		return fmt.Errorf("it has history=%t and prefix %q, and the export before it has history=%t and prefix %q", next.History, next.Prefix, earlier.History, earlier.Prefix)
+	case namesDatabases && !slices.Contains(next.Predecessors, earlier.Timestamp):
+		return fmt.Errorf("its database had not been exported at timestamp %d, as the export before it was; a copy of a bucket needs a new full export", earlier.Timestamp)
 	}
 	return nil
 }
 
 func (i *increment) iterateRecords(wallTime uint64) iter.Seq2[tree.Entry, error] {
 	return func(yield func(tree.Entry, error) bool) {
-		_, err := i.input.Seek(i.offset, io.SeekStart)
-		if err == nil {
-			_, err = readRecords(i.input, wallTime, true, func(entry tree.Entry) error {
-				if !yield(entry, nil) {
-					return errIterationStopped
-				}
-				return nil
-			})
-		}
+		_, err := i.readRecords(wallTime, true, func(entry tree.Entry) error {
+			if !yield(entry, nil) {
+				return errIterationStopped
+			}
+			return nil
+		})
 		if err != nil && !errors.Is(err, errIterationStopped) {
 			yield(tree.Entry{}, err)
 		}

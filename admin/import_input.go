@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -28,7 +30,19 @@ type historyBounds struct {
 	// onlyHeader is set if the input is exactly one export. replaced has the keys that an incremental one holds completely.
 	onlyHeader *exportHeader
 	replaced   []head.HistoryFloor
+	erasedKeys []exportErasedKey
+	// continues means that an increment must follow. lineCount counts the lines that are not blank.
+	continues bool
+	lineCount int64
 }
+
+// section is a part of an input. It ends with the input, or with an export that continues.
+type section struct {
+	newReader        func() io.Reader
+	skippedLineCount int64
+}
+
+var errSectionEnd = errors.New("the section has ended")
 
 // inputParser checks the sequence of an input's lines.
 type inputParser struct {
@@ -42,20 +56,22 @@ type inputParser struct {
 	recordCount int64
 	// maxPlainTimestamp is the highest timestamp of the records outside an export.
 	maxPlainTimestamp uint64
-	hasLines          bool
 }
 
-// readRecords passes each record of input to visit. A header must have a trailer that
+// readRecords passes each record of s to visit. A header must have a trailer that
 // counts the records between them, and the input must have a line, so an export that is
 // truncated at any byte is an error.
-func readRecords(input io.Reader, wallTime uint64, isIncrement bool, visit func(tree.Entry) error) (historyBounds, error) {
+func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.Entry) error) (historyBounds, error) {
 	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement}
-	switch err := jsonl.ReadLines(input, p.parseLine); {
+	switch err := jsonl.ReadLinesAfter(s.newReader(), s.skippedLineCount, p.parseLine); {
+	case errors.Is(err, errSectionEnd):
 	case err != nil:
 		return historyBounds{}, err
 	case p.header != nil:
 		return historyBounds{}, errTrailerMissing
-	case !p.hasLines:
+	case p.bounds.lineCount == 0 && s.skippedLineCount > 0:
+		return historyBounds{}, fmt.Errorf("%w: the export is truncated, its last line says that it continues", ledger.ErrInvalidArgument)
+	case p.bounds.lineCount == 0:
 		return historyBounds{}, fmt.Errorf("%w: the input is empty; even an export of no records has two lines", ledger.ErrInvalidArgument)
 	}
 	// Only a header declares that no version is missing. A listing, for example, has none.
@@ -68,14 +84,14 @@ func (p *inputParser) addFloor(floor head.HistoryFloor) {
 }
 
 func (p *inputParser) parseLine(line *exportLine) error {
-	if !p.hasLines {
+	if p.bounds.lineCount == 0 {
 		p.bounds.onlyHeader = line.Header
 	} else if p.header == nil {
 		p.bounds.onlyHeader = nil
 	}
-	p.hasLines = true
+	p.bounds.lineCount++
 	kindCount := 0
-	for _, isSet := range []bool{line.Header != nil, line.Floor != nil, line.Replaced != nil, line.Trailer != nil, line.Key != nil || line.KeyBase64 != nil} {
+	for _, isSet := range []bool{line.Header != nil, line.Floor != nil, line.Replaced != nil, line.ErasedKey != nil, line.Trailer != nil, line.Key != nil || line.KeyBase64 != nil} {
 		if isSet {
 			kindCount++
 		}
@@ -84,10 +100,10 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.ParentHeader != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case kindCount > 1:
-		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor, ledger_replaced_keys and ledger_export_end", ledger.ErrInvalidArgument)
+		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor, ledger_replaced_keys, ledger_erased_key and ledger_export_end", ledger.ErrInvalidArgument)
 	case line.Header != nil:
 		return p.parseHeader(line.Header)
-	case line.Floor == nil && line.Replaced == nil && line.Trailer == nil:
+	case line.Floor == nil && line.Replaced == nil && line.ErasedKey == nil && line.Trailer == nil:
 		return p.parseRecord(line)
 	case p.header == nil:
 		return fmt.Errorf("%w: the export is truncated, it has no ledger_export line; %s", ledger.ErrInvalidArgument, truncationRemedy)
@@ -96,10 +112,22 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.Replaced != nil:
 		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
 		return nil
+	case line.ErasedKey != nil:
+		return p.parseErasedKey(line.ErasedKey)
 	case line.Trailer.RecordCount != p.recordCount:
 		return fmt.Errorf("%w: the export has %d records, expected %d; %s", ledger.ErrInvalidArgument, p.recordCount, line.Trailer.RecordCount, truncationRemedy)
 	}
-	p.header = nil
+	if p.header, p.bounds.continues = nil, line.Trailer.Continues; p.bounds.continues {
+		return errSectionEnd
+	}
+	return nil
+}
+
+func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
+	if expectedSize := len(removal.KeyDigest{}); len(line.Digest) != expectedSize {
+		return fmt.Errorf("%w: the digest of an erased key has %d bytes, expected %d", ledger.ErrInvalidArgument, len(line.Digest), expectedSize)
+	}
+	p.bounds.erasedKeys = append(p.bounds.erasedKeys, *line)
 	return nil
 }
 

@@ -39,6 +39,9 @@ earlier export has.`,
 					return fmt.Errorf("the export is incomplete: %w", err)
 				}
 				command.PrintErrf("Exported %s as of timestamp %d.\n", formatCount(report.RecordCount, "record"), report.Timestamp)
+				if report.LacksPredecessor {
+					command.PrintErrln("This database has no record of an export at or after --since. If it was restored, take a full export.")
+				}
 				return nil
 			}, ledger.WithoutCreate())
 		},

@@ -95,6 +95,9 @@ func (n Names) GetScheduleName(id [8]byte) string {
 // GetRegistryName returns the name of the object with the retention policies and the protected timestamps.
 func (n Names) GetRegistryName() string { return n.prefix + "retention/registry" }
 
+// GetExportPrefix returns the prefix of the empty objects that record the timestamps of exports.
+func (n Names) GetExportPrefix() string { return n.prefix + "exports/" }
+
 // GetLeaseName returns the name of the object that names a group's combiner.
 func (n Names) GetLeaseName(group uint64) string {
 	return fmt.Sprintf("%sleases/%d/lease", n.prefix, group)

@@ -29,12 +29,21 @@ const maxLineSize = 8 << 20
 // It accepts a byte order mark and CRLF, and refuses unknown and repeated fields. The
 // error of a line, that of visit included, names the line.
 func ReadLines[Line any](input io.Reader, visit func(*Line) error) error {
+	return ReadLinesAfter(input, 0, visit)
+}
+
+// ReadLinesAfter is ReadLines that neither decodes nor visits the first skippedCount lines that are not blank.
+func ReadLinesAfter[Line any](input io.Reader, skippedCount int64, visit func(*Line) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(scanner.Bytes())
 		if len(text) == 0 {
+			continue
+		}
+		if skippedCount > 0 {
+			skippedCount--
 			continue
 		}
 		if scanner.Err() != nil {

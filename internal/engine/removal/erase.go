@@ -184,7 +184,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 			return errors.Join(err, scrubErr)
 		}
 	}
-	return nil
+	return r.logErasedKeys(ctx, purges)
 }
 
 // forgetRequests makes view's head drop its present statuses and results, which hold keys. A committed

@@ -6,6 +6,8 @@ package keyrange
 const (
 	// StatusNamespace holds the primary keys of dedicated status objects.
 	StatusNamespace = "d"
+	// ErasureNamespace holds the erasure log, from which incremental exports learn of erased values.
+	ErasureNamespace = "e"
 	// IdempotencyNamespace holds idempotency records that have no user prefix.
 	IdempotencyNamespace = "i"
 	// UserNamespace holds the keys of package ledger.

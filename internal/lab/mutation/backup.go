@@ -9,7 +9,7 @@ var backupMutations = []Mutation{
 		{"internal/read/floor.go", `scan.After == 0 || floorErr == nil`, `true`},
 	}},
 	{"export-omits-history-floors", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
-		{"admin/export.go", `floors = floors.AddFloors(lines.floors...)`, ``},
+		{"admin/export_pass.go", `r.floors.AddFloors(other.floors...)`, `nil`},
 	}},
 	{"merge-drops-history-floors", "admin", "TestKeyFloorSurvivesSplitMergeAndExport", []Edit{
 		{"internal/format/head/merge.go", `h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)`, ``},
@@ -18,10 +18,10 @@ var backupMutations = []Mutation{
 		{"internal/partition/bulk/load.go", `w.head.Clock = max(w.head.Clock, timestamp)`, ``},
 	}},
 	{"export-before-first-commit", "admin", "TestExportBeforeFirstCommitIsError", []Edit{
-		{"admin/export.go", `err = job.requireEarlierCommit(ctx)`, ``},
+		{"admin/export_pass.go", `err = p.requireEarlierCommit(ctx)`, ``},
 	}},
 	{"import-of-empty-file", "admin", "TestExportTruncatedAtAnyByteIsRefused", []Edit{
-		{"admin/import_input.go", `case !p.hasLines:`, `case false:`},
+		{"admin/import_input.go", `case p.bounds.lineCount == 0:`, `case false:`},
 	}},
 	{"import-checks-conflicts-only-in-advance", "admin", "TestLiveImportKeepsValueCommittedAfterItsCheck", []Edit{
 		{"admin/import_commit.go", `if c.conflicts != nil {`, `if false {`},

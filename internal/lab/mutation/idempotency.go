@@ -60,7 +60,7 @@ var idempotencyMutations = []Mutation{
 		{"internal/read/legacy.go", ` && imports[entry.Transaction]`, ``},
 	}},
 	{"legacy-record-is-exported-unmarked", scenarios, "TestIdempotencyRecordsOfBothFormatsSurviveExportAndImport", []Edit{
-		{"admin/export.go", `j.legacyImports.MayBeRecord(entry)`, `false`},
+		{"admin/export_scan.go", `s.legacyImports.MayBeRecord(version)`, `false`},
 	}},
 	{"legacy-outbox-is-applied", "internal/delivery/outbox", "TestRequestsOfOlderFormatAreIgnored", []Edit{
 		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() != codec.FormatVersion`, ``},

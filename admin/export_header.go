@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"path"
+	"strconv"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+var allExportedKeys = keyrange.Range{Start: keyrange.IdempotencyNamespace}
+
+func (h *exportHeader) getKeys() keyrange.Range {
+	if len(h.Prefix) == 0 {
+		return allExportedKeys
+	}
+	return keyrange.ForPrefix(keyrange.UserNamespace + string(h.Prefix))
+}
+
+// createHeader chooses the timestamp of a pass, and records it in the database.
+func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) (header exportHeader, err error) {
+	partitions := e.GetReader().Partitions
+	header = exportHeader{
+		Version: exportVersion, Timestamp: uint64(options.AsOf), History: options.History, Since: uint64(options.Since),
+		Prefix: []byte(options.Prefix), DatabaseID: hex.EncodeToString(partitions.Directory.Names.ID[:]),
+	}
+	if options.AsOf == 0 {
+		header.Timestamp = max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.
+		for _, keys := range []keyrange.Range{keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys()} {
+			snapshot, err := e.GetReader().OpenSnapshot(ctx, keys, partitions.RequireFresh())
+			if err != nil {
+				return header, err
+			}
+			header.Timestamp = max(header.Timestamp, snapshot.Timestamp)
+		}
+	}
+	if err := checkExportTimestamp(header.Timestamp); err != nil {
+		return header, err
+	}
+	if header.Since != 0 {
+		if header.Predecessors, err = listExports(ctx, partitions, header.Since, header.Timestamp); err != nil {
+			return header, err
+		}
+	}
+	return header, partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), header.Timestamp), nil)
+}
+
+// listExports returns the timestamps in [minTimestamp, maxTimestamp] at which the database was exported. A copy
+// of the bucket has the ID of the original, but not the exports that were taken from that afterwards.
+func listExports(ctx context.Context, partitions *partition.Manager, minTimestamp, maxTimestamp uint64) (timestamps []uint64, err error) {
+	err = partitions.Store.VisitObjects(ctx, partitions.Directory.Names.GetExportPrefix(), func(object objectstore.ObjectInfo) {
+		if timestamp, err := strconv.ParseUint(path.Base(object.Name), 10, 64); err == nil && timestamp >= minTimestamp && timestamp <= maxTimestamp {
+			timestamps = append(timestamps, timestamp)
+		}
+	})
+	return timestamps, err
+}
+
+// listErasedKeys returns the erasures that an increment passes on to the exports before it. It must precede the scan
+// of a full export too: it raises the clock of the log, so that the next increment has every erasure that the scan misses.
+func listErasedKeys(ctx context.Context, e *engine.Engine, header exportHeader) (lines []exportErasedKey, err error) {
+	if !header.History {
+		return nil, nil // The increment replaces every value that has ended.
+	}
+	after := header.Since
+	if after == 0 {
+		after = header.Timestamp
+	}
+	erased, err := removal.NewRemover(e).ListErasedKeys(ctx, after, header.Timestamp)
+	for _, key := range erased {
+		lines = append(lines, exportErasedKey{key.Digest[:], key.Timestamp})
+	}
+	return lines, err
+}
