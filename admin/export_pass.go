@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -33,8 +34,13 @@ type exportPass struct {
 	isFinal bool
 }
 
-// runPass calls run with the pass that header describes.
+// runPass calls run with the pass that header describes, and protects its timestamp from retention policies meanwhile.
 func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run func(*exportPass) error) (err error) {
+	protection, err := removal.NewRemover(e).ProtectTimestamp(ctx, keyrange.Set{header.getKeys()}, header.Timestamp)
+	if err != nil {
+		return err
+	}
+	defer protection.Release(ctx)
 	pass := &exportPass{reader: e.GetReader(), header: header}
 	if pass.legacyImports, err = pass.reader.LoadLegacyImports(ctx); err != nil {
 		return err
@@ -71,8 +77,7 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 	var found removals
 	err = p.scanRange(ctx, keys, func(lines *chunk) error {
 		if found.addRemovals(lines.removals); found.isOvertaken && p.isFinal {
-			return fmt.Errorf("%w: the state at timestamp %d is incomplete, because a value of it is erased or the history of some keys starts at %d",
-				ledger.ErrHistoryUnavailable, p.header.Timestamp, max(found.floors.GetMinTimestamp(keys, true), p.header.Timestamp+1))
+			return fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 		}
 		trailer.RecordCount += lines.recordCount
 		p.progress.addCount(lines.recordCount)

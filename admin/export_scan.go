@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
@@ -15,37 +14,26 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-const (
-	chunkSize = 128 << 10
-	// maxPendingSize bounds the versions of one key that a scan can discard and read again.
-	maxPendingSize = 4 << 20
-)
+const chunkSize = 128 << 10
 
 // partitionScan encodes the records of one partition for a pass.
 type partitionScan struct {
 	*exportPass
-	send func(*chunk) error
-	// rest has the keys that are not completely encoded.
-	rest    keyrange.Range
+	send    func(*chunk) error
 	found   removals
 	lines   *chunk
 	encoder *json.Encoder
 	sendErr error
-
-	// pending has the last versions read, which are of one key. isKeyBegun means that earlier ones are encoded.
-	pending     []tree.Entry
-	pendingSize int
-	isKeyBegun  bool
 }
 
 func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, send func(*chunk) error) error {
-	s := &partitionScan{exportPass: p, send: send, rest: keys}
+	s := &partitionScan{exportPass: p, send: send}
 	s.beginChunk()
 	scan := s.scanVersions
 	if !p.header.History && p.header.Since == 0 {
 		scan = s.scanValues
 	}
-	if err := scan(ctx); err != nil || s.sendErr != nil {
+	if err := scan(ctx, keys); err != nil || s.sendErr != nil {
 		return cmp.Or(s.sendErr, err)
 	}
 	s.lines.removals = s.found
@@ -71,9 +59,9 @@ func (s *partitionScan) encodeVersion(version tree.Entry) {
 }
 
 // scanValues reads less than scanVersions, but cannot pass a removal.
-func (s *partitionScan) scanValues(ctx context.Context) error {
+func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) error {
 	lastKey := ""
-	err := s.reader.ScanEntries(ctx, read.Scan{Keys: s.rest, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.header.Timestamp)}, func(value tree.Entry) bool {
+	err := s.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.header.Timestamp)}, func(value tree.Entry) bool {
 		s.encodeVersion(value)
 		lastKey = value.Key
 		return s.sendErr == nil
@@ -81,53 +69,21 @@ func (s *partitionScan) scanValues(ctx context.Context) error {
 	if !errors.Is(err, ledger.ErrHistoryUnavailable) || s.isFinal {
 		return err
 	}
-	s.rest = s.rest.GetRemainder(lastKey, false)
-	return s.scanVersions(ctx)
+	return s.scanVersions(ctx, keys.GetRemainder(lastKey, false))
 }
 
-func (s *partitionScan) scanVersions(ctx context.Context) error {
-	for {
-		keys := s.rest
-		floors, gaps, err := s.reader.ScanVersionsAfter(ctx, keys, s.header.Since, s.header.Timestamp, s.addVersion)
-		s.found.addRemovals(removals{floors, gaps, floors.GetMinTimestamp(keys, true) > s.header.Timestamp})
-		if err == nil {
-			s.finishKey()
+func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) error {
+	var last tree.Entry
+	addVersion := func(next tree.Entry) bool {
+		if isCurrent := next.Key != last.Key; last.Key != "" && (isCurrent || s.header.History) {
+			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
+			s.encodeVersion(last)
 		}
-		if !errors.Is(err, ledger.ErrHistoryUnavailable) || s.isKeyBegun || len(s.pending) == 0 {
-			return err
-		}
-		// A purge has removed the version at which the scan stood. Its key is read again, so that its history has no hole.
-		s.pending, s.pendingSize = s.pending[:0], 0
+		last = next
+		return s.sendErr == nil
 	}
-}
-
-func (s *partitionScan) addVersion(version tree.Entry) bool {
-	switch {
-	case len(s.pending) > 0 && s.pending[0].Key != version.Key:
-		s.finishKey()
-	case !s.header.History:
-		s.pending = s.pending[:0]
-	case s.pendingSize > maxPendingSize:
-		s.encodePending()
-		s.isKeyBegun = true
-	}
-	s.pending, s.pendingSize = append(s.pending, version), s.pendingSize+version.GetSize()
-	return s.sendErr == nil
-}
-
-func (s *partitionScan) finishKey() {
-	if len(s.pending) == 0 {
-		return
-	}
-	last := s.pending[len(s.pending)-1]
-	s.found.isOvertaken = s.found.isOvertaken || last.Flags&head.FlagErased != 0
-	s.encodePending()
-	s.rest, s.isKeyBegun = s.rest.GetRemainder(last.Key, false), false
-}
-
-func (s *partitionScan) encodePending() {
-	for _, version := range s.pending {
-		s.encodeVersion(version)
-	}
-	s.pending, s.pendingSize = slices.Delete(s.pending, 0, len(s.pending)), 0
+	floors, gaps, err := s.reader.ScanVersionsAfter(ctx, keys, s.header.Since, s.header.Timestamp, addVersion)
+	addVersion(tree.Entry{})
+	s.found.addRemovals(removals{floors, gaps, floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp})
+	return err
 }

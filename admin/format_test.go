@@ -76,7 +76,7 @@ func checkFixture(t *testing.T, version int) {
 	}
 	db := openDatabase(t, store)
 	expected := strings.Join(fixture.ExportRecords, "")
-	export := exportDatabase(t, db, admin.ExportOptions{History: true})
+	export := strings.Replace(removeDatabaseID(exportDatabase(t, db, admin.ExportOptions{History: true})), `"version":3`, `"version":2`, 1)
 	if version == 1 {
 		export = strings.NewReplacer(`"version":2`, `"version":1`, `,"legacy":true`, "").Replace(export)
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"regexp"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -160,6 +161,11 @@ func exportDatabase(t testing.TB, db *ledger.DB, options admin.ExportOptions) st
 	mustSucceed(t, err)
 	return output.String()
 }
+
+var databaseIDPattern = regexp.MustCompile(`,"database_id":"[0-9a-f]{16}"`)
+
+// removeDatabaseID makes the exports of a database and of its restored copy comparable.
+func removeDatabaseID(export string) string { return databaseIDPattern.ReplaceAllString(export, "") }
 
 // getRecordLines returns an export without its header, which has the snapshot's timestamp.
 func getRecordLines(export string) string {

@@ -8,8 +8,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// isErasure reports whether floor is that of an erasure that removes keys.
-func isErasure(floor head.HistoryFloor) bool { return floor.Removal >= head.RemovalErased }
+// isErasure reports whether floor is that of an erasure that removes keys, and covers no other range.
+func isErasure(floor head.HistoryFloor) bool { return floor.Removal == head.RemovalErased }
 
 func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErasedKey) {
 	for _, line := range lines {

@@ -139,7 +139,7 @@ func TestImportNamesBadLineAndWritesNothing(t *testing.T) {
 		header + record:          "the export is truncated",
 		header + record + header: "line 3: invalid argument: the export is truncated",
 		header + record + `{"ledger_export_end":{"record_count":2}}`: "line 3: invalid argument: the export has 1 records, expected 2",
-		`{"ledger_export":{"version":3}}`:                            "line 1: stored data has a newer format",
+		`{"ledger_export":{"version":4}}`:                            "line 1: stored data has a newer format",
 	} {
 		store := memstore.NewStore()
 		if _, err := importText(t.Context(), store, input); err == nil || !strings.Contains(err.Error(), expected) || len(listObjects(t, store)) > 0 {

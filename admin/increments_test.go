@@ -48,7 +48,7 @@ func (c *exportChain) requireSameExport(t *testing.T, db *ledger.DB, files ...st
 	store, options := memstore.NewStore(), admin.ExportOptions{History: c.options.History, AsOf: c.options.Since}
 	mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, files...))
 	restored := openDatabase(t, store)
-	if actual, expected := exportDatabase(t, restored, options), exportDatabase(t, db, options); actual != expected {
+	if actual, expected := exportDatabase(t, restored, options), exportDatabase(t, db, options); removeDatabaseID(actual) != removeDatabaseID(expected) {
 		t.Fatalf("export of the restored database:\n%.3000s\nexpected:\n%.3000s", actual, expected)
 	}
 	verifyDatabase(t, store)

@@ -42,7 +42,7 @@ func TestBulkLoadedTablesAcceptReadsAndWrites(t *testing.T) {
 		load := s.stageAgents(t, agentCount)
 		for version := range 6 { // These end a run.
 			key := ConfigKey{ChannelKey{getOrg(version), "stable"}, version}
-			requireSuccess(t, errors.Join(Configs.StageRecord(load, key, body), Slugs.StageRecord(load, fmt.Sprint(version), key)))
+			requireSuccess(t, errors.Join(Configs.StageRecord(load, key, body), Slugs.StageRecord(load, SlugKey{key.Org, fmt.Sprint(version)}, key)))
 		}
 		requireSuccess(t, load.CreateDatabase(t.Context(), database.GetStore()))
 		if report := requireResult(admin.VerifyDatabase(t.Context(), database.GetStore(), admin.VerifyOptions{}))(t); len(report.Faults) > 0 {
@@ -52,11 +52,11 @@ func TestBulkLoadedTablesAcceptReadsAndWrites(t *testing.T) {
 		if report := s.requireConsistentIndexes(t, db, 2); report.RecordCount != agentCount || report.EntryCount != 3*agentCount {
 			t.Fatalf("report=%+v, expected %d records with 3 entries each", report, agentCount)
 		}
-		slug := requireResult(Slugs.LoadRecord(t.Context(), db, "5"))(t)
+		slug := requireResult(SlugsByName.LoadRecord(t.Context(), db, "5"))(t)
 		if config := requireResult(Configs.LoadRecord(t.Context(), db, slug.Value))(t); config.Value != body {
 			t.Errorf("the config has %d bytes, expected %d", len(config.Value), len(body))
 		}
-		requireError(t, getError(Slugs.LoadRecord(t.Context(), db, "5", ledger.AsOf(slug.Timestamp-1))), ledger.ErrHistoryUnavailable)
+		requireError(t, getError(Slugs.LoadRecord(t.Context(), db, slug.Key, ledger.AsOf(slug.Timestamp-1))), ledger.ErrHistoryUnavailable)
 
 		holder, value := getInitialAgent(1234, 7)
 		requireError(t, s.putAgent(t, db, agentKey{"new", 0}, value), ledger.ErrKeyExists)

@@ -14,6 +14,7 @@ import (
 
 type (
 	MemberKey  struct{ Org, ID string }
+	SlugKey    struct{ Org, Slug string }
 	ChannelKey struct{ Org, Channel string }
 	ConfigKey  struct {
 		ChannelKey
@@ -28,22 +29,23 @@ type (
 )
 
 var (
-	// Everything of one org is stored together. Slugs and indexes are global.
+	// Everything of one org is stored together. Indexes are global.
 	Orgs    = table.NewGroup[string]("orgs")
 	Members = table.NewTable[MemberKey, Member]("members", table.InGroup(Orgs))
 	Configs = table.NewTable[ConfigKey, string]("configs", table.InGroup(Orgs))
 	Active  = table.NewTable[ChannelKey, int]("active", table.InGroup(Orgs))
 	Audit   = table.NewLog[string, AuditEvent]("audit", table.InGroup(Orgs))
 	Usage   = table.NewCounter[string]("usage", table.InGroup(Orgs))
-	Slugs   = table.NewTable[string, ConfigKey]("slugs")
+	Slugs   = table.NewTable[SlugKey, ConfigKey]("slugs", table.InGroup(Orgs))
 
+	SlugsByName    = table.NewUniqueIndex(Slugs, "name", func(key SlugKey, _ ConfigKey) string { return key.Slug })
 	MembersByEmail = table.NewUniqueIndex(Members, "email", func(_ MemberKey, member Member) string { return member.Email })
 	MembersByTeam  = table.NewMultivaluedIndex(Members, "team", func(_ MemberKey, member Member) []string { return member.Teams })
 )
 
 func publishConfig(ctx context.Context, db *ledger.DB, slug string, key ConfigKey, body string, options ...ledger.TransactionOption) (ledger.Commit, error) {
 	return db.RunTransaction(ctx, func(tx *ledger.Tx) error {
-		Slugs.InsertRecord(tx, slug, key)
+		Slugs.InsertRecord(tx, SlugKey{key.Org, slug}, key)
 		Configs.InsertRecord(tx, key, body)
 		Active.PutRecord(tx, key.ChannelKey, key.Version)
 		Audit.AppendRecord(tx, key.Org, AuditEvent{Action: "published " + slug})
@@ -95,7 +97,7 @@ func Example() {
 	})
 	fmt.Println(err)
 	// Output:
-	// table "slugs": key ("production"): key exists
+	// table "orgs/slugs": unique index "name": value ("production"): key exists
 	// bob sees interval: 30s
 	// <nil>
 }

@@ -3,7 +3,6 @@ package table
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -50,8 +49,17 @@ func OpenGroup(ctx context.Context, db *ledger.DB, name string) (*Group[tuple.Tu
 		return group != nil
 	}
 	err := s.engine.RunUnboundedOperation(ctx, "open_group", func(ctx context.Context) error {
-		if err := s.addTables(ctx); err != nil || slices.ContainsFunc(slices.Collect(maps.Values(s.found)), selectGroup) {
+		if err := s.addTables(ctx); err != nil {
 			return err
+		}
+		for _, info := range s.found {
+			if other := group; selectGroup(info) && other != nil && other.prefix != group.prefix {
+				return fmt.Errorf("%w: groups with the parent types %v and %v are both called %q, so only a declaration can select one",
+					ledger.ErrInvalidArgument, other.GetParentTypes(), group.GetParentTypes(), name)
+			}
+		}
+		if group != nil {
+			return nil
 		}
 		// The only parent may have been deleted, so the search includes the history.
 		keys := keyrange.ForPrefix(keyrange.TableNamespace + groupTag + nameCodec.EncodeKey(name))

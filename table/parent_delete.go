@@ -28,15 +28,18 @@ const (
 	maxFilteredPartitionCount = 1024
 )
 
-// listGroupIndexes returns the indexes of all tables in a group.
-func (c *catalog) listGroupIndexes(groupName string) (indexes []*boundIndex, err error) {
+// listGroupIndexes returns the indexes of all tables in the group of parent.
+func (c *catalog) listGroupIndexes(parent *parentScope) (indexes []*boundIndex, err error) {
 	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
-		if strings.HasPrefix(name, groupName+"/") {
+		if strings.HasPrefix(name, parent.groupName+"/") {
 			table, err := c.bindStoredTable(name)
 			if err != nil {
 				return nil, err
 			}
-			indexes = append(indexes, table.indexes...)
+			// Groups with parents of different lengths may have the same name.
+			if strings.HasPrefix(parent.prefix, table.prefix) {
+				indexes = append(indexes, table.indexes...)
+			}
 		}
 	}
 	return indexes, nil
@@ -48,7 +51,7 @@ func (r *recordRange) prefersFilters(ctx context.Context, c *catalog) (bool, err
 	if r.parent == nil || partitions.Settings.MaxInlineValueSize < ledger.MaxKeySize {
 		return false, nil
 	}
-	indexes, err := c.listGroupIndexes(r.parent.groupName)
+	indexes, err := c.listGroupIndexes(r.parent)
 	if err != nil || len(indexes) >= txn.MaxDeletedRangeCount {
 		return false, err
 	}
@@ -105,7 +108,7 @@ func (r *recordRange) deleteWithFilters(run *engine.Run) error {
 	if err != nil {
 		return err
 	}
-	indexes, err := c.listGroupIndexes(r.parent.groupName)
+	indexes, err := c.listGroupIndexes(r.parent)
 	for _, index := range indexes {
 		elementCount := 0
 		if !index.isUnique {

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -17,6 +19,7 @@ import (
 // ExportOptions configure Group.ExportParent. The zero value is valid.
 type ExportOptions struct {
 	// AsOf, if set, exports the state at that timestamp, without idempotency records.
+	// A parent that had no value then gives ledger.ErrNotFound.
 	AsOf ledger.Timestamp
 	// Exclude names tables, logs and counters to leave out, as "group/name".
 	Exclude []string
@@ -32,15 +35,20 @@ type ExportReport struct {
 // Lines with readable keys. It blocks no writer. After an error the output lacks its last line, and ImportParent refuses it.
 func (g *Group[P]) ExportParent(ctx context.Context, db *ledger.DB, parent P, output io.Writer, options ExportOptions) (report ExportReport, err error) {
 	err = g.runParentOperation(ctx, db, "export_parent", parent, func(ctx context.Context, r *recordRange) error {
-		keys, err := r.selectCollections(ctx, db, options.Exclude, options.AsOf == 0)
-		timestamp := uint64(options.AsOf)
-		if err == nil && timestamp == 0 {
-			timestamp, err = r.getCurrentTimestamp(ctx)
-		}
+		timestamp, err := r.getCurrentTimestamp(ctx)
 		if err != nil {
 			return err
 		}
+		timestamp = cmp.Or(uint64(options.AsOf), timestamp)
 		snapshot, err := r.openParentSnapshot(ctx, timestamp)
+		if err != nil {
+			return err
+		}
+		defer snapshot.protection.Release(ctx)
+		keys, err := snapshot.selectCollections(ctx, db, options.Exclude, options.AsOf == 0)
+		if err == nil && options.AsOf != 0 {
+			err = snapshot.requireValue(ctx, keys, "export")
+		}
 		if err != nil {
 			return err
 		}
@@ -69,36 +77,65 @@ func (r *recordRange) getCurrentTimestamp(ctx context.Context) (uint64, error) {
 	return max(timestamp, c.timestamp), err
 }
 
-// selectCollections is parentScope.selectKeys that refuses an unknown name, so that a typing error changes nothing.
-func (r *recordRange) selectCollections(ctx context.Context, db *ledger.DB, excluded []string, includesIdempotency bool) (keyrange.Set, error) {
+// selectCollections is parentScope.selectKeys that refuses an unknown name, so that a typing
+// error changes nothing. It also leaves out the tables that have been dropped since the snapshot.
+func (s *parentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, excluded []string, includesIdempotency bool) (keyrange.Set, error) {
 	search := newCollectionSearch(db)
 	if len(excluded) > 0 {
-		if _, err := search.searchPrefix(ctx, r.parent.prefix, false); err != nil {
+		if _, err := search.searchPrefix(ctx, s.parent.prefix, false); err != nil {
 			return nil, err
+		}
+	}
+	trimmed, err := s.listTrimmedCollections(ctx)
+	if err != nil {
+		return nil, err
+	}
+	var dropped []string
+	for _, info := range trimmed {
+		if search.found[collectionID{info.Name, info.Kind}] = info; info.Kind == KindTable && s.finder.catalog.Tables[info.Name] == nil {
+			dropped = append(dropped, info.Name)
 		}
 	}
 	for _, name := range excluded {
 		_, err := search.findCollection(ctx, name, []Kind{KindTable, KindLog, KindCounter})
-		if errors.Is(err, ledger.ErrNotFound) || !strings.HasPrefix(name, r.parent.groupName+"/") {
-			err = fmt.Errorf("%w: the excluded name %q is no table, log or counter of the form \"%s/NAME\"", ledger.ErrInvalidArgument, name, r.parent.groupName)
+		if errors.Is(err, ledger.ErrNotFound) || !strings.HasPrefix(name, s.parent.groupName+"/") {
+			err = fmt.Errorf("%w: the excluded name %q is no table, log or counter of the form \"%s/NAME\"", ledger.ErrInvalidArgument, name, s.parent.groupName)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return r.parent.selectKeys(excluded, includesIdempotency), nil
+	return s.parent.selectKeys(excluded, dropped, includesIdempotency), nil
+}
+
+// listTrimmedCollections returns the collections that have a history floor. They may have no key any more.
+func (s *parentSnapshot) listTrimmedCollections(ctx context.Context) (collections []CollectionInfo, err error) {
+	partitions := s.engine.GetReader().Partitions
+	segments, err := partitions.LoadRange(ctx, s.keys, partitions.RequireFresh())
+	for _, segment := range segments {
+		for _, floor := range segment.View.HistoryFloors {
+			if floor.Pattern.Infix != "" && floor.OverlapsRange(s.keys) {
+				info, _ := parseCollectionKey(s.parent.prefix + floor.Pattern.Infix)
+				collections = append(collections, info)
+			}
+		}
+	}
+	return collections, err
 }
 
 // selectKeys returns the keys of p without those of the excluded collections.
-func (p *parentScope) selectKeys(excluded []string, includesIdempotency bool) (keys keyrange.Set) {
+func (p *parentScope) selectKeys(excluded, droppedTables []string, includesIdempotency bool) (keys keyrange.Set) {
 	var omitted []keyrange.Range
 	if !includesIdempotency {
-		omitted = append(omitted, keyrange.ForPrefix(p.prefix+idempotencyTag))
+		omitted = append(omitted, p.getIdempotencyKeys())
 	}
 	for _, name := range excluded {
 		for _, tag := range kindTags {
-			omitted = append(omitted, keyrange.ForPrefix(p.prefix+tag+nameCodec.EncodeKey(strings.TrimPrefix(name, p.groupName+"/"))))
+			omitted = append(omitted, p.getCollectionKeys(tag, name))
 		}
+	}
+	for _, name := range droppedTables {
+		omitted = append(omitted, p.getCollectionKeys(tableTag, name))
 	}
 	for part, isOmitted := range keyrange.NewSet(omitted...).DivideRange(keyrange.ForPrefix(p.prefix)) {
 		if !isOmitted {
@@ -106,6 +143,10 @@ func (p *parentScope) selectKeys(excluded []string, includesIdempotency bool) (k
 		}
 	}
 	return keys
+}
+
+func (p *parentScope) getCollectionKeys(kindTag, name string) keyrange.Range {
+	return keyrange.ForPrefix(p.prefix + kindTag + nameCodec.EncodeKey(strings.TrimPrefix(name, p.groupName+"/")))
 }
 
 // parentRecord is the state of one key of a parent. It does not depend on the index IDs of any database.
@@ -124,13 +165,38 @@ type indexIdentity struct {
 // parentSnapshot reads a parent at one timestamp.
 type parentSnapshot struct {
 	*recordRange
-	finder tableFinder
+	finder     tableFinder
+	protection *removal.Protection
 }
 
+// openParentSnapshot keeps retention policies from removing the state at timestamp, until the caller releases the protection.
 func (r *recordRange) openParentSnapshot(ctx context.Context, timestamp uint64) (*parentSnapshot, error) {
 	c, err := loadCatalog(ctx, r.engine)
-	r.scanOptions.AsOf = read.NewSnapshot(timestamp)
-	return &parentSnapshot{r, tableFinder{catalog: c}}, err
+	if err != nil {
+		return nil, err
+	}
+	s := &parentSnapshot{recordRange: newRecordRange(r.engine, r.keys), finder: tableFinder{catalog: c}}
+	s.parent, s.scanOptions.AsOf = r.parent, read.NewSnapshot(timestamp)
+	s.protection, err = r.ProtectTimestamp(ctx, keyrange.NewSet(r.keys), timestamp)
+	return s, err
+}
+
+// requireValue refuses a snapshot without a value in selected, which suggests a mistake in the time or the parent.
+func (s *parentSnapshot) requireValue(ctx context.Context, selected keyrange.Set, operation string) error {
+	hasValue, timestamp := false, ledger.Timestamp(s.scanOptions.AsOf.Timestamp)
+	for _, keys := range selected {
+		err := s.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys, Limit: 1}, s.scanOptions, func(tree.Entry) bool {
+			hasValue = true
+			return false
+		})
+		if hasValue || errors.Is(err, read.ErrVersionErased) {
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("%w: parent %v had nothing to %s at timestamp %d (%s)", ledger.ErrNotFound, describeKey(s.parent.key), operation, timestamp, timestamp.GetTime().UTC().Format(time.RFC3339))
 }
 
 // visitRecords passes the values in keys, except manifests, to visit.

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -22,6 +23,7 @@ import (
 // ImportOptions configure Group.ImportParent. The zero value is valid.
 type ImportOptions struct {
 	// Overwrite lets the import change and delete what the parent has, so that it equals the export.
+	// An export without records is then refused, unless the parent is empty too.
 	Overwrite bool
 	// Tables compute the index values of their records. The others take them from the export, which needs
 	// the same parent, unedited records, and no index that the export lacks.
@@ -32,23 +34,24 @@ type ImportOptions struct {
 // tables that the database lacks. A value that parent already has and the export lacks gives ledger.ErrKeyExists, unless
 // options.Overwrite is set. Its idempotency records always stay. Errors and transactions are as in RestoreParent.
 func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, input io.ReadSeeker, options ImportOptions) (report ChangeReport, err error) {
-	job := &parentImport{input: input, overwrites: options.Overwrite}
-	if job.offset, err = input.Seek(0, io.SeekCurrent); err != nil {
-		return report, fmt.Errorf("the input is read twice, so it must be seekable: %w", err)
+	job := &parentImport{overwrites: options.Overwrite}
+	if job.input, err = transfer.NewInput(input); err != nil {
+		return report, err
 	}
 	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) error {
-		timestamp, err := r.GetTimestamp(ctx, r.keys)
+		timestamp, err := r.getCurrentTimestamp(ctx)
 		if err != nil {
 			return err
 		}
 		if job.current, err = r.openParentSnapshot(ctx, timestamp); err != nil {
 			return err
 		}
+		defer job.current.protection.Release(ctx)
 		job.writer = newParentWriter(job.current, options.Tables)
 		if report, err = job.writer.checkChanges(ctx, job.visitChanges); err != nil {
 			return err
 		}
-		return job.writer.commitChanges(ctx, job.visitChanges)
+		return job.writer.commitOrUndoChanges(ctx, job.visitChanges, keyrange.Set{r.keys}, timestamp)
 	})
 	return report, err
 }
@@ -64,7 +67,7 @@ func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent 
 		group, parent = newUntypedGroup(header.Group, header.ParentTypes), describeKey(key)
 		return cmp.Or(err, io.EOF)
 	}}
-	if err = parser.readInput(input, offset); errors.Is(err, io.EOF) {
+	if err = parser.readInput(input); errors.Is(err, io.EOF) {
 		_, err = input.Seek(offset, io.SeekStart)
 	}
 	return group, parent, err
@@ -72,8 +75,7 @@ func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent 
 
 // parentImport compares an export with the current state of a parent.
 type parentImport struct {
-	input      io.ReadSeeker
-	offset     int64
+	input      *transfer.Input
 	overwrites bool
 	current    *parentSnapshot
 	writer     *parentWriter
@@ -84,6 +86,7 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 	var keys keyrange.Set
 	var stored tree.Entry // Its key is empty at the end.
 	var scanErr error
+	hadValues := false
 	pullStored, stop := iter.Pull(func(yield func(tree.Entry) bool) { scanErr = j.scanStoredValues(ctx, keys, yield) })
 	defer stop()
 	loadStored := func() error {
@@ -114,8 +117,10 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		if p := j.current.parent; header.Group != p.groupName || !slices.Equal(header.ParentTypes, p.types) {
 			return newInputError("the export is of group %q with parent types %v, expected %q and %v", header.Group, header.ParentTypes, p.groupName, p.types)
 		}
-		keys = j.current.parent.selectKeys(header.Excluded, true)
-		return loadStored()
+		keys = j.current.parent.selectKeys(header.Excluded, nil, true)
+		err := loadStored()
+		hadValues = stored.Key != ""
+		return err
 	}
 	// An error of visit may concern an earlier line, so it does not get the number of this one.
 	var visitErr error
@@ -129,8 +134,11 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		}
 		return visitErr
 	}
-	if err := parser.readInput(j.input, j.offset); err != nil {
+	if err := parser.readInput(j.input.NewReader()); err != nil {
 		return cmp.Or(visitErr, err)
+	}
+	if !parser.hasCollectionRecord && hadValues && j.overwrites {
+		return newInputError("the export has no record, so the import would only delete parent %v; use DeleteParent for that", describeKey(j.current.parent.key))
 	}
 	if err := j.advanceClocks(ctx, parser.maxEventTimestamp); err != nil {
 		return err

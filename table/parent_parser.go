@@ -35,17 +35,15 @@ type parentParser struct {
 	lastKey     string
 	recordCount int64
 
-	maxEventTimestamp uint64
+	hasCollectionRecord bool
+	maxEventTimestamp   uint64
 }
 
 func newInputError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ledger.ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }
 
-func (p *parentParser) readInput(input io.ReadSeeker, offset int64) error {
-	if _, err := input.Seek(offset, io.SeekStart); err != nil {
-		return err
-	}
+func (p *parentParser) readInput(input io.Reader) error {
 	err := jsonl.ReadLines(input, p.parseLine)
 	switch {
 	case !p.hasHeader && (err == nil || errors.Is(err, ledger.ErrInvalidArgument)):
@@ -131,6 +129,7 @@ func (p *parentParser) parseRecord(line *parentLine) (err error) {
 		}
 	}
 	p.lastKey, p.recordCount = record.Key, p.recordCount+1
+	p.hasCollectionRecord = p.hasCollectionRecord || line.Key != nil
 	return p.visit(record)
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -27,34 +26,39 @@ type RestoreOptions struct {
 }
 
 // RestoreParent gives the records, events and counters of parent the values that they had at timestamp, as new versions, and deletes
-// the later ones. No history is lost, so another restore undoes it. Idempotency records stay as they are, and so does a record whose
-// value of that time has been erased. Its cost follows the changes since timestamp.
+// the later ones. No history is lost, so another restore undoes it. It leaves a record as it is if the value of that time has been
+// erased or has expired. Idempotency records stay, and those that DeleteParent has deleted since return. Its cost follows the changes since timestamp.
 //
 // It checks all changes before it writes one. A unique value that another record now has gives a *UniquenessError. It then takes
 // several transactions, each of which leaves the indexes exact, so stop the parent's writers first. A record may be absent in
-// between, if another takes its unique value. After any error, or a crash, call it again on any instance.
+// between, if another takes its unique value. If a transaction is refused, the earlier ones are undone.
+// After a retryable error, or a crash, call it again on any instance.
 func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, timestamp ledger.Timestamp, options RestoreOptions) (report ChangeReport, err error) {
 	err = g.runParentOperation(ctx, db, "restore_parent", parent, func(ctx context.Context, r *recordRange) (err error) {
 		job := &parentRestore{}
-		if job.selected, err = r.selectCollections(ctx, db, options.Exclude, false); err != nil {
-			return err
-		}
-		if job.currentTimestamp, err = r.GetTimestamp(ctx, r.keys); err != nil {
+		if job.currentTimestamp, err = r.getCurrentTimestamp(ctx); err != nil {
 			return err
 		}
 		if job.parentSnapshot, err = r.openParentSnapshot(ctx, uint64(timestamp)); err != nil {
 			return err
 		}
-		if err := job.requireValue(ctx); err != nil {
+		defer job.protection.Release(ctx)
+		if job.selected, err = job.selectCollections(ctx, db, options.Exclude, false); err != nil {
 			return err
 		}
-		writer := newParentWriter(job.parentSnapshot, options.Tables)
+		if err := job.requireValue(ctx, job.selected, "restore"); err != nil {
+			return err
+		}
+		writer := job.newWriter(options.Tables)
 		report, err = writer.checkChanges(ctx, job.visitChanges)
 		if report.ErasedCount = job.erasedCount; err != nil || options.DryRun {
 			return err
 		}
-		writer.validateBatch = job.requireUnerasedValues
-		return writer.commitChanges(ctx, job.visitChanges)
+		// These come first, so that no call finds its effects restored and its record absent.
+		if err := job.restoreIdempotencyRecords(ctx); err != nil {
+			return err
+		}
+		return writer.commitOrUndoChanges(ctx, job.visitChanges, job.selected, job.currentTimestamp)
 	})
 	return report, err
 }
@@ -64,25 +68,15 @@ type parentRestore struct {
 	*parentSnapshot
 	selected         keyrange.Set
 	currentTimestamp uint64
-	erasedCount      int64
+	// isReplaceable, if set, selects the current versions that the restore may replace.
+	isReplaceable func(*tree.Entry) bool
+	erasedCount   int64
 }
 
-// requireValue refuses a restore that would only delete the parent, which suggests a mistake in the time or the parent.
-func (j *parentRestore) requireValue(ctx context.Context) error {
-	hasValue, timestamp := false, ledger.Timestamp(j.scanOptions.AsOf.Timestamp)
-	for _, keys := range j.selected {
-		err := j.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys, Limit: 1}, j.scanOptions, func(tree.Entry) bool {
-			hasValue = true
-			return false
-		})
-		if hasValue || errors.Is(err, read.ErrVersionErased) {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return fmt.Errorf("%w: parent %v had nothing to restore at timestamp %d (%s)", ledger.ErrNotFound, describeKey(j.parent.key), timestamp, timestamp.GetTime().UTC().Format(time.RFC3339))
+func (j *parentRestore) newWriter(tables []Declaration) *parentWriter {
+	writer := newParentWriter(j.parentSnapshot, tables)
+	writer.validateBatch = j.requireUnerasedValues
+	return writer
 }
 
 // requireUnerasedValues fails if an erasure of a value of batch has returned, or returns before the commit.
@@ -90,10 +84,18 @@ func (j *parentRestore) requireUnerasedValues(run *engine.Run, batch []tableChan
 	if _, err := run.Transaction.GetStoredEntries(run.Context, erasureKey); err != nil {
 		return err
 	}
-	_, err := j.engine.GetReader().NewSnapshotSession(j.scanOptions.AsOf, nil).GetEntries(run.Context, listChangedKeys(batch)...)
+	err := j.checkStoredValues(run.Context, batch)
 	if errors.Is(err, read.ErrVersionErased) {
 		return fmt.Errorf("a value was erased during the restore; repeat the restore, which then skips it: %w", err)
 	}
+	return err
+}
+
+func (j *parentRestore) checkStoredValues(ctx context.Context, batch []tableChange) error {
+	if j.parent.getIdempotencyKeys().ContainsKey(batch[0].Key) {
+		return j.checkStoredRecords(ctx, batch)
+	}
+	_, err := j.engine.GetReader().NewSnapshotSession(j.scanOptions.AsOf, nil).GetEntries(ctx, listChangedKeys(batch)...)
 	return err
 }
 
@@ -136,7 +138,8 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(parentRecord) error) (int, error) {
 	current = slices.DeleteFunc(current, func(version tree.Entry) bool {
 		isManifest, _ := j.finder.isManifestKey(version.Key) // addIndexValues reports the error.
-		return isManifest
+		// The earlier value of an expired key is older still.
+		return isManifest || version.Flags&head.FlagExpired != 0 || j.isReplaceable != nil && !j.isReplaceable(&version)
 	})
 	if len(current) == 0 {
 		return minPageSize, nil

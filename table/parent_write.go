@@ -42,13 +42,14 @@ type parentWriter struct {
 	// catalog also has newTables, which are registered once the changes are checked.
 	catalog   *catalog
 	newTables []*tableDeclaration
+	tables    []Declaration
 	declared  map[string]*tableDeclaration
 	// validateBatch, if set, runs first in each transaction.
 	validateBatch func(*engine.Run, []tableChange) error
 
 	// contestedEntries has the unique entries that one changed record needs and another holds.
 	contestedEntries map[string]contestedEntry
-	// seenKeys has the changed records of tables, and their new unique entries.
+	// seenKeys has the changed records of tables, their new unique entries, and the new state of every changed key.
 	seenKeys map[keyDigest]struct{}
 	mutex    sync.Mutex
 }
@@ -70,7 +71,7 @@ func newParentWriter(snapshot *parentSnapshot, tables []Declaration) *parentWrit
 	c := snapshot.finder.catalog
 	w := &parentWriter{
 		recordRange: snapshot.recordRange, catalog: &catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
-		declared: map[string]*tableDeclaration{}, contestedEntries: map[string]contestedEntry{}, seenKeys: map[keyDigest]struct{}{},
+		tables: tables, declared: map[string]*tableDeclaration{}, contestedEntries: map[string]contestedEntry{}, seenKeys: map[keyDigest]struct{}{},
 	}
 	for _, table := range tables {
 		w.declared[table.getDeclaration().name] = table.getDeclaration()
@@ -113,7 +114,6 @@ func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (r
 			return ChangeReport{}, w.contestedEntries[key].conflict
 		}
 	}
-	w.seenKeys = nil
 	return report, nil
 }
 
@@ -149,9 +149,10 @@ func hasSameValue(first, second *tree.Entry) bool {
 }
 
 // visitBatches passes batches of the size of those of deleteInBatches to visit, as many at once.
+// After an error it lets the running calls finish, so that none commits later.
 func (w *parentWriter) visitBatches(ctx context.Context, source changeSource, visit func(context.Context, []tableChange) error) (report ChangeReport, err error) {
 	settings := w.engine.GetResolver().Settings
-	group, ctx := errgroup.WithContext(ctx)
+	group, sourceContext := errgroup.WithContext(ctx)
 	group.SetLimit(batchWidth)
 	var batch []tableChange
 	size, inlineSize := 0, 0
@@ -165,7 +166,7 @@ func (w *parentWriter) visitBatches(ctx context.Context, source changeSource, vi
 		})
 		batch, size, inlineSize = nil, 0, 0
 	}
-	err = source(ctx, func(record parentRecord) error {
+	err = source(sourceContext, func(record parentRecord) error {
 		if record.IsTombstone() {
 			report.DeletedCount++
 		} else {
@@ -175,7 +176,7 @@ func (w *parentWriter) visitBatches(ctx context.Context, source changeSource, vi
 		if size >= maxBatchReadSize || inlineSize >= settings.MaxHeadSize/headSizeRatio {
 			startBatch()
 		}
-		return ctx.Err()
+		return sourceContext.Err()
 	})
 	if err == nil && len(batch) > 0 {
 		startBatch()
@@ -259,7 +260,7 @@ func (w *parentWriter) checkBatch(ctx context.Context, batch []tableChange) erro
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for _, change := range batch {
-		if change.table != nil {
+		if w.seenKeys[computeStateDigest(&change.Entry)] = struct{}{}; change.table != nil {
 			w.seenKeys[computeKeyDigest(change.Key)] = struct{}{}
 		}
 	}

@@ -37,7 +37,7 @@ func (s *Service) publishConfig(c *call) (response, error) {
 	key := c.getVersionKey(generateID())
 	event := auditEvent{Action: "publish", Channel: key.Channel, Version: key.Version, Slug: body.Slug}
 	return commitWrite(s, c, http.StatusCreated, key, event, func(tx *ledger.Tx) error {
-		slugs.InsertRecord(tx, body.Slug, key)
+		slugs.InsertRecord(tx, slugKey{c.org, body.Slug}, key)
 		configs.PutRecord(tx, key, body.Config)
 		pointers.PutRecord(tx, c.getChannelKey(), key.Version)
 		return nil
@@ -119,13 +119,13 @@ func (s *Service) claimSlug(c *call) (response, error) {
 		if _, err := configs.GetRecord(tx, key); err != nil {
 			return err
 		}
-		slugs.InsertRecord(tx, slug, key)
+		slugs.InsertRecord(tx, slugKey{c.org, slug}, key)
 		return nil
 	})
 }
 
 func (s *Service) getSlug(c *call) (response, error) {
-	record, err := slugs.LoadRecord(c.Context(), s.db, c.PathValue("slug"))
+	record, err := slugsByName.LoadRecord(c.Context(), s.db, c.PathValue("slug"))
 	if err != nil {
 		return response{}, err
 	}

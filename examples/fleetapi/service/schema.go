@@ -18,9 +18,11 @@ var (
 	pointers = table.NewTableWithCodec[channelKey]("pointers", table.BytesCodec[string]{}, table.InGroup(orgGroup))
 	auditLog = table.NewLog[string, auditEvent]("audit", table.InGroup(orgGroup))
 	usage    = table.NewCounter[string]("usage", table.InGroup(orgGroup))
+	slugs    = table.NewTable[slugKey, versionKey]("slugs", table.InGroup(orgGroup))
 
-	// slugs gives config versions names that are unique across all orgs.
-	slugs          = table.NewTable[string, versionKey]("slugs")
+	// A slug names a config version, and is unique across all orgs. As a record of its org,
+	// it is deleted and restored with the org, and a restore checks it against this index.
+	slugsByName    = table.NewUniqueIndex(slugs, "name", func(key slugKey, _ versionKey) string { return key.Slug })
 	membersByEmail = table.NewUniqueIndex(members, "email", func(_ memberKey, value member) string { return normalizeEmail(value.Email) })
 
 	webhookCursors = table.NewTableWithCodec[string]("webhook-cursors", table.BytesCodec[string]{})
@@ -43,6 +45,8 @@ type member struct {
 }
 
 type channelKey struct{ Org, Channel string }
+
+type slugKey struct{ Org, Slug string }
 
 type versionKey struct {
 	Org     string `json:"org"`

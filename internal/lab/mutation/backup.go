@@ -2,6 +2,21 @@ package mutation
 
 // backupMutations break export, import and history floors.
 var backupMutations = []Mutation{
+	{"export-ends-with-erased-value", "admin", "TestExportBesideErasureRestoresLaterState", []Edit{
+		{"admin/export_scan.go", `isCurrent && last.Flags&head.FlagErased != 0`, `false`},
+	}},
+	{"export-ends-below-floor", "admin", "TestExportBesideErasureRestoresLaterState", []Edit{
+		{"admin/export_scan.go", `> s.header.Timestamp`, `> head.MaxTimestamp`},
+	}},
+	{"export-protects-no-key", "admin", "TestRetentionWaitsForExport", []Edit{
+		{"admin/export_pass.go", `defer protection.Release(ctx)`, `protection.Release(ctx)`},
+	}},
+	{"increment-keeps-erased-value", "admin", "TestIncrementPassesOnErasureOfEndedValue", []Edit{
+		{"admin/import_erasures.go", `len(f.erasedKeys) > 0`, `false`},
+	}},
+	{"import-accepts-increment-of-bucket-copy", "admin", "TestIncrementOfRestoredDatabaseIsRefused", []Edit{
+		{"admin/import_increments.go", `case namesDatabases && !slices`, `case false && !slices`},
+	}},
 	{"read-below-history-floor", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
 		{"internal/read/floor.go", `if s.snapshot == nil {`, `if true {`},
 	}},

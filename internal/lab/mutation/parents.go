@@ -2,6 +2,18 @@ package mutation
 
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
+	{"deletion-of-parent-covers-other-group", removalTests, "TestDeleteParentSparesGroupOfSameName", []Edit{
+		{"table/parent_delete.go", `strings.HasPrefix(parent.prefix, table.prefix)`, `true`},
+	}},
+	{"undo-reverts-other-writers", removalTests, "TestRefusedRestoreAndImportAreUndone", []Edit{
+		{"table/parent_undo.go", `return isWritten`, `return isWritten || true`},
+	}},
+	{"restore-is-not-protected", removalTests, "TestRetentionWaitsForRestore", []Edit{
+		{"table/parent_restore.go", `defer job.protection.Release(ctx)`, `job.protection.Release(ctx)`},
+	}},
+	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
+		{"table/parent_idempotency.go", `err != nil || !hasDeletion`, `true`},
+	}},
 	{"range-deletion-ignores-filter", removalTests, "TestLargeParentIsDeletedInOneTransactionAndCanBeRestored", []Edit{
 		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
 	}},
