@@ -82,7 +82,9 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 		last = next
 		return s.sendErr == nil
 	}
-	floors, gaps, err := s.reader.ScanVersionsAfter(ctx, keys, s.header.Since, s.header.Timestamp, addVersion)
+	reader := s.reader
+	reader.IgnoresFloors = !s.isFinal
+	floors, gaps, err := reader.ScanVersionsAfter(ctx, keys, s.header.Since, s.header.Timestamp, addVersion)
 	addVersion(tree.Entry{})
 	s.found.addRemovals(removals{floors, gaps, floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp})
 	return err

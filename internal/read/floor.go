@@ -25,7 +25,7 @@ func (s *Session) checkKeyFloor(p *pin, keys keyrange.Range, entry *tree.Entry) 
 
 // checkHistoryFloor returns ErrHistoryUnavailable if the session's snapshot is below a floor of keys.
 func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, filter head.FloorFilter) error {
-	if s.snapshot == nil {
+	if s.snapshot == nil || s.reader.IgnoresFloors {
 		return nil
 	}
 	return checkTimestampIsAvailable(p, keys, filter, s.snapshot.StableTimestamp)

@@ -32,6 +32,8 @@ type Reader struct {
 	// AcceptsErasures makes reads at a timestamp continue where they would return ErrHistoryUnavailable
 	// for an erasure. An erased version is then a stub, or is absent if its key was destroyed.
 	AcceptsErasures bool
+	// IgnoresFloors lets a read at a timestamp pass every history floor. It is for ScanVersionsAfter, which returns them.
+	IgnoresFloors bool
 }
 
 // NewReader returns a Reader.

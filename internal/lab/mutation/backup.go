@@ -18,7 +18,7 @@ var backupMutations = []Mutation{
 		{"admin/import_increments.go", `case namesDatabases && !slices`, `case false && !slices`},
 	}},
 	{"read-below-history-floor", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
-		{"internal/read/floor.go", `if s.snapshot == nil {`, `if true {`},
+		{"internal/read/floor.go", `if s.snapshot == nil ||`, `if true ||`},
 	}},
 	{"history-continues-from-missing-version", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
 		{"internal/read/floor.go", `scan.After == 0 || floorErr == nil`, `true`},
