@@ -205,7 +205,7 @@ func openInstances(t *testing.T, random *rand.Rand, hasPeers bool) (instances []
 		settings.DirectoryPageSize, settings.ReclaimDelay = pageSize, reclaimDelay
 		settings.CacheSize, settings.FlushSize, settings.ResidentSize, settings.MaxInlineValueSize = cacheSize, 512, 128, 50
 		settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout = 512, 512, 4, 4
-		settings.MinPooledTreeSize, settings.CompactionLeafCount, settings.Logger = 2048, 2, slog.New(slog.DiscardHandler)
+		settings.MinReplicaReadRate, settings.CompactionLeafCount, settings.Logger = 0.01, 2, slog.New(slog.DiscardHandler)
 	}
 	database := ledgertest.NewDatabase(t)
 	members := []*ledgertest.Instance{database.OpenInstance(withSmallThresholds)}

@@ -118,10 +118,14 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {
+	return h.ConfirmStoredView(ctx, start, freshness, func(*View) {})
+}
+
+func (h routeHost) ConfirmStoredView(ctx context.Context, start string, freshness Freshness, prefetch func(*View)) (*View, error) {
 	if cached := h.heads.GetView(start); cached != nil && !cached.IsActive() {
 		return cached, nil // It is final, and its lower neighbor tells whether it is current.
 	}
-	return h.heads.LoadView(ctx, start, freshness)
+	return h.heads.ConfirmView(ctx, start, freshness, prefetch)
 }
 
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
@@ -141,4 +145,9 @@ func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
 // FindRevisionBefore returns a revision of the head at keys.Start that owned all of keys, and was stored before sequence.
 func (m *Manager) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revision uint64, found bool) {
 	return m.replies.FindRevisionBefore(keys, sequence)
+}
+
+// MayLackNodes reports whether the owner of view's head probably has to fetch nodes in order to search its tree.
+func (m *Manager) MayLackNodes(view *View) bool {
+	return m.Peers != nil && (view.GetTreeSize() >= uint64(m.Settings.CacheSize) || len(m.Peers.GetSliceMap(view.Keys.Start).Slices) > 0)
 }

@@ -179,6 +179,9 @@ func (m *Manager) storeNodes(ctx context.Context, view *View, edit *head.Edit, e
 		m.discardNodes(ctx, view, ids)
 		return nil, err
 	}
+	if m.Peers != nil {
+		m.Peers.AnnounceNodes(view, nodes)
+	}
 	return ids, nil
 }
 

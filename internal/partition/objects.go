@@ -93,6 +93,12 @@ func (o *Objects) storeNode(node *tree.Node, eTag objectstore.ETag) {
 	o.nodes.SetValue(node.ID, cachedNode{node, eTag})
 }
 
+// HasNode implements peer.Nodes.
+func (o *Objects) HasNode(id tree.ObjectID) bool { return o.nodes.HasValue(id) }
+
+// EvictReplacedNode implements peer.Nodes.
+func (o *Objects) EvictReplacedNode(id tree.ObjectID) { o.nodes.RemoveValue(id) }
+
 // evictNode removes a node from the cache, and returns its ETag or NoETag.
 func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
 	cached, _ := o.nodes.GetValue(id)

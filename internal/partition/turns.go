@@ -46,7 +46,7 @@ func (m *Manager) PreviewAtOwner(ctx context.Context, key string, entryCount int
 	if err != nil {
 		return nil
 	}
-	view, err := m.Peers.LoadExcerpt(ctx, start, Freshness{}, &head.Extent{Keys: keyrange.ForKey(key), Count: entryCount})
+	view, err := m.Peers.PreviewHead(ctx, start, &head.Extent{Keys: keyrange.ForKey(key), Count: entryCount})
 	if err != nil || !view.IsActive() || !view.Keys.ContainsKey(key) {
 		return nil
 	}

@@ -3,7 +3,6 @@ package read
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -32,7 +31,7 @@ type Wait struct {
 func (s *Session) NewWait() Wait {
 	reads := s.GetReads()
 	for index, read := range reads {
-		reads[index].Keys = cloneRange(read.Keys)
+		reads[index].Keys = read.Keys.CloneBounds()
 	}
 	causesFalseHint := func(p *pin) bool { return len(p.statuses) > len(p.observed) || !p.view.IsActive() }
 	return Wait{
@@ -115,18 +114,13 @@ func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) erro
 			}
 		}
 		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
-			groups[index] = append(groups[index], head.Read{Keys: cloneRange(keys), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
+			groups[index] = append(groups[index], head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
 		})
 	})
 	if err == nil {
 		w.reads = slices.Concat(groups...)
 	}
 	return err
-}
-
-// cloneRange copies the bounds of keys, which can be parts of a head's payload.
-func cloneRange(keys keyrange.Range) keyrange.Range {
-	return keyrange.Range{Start: strings.Clone(keys.Start), End: strings.Clone(keys.End)}
 }
 
 // waitForNotification returns true if an owner reports a possible change in the reads of w, and false if one of them has no owner.

@@ -5,27 +5,73 @@ import (
 	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-var errKeyHasValue = errors.New("the key has a value")
+var errAbsenceUnknown = errors.New("the key has a value, or belongs to another head")
 
-// findAbsenceRevision returns head.Request.AbsenceRevision for the Commit of p, or 0 if the head must
-// search its tree. An owner caches no leaves, so that search would add a round trip to the Commit.
-// This one overlaps any prewrites, and reads through the pooled cache.
-func (a *attempt) findAbsenceRevision(ctx context.Context, p *part) uint64 {
-	checks, view := selectAbsenceChecks(p.writes), p.view
-	if view.Excerpt == nil || len(checks) == 0 || !view.Keys.ContainsRange(p.span) {
+// findAbsenceRevision returns a recent revision of view's head in which no key of checks has a value, or 0.
+//
+// An owner caches few leaves, so its own search would add a round trip to the request. This one overlaps the
+// prewrites, and uses the caches of the replicas. What remains is a search of the nodes written since.
+func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View, checks []head.Write) uint64 {
+	if view.Excerpt == nil || len(checks) == 0 || len(view.LiveRoot) == 0 {
 		return 0
 	}
-	err := background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) error {
-		entry, found, err := view.FindVersion(ctx, a.partitions.Objects, checks[index].Key)
+	extent := head.NewExtent(keyrange.ForKey(checks[0].Key))
+	if batch := checks[1:min(len(checks), policy.MaxExcerptCount)]; len(batch) > 0 {
+		keys := make([]string, len(batch))
+		for index := range batch {
+			keys[index] = batch[index].Key
+		}
+		extent.BatchKeys = head.EncodeKeys(keys)
+	}
+	recent, err := a.partitions.Peers.LoadExcerpt(ctx, view.Keys.Start, partition.Freshness{}, &extent)
+	if err != nil || !recent.IsActive() {
+		return 0
+	}
+	err = background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) error {
+		if !recent.Keys.ContainsKey(checks[index].Key) {
+			return errAbsenceUnknown
+		}
+		entry, found, err := recent.FindVersion(ctx, a.partitions.Objects, checks[index].Key)
 		if found && !entry.IsTombstone() {
-			return errKeyHasValue
+			return errAbsenceUnknown
 		}
 		return err
 	})
 	if err != nil {
 		return 0
 	}
-	return view.Revision
+	return recent.Revision
+}
+
+// startAbsenceSearch does beside a Prewrite what checkAbsence would otherwise do after it. The channel receives the result of findAbsenceRevision.
+func (a *attempt) startAbsenceSearch(ctx context.Context, view *partition.View, checks []head.Write) <-chan uint64 {
+	revision := make(chan uint64, 1)
+	if view.Excerpt != nil && len(checks) > 0 {
+		a.Tasks.StartGoroutine(func(context.Context) { revision <- a.findAbsenceRevision(ctx, view, checks) })
+		return revision
+	}
+	for index := range checks {
+		a.reader.PrefetchVersion(ctx, view, checks[index].Key)
+	}
+	close(revision)
+	return revision
+}
+
+// isStillAbsent reports whether view has no entry of key that is later than absenceRevision, which may be 0.
+func (a *attempt) isStillAbsent(ctx context.Context, view *partition.View, key string, absenceRevision uint64) bool {
+	if absenceRevision == 0 {
+		return false
+	}
+	if _, isBuffered := view.FindBufferedVersion(key); isBuffered {
+		return false
+	}
+	isChanged, err := tree.FindChange(ctx, a.partitions.Objects, view.LiveRoot, keyrange.ForKey(key), absenceRevision, nil)
+	return err == nil && !isChanged
 }

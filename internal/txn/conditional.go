@@ -112,7 +112,7 @@ func (a *attempt) withdrawConditionalCommit() {
 // does in a congested head, where a timeout would otherwise leave the outcome unknown.
 func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	if a.store.IsCongested(a.partitions.GetHeadName(p.view.Keys.Start)) || a.checkAbsence(ctx, p.view, inserted) != nil {
+	if a.store.IsCongested(a.partitions.GetHeadName(p.view.Keys.Start)) || a.checkAbsence(ctx, p.view, inserted, 0) != nil {
 		return a.prewritePart(ctx, p)
 	}
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)

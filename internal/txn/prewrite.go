@@ -15,8 +15,8 @@ import (
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
 	if len(a.plan.prewrites) == 0 {
-		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.statusView.GetTreeSize() >= a.Settings.MinPooledTreeSize {
-			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.partitions.MayLackNodes(a.statusView) {
+			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit.view, selectAbsenceChecks(a.plan.commit.writes))
 		}
 		return commit, err
 	}
@@ -33,7 +33,7 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		switch {
 		case index == 1:
 			if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil {
-				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit)
+				commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit.view, selectAbsenceChecks(a.plan.commit.writes))
 			}
 		case a.conditional != nil && len(a.plan.prewrites) == 1 && len(a.owner.UnlockedReads) == 0:
 			err = a.prewritePrerequisite(ctx, a.plan.prewrites[0])
@@ -54,9 +54,7 @@ func (a *attempt) prewriteParts(ctx context.Context, parts []*part) error {
 
 func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	for _, write := range inserted {
-		a.reader.PrefetchVersion(ctx, p.view, write.Key)
-	}
+	absenceRevision := a.startAbsenceSearch(ctx, p.view, inserted)
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
 	if err != nil {
 		return err
@@ -84,7 +82,7 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if err := a.explainOutcome(result.Outcome); err != nil {
 		return err
 	}
-	return a.checkAbsence(ctx, result.View, inserted)
+	return a.checkAbsence(ctx, result.View, inserted, <-absenceRevision)
 }
 
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
@@ -128,13 +126,16 @@ func selectAbsenceChecks(writes []head.Write) (checks []head.Write) {
 
 // checkAbsence completes the check of prewritten inserts. view follows the
 // prewrite, and the intent keeps their keys unchanged for as long as the attempt can commit.
-func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write) error {
+func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks []head.Write, absenceRevision uint64) error {
 	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
 		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
 			if owner, err = a.partitions.LoadExcerpt(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
 				return err
 			}
+		}
+		if a.isStillAbsent(ctx, owner, key, absenceRevision) {
+			return nil
 		}
 		return a.partitions.ReadTrees(ctx, owner, key, func(view *partition.View) error {
 			entry, found, err := view.FindVersion(ctx, a.partitions.Objects, key)

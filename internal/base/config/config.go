@@ -89,8 +89,10 @@ type Config struct {
 	MaxHeadSize int
 	// LeafSize, NodeBufferSize, MaxFanout and MaxRootFanout shape the trees.
 	LeafSize, NodeBufferSize, MaxFanout, MaxRootFanout int
-	// MinPooledTreeSize is the size from which a tree's lower nodes are cached by other peers than its owner.
-	MinPooledTreeSize uint64
+	// MinReplicaReadRate is the fewest reads per second for which a head gets another replica.
+	MinReplicaReadRate float64
+	// SlicePlanInterval is the time over which an owner samples the reads of a head before it plans the slices again.
+	SlicePlanInterval time.Duration
 	// CoarseLeafCount is the size, in leaves, from which an owned partition is coarse at any rate.
 	CoarseLeafCount uint64
 	// TargetDemand is the demand up to which owned heads merge. See package policy.
@@ -159,7 +161,8 @@ func NewConfig() *Config {
 		NodeBufferSize:     64 << 10,
 		MaxFanout:          256,
 		MaxRootFanout:      32,
-		MinPooledTreeSize:  32 << 20,
+		MinReplicaReadRate: 40,
+		SlicePlanInterval:  2 * time.Second,
 		CoarseLeafCount:    2048,
 		TargetDemand:       250,
 		LayoutWindow:       8 * time.Second,

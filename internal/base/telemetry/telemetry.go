@@ -75,13 +75,19 @@ const (
 	CombineCPULimited
 	OwnerRead
 	OwnerRevisionRead
-	OwnerSubtreeRead
+	OwnerSliceRead
 	OwnerRequest
 	OwnerRelayed
 	OwnerBypassed
 	OwnerExcerptExpired
 	OwnerMerge
 	OwnerSplit
+	ReplicaRead
+	ReplicaRevisionRead
+	ReplicaHedged
+	ReplicaOwnerBypassed
+	ReplicaNodePrefetched
+	ReplicaSlicesChanged
 	PeerCallSucceeded
 	PeerCallFailed
 	PeerCallUnavailable
@@ -117,9 +123,11 @@ var counterNames = [counterCount]string{
 	CombinePosted: "combining:posted", CombineReceived: "combining:received", CombineTakeover: "combining:takeover",
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineCPULimited: "combining:starved",
-	OwnerRead: "owner:read", OwnerSubtreeRead: "owner:subtree_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
+	OwnerRead: "owner:read", OwnerSliceRead: "owner:slice_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
 	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
+	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaHedged: "replica:hedged",
+	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
 	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerCPULimited: "peer.health:starved",
@@ -142,6 +150,7 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"maintenance":    {"{event}", "Flushes, splits, merges and reclaimed objects."},
 	"combining":      {"{event}", "Outbox requests and changes of the combiner role."},
 	"owner":          {"{event}", "Work done for peers, and reads that no owner answered."},
+	"replica":        {"{event}", "Work of read replicas, hedged reads, and changes of slices."},
 	"peer.calls":     {"{call}", "Calls to owners, by outcome."},
 	"peer.health":    {"{event}", "Pings, peers found unreachable, and ownership given up."},
 	"peer.io":        {"By", "Size of the messages exchanged with other instances."},

@@ -13,6 +13,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -89,7 +91,7 @@ func openCaller(t *testing.T) (*partition.Manager, *splicingTransport) {
 	for index := range managers {
 		transports[index] = &splicingTransport{Transport: network.AddNode()}
 		managers[index] = partitiontest.OpenManager(t, store, func(settings *config.Config) {
-			settings.Peers, settings.LeafSize, settings.MinPooledTreeSize = transports[index], 128, 1
+			settings.Peers, settings.LeafSize = transports[index], 128
 		})
 	}
 	view := partitiontest.LoadHead(t, managers[0], "")
@@ -111,11 +113,27 @@ func openCaller(t *testing.T) (*partition.Manager, *splicingTransport) {
 	return managers[0], transports[0]
 }
 
+// assignSlices makes the owner the replica of the lower keys, and caller that of the others.
+func assignSlices(caller *peer.Service, keys keyrange.Range) {
+	var ownUnit uint64
+	for member := mesh.MemberID(0); member != caller.Mesh.GetSelf(); member, _ = caller.Mesh.FindOwner(ownUnit) {
+		ownUnit++
+	}
+	cut := makeKey(keyCount / 2)
+	caller.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{
+		{Keys: keyrange.Range{Start: keys.Start, End: cut}, Units: []uint64{peer.HashHead(keys.Start)}}, {Keys: keyrange.Range{Start: cut, End: keys.End}, Units: []uint64{ownUnit}},
+	}})
+}
+
 // runCalls uses every method, and returns the count of entries that it has read.
 func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, err error) {
 	keys := keyrange.ForPrefix(keyrange.UserNamespace)
 	view, err := caller.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(makeKey(0)), Count: 1, HasHistory: true}, caller.RequireFresh())
 	if err != nil {
+		return 0, err
+	}
+	assignSlices(caller.Peers, keys)
+	if view, err = caller.LoadExcerpt(ctx, head.NewExtent(keyrange.ForKey(makeKey(0))), caller.RequireFresh()); err != nil {
 		return 0, err
 	}
 	scanner := tree.NewScanner(ctx, caller.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: 2})

@@ -6,9 +6,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 type readKey struct{}
@@ -18,13 +19,15 @@ func markRead(ctx context.Context) context.Context { return context.WithValue(ct
 // IsServingRead reports whether a store request with ctx reads data for a peer, so that its cost can be attributed.
 func IsServingRead(ctx context.Context) bool { return ctx.Value(readKey{}) != nil }
 
-// headQuery asks for an excerpt of a head.
+// headQuery asks for a partial view of a head.
 type headQuery struct {
 	start string
 	// A Freshness.Sequence means nothing to another process, so any such requirement becomes isStrong.
 	isStrong bool
 	maxAge   time.Duration
 	extent   head.Extent
+	// needsOwner is not sent.
+	needsOwner bool
 }
 
 func putHeadQuery(e *codec.Encoder, query *headQuery) {
@@ -35,44 +38,118 @@ func putHeadQuery(e *codec.Encoder, query *headQuery) {
 }
 
 func getHeadQuery(d *codec.Decoder) headQuery {
-	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d)}
+	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false}
 }
 
-// LoadExcerpt returns an excerpt of the head that starts at start, or ErrNoOwner.
+// isRead returns false for a query that an owner answers without the store.
+func (q *headQuery) isRead() bool { return q.isStrong || q.extent.Count > 0 }
+
+// suitsReplica reports whether q goes to a replica, if its head has any.
+func (q *headQuery) suitsReplica() bool {
+	return q.isRead() && !q.needsOwner && !q.extent.NeedsCompleteHead()
+}
+
+// getFreshness must be called after q has arrived.
+func (s *Service) getFreshness(q *headQuery) delivery.Freshness {
+	if q.isStrong {
+		return s.host.RequireFresh()
+	}
+	return delivery.Freshness{MaxAge: q.maxAge}
+}
+
+// LoadExcerpt returns a partial view of the head that starts at start, or ErrNoOwner.
 func (s *Service) LoadExcerpt(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	query, e := headQuery{start, freshness.Sequence != 0, freshness.MaxAge, *extent}, codec.Encoder{Bytes: make([]byte, 0, 256)}
-	putHeadQuery(&e, &query)
+	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent})
+}
+
+// PreviewHead is LoadExcerpt for the last revision that the owner knows.
+func (s *Service) PreviewHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
+	return s.loadPartialView(ctx, &headQuery{start: start, extent: *extent, needsOwner: true})
+}
+
+func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*delivery.View, error) {
 	sent, sentAt := s.host.RequireFresh(), time.Now()
-	d, err := s.CallOwner(ctx, HashHead(start), methodReadHead, e.Bytes)
+	d, source, err := s.sendQuery(ctx, query)
 	if err != nil {
 		return nil, err
 	}
-	view, err := s.decodeView(d, start, sentAt)
+	view, err := s.decodeSourcedView(d, query.start, sentAt, source)
 	if err == nil && query.isStrong {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
 	}
 	return view, err
 }
 
+// sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
+func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
+	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
+	if putHeadQuery(&e, query); s.Mesh.HasLegacyMembers() {
+		d, err := s.CallOwner(ctx, HashHead(query.start), methodReadHead, e.Bytes)
+		return d, replica{}, err
+	}
+	known := s.sliceMaps.getMap(query.start)
+	if e.PutUint(known.Version); query.suitsReplica() {
+		s.sliceMaps.startedCount.Add(1)
+	}
+	if target := s.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
+		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
+		d, err := s.callReplica(ctx, target, methodReadReplica, e.Bytes)
+		if err != nil {
+			return nil, target, err
+		}
+		if s.StoreSliceMap(query.start, slicing.GetMap(d)); d.GetBool() {
+			return d, target, nil
+		}
+	}
+	d, err := s.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes)
+	if err == nil {
+		s.StoreSliceMap(query.start, slicing.GetMap(d))
+	}
+	return d, replica{}, err
+}
+
+// serveHead answers a member that knows no slices, because the fleet has members of an earlier release.
 func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	query := getHeadQuery(d)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerRead)
-	freshness := delivery.Freshness{MaxAge: query.maxAge}
-	if query.isStrong {
-		freshness = s.host.RequireFresh()
-	}
-	if query.isStrong || query.extent.Count > 0 {
-		ctx = markRead(ctx)
-	}
-	view, err := s.host.LoadStoredView(ctx, query.start, freshness)
+	view, err := s.loadOwnedView(ctx, &query)
 	if err != nil {
 		return err
 	}
-	if query.isStrong || query.extent.Count > 0 {
-		s.host.RecordDemand(view, query.extent.Keys, policy.ReadDemand)
+	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)
+}
+
+func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query, knownVersion := getHeadQuery(d), d.GetUint()
+	if err := d.FinishDecoding(); err != nil {
+		return err
 	}
-	return s.encodeView(ctx, e, view, &query.extent)
+	view, err := s.loadOwnedView(ctx, &query)
+	if err != nil {
+		return err
+	}
+	if query.suitsReplica() {
+		s.recordReads(&view.Slice, query.extent.Keys.Start, 1)
+	}
+	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
+	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)
+}
+
+func (s *Service) loadOwnedView(ctx context.Context, query *headQuery) (*servedView, error) {
+	s.Telemetry.CountEvent(telemetry.OwnerRead)
+	if query.isRead() {
+		ctx = markRead(ctx)
+		s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
+	}
+	view, err := s.host.ConfirmStoredView(ctx, query.start, s.getFreshness(query), func(cached *delivery.View) {
+		if len(s.GetSliceMap(query.start).Slices) == 0 {
+			s.prefetchExtent(ctx, s.revisions.retainStoredView(cached), &query.extent)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return s.revisions.retainStoredView(view), nil
 }

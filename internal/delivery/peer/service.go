@@ -4,7 +4,8 @@
 // Ownership is not exclusive and no result depends on it:
 //   - An owner reports only what a stored revision shows.
 //   - It answers a strong read only from a store request that it sent after the read arrived.
-//   - It records every rejection, because other copies of a forwarded request may exist.
+//   - A replica does the same, with a store request of the owner or of its own.
+//   - An owner records every rejection, because other copies of a forwarded request may exist.
 package peer
 
 import (
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
@@ -29,7 +31,7 @@ import (
 const (
 	methodReadHead mesh.Method = iota + 1
 	methodReadRevision
-	methodReadSubtree
+	_ // An earlier release reads a subtree from the store if this method has no handler.
 	methodSubmitRequest
 	// MethodReserveMerge and the methods after it are served by package partition.
 	MethodReserveMerge
@@ -37,12 +39,31 @@ const (
 	MethodCreateHead
 )
 
+// A fleet uses these methods only if it has no member of an earlier release.
+const (
+	methodReadOwner mesh.Method = iota + 26
+	methodReadReplica
+	methodReadReplicaRevision
+	methodFollowSlice
+)
+
+// Nodes is the node cache of an instance.
+type Nodes interface {
+	tree.Source
+	// HasNode reports whether the node is cached, without marking it as used.
+	HasNode(id tree.ObjectID) bool
+	// EvictReplacedNode drops a node that an edit has replaced.
+	EvictReplacedNode(id tree.ObjectID)
+}
+
 // Host is the instance that a Service reads and writes for.
 type Host interface {
 	// RequireFresh returns the Freshness that accepts only store requests sent from now on.
 	RequireFresh() delivery.Freshness
 	// LoadStoredView returns a complete view of the head that starts at start, without a peer.
 	LoadStoredView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error)
+	// ConfirmStoredView is LoadStoredView that passes an earlier view to prefetch while it waits for the store.
+	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
 	// EnqueueRequest adds p to the queue of view's head.
 	EnqueueRequest(view *delivery.View, p *delivery.Pending)
 	// DeferResolve keeps a Resolve for the next PUT of view's head.
@@ -60,14 +81,19 @@ type Service struct {
 	instance.Services
 	Mesh *mesh.Mesh
 
-	store      *storeio.Client
-	host       Host
-	nodes      tree.Source
-	handlers   map[mesh.Method]mesh.Handler
-	revisions  *revisionCache
-	turns      *turn.Table
-	subscriber subscriber
-	notifier   notifier
+	store     *storeio.Client
+	host      Host
+	nodes     Nodes
+	handlers  map[mesh.Method]mesh.Handler
+	revisions *revisionCache
+	sliceMaps *sliceMaps
+	followers *lru.Cache[sliceID, *follower]
+	// announcedEdits is by start key. prefetchedNodes has the announced nodes that this instance has requested.
+	announcedEdits  *lru.Cache[string, *announcedEdit]
+	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
+	turns           *turn.Table
+	subscriber      subscriber
+	notifier        notifier
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.
@@ -77,14 +103,22 @@ type Service struct {
 }
 
 // NewService returns a Service. It takes no part until Start is called.
-func NewService(store *storeio.Client, names storeio.Names, host Host, nodes tree.Source) *Service {
+func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nodes) *Service {
 	s := &Service{
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
+		sliceMaps: newSliceMaps(),
 	}
+	// New fails only for a size below 1.
+	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
+	s.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
+	s.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
 	s.handleHeadMethod(methodReadHead, "peer.read_head", s.serveHead)
 	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
-	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
+	s.handleHeadMethod(methodReadOwner, "peer.read_head", s.serveOwnerRead)
+	s.HandleMethod(methodReadReplica, "peer.read_replica", s.serveReplicaRead)
+	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", s.serveReplicaRevision)
+	s.handleHeadMethod(methodFollowSlice, "peer.follow_slice", s.serveSlice)
 	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)

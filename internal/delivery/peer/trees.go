@@ -3,22 +3,16 @@ package peer
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
-
-// The node caches of all members act as one. The owner of a large tree reads only its upper levels. Each subtree
-// below them has its own holder, by a hash of its first key, which stays the same when the subtree is rewritten.
-
-// ownedFanout bounds the nodes of one height that the owner of a large tree reads.
-const ownedFanout = 24
 
 func putScanOptions(e *codec.Encoder, options tree.ScanOptions) {
 	e.PutRange(options.Keys)
@@ -36,33 +30,82 @@ func getScanOptions(d *codec.Decoder) tree.ScanOptions {
 	}
 }
 
-// getFragment reads a Fragment, whose subtrees are then read through their holders.
-func (s *Service) getFragment(d *codec.Decoder) *tree.Fragment {
-	f := tree.GetFragment(d)
-	for index := range f.Pointers {
-		f.Pointers[index].Remote = &pooledSubtree{s, f.Pointers[index]}
-	}
-	return f
+// fragmentQuery continues a read in the revision of a partial view.
+type fragmentQuery struct {
+	start    string
+	revision uint64
+	section  tree.Section
+	options  tree.ScanOptions
 }
 
-// readUpperLevels returns a Fragment of one tree of view, without the subtrees that have holders.
-func (s *Service) readUpperLevels(ctx context.Context, view *delivery.View, section tree.Section, options tree.ScanOptions) (*tree.Fragment, error) {
-	buffer, root := view.Live, view.LiveRoot
-	if section == tree.SectionHistory {
-		buffer, root = view.History, view.HistoryRoot
+func encodeFragmentQuery(query *fragmentQuery) []byte {
+	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
+	e.PutString(query.start)
+	e.PutUint(query.revision)
+	e.PutByte(byte(query.section))
+	putScanOptions(&e, query.options)
+	return e.Bytes
+}
+
+func getFragmentQuery(d *codec.Decoder) fragmentQuery {
+	query := fragmentQuery{d.GetString(), d.GetUint(), tree.Section(d.GetByte()), getScanOptions(d)}
+	if query.revision == 0 {
+		d.RecordError("the revision is 0")
 	}
-	treeSize := root.GetSummary().ByteCount
+	return query
+}
+
+// fragmentLimits says what a member reads for a reply.
+type fragmentLimits struct {
+	// bounds has the keys to read. The revision must have their buffered entries.
+	bounds keyrange.Range
+	// isCacheOnly is for the owner of a head that has replicas. It reads only single keys, and only in cached nodes.
+	isCacheOnly bool
+}
+
+// readFragment returns the beginning of a scan of served, or nil if limits excludes that.
+func (s *Service) readFragment(ctx context.Context, served *servedRevision, section tree.Section, options tree.ScanOptions, limits fragmentLimits) (*tree.Fragment, error) {
+	buffer, root, bounds := served.Live, served.LiveRoot, limits.bounds
+	if section == tree.SectionHistory {
+		buffer, root, bounds = served.History, served.HistoryRoot, head.GetHistoryRange(bounds)
+	}
+	if !bounds.HasFirstKeyOf(options.Keys, options.Reverse) || limits.isCacheOnly && !options.IsPointRead() {
+		return nil, nil
+	}
+	options.Keys = options.Keys.IntersectRange(bounds)
 	return tree.ReadFragment(ctx, s.nodes, buffer, root, options, func(pointer *tree.Pointer) bool {
-		return treeSize >= s.Settings.MinPooledTreeSize && (pointer.Height == 0 || pointer.ByteCount < treeSize/ownedFanout)
+		return limits.isCacheOnly && !s.nodes.HasNode(pointer.ID)
 	})
 }
 
-// remoteTree is one tree, with its buffer, of a revision that the head's owner retains.
+func (s *Service) encodeFragment(ctx context.Context, e *codec.Encoder, served *servedRevision, query *fragmentQuery, bounds keyrange.Range) error {
+	f, err := s.readFragment(ctx, served, query.section, query.options, fragmentLimits{bounds: bounds})
+	if f == nil {
+		return failure.ErrNotInExcerpt
+	}
+	tree.PutFragment(e, f)
+	return err
+}
+
+func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query := getFragmentQuery(d)
+	served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
+	if err := d.FinishDecoding(); err != nil || served == nil {
+		return cmp.Or(err, failure.ErrNotInExcerpt)
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
+	s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
+	return s.encodeFragment(markRead(ctx), e, served, &query, keyrange.Range{})
+}
+
+// remoteTree is one tree, with its buffer, of a revision that other members retain.
 type remoteTree struct {
 	service *Service
-	key     revisionKey
-	section tree.Section
-	// cached has the fragment of the excerpt's Keys, and then those of its BatchKeys.
+	// query lacks its options.
+	query fragmentQuery
+	// source has sent the partial view.
+	source replica
+	// cached has the fragment of the extent's Keys, and then those of its BatchKeys.
 	cached []*tree.Fragment
 }
 
@@ -77,63 +120,68 @@ func (t *remoteTree) GetFragment(ctx context.Context, options tree.ScanOptions) 
 	if index := slices.IndexFunc(t.cached, func(f *tree.Fragment) bool { return f.Keys == options.Keys }); index >= 0 {
 		return t.cached[index], nil
 	}
-	var e codec.Encoder
-	e.PutString(t.key.start)
-	e.PutUint(t.key.revision)
-	e.PutByte(byte(t.section))
-	putScanOptions(&e, options)
-	if d, err := t.service.CallOwner(ctx, HashHead(t.key.start), methodReadRevision, e.Bytes); err == nil {
-		if f := t.service.getFragment(d); d.FinishDecoding() == nil {
+	f, err := t.fetchFragment(ctx, options)
+	if err == nil && options.IsPointRead() {
+		t.linkOlderEntries(f)
+	}
+	return f, err
+}
+
+// fetchFragment calls another member. Only one of an earlier release leaves subtrees of a scan unread, which the caller then reads from the store.
+func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
+	s, query := t.service, t.query
+	query.options = options
+	var d *codec.Decoder
+	var err error
+	if target := t.selectTarget(options); target.slice != nil {
+		d, err = s.callReplica(ctx, target, methodReadReplicaRevision, encodeFragmentQuery(&query))
+	} else {
+		d, err = s.CallOwner(ctx, HashHead(query.start), methodReadRevision, encodeFragmentQuery(&query))
+	}
+	if err == nil {
+		if f := tree.GetFragment(d); d.FinishDecoding() == nil {
 			return f, nil
 		}
+	} else if !errors.Is(err, ErrNoOwner) {
+		return nil, err
 	}
-	t.service.Telemetry.CountEvent(telemetry.OwnerExcerptExpired)
-	return nil, cmp.Or(ctx.Err(), failure.ErrNotInExcerpt)
+	s.Telemetry.CountEvent(telemetry.OwnerExcerptExpired)
+	return nil, failure.ErrNotInExcerpt
 }
 
-func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	key, section, options := revisionKey{d.GetString(), d.GetUint()}, tree.Section(d.GetByte()), getScanOptions(d)
-	served := s.revisions.findRevision(key)
-	if err := d.FinishDecoding(); err != nil || served == nil {
-		return cmp.Or(err, failure.ErrNotInExcerpt)
+// selectTarget returns the member that probably has the nodes of a scan. The owner has those of recent changes.
+func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
+	if t.source.slice != nil && t.source.slice.HasFirstKey(t.query.section, options.Keys, options.Reverse) ||
+		t.source.slice == nil && max(options.Window.MinRevision, options.Window.MinTimestamp) > 0 {
+		return t.source
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
-	f, err := s.readUpperLevels(markRead(ctx), served.view, section, options)
-	tree.PutFragment(e, f)
-	return err
+	return t.service.selectReplica(t.service.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
-// pooledSubtree is a stored subtree that is read through its holder, or else from the store.
-type pooledSubtree struct {
-	service *Service
-	pointer tree.Pointer
-}
-
-func (t *pooledSubtree) GetCachedFragment() *tree.Fragment { return nil }
-
-func (t *pooledSubtree) GetFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
-	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
-	tree.PutRoot(&e, tree.Root{t.pointer})
-	putScanOptions(&e, options)
-	if d, err := t.service.CallOwner(ctx, ^xxhash.Sum64String(t.pointer.Keys.Start), methodReadSubtree, e.Bytes); err == nil {
-		if f := t.service.getFragment(d); d.FinishDecoding() == nil {
-			return f, nil
+// linkOlderEntries keeps the caller from loading the node at which a point read has stopped.
+func (t *remoteTree) linkOlderEntries(f *tree.Fragment) {
+	if len(f.Pointers) == 1 && f.Keys.IsSingleKey() {
+		knownCount := 0
+		for _, layer := range f.Layers {
+			knownCount += len(layer)
 		}
+		f.Pointers[0].Remote = &olderEntries{t, f.Keys, knownCount}
 	}
-	return t.service.readSubtree(ctx, tree.Root{t.pointer}, options)
 }
 
-func (s *Service) readSubtree(ctx context.Context, root tree.Root, options tree.ScanOptions) (*tree.Fragment, error) {
-	return tree.ReadFragment(ctx, s.nodes, nil, root, options, func(*tree.Pointer) bool { return false })
+// olderEntries is the entries of a single key below its knownCount newest ones.
+type olderEntries struct {
+	tree       *remoteTree
+	keys       keyrange.Range
+	knownCount int
 }
 
-func (s *Service) serveSubtree(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	root, options := tree.GetRoot(d), getScanOptions(d)
-	if err := d.FinishDecoding(); err != nil {
-		return err
+func (o *olderEntries) GetCachedFragment() *tree.Fragment { return nil }
+
+func (o *olderEntries) GetFragment(ctx context.Context, _ tree.ScanOptions) (*tree.Fragment, error) {
+	f, err := o.tree.fetchFragment(ctx, tree.ScanOptions{Keys: o.keys})
+	if err == nil {
+		f.Layers = f.Layers[min(o.knownCount, len(f.Layers)):]
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerSubtreeRead)
-	f, err := s.readSubtree(markRead(ctx), root, options)
-	tree.PutFragment(e, f)
-	return err
+	return f, err
 }

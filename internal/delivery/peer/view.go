@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -42,41 +43,70 @@ func getKeys(d *codec.Decoder) keyrange.Range {
 	return keys
 }
 
-// encodeView appends the excerpt of view for extent, or all of view if extent is nil.
+// encodeView appends the partial view of a head that this instance owns, or all of view if extent is nil.
 func (s *Service) encodeView(ctx context.Context, e *codec.Encoder, view *delivery.View, extent *head.Extent) error {
-	e.PutInt(int64(time.Since(view.RequestedAt)))
-	if e.PutBool(extent != nil); extent == nil {
-		head.PutHead(e, view.Head)
-		e.PutString(string(view.ETag))
-		return nil
+	if extent != nil {
+		return s.encodeOwnedView(ctx, e, s.revisions.retainStoredView(view), extent)
 	}
-	excerpt := view.MakeExcerpt(extent)
-	head.PutHead(e, excerpt)
-	e.PutRange(excerpt.Excerpt.IntentKeys)
+	e.PutInt(int64(time.Since(view.RequestedAt)))
+	e.PutBool(false)
+	head.PutHead(e, view.Head)
+	e.PutString(string(view.ETag))
+	return nil
+}
+
+func (s *Service) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent) error {
+	hasReplicas := extent.Count > 0 && len(s.GetSliceMap(view.Keys.Start).Slices) > 0
+	return s.encodePartialView(ctx, e, view, extent, fragmentLimits{isCacheOnly: hasReplicas})
+}
+
+func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent, limits fragmentLimits) error {
+	live, history, err := s.readFragments(ctx, view.servedRevision, extent, limits)
+	if err != nil {
+		return err
+	}
+	e.PutInt(int64(time.Since(view.requestedAt)))
+	e.PutBool(true)
+	part := view.MakeExcerpt(extent)
+	head.PutHead(e, part)
+	e.PutRange(part.Excerpt.IntentKeys)
 	head.PutAttempt(e, extent.Attempt)
-	e.PutBool(excerpt.Excerpt.HasAllStatuses)
+	e.PutBool(part.Excerpt.HasAllStatuses)
 	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
-	codec.PutList(e, s.host.HastenResolves(view, excerpt.Intents), head.PutStatus)
-	for _, summary := range s.revisions.retainRevision(view).summaries {
-		for _, number := range listNumbers(&summary) {
-			e.PutUint(*number)
+	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)
+	head.PutSummaries(e, view.Summaries)
+	codec.PutList(e, live, tree.PutFragment)
+	codec.PutList(e, history, tree.PutFragment)
+	return nil
+}
+
+// listFinalStatuses returns the statuses in the owner's deferred Resolves of intents.
+func (s *Service) listFinalStatuses(view *servedView, intents []head.Intent) (statuses []head.Status) {
+	if view.stored != nil {
+		return s.host.HastenResolves(view.stored, intents)
+	}
+	for index := range intents {
+		if found := slices.IndexFunc(view.finalStatuses, func(status head.Status) bool { return status.Attempt == intents[index].Attempt }); found >= 0 {
+			statuses = append(statuses, view.finalStatuses[found])
 		}
 	}
-	scans, liveCount := listScans(view.Keys, extent)
+	return statuses
+}
+
+// readFragments returns the first entries of extent in both trees.
+func (s *Service) readFragments(ctx context.Context, served *servedRevision, extent *head.Extent, limits fragmentLimits) (live, history []*tree.Fragment, err error) {
+	scans, liveCount := listScans(served.Keys, extent)
 	fragments := make([]*tree.Fragment, len(scans))
-	err := background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
+	err = background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
 		section := tree.SectionLive
 		if index >= liveCount {
 			section = tree.SectionHistory
 		}
-		fragments[index], err = s.readUpperLevels(ctx, view, section, scans[index])
+		fragments[index], err = s.readFragment(ctx, served, section, scans[index], limits)
 		return err
 	})
-	if err == nil {
-		codec.PutList(e, fragments[:liveCount], tree.PutFragment)
-		codec.PutList(e, fragments[liveCount:], tree.PutFragment)
-	}
-	return err
+	isOmitted := func(f *tree.Fragment) bool { return f == nil }
+	return slices.DeleteFunc(fragments[:liveCount], isOmitted), slices.DeleteFunc(fragments[liveCount:], isOmitted), err
 }
 
 // listScans returns the scans of extent in a head that owns ownedKeys. The first liveCount are of the live tree, and the rest of the history.
@@ -98,12 +128,13 @@ func listScans(ownedKeys keyrange.Range, extent *head.Extent) (scans []tree.Scan
 	return scans, liveCount
 }
 
-func listNumbers(s *tree.Summary) [5]*uint64 {
-	return [...]*uint64{&s.EntryCount, &s.ByteCount, &s.MaxRevision, &s.MinTimestamp, &s.MaxTimestamp}
-}
-
 // decodeView reads what encodeView wrote, which ends the reply to a call at sentAt. The view has no Sequence.
 func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (*delivery.View, error) {
+	return s.decodeSourcedView(d, start, sentAt, replica{})
+}
+
+// decodeSourcedView is decodeView for the reply of source.
+func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.Time, source replica) (*delivery.View, error) {
 	view := &delivery.View{MemorySize: d.GetRemainingSize(), RequestedAt: sentAt.Add(-time.Duration(d.GetInt()))}
 	isExcerpt := d.GetBool()
 	view.Head = head.GetHead(d, start)
@@ -111,7 +142,7 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 	if isExcerpt {
 		view.Excerpt = &head.Excerpt{IntentKeys: d.GetRange(), Attempt: head.GetAttempt(d), HasAllStatuses: d.GetBool()}
 		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
-		s.decodeRoots(d, view.Head)
+		s.decodeRoots(d, view.Head, source)
 	} else {
 		view.ETag = objectstore.ETag(d.GetString())
 	}
@@ -122,15 +153,13 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 	return view, nil
 }
 
-func (s *Service) decodeRoots(d *codec.Decoder, excerpt *head.Head) {
-	key := revisionKey{excerpt.Keys.Start, excerpt.Revision}
-	var summaries [2]tree.Summary
-	for index := range summaries {
-		for _, number := range listNumbers(&summaries[index]) {
-			*number = d.GetUint()
+func (s *Service) decodeRoots(d *codec.Decoder, part *head.Head, source replica) {
+	summaries := head.GetSummaries(d)
+	for index, root := range [...]*tree.Root{&part.LiveRoot, &part.HistoryRoot} {
+		remote := &remoteTree{s, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}
+		for _, f := range remote.cached {
+			remote.linkOlderEntries(f)
 		}
-	}
-	for index, root := range [...]*tree.Root{&excerpt.LiveRoot, &excerpt.HistoryRoot} {
-		*root = tree.NewRemoteRoot(summaries[index], &remoteTree{s, key, tree.Section(index), codec.GetList(d, s.getFragment)})
+		*root = tree.NewRemoteRoot(summaries[index], remote)
 	}
 }

@@ -24,6 +24,20 @@ type Extent struct {
 	HasReadLocks bool
 }
 
+// GetSpan returns the smallest range with e.Keys and e.BatchKeys.
+func (e *Extent) GetSpan() keyrange.Range {
+	span := e.Keys
+	for _, key := range e.BatchKeys.DecodeKeys() {
+		span = span.ExtendRange(keyrange.ForKey(key))
+	}
+	return span
+}
+
+// NeedsCompleteHead reports whether e asks for statuses or locks that a Slice may lack.
+func (e *Extent) NeedsCompleteHead() bool {
+	return e.Attempt != Attempt{} || e.HasReadLocks || e.Keys == keyrange.Range{}
+}
+
 // KeyList is an encoded list of keys. Unlike a slice, it is comparable.
 type KeyList string
 
@@ -80,7 +94,7 @@ func (h *Head) HasStatusOf(attempt Attempt) bool {
 // OmittedState replaces a Link's InitialState in an excerpt. Each reader of a splitting head would otherwise get a whole head.
 const OmittedState = "\x00"
 
-// MakeExcerpt returns the excerpt of a complete head for extent. The caller sets its roots.
+// MakeExcerpt returns the excerpt for extent of a complete head, or of a Slice that can answer it. The caller sets its roots.
 func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part := *h
 	part.Excerpt = &Excerpt{Attempt: extent.Attempt, HasAllStatuses: extent.Keys == keyrange.Range{}}
@@ -96,9 +110,9 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 			part.Links = append(part.Links, link)
 		}
 	}
-	span := extent.Keys
-	for _, key := range extent.BatchKeys.DecodeKeys() {
-		span = span.ExtendRange(keyrange.ForKey(key))
+	span := extent.GetSpan()
+	if h.Excerpt != nil {
+		part.Excerpt.IntentKeys = h.Excerpt.IntentKeys
 	}
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(span, extent.HasReadLocks || span == keyrange.Range{}) {

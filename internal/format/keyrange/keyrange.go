@@ -2,6 +2,8 @@
 // internal key space into namespaces.
 package keyrange
 
+import "strings"
+
 // Every internal key starts with one namespace byte.
 const (
 	// StatusNamespace holds the primary keys of dedicated status objects.
@@ -52,6 +54,15 @@ func (r Range) ContainsKey(key string) bool { return key >= r.Start && r.EndsAft
 func (r Range) ContainsRange(other Range) bool {
 	return other.Start >= r.Start && (r.End == "" || other.End != "" && other.End <= r.End)
 }
+
+// HasFirstKeyOf reports whether r has the first key of a scan of other.
+func (r Range) HasFirstKeyOf(other Range, reverse bool) bool {
+	shared := r.IntersectRange(other)
+	return !shared.IsEmpty() && (reverse && shared.End == other.End || !reverse && shared.Start == other.Start)
+}
+
+// CloneBounds returns r with copies of its bounds, which can be parts of a large payload.
+func (r Range) CloneBounds() Range { return Range{strings.Clone(r.Start), strings.Clone(r.End)} }
 
 // OverlapsRange reports whether a key is in both ranges.
 func (r Range) OverlapsRange(other Range) bool { return !r.IntersectRange(other).IsEmpty() }

@@ -49,7 +49,7 @@ func SummarizeTree(section Section, buffer []Entry, root Root) Summary {
 func ReadFragment(ctx context.Context, source Source, buffer []Entry, root Root, options ScanOptions, isExcluded func(*Pointer) bool) (*Fragment, error) {
 	f := &Fragment{Keys: options.Keys}
 	buffer = SelectEntries(buffer, options.Keys)
-	if options.ExpectedCount == 1 && options.Keys.IsSingleKey() {
+	if options.IsPointRead() {
 		return f, f.readNewestEntry(ctx, source, buffer, root, isExcluded)
 	}
 	s := newScanner(ctx, source, buffer, root, options, func(pointer *Pointer) bool {
@@ -65,6 +65,9 @@ func ReadFragment(ctx context.Context, source Source, buffer []Entry, root Root,
 	f.Pointers = removeFilters(selectPointers(f.Pointers, f.Keys))
 	return f, err
 }
+
+// IsPointRead reports whether a Fragment for o ends at the newest entry of a single key.
+func (o ScanOptions) IsPointRead() bool { return o.ExpectedCount == 1 && o.Keys.IsSingleKey() }
 
 // readNewestEntry descends to the first entry of the only key, and leaves the rest of the path as a pointer.
 func (f *Fragment) readNewestEntry(ctx context.Context, source Source, found []Entry, root Root, isExcluded func(*Pointer) bool) error {
@@ -132,7 +135,7 @@ func getRemainder(keys, passed keyrange.Range, reverse bool) keyrange.Range {
 // findRemoteContent is loadRemoteContent without I/O. It returns nil if that is necessary.
 func findRemoteContent(pointer *Pointer, options ScanOptions) *Fragment {
 	f, keys := pointer.Remote.GetCachedFragment(), options.Keys.IntersectRange(pointer.Keys)
-	if f == nil || !f.hasFirstKey(keys, options.Reverse) {
+	if f == nil || !f.Keys.HasFirstKeyOf(keys, options.Reverse) {
 		return nil
 	}
 	return f.completeContent(pointer, keys, options.Reverse)
@@ -148,16 +151,10 @@ func loadRemoteContent(ctx context.Context, pointer *Pointer, options ScanOption
 	if err != nil {
 		return nil, err
 	}
-	if !f.hasFirstKey(options.Keys, options.Reverse) {
+	if !f.Keys.HasFirstKeyOf(options.Keys, options.Reverse) {
 		return nil, failure.ErrNotInExcerpt
 	}
 	return f.completeContent(pointer, options.Keys, options.Reverse), nil
-}
-
-// hasFirstKey reports whether f has the first of keys in scan order.
-func (f *Fragment) hasFirstKey(keys keyrange.Range, reverse bool) bool {
-	shared := f.Keys.IntersectRange(keys)
-	return !shared.IsEmpty() && (reverse && shared.End == keys.End || !reverse && shared.Start == keys.Start)
 }
 
 // completeContent returns the part of f in keys, and parent for the keys that follow it.

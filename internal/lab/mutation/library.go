@@ -40,11 +40,11 @@ var libraryMutations = []Mutation{
 		{"internal/txn/transaction.go", `keys[0], mayChain)`, `keys[0], true)`},
 	}},
 	{"skip-deferred-insert-check", scenarios, "TestInsertFindsKeyInTree", []Edit{
-		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, result.View, nil)`},
+		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted,`, `checkAbsence(ctx, result.View, nil,`},
 	}},
 	{"check-insert-before-prewrite", scenarios, "TestInsertFindsKeyFlushedAfterItsHeadWasRead", []Edit{
 		{"internal/txn/prewrite.go", `inserted := selectAbsenceChecks(p.writes)`, `inserted, planned := selectAbsenceChecks(p.writes), p.view`},
-		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted)`, `checkAbsence(ctx, planned, inserted)`},
+		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted,`, `checkAbsence(ctx, planned, inserted,`},
 	}},
 	{"cursor-ignores-exclusions", scenarios, "TestCursorExcludesWriterThatCommitsBelowItsTimestamp", []Edit{
 		{"internal/read/merge.go", `return !slices.Contains(s.Excluded, id)`, `return true`},
@@ -102,7 +102,7 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/outbox/conditional.go", `max(commit.MinTimestamp, result.MinTimestamp)`, `commit.MinTimestamp`},
 	}},
 	{"early-commit-skips-insert-check", scenarios, "TestEarlyCommitDoesNotClaimSlugThatIsInTree", []Edit{
-		{"internal/txn/conditional.go", `a.checkAbsence(ctx, p.view, inserted) != nil`, `false`},
+		{"internal/txn/conditional.go", `a.checkAbsence(ctx, p.view, inserted, 0) != nil`, `false`},
 	}},
 	{"early-insert-check-is-not-validated", scenarios, "TestEarlyCommitDoesNotClaimSlugFlushedAfterItsCheck", []Edit{
 		{"internal/txn/conditional.go", `range inserted {`, `range inserted[:0] {`},
@@ -171,7 +171,7 @@ var libraryMutations = []Mutation{
 		{"internal/partition/cache/heads.go", `view = delivery.SelectLaterView(cached, view)`, `_ = cached`},
 	}},
 	{"read-joins-earlier-get", scenarios, "TestReadDoesNotJoinEarlierGet", []Edit{
-		{"internal/partition/cache/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
+		{"internal/delivery/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
 	}},
 	{"skip-fence-check", heads, "TestRequestBelowFenceIsRejected", []Edit{
 		{"internal/format/head/apply.go", `h.FindViolatedFence(r.Fences); violated`, `h.FindViolatedFence(r.Fences); violated && false`},

@@ -55,7 +55,7 @@ func TestMutations(t *testing.T) {
 	if *isMutating || *seedCount > 0 {
 		cache = createBuildCache(t)
 	}
-	for _, m := range slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations) {
+	for _, m := range slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, replicaMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations) {
 		t.Run(m.Name, func(t *testing.T) {
 			t.Parallel()
 			if _, err := m.ApplyEdits(getModuleRoot(t)); err != nil {

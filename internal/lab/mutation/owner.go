@@ -12,7 +12,7 @@ var ownerMutations = []Mutation{
 		{"internal/format/head/apply.go", `err == nil && !isChanged`, `err != nil || isChanged || true`},
 	}},
 	{"absence-revision-ignores-value", scenarios, "TestOwnerRejectsInsertOfKeyInTree", []Edit{
-		{"internal/txn/absence.go", `return errKeyHasValue`, `return nil`},
+		{"internal/txn/absence.go", `found && !entry.IsTombstone()`, `found && entry.IsTombstone()`},
 	}},
 	{"earlier-version-ignores-revision", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
 		{"internal/read/unchanged.go", `p.validFrom > revision`, `revision == 0`},
@@ -30,17 +30,17 @@ var ownerMutations = []Mutation{
 		{"internal/partition/cache/replies.go", ` && previous.view.Keys.ContainsRange(view.Keys)`, ``},
 	}},
 	{"owner-answers-from-cache", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
-		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness.MaxAge = time.Second`},
+		{peerPackage + "/read.go", `return s.host.RequireFresh()`, `return delivery.Freshness{MaxAge: time.Second}`},
 	}},
 	{"owner-uses-sequence-of-caller", scenarios, "TestOwnerConfirmsEachStrongReadWithTheStore", []Edit{
-		{peerPackage + "/read.go", `!= 0, freshness.MaxAge,`, `!= 0, time.Duration(freshness.Sequence),`},
-		{peerPackage + "/read.go", `freshness = s.host.RequireFresh()`, `freshness = delivery.Freshness{Sequence: uint64(query.maxAge)}`},
+		{peerPackage + "/read.go", `!= 0, maxAge: freshness.MaxAge,`, `!= 0, maxAge: time.Duration(freshness.Sequence),`},
+		{peerPackage + "/read.go", `return s.host.RequireFresh()`, `return delivery.Freshness{Sequence: uint64(q.maxAge)}`},
 	}},
 	{"owner-answers-from-earlier-request", scenarios, "TestOwnerAnswersNoReadFromEarlierStoreRequest", []Edit{
-		{"internal/partition/cache/fetch.go", ` && f.sent[0].sequence <= view.Sequence`, ``},
+		{"internal/delivery/fetch.go", `state.sent[0].sequence <= sequence`, `sequence > 0`},
 	}},
 	{"owner-ignores-max-age", scenarios, "TestOwnerBoundsStaleness", []Edit{
-		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: query.maxAge}`, `delivery.Freshness{}`},
+		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: q.maxAge}`, `delivery.Freshness{}`},
 	}},
 	{"owner-reply-gets-sequence-on-arrival", scenarios, "TestLateExcerptDoesNotCountAsLaterRead", []Edit{
 		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, s.host.RequireFresh().Sequence), sentAt`},
@@ -82,7 +82,7 @@ var ownerMutations = []Mutation{
 		{excerptFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
 	}},
 	{"owner-excerpt-continues-in-later-revision", scenarios, "TestExcerptContinuesInItsOwnRevision", []Edit{
-		{peerPackage + "/trees.go", `served := s.revisions.findRevision(key)`, `served := &servedRevision{}; served.view, _ = s.host.LoadStoredView(ctx, key.start, delivery.Freshness{})`},
+		{peerPackage + "/trees.go", `served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})`, `latest, _ := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{})); served := s.revisions.retainStoredView(latest).servedRevision`},
 	}},
 	{"owner-excerpt-reports-omitted-status-as-pending", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
 		{"internal/format/head/status.go", `if !h.HasStatusOf(attempt) {`, `if false {`},

@@ -8,12 +8,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 )
 
-// runWithPooledLeaves runs script on a partition whose leaves surround the absent key "a-10x", and are not read by its owner.
-func runWithPooledLeaves(t *testing.T, script func(c *cluster, f *fleet)) {
+// runWithReplicatedLeaves runs script on a partition whose leaves surround the absent key "a-10x", and are not read by its owner.
+func runWithReplicatedLeaves(t *testing.T, script func(c *cluster, f *fleet)) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.openInstance().commitValues(makePairs(formatKeys("a-%02d", 20), string(make([]byte, 300)))...)
 		c.flushHead("a-10")
-		f := c.openFleet(6, func(settings *config.Config) { settings.MinPooledTreeSize = 1 })
+		f := c.openReplicaFleet().fleet
 		for _, m := range f.members {
 			m.commitValues("a=0", "b=0") // It loads the directory.
 		}
@@ -23,17 +23,17 @@ func runWithPooledLeaves(t *testing.T, script func(c *cluster, f *fleet)) {
 }
 
 func TestAbsenceCheckOfCommitOverlapsPrewrite(t *testing.T) {
-	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+	runWithReplicatedLeaves(t, func(c *cluster, f *fleet) {
 		_, caller := f.selectRoles("a", "b")
 		caller.requireCommitWithin(2, joinClosures(insertValue("a-10x", "new"), putValues("a=1", "b=1")))
 		c.requireValues("a-10x=new")
 	})
 }
 
-func TestAbsenceCheckWithoutPrewriteUsesPooledCache(t *testing.T) {
-	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+func TestAbsenceCheckWithoutPrewriteUsesCacheOfReplica(t *testing.T) {
+	runWithReplicatedLeaves(t, func(c *cluster, f *fleet) {
 		_, caller := f.selectRoles("a", "b")
-		caller.requireValues("a-10x=" + absent) // The holder caches the leaf.
+		caller.requireValues("a-10x=" + absent) // The replica caches the leaf.
 		missCount := f.sumCounters("cache.lookups:node_miss")
 		caller.commitTransaction(insertValue("a-10x", "new"))
 		requireEqual(c.t, "node fetches", f.sumCounters("cache.lookups:node_miss")-missCount, 0)
@@ -41,7 +41,7 @@ func TestAbsenceCheckWithoutPrewriteUsesPooledCache(t *testing.T) {
 }
 
 func TestOwnerRejectsInsertOfKeyInTree(t *testing.T) {
-	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+	runWithReplicatedLeaves(t, func(c *cluster, f *fleet) {
 		_, caller := f.selectRoles("a", "b")
 		_, err := caller.startTransaction(joinClosures(insertValue("a-10x", "new"), insertValue("a-10", "second"), putValues("b=1"))).waitForResult()
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
@@ -49,7 +49,7 @@ func TestOwnerRejectsInsertOfKeyInTree(t *testing.T) {
 }
 
 func TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck(t *testing.T) {
-	runWithPooledLeaves(t, func(c *cluster, f *fleet) {
+	runWithReplicatedLeaves(t, func(c *cluster, f *fleet) {
 		owner, caller := f.selectRoles("a", "b")
 		paused := caller.pauseBeforeFlip(joinClosures(insertValue("a-10x", "second"), putValues("a=1", "b=1")))
 		owner.commitTransaction(insertValue("a-10x", "first"))
@@ -59,4 +59,24 @@ func TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck(t *testing.T) {
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
 		c.requireHistory("a-10x", "first")
 	})
+}
+
+// The absence check accepts the replica's recent revision, which precedes the first insert.
+func TestInsertFindsValueThatReplicaHasNotSeen(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		runInBothPlacements(t, threePartitions, func(c *cluster) {
+			f := c.openReplicaFleet()
+			f.caller.commitValues("a0=0", "b=0")
+			f.caller.requireValues("a1=" + absent)
+			c.openInstance(func(settings *config.Config) { settings.DedicatedStatus = false }).commitTransaction(func(tx *ledger.Tx) error {
+				f.caller.requireValues("a0=0")
+				return insertValue("a1", "first")(tx)
+			})
+			if isFlushed {
+				c.flushHead("a1")
+			}
+			_, err := f.caller.startTransaction(joinClosures(insertValue("a1", "second"), putValues("b=1"))).waitForResult()
+			requireErrorIs(c.t, err, ledger.ErrKeyExists)
+		})
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -149,23 +148,4 @@ func TestReadRestartsIfOwnerOfItsExcerptDies(t *testing.T) {
 		requireEqual(c.t, "values", values, [2]string{"2", "2"})
 		caller.requireEvent("owner:excerpt_expired")
 	})
-}
-
-func TestListingThroughHoldersSurvivesTheirDeath(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		pairs := formatKeys("a%03d=value", 120)
-		c.operator.commitValues(pairs...)
-		c.flushHead("a")
-		f := c.openFleet(4, func(settings *config.Config) { settings.MinPooledTreeSize = 1 })
-		owner, caller := f.selectRoles("a")
-		query := ledger.Query{Prefix: "a", Limit: 25}
-		for _, m := range f.members {
-			requireEqual(c.t, "listing", caller.listRemainder(query, caller.listPage(query, "")), joinPairs(pairs))
-			if m != owner && m != caller {
-				m.requireEvent("owner:subtree_read")
-				m.killMember()
-			}
-		}
-		requireEqual(c.t, "listing", caller.listRemainder(query, caller.listPage(query, "")), joinPairs(pairs))
-	}, withSmallNodes)
 }

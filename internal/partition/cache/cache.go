@@ -59,6 +59,13 @@ func (c *Cache[K, V]) GetValue(key K) (V, bool) {
 	return c.frequent.Get(key)
 }
 
+// HasValue reports whether key has a value, and does not mark that as used.
+func (c *Cache[K, V]) HasValue(key K) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.recent.Contains(key) || c.frequent.Contains(key)
+}
+
 // RemoveValue removes the value of key, if there is one.
 func (c *Cache[K, V]) RemoveValue(key K) {
 	c.mutex.Lock()

@@ -81,7 +81,7 @@ func readForOneSecond(t *testing.T, heads *Heads, store *faultstore.Store, timeo
 func TestReadersOfOneHeadShareTheNextGet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		heads, store := openTestHeads(t)
-		const maxGetCount = maxFetchCount * int64(time.Second/testLatency+1)
+		const maxGetCount = delivery.MaxFetchCount * int64(time.Second/testLatency+1)
 		if getCount, failureCount := readForOneSecond(t, heads, store, 2*testLatency); getCount > maxGetCount || failureCount > 0 {
 			t.Errorf("getCount=%d failureCount=%d, expected at most %d and 0", getCount, failureCount, maxGetCount)
 		}

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -34,13 +33,15 @@ type Heads struct {
 	observer Observer
 	sequence atomic.Uint64
 	// fetches has the lock of each head. A change of a head's entry in views needs it too.
-	fetches keyed.Map[headFetches]
+	fetches *delivery.Fetches[delivery.View]
 	views   *Cache[string, *delivery.View]
 }
 
 // NewHeads returns an empty cache of at most budget bytes.
 func NewHeads(store *storeio.Client, names storeio.Names, budget int, observer Observer) *Heads {
-	return &Heads{store: store, names: names, observer: observer, views: NewCache[string, *delivery.View](budget)}
+	h := &Heads{store: store, names: names, observer: observer, views: NewCache[string, *delivery.View](budget)}
+	h.fetches = delivery.NewFetches[delivery.View](store.Tasks, h.GetSequence)
+	return h
 }
 
 // GetSequence returns a number above those of all GETs and PUTs sent so far.
@@ -78,12 +79,12 @@ func (h *Heads) DecodeView(start string, object objectstore.Object, earlier *del
 // StoreView caches view unless a later revision is cached, and returns the later of the two.
 func (h *Heads) StoreView(view *delivery.View) *delivery.View {
 	start := strings.Clone(view.Keys.Start)
-	h.updateFetches(start, func(fetches *headFetches) {
+	h.fetches.AnswerFetches(start, func() (*delivery.View, uint64) {
 		cached := h.GetView(start)
 		view = delivery.SelectLaterView(cached, view)
 		h.views.SetValue(start, view)
 		h.observer.NoticeCachedViewLocked(view)
-		fetches.answerFetches(view)
+		return view, view.Sequence
 	})
 	h.observer.NoticeCachedView(view)
 	return view
@@ -96,7 +97,7 @@ func (h *Heads) EvictEarlierView(view *delivery.View) {
 		return cached != nil && cached.Revision < view.Revision
 	}
 	if isSuperseded() {
-		h.updateFetches(view.Keys.Start, func(*headFetches) {
+		h.fetches.RunLocked(view.Keys.Start, func() {
 			if isSuperseded() {
 				h.views.RemoveValue(view.Keys.Start)
 			}

@@ -1,5 +1,7 @@
 package mesh
 
+import "slices"
+
 // RecordRead counts a read that this instance has served as unit, for the head whose unit is head.
 func (m *Mesh) RecordRead(unit, head uint64) { m.meter.RecordRead(unit, head) }
 
@@ -18,4 +20,9 @@ func (m *Mesh) FindAlternate(unit uint64) (MemberID, bool) {
 		}
 	}
 	return 0, false
+}
+
+// HasLegacyMembers reports whether some member runs the second release.
+func (m *Mesh) HasLegacyMembers() bool {
+	return slices.ContainsFunc(m.view.Load().ids, MemberID.IsLegacy)
 }

@@ -92,7 +92,9 @@ func drawThresholds(r Random, c *config.Config) {
 	c.SwapPollInterval = DrawElement(r, 0, 20*millisecond, c.SwapPollInterval)
 	c.MergeDelay = DrawElement(r, millisecond, 100*millisecond, c.MergeDelay)
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
-	c.MinPooledTreeSize = DrawElement(r, 1, 1, 512, c.MinPooledTreeSize)
+	if c.MinReplicaReadRate = DrawElement(r, 0.01, 0.01, 1, c.MinReplicaReadRate); c.MinReplicaReadRate <= 1 {
+		c.SlicePlanInterval = 150 * millisecond
+	}
 	c.MaxResolveDelay = DrawElement(r, 100*millisecond, 2*time.Second, c.MaxResolveDelay)
 	c.CompactionLeafCount = DrawElement(r, 1, 1, c.CompactionLeafCount)
 	c.TargetDemand = DrawElement(r, 0.3, 2, 8, c.TargetDemand)

@@ -1,0 +1,97 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// sliceQuery is the call of a follower to the owner.
+type sliceQuery struct {
+	sliceID
+	// revision, if set, is the revision to return. Otherwise isStrong and maxAge are as in headQuery.
+	revision uint64
+	isStrong bool
+	maxAge   time.Duration
+	// baseRevision is the revision that the follower has, or 0.
+	baseRevision uint64
+	// readCount and lastKey report the reads since the last call.
+	readCount uint64
+	lastKey   string
+	// knownMap is the follower's. Without hasSlices, it has only its version.
+	knownMap  slicing.Map
+	hasSlices bool
+}
+
+func encodeSliceQuery(q *sliceQuery) []byte {
+	e := &codec.Encoder{Bytes: make([]byte, 0, 256)}
+	e.PutString(q.start)
+	e.PutRange(q.bounds)
+	e.PutUint(q.revision)
+	e.PutBool(q.isStrong)
+	e.PutInt(int64(q.maxAge))
+	e.PutUint(q.baseRevision)
+	e.PutUint(q.readCount)
+	e.PutString(q.lastKey)
+	slicing.PutMap(e, q.knownMap)
+	e.PutBool(q.hasSlices)
+	return e.Bytes
+}
+
+func getSliceQuery(d *codec.Decoder) sliceQuery {
+	return sliceQuery{
+		sliceID: sliceID{d.GetString(), getKeys(d)}, revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
+		baseRevision: d.GetUint(), readCount: min(d.GetUint(), maxEntryCount), lastKey: d.GetString(), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
+	}
+}
+
+// serveSlice sends a follower the changes of its slice.
+func (s *Service) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query := getSliceQuery(d)
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerSliceRead)
+	s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
+	if query.hasSlices {
+		s.StoreSliceMap(query.start, query.knownMap)
+	}
+	var base *head.Slice
+	if served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.baseRevision}); served != nil {
+		base = &served.Slice
+	}
+	arrivedAt := time.Now()
+	view, err := s.loadFollowedView(markRead(ctx), &query)
+	if err != nil {
+		return err
+	}
+	s.recordReads(&view.Slice, query.lastKey, query.readCount)
+	e.PutUint(s.sliceMaps.getMap(query.start).Version)
+	s.sliceMaps.putLaterMap(e, query.start, query.knownMap.Version)
+	e.PutInt(int64(max(arrivedAt.Sub(view.requestedAt), 0)))
+	e.PutBool(base != nil)
+	intents := head.PutSlice(e, &view.Slice, base, query.bounds)
+	codec.PutList(e, s.listFinalStatuses(view, intents), head.PutStatus)
+	putNodeChanges(e, s.listNodeChanges(&view.Slice, base, query.bounds))
+	return nil
+}
+
+func (s *Service) loadFollowedView(ctx context.Context, query *sliceQuery) (*servedView, error) {
+	if query.revision != 0 {
+		served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
+		if served == nil {
+			return nil, failure.ErrNotInExcerpt
+		}
+		return &servedView{servedRevision: served}, nil
+	}
+	stored, err := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{isStrong: query.isStrong, maxAge: query.maxAge}))
+	if err != nil {
+		return nil, err
+	}
+	return s.revisions.retainStoredView(stored), nil
+}

@@ -1,0 +1,203 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// maxFollowerCount bounds the slices whose latest revision an instance keeps.
+const maxFollowerCount = 64
+
+// follower keeps one slice current at a replica.
+//
+// A strong read waits for a call to the owner that was sent after the read arrived, and the owner answers that from
+// a store request that it sent after the call arrived. If the owner is late, the replica sends such a request itself.
+type follower struct {
+	sliceID
+	service *Service
+	// confirmations shares the calls of strong reads, and reloads those of other reads, by their revision or 0.
+	confirmations *delivery.Fetches[servedView]
+	reloads       background.SharedCalls[uint64, *servedView]
+	// latest has the highest revision so far, or nil. A change needs the lock of confirmations.
+	latest atomic.Pointer[servedView]
+	// readCount reads, of which the last began at lastKey, have not been reported to the owner.
+	readCount atomic.Uint64
+	lastKey   atomic.Pointer[string]
+	// ownerMapVersion is the version of the slicing.Map in the owner's last reply.
+	ownerMapVersion atomic.Uint64
+}
+
+func (s *Service) getFollower(id sliceID) *follower {
+	if f, found := s.followers.Get(id); found {
+		return f
+	}
+	f := &follower{sliceID: sliceID{strings.Clone(id.start), id.bounds.CloneBounds()}, service: s}
+	f.confirmations = delivery.NewFetches[servedView](s.Tasks, func() uint64 { return s.host.RequireFresh().Sequence })
+	f.lastKey.Store(new(string))
+	if concurrent, found, _ := s.followers.PeekOrAdd(f.sliceID, f); found {
+		return concurrent
+	}
+	return f
+}
+
+func (f *follower) recordRead(key string) {
+	f.lastKey.Store(&key)
+	f.readCount.Add(1)
+}
+
+// loadView returns a view that freshness accepts. It passes an earlier one to prefetch while it waits for the store.
+func (f *follower) loadView(ctx context.Context, freshness delivery.Freshness, prefetch func(cached *servedView)) (*servedView, error) {
+	if freshness.Sequence != 0 {
+		return f.confirmations.LoadView(ctx, "", f, freshness, func() {
+			if cached := f.latest.Load(); cached != nil {
+				prefetch(cached)
+			}
+		})
+	}
+	for isOwn := false; ; {
+		if view := f.FindViewLocked(freshness); view != nil && time.Since(view.receivedAt) < policy.MaxReplicaViewAge {
+			return view, nil
+		}
+		view, err := f.reloads.ShareCall(ctx, 0, func() (*servedView, error) {
+			isOwn = true
+			return f.fetchSlice(ctx, delivery.Freshness{MaxAge: (freshness.MaxAge + 1) / 2})
+		})
+		if err != nil || isOwn {
+			return view, err
+		}
+	}
+}
+
+// loadRevision returns a revision that this instance or the owner retains.
+func (f *follower) loadRevision(ctx context.Context, revision uint64) (*servedRevision, error) {
+	if served := f.service.revisions.findRevision(revisionKey{f.sliceID, revision}); served != nil {
+		return served, nil
+	}
+	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) { return f.callOwner(ctx, sliceQuery{revision: revision}) })
+	if err != nil {
+		return nil, err
+	}
+	f.storeView(view)
+	return view.servedRevision, nil
+}
+
+// FindViewLocked implements delivery.FetchSource.
+func (f *follower) FindViewLocked(freshness delivery.Freshness) *servedView {
+	if view := f.latest.Load(); view != nil && freshness.AcceptsRequest(view.sequence, view.requestedAt) {
+		return view
+	}
+	return nil
+}
+
+// GetFetchInterval implements delivery.FetchSource.
+func (f *follower) GetFetchInterval(outstandingCount int) (interval time.Duration, isBlocked bool) {
+	return f.service.store.GetDelay(policy.ReplicaFetchInterval), outstandingCount >= delivery.MaxFetchCount
+}
+
+// FetchView implements delivery.FetchSource.
+func (f *follower) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {
+	sequence, _ := beginRequest()
+	_, err := f.fetchSlice(ctx, delivery.Freshness{Sequence: sequence})
+	return err
+}
+
+// fetchSlice returns the latest view after a request that freshness accepts.
+func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness) (*servedView, error) {
+	s := f.service
+	bypassOwner := func(ctx context.Context) (*servedView, error) {
+		s.Telemetry.CountEvent(telemetry.ReplicaOwnerBypassed)
+		stored, err := s.host.LoadStoredView(ctx, f.start, freshness)
+		if err != nil {
+			return nil, err
+		}
+		return s.revisions.retainStoredView(stored), nil
+	}
+	callOwner := func(ctx context.Context) (*servedView, error) {
+		view, err := f.callOwner(ctx, sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
+		if errors.Is(err, ErrNoOwner) {
+			return bypassOwner(ctx)
+		}
+		return view, err
+	}
+	view, err := runHedged(ctx, s, policy.OwnerReplyTimeout, callOwner, bypassOwner)
+	if err != nil {
+		return nil, err
+	}
+	view.sequence, view.receivedAt = max(view.sequence, freshness.Sequence), time.Now()
+	return f.storeView(view), nil
+}
+
+// storeView returns the higher revision with the later sequence of view and f.latest, as delivery.SelectLaterView does.
+func (f *follower) storeView(view *servedView) *servedView {
+	f.confirmations.AnswerFetches("", func() (*servedView, uint64) {
+		if earlier := f.latest.Load(); earlier != nil {
+			if earlier.Revision > view.Revision {
+				earlier, view = view, earlier
+			}
+			view = new(*view)
+			view.sequence = max(view.sequence, earlier.sequence)
+			view.requestedAt, view.receivedAt = selectLaterTime(view.requestedAt, earlier.requestedAt), selectLaterTime(view.receivedAt, earlier.receivedAt)
+		}
+		f.latest.Store(view)
+		return view, view.sequence
+	})
+	return view
+}
+
+func selectLaterTime(first, second time.Time) time.Time {
+	return slices.MaxFunc([]time.Time{first, second}, time.Time.Compare)
+}
+
+// callOwner completes and sends query. The result has no sequence.
+func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView, error) {
+	s := f.service
+	var base *head.Slice
+	if latest := f.latest.Load(); latest != nil {
+		base, query.baseRevision = &latest.Slice, latest.Revision
+	}
+	query.sliceID, query.readCount, query.lastKey = f.sliceID, f.readCount.Swap(0), *f.lastKey.Load()
+	if query.knownMap = s.sliceMaps.getMap(f.start); query.knownMap.Version <= f.ownerMapVersion.Load() {
+		query.knownMap.Slices = nil
+	} else {
+		query.hasSlices = true
+	}
+	sentAt := time.Now()
+	d, err := s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query))
+	if err != nil {
+		return nil, err
+	}
+	messageSize, mapVersion, laterMap := d.GetRemainingSize(), d.GetUint(), slicing.GetMap(d)
+	view := &servedView{}
+	if age := time.Duration(d.GetInt()); query.revision == 0 {
+		view.requestedAt = sentAt.Add(-age)
+	}
+	if !d.GetBool() {
+		base = nil
+	}
+	slice := head.GetSlice(d, f.start, base, f.bounds)
+	view.servedRevision = &servedRevision{slice, messageSize + slice.GetMemorySize()}
+	view.finalStatuses = codec.GetList(d, head.GetStatus)
+	changes := getNodeChanges(d)
+	if err := d.FinishDecoding(); err != nil {
+		return nil, errors.Join(ErrNoOwner, err)
+	}
+	f.ownerMapVersion.Store(mapVersion)
+	s.StoreSliceMap(f.start, laterMap)
+	s.revisions.retainRevision(view.servedRevision)
+	if len(changes.added)+len(changes.replaced) > 0 && !s.ownsHead(f.start) { // The owner needs the ETags of the nodes that it reclaims.
+		s.applyNodeChanges(changes)
+	}
+	return view, nil
+}

@@ -1,0 +1,108 @@
+package peer
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// A replica answers the reads of one slice, and reads all their nodes through its own cache. Any
+// member can do that for any bounds, so a replica neither checks the placement nor relays.
+
+// replica is one replica of a slice. The zero value stands for the owner of the head.
+type replica struct {
+	slice *slicing.Slice
+	// index is in slice.Units.
+	index int
+}
+
+// selectReplica returns a random replica of the slice that slicing.Map.FindSlice returns.
+func (s *Service) selectReplica(known slicing.Map, section tree.Section, keys keyrange.Range, isReverse bool) replica {
+	slice := known.FindSlice(section, keys, isReverse)
+	if slice == nil || len(slice.Units) == 1 {
+		return replica{slice: slice}
+	}
+	return replica{slice, int(s.Settings.GetRandom() % uint64(len(slice.Units)))}
+}
+
+// callReplica appends the bounds and the unit of target to request, and sends that. A late call is hedged to another member.
+func (s *Service) callReplica(ctx context.Context, target replica, method mesh.Method, request []byte) (*codec.Decoder, error) {
+	units := target.slice.Units
+	addTarget := func(request []byte, unit uint64) []byte {
+		e := codec.Encoder{Bytes: request}
+		e.PutRange(target.slice.Keys)
+		e.PutUint(unit)
+		return e.Bytes
+	}
+	return runHedged(ctx, s, policy.ReplicaHedgeDelay, func(ctx context.Context) (*codec.Decoder, error) {
+		return s.CallOwner(ctx, units[target.index], method, addTarget(request, units[target.index]))
+	}, func(ctx context.Context) (*codec.Decoder, error) {
+		member, found := s.Mesh.FindAlternate(units[target.index])
+		if len(units) > 1 {
+			member, found = s.Mesh.FindOwner(units[(target.index+1)%len(units)])
+		}
+		if !found {
+			return nil, ErrNoOwner
+		}
+		s.Telemetry.CountEvent(telemetry.ReplicaHedged)
+		return s.CallMember(ctx, member, method, addTarget(slices.Clip(request), 0))
+	})
+}
+
+// finishReplicaRequest reads what callReplica has appended, and counts the read.
+func (s *Service) finishReplicaRequest(d *codec.Decoder, start string) (*follower, error) {
+	bounds, unit := getKeys(d), d.GetUint()
+	if bounds.Start == "" {
+		d.RecordError("the slice has no start key")
+	}
+	if err := d.FinishDecoding(); err != nil {
+		return nil, err
+	}
+	if unit != 0 {
+		s.Mesh.RecordRead(unit, HashHead(start))
+	}
+	return s.getFollower(sliceID{start, bounds}), nil
+}
+
+func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query, knownVersion := getHeadQuery(d), d.GetUint()
+	f, err := s.finishReplicaRequest(d, query.start)
+	if err != nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.ReplicaRead)
+	f.recordRead(query.extent.Keys.Start)
+	ctx = markRead(ctx)
+	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { s.prefetchExtent(ctx, cached, &query.extent) })
+	if err != nil {
+		return err
+	}
+	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
+	canAnswer := view.CanAnswer(&query.extent)
+	if e.PutBool(canAnswer); !canAnswer {
+		return nil
+	}
+	return s.encodePartialView(ctx, e, view, &query.extent, fragmentLimits{bounds: f.bounds})
+}
+
+// serveReplicaRevision continues a read in the revision of its partial view, which another member may have sent.
+func (s *Service) serveReplicaRevision(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	query := getFragmentQuery(d)
+	f, err := s.finishReplicaRequest(d, query.start)
+	if err != nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.ReplicaRevisionRead)
+	served, err := f.loadRevision(ctx, query.revision)
+	if err != nil {
+		return err
+	}
+	return s.encodeFragment(markRead(ctx), e, served, &query, f.bounds)
+}

@@ -1,0 +1,181 @@
+package slicing
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+const (
+	// A slice is divided above splitRatio times the target rate per replica. Replicas are removed if that leaves less than mergeRatio times the target.
+	splitRatio = 1.5
+	mergeRatio = 1.0
+	// peakHalfLife keeps an outage or a short overload from moving the slices, which would empty their caches.
+	peakHalfLife = time.Minute
+	// maxSampleCount bounds the samples of one head.
+	maxSampleCount = 2048
+	// fleetShare is the count of replicas per member in a busy fleet. The other members own heads.
+	fleetShare = 0.8
+	// maxRateRatio times Limits.MinRate is the target for a tree that fits in one cache.
+	maxRateRatio = 8
+)
+
+// Limits is what a plan needs to know besides the reads of its head. Rates are reads per second.
+type Limits struct {
+	// MinRate is the rate below which a replica would share too few of its calls to the owner.
+	MinRate float64
+	// MemberRate is the rate at which one member starts reads of all heads.
+	MemberRate  float64
+	MemberCount int
+	// CacheCount is the size of the head's live tree, in node caches.
+	CacheCount float64
+}
+
+// getTargetRate returns the rate of one replica of a head with headRate. It grows with the load
+// of the fleet once all members have work, because more replicas would then only add calls.
+func (l Limits) getTargetRate(headRate float64) float64 {
+	fairRate := max(l.MemberRate, headRate/float64(max(l.MemberCount, 1))) / fleetShare
+	return max(fairRate, l.MinRate, min(maxRateRatio*l.MinRate, headRate/max(l.CacheCount, 1)))
+}
+
+// sample stands for weight reads that began near key.
+type sample struct {
+	key    string
+	weight float64
+}
+
+// Planner has the recent reads of one head. The zero value has none.
+type Planner struct {
+	samples []sample
+	// A read becomes a sample once skippedWeight reaches minWeight.
+	skippedWeight, minWeight float64
+	// peakRates has the highest recent rate of each slice, by its start key.
+	peakRates      map[string]float64
+	peakTargetRate float64
+}
+
+// RecordReads counts reads of which one began at key.
+func (p *Planner) RecordReads(key string, count uint64) {
+	if p.skippedWeight += float64(count); count == 0 || p.skippedWeight < p.minWeight {
+		return
+	}
+	p.samples, p.skippedWeight = append(p.samples, sample{strings.Clone(key), p.skippedWeight}), 0
+	if len(p.samples) == maxSampleCount {
+		for index := range maxSampleCount / 2 {
+			p.samples[index] = sample{p.samples[2*index].key, p.samples[2*index].weight + p.samples[2*index+1].weight}
+		}
+		p.samples = p.samples[:maxSampleCount/2]
+		p.minWeight = sumWeights(p.samples) / float64(len(p.samples))
+	}
+}
+
+func sumWeights(samples []sample) (sum float64) {
+	for index := range samples {
+		sum += samples[index].weight
+	}
+	return sum
+}
+
+type ratedSlice struct {
+	Slice
+	rate float64
+}
+
+// PlanSlices returns the slices that follow current, given the reads of the last elapsed, and forgets those reads.
+// current is empty or covers keys. A slice keeps its replicas for as long as its rate is near the target.
+func (p *Planner) PlanSlices(current []Slice, keys keyrange.Range, elapsed time.Duration, limits Limits, newUnit func() uint64) []Slice {
+	samples := slices.DeleteFunc(p.samples, func(s sample) bool { return !keys.ContainsKey(s.key) })
+	slices.SortFunc(samples, func(first, second sample) int { return strings.Compare(first.key, second.key) })
+	for index := range samples {
+		samples[index].weight /= elapsed.Seconds()
+	}
+	decay := math.Exp2(-float64(elapsed) / float64(peakHalfLife))
+	target := limits.getTargetRate(sumWeights(samples))
+	p.samples, p.minWeight, p.peakTargetRate = nil, 0, max(target, p.peakTargetRate*decay)
+	if len(current) == 0 {
+		current = []Slice{{Keys: keys.CloneBounds()}}
+	}
+	var planned []ratedSlice
+	for _, slice := range current {
+		count := sort.Search(len(samples), func(index int) bool { return !slice.Keys.EndsAfter(samples[index].key) })
+		if rate := sumWeights(samples[:count]); rate > splitRatio*p.peakTargetRate*float64(max(len(slice.Units), 1)) {
+			planned = append(planned, divideSlice(slice, samples[:count], p.peakTargetRate, newUnit)...)
+		} else {
+			planned = appendMerged(planned, ratedSlice{slice, max(rate, p.peakRates[slice.Keys.Start]*decay)}, mergeRatio*target)
+		}
+		samples = samples[count:]
+	}
+	p.peakRates = make(map[string]float64, len(planned))
+	if len(planned) == 1 && len(planned[0].Units) <= 1 {
+		return nil
+	}
+	next := make([]Slice, len(planned))
+	for index, slice := range planned {
+		next[index], p.peakRates[slice.Keys.Start] = slice.Slice, slice.rate
+	}
+	return next
+}
+
+// appendMerged appends next without the replicas that it does not need at maxRate each.
+func appendMerged(planned []ratedSlice, next ratedSlice, maxRate float64) []ratedSlice {
+	next.Units = next.Units[:min(len(next.Units), int(next.rate/maxRate)+1)]
+	if len(planned) == 0 || planned[len(planned)-1].rate+next.rate >= maxRate {
+		return append(planned, next)
+	}
+	last := &planned[len(planned)-1]
+	if next.rate > last.rate {
+		last.Units = next.Units
+	}
+	last.Keys.End, last.rate = next.Keys.End, last.rate+next.rate
+	return planned
+}
+
+// divideSlice returns pieces of about the target rate. One whose reads begin at a single key gets several replicas instead.
+func divideSlice(rest Slice, samples []sample, target float64, newUnit func() uint64) (pieces []ratedSlice) {
+	for len(samples) > 0 {
+		rate := sumWeights(samples)
+		piece := ratedSlice{Slice: Slice{Keys: rest.Keys}}
+		count := findCut(samples, rate, rate/max(math.Round(rate/target), 1))
+		if count < len(samples) {
+			piece.Keys.End = keyrange.FindSeparator(samples[count-1].key, samples[count].key)
+		}
+		piece.rate = sumWeights(samples[:count])
+		for range max(int(math.Round(piece.rate/target)), 1) {
+			if len(rest.Units) == 0 {
+				rest.Units = []uint64{newUnit()}
+			}
+			piece.Units, rest.Units = append(piece.Units, rest.Units[0]), rest.Units[1:]
+		}
+		pieces, samples, rest.Keys.Start = append(pieces, piece), samples[count:], piece.Keys.End
+	}
+	return pieces
+}
+
+// findCut returns how many of samples, which have totalRate, form a piece of about pieceRate. Among
+// the cuts near that rate it takes the shortest separator, which keeps the keys of one entity together.
+func findCut(samples []sample, totalRate, pieceRate float64) (count int) {
+	const tolerance = 0.25
+	count, rate, bestCost := len(samples), 0.0, math.Inf(1)
+	for index := 1; index < len(samples); index++ {
+		lower, upper := &samples[index-1], &samples[index]
+		if rate += lower.weight; lower.key == upper.key || min(rate, totalRate-rate) < pieceRate/2 || pieceRate >= totalRate {
+			continue
+		}
+		deviation := math.Abs(rate/pieceRate - 1)
+		cost := float64(len(keyrange.FindSeparator(lower.key, upper.key))) + deviation
+		if deviation > tolerance {
+			cost = math.MaxUint16 + deviation
+		}
+		if cost < bestCost {
+			count, bestCost = index, cost
+		}
+		if rate > pieceRate && deviation > tolerance {
+			break
+		}
+	}
+	return count
+}

@@ -1,0 +1,41 @@
+package mutation
+
+// replicaMutations break the rules of read replicas.
+var replicaMutations = []Mutation{
+	{"replica-answers-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
+		{peerPackage + "/replica.go", `s.getFreshness(&query)`, `s.getFreshness(&headQuery{})`},
+	}},
+	{"owner-confirms-replica-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
+		{peerPackage + "/follow.go", `isStrong: query.isStrong`, `isStrong: false`},
+	}},
+	{"replica-joins-earlier-call", scenarios, "TestReplicaAnswersNoReadFromEarlierCallToOwner", []Edit{
+		{"internal/delivery/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
+	}},
+	{"replica-dates-reply-on-arrival", scenarios, "TestReplicaAnswersNoReadFromEarlierCallToOwner", []Edit{
+		{peerPackage + "/follower.go", `max(view.sequence, freshness.Sequence)`, `s.host.RequireFresh().Sequence`},
+	}},
+	{"replica-bypasses-owner-with-cached-head", scenarios, "TestReplicaReadsStoreIfOwnerIsLate", []Edit{
+		{peerPackage + "/follower.go", `LoadStoredView(ctx, f.start, freshness)`, `LoadStoredView(ctx, f.start, delivery.Freshness{})`},
+	}},
+	{"hedge-result-is-dropped", scenarios, "TestLateReadIsHedgedToAnotherMember", []Edit{
+		{peerPackage + "/hedge.go", `hedge(ctx); err == nil`, `hedge(ctx); err == nil && false`},
+	}},
+	{"replica-continues-in-later-revision", scenarios, "TestReadContinuesInItsRevisionAtReplicaOfNextKey", []Edit{
+		{peerPackage + "/follower.go", `return view.servedRevision, nil`, `return f.latest.Load().servedRevision, nil`},
+	}},
+	{"replica-claims-intents-of-other-slices", scenarios, "TestReplicaHidesNoIntentOfAnotherSlice", []Edit{
+		{excerptFile, `part.Excerpt.IntentKeys = h.Excerpt.IntentKeys`, ``},
+	}},
+	{"replica-answers-without-intents-of-extent", "internal/format/head", "TestSliceMatchesItsHeadAfterEachChange", []Edit{
+		{"internal/format/head/slice.go", ` && s.HasIntentsIn(span)`, ``},
+	}},
+	{"replica-scans-beyond-its-slice", scenarios, "TestListingAcrossSlicesSurvivesMovesAndDeathsOfReplicas", []Edit{
+		{peerPackage + "/trees.go", `options.Keys = options.Keys.IntersectRange(bounds)`, ``},
+	}},
+	{"slice-retains-changed-entry", "internal/format/head", "TestSliceMatchesItsHeadAfterEachChange", []Edit{
+		{"internal/format/head/slice.go", `base[0] != *entry`, `base[0].Key != entry.Key`},
+	}},
+	{"prewritten-insert-trusts-earlier-revision", scenarios, "TestInsertFindsValueThatReplicaHasNotSeen", []Edit{
+		{"internal/txn/absence.go", `return err == nil && !isChanged`, `return err == nil || !isChanged`},
+	}},
+}

@@ -1,0 +1,18 @@
+package policy
+
+import "time"
+
+// Read replicas. See journal/read-replicas.md.
+const (
+	// OwnerFetchInterval is between an owner's GETs of one head, and ReplicaFetchInterval between
+	// a replica's calls to the owner. A strong read waits for half of each on average.
+	OwnerFetchInterval   = Interval(10 * time.Millisecond)
+	ReplicaFetchInterval = Interval(25 * time.Millisecond)
+	// OwnerReplyTimeout is how long a replica waits for the owner before it sends a GET too.
+	OwnerReplyTimeout = Timeout(120 * time.Millisecond)
+	// ReplicaHedgeDelay is how long a caller waits before it sends its read to another member too.
+	// That member may have no node of the slice, so the delay allows for three GETs in sequence.
+	ReplicaHedgeDelay = Timeout(3 * ReferenceRoundTrip)
+	// MaxReplicaViewAge bounds the age of a replica's answer to a read that accepts any revision.
+	MaxReplicaViewAge = 500 * time.Millisecond
+)
