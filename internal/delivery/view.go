@@ -33,7 +33,7 @@ type Freshness struct {
 	MaxAge time.Duration
 	// SharesCalls makes a caller wait for a running call to an owner for the same excerpt, before it makes its own.
 	SharesCalls bool
-	// While Sequence equals SpeculativeSequence, the result of an earlier shared call is accepted too. The caller checks View.Sequence.
+	// SpeculativeSequence, if set, accepts the view in the last notification of a key too. The caller compares View.Sequence with it.
 	SpeculativeSequence uint64
 }
 

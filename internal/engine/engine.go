@@ -11,6 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -36,6 +38,8 @@ type Engine struct {
 	resolver  *conflict.Resolver
 	runner    *txn.Runner
 	admission *admission.Controller
+	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
+	newWaitSlots, wokenWaitSlots *semaphore.Weighted
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 }
@@ -62,7 +66,10 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	controller := admission.NewController(client.Tasks, policy.GetAdmissionDelay(settings), client.GetSaturation)
-	return &Engine{resolver: resolver, runner: txn.NewRunner(resolver), admission: controller}, nil
+	return &Engine{
+		resolver: resolver, runner: txn.NewRunner(resolver), admission: controller,
+		newWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount), wokenWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount),
+	}, nil
 }
 
 // GetResolver returns the layers below transactions: statuses, partitions and the store.

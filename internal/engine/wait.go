@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/admission"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -19,13 +20,12 @@ import (
 // WaitUntil calls run as a read transaction, and again whenever what it read may have changed, until it returns true or an error.
 func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		// A caller that has just been woken usually waits again. The excerpt that woke it suffices to
-		// find that it must, because the owner compares the subscription with its current revision.
 		sequence := e.resolver.Partitions.GetSequence()
-		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SpeculativeSequence: sequence, SharesCalls: true}}
+		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SharesCalls: true}}
 		for {
 			var isDone bool
-			err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
+			err := e.runWaitStep(ctx, wait.IsOpen(), func(ctx context.Context) (err error) {
+				wait.Freshness.SpeculativeSequence = sequence
 				isDone, err = e.evaluateCondition(ctx, &wait, run)
 				return err
 			})
@@ -41,6 +41,9 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 }
 
 // evaluateCondition calls run as a read transaction. If that returns false, it replaces wait.
+//
+// The view in a notification suffices to find that the caller must wait, because its subscription reports
+// every later change. It ends the wait only if it is known to have been current during the call.
 func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run func(*ReadTx) (bool, error)) (isDone bool, err error) {
 	var last *read.Session
 	err = e.RunReadTransaction(ctx, read.Options{Freshness: wait.Freshness}, func(tx *ReadTx) (err error) {
@@ -58,15 +61,35 @@ func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run fun
 }
 
 // runWaitStep calls run once it is admitted. An overload delays a wait, and does not end it.
-func (e *Engine) runWaitStep(ctx context.Context, run func(context.Context) error) error {
-	return e.resolver.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error {
-		admitted, err := e.admitWait(ctx)
-		if err != nil {
-			return err
+func (e *Engine) runWaitStep(ctx context.Context, isWoken bool, run func(context.Context) error) error {
+	slots := e.newWaitSlots
+	if isWoken {
+		slots = e.wokenWaitSlots
+	}
+	// Thousands queue here with shallow stacks. Close ends the running steps, and so each of the others in turn.
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return e.resolver.Tasks.RunUntilClosed(overload.WithPriority(ctx, overload.PriorityWait), func(ctx context.Context) error {
+		for {
+			if err := e.runAdmittedWait(ctx, run); !errors.Is(err, overload.ErrShed) {
+				return err
+			}
+			if err := background.SleepFor(ctx, e.resolver.Settings.PollInterval); err != nil {
+				return err
+			}
 		}
-		defer e.admission.FinishOperation(admitted)
-		return run(ctx)
 	})
+}
+
+func (e *Engine) runAdmittedWait(ctx context.Context, run func(context.Context) error) error {
+	admitted, err := e.admitWait(ctx)
+	if err != nil {
+		return err
+	}
+	defer e.admission.FinishOperation(admitted)
+	return run(ctx)
 }
 
 func (e *Engine) admitWait(ctx context.Context) (admission.Admission, error) {
@@ -88,7 +111,7 @@ func (e *Engine) WaitForChange(ctx context.Context, wait *read.Wait, keys keyran
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		if wait.IsOpen() {
 			wait.ReplaceFences(fences)
-		} else if err := e.runWaitStep(ctx, func(ctx context.Context) (err error) {
+		} else if err := e.runWaitStep(ctx, false, func(ctx context.Context) (err error) {
 			*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
 			return err
 		}); err != nil {

@@ -33,9 +33,14 @@ func (m *Manager) loadOwnerExcerpt(ctx context.Context, start string, needed dem
 	if !needed.SharesCalls {
 		return callOwner()
 	}
+	if needed.SpeculativeSequence != 0 {
+		if view := m.Peers.FindNotifiedView(start, needed.extent); view != nil {
+			return view, nil
+		}
+	}
 	for id := (excerptID{start, *needed.extent}); ; {
 		if recent, found := m.excerpts.recent.Load(id); found {
-			if view := recent.(*View); view.Sequence >= needed.Sequence || needed.Sequence == needed.SpeculativeSequence {
+			if view := recent.(*View); view.Sequence >= needed.Sequence {
 				return view, nil
 			}
 		}

@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -23,6 +24,8 @@ type Wait struct {
 	isAwaited func(key string) bool
 	// trustsHint lets a notification end the wait without validation.
 	trustsHint bool
+	// hasPendingIntent means that a commit may change the reads without changing their heads, so the wait has to poll.
+	hasPendingIntent bool
 	// Freshness accepts the requests that follow the reads, so the waits that one commit ends can share theirs.
 	Freshness partition.Freshness
 }
@@ -33,9 +36,10 @@ func (s *Session) NewWait() Wait {
 	for index, read := range reads {
 		reads[index].Keys = read.Keys.CloneBounds()
 	}
-	causesFalseHint := func(p *pin) bool { return len(p.statuses) > len(p.observed) || !p.view.IsActive() }
+	hasPendingIntent := slices.ContainsFunc(s.pins, func(p *pin) bool { return len(p.statuses) > len(p.observed) })
+	isActive := !slices.ContainsFunc(s.pins, func(p *pin) bool { return !p.view.IsActive() })
 	return Wait{
-		reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: !slices.ContainsFunc(s.pins, causesFalseHint),
+		reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: isActive && !hasPendingIntent, hasPendingIntent: hasPendingIntent,
 		Freshness: partition.Freshness{Sequence: s.reader.Partitions.GetSequence(), MaxAge: s.reader.Settings.PollInterval * 3 / 4, SharesCalls: true},
 	}
 }
@@ -73,7 +77,7 @@ func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 // and accept each other's GETs, so a process polls each head once per interval.
 func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 	interval := r.Settings.PollInterval
-	// A pending intent causes a notification for each subscription, so the pauses between those grow.
+	// A pending intent and a frozen head count as a notification in each round, so the pauses between those grow.
 	for pause := time.Duration(0); ; pause = min(max(2*pause, policy.NotificationInterval), interval) {
 		subscribedAt := time.Now()
 		isNotified := r.waitForNotification(ctx, w)
@@ -106,6 +110,7 @@ func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) error {
 	s, reads, freshness := &Session{reader: r, Fences: w.fences, isAwaited: w.isAwaited}, w.reads, w.Freshness
 	groups := make([][]head.Read, len(reads))
+	var hasPendingIntent atomic.Bool
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		read := reads[index]
 		if hasLostOwner { // One GET then serves all waits on the head, which would otherwise each call the owner.
@@ -114,19 +119,25 @@ func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) erro
 			}
 		}
 		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
-			groups[index] = append(groups[index], head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed})
+			part := head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed}
+			if groups[index] = append(groups[index], part); slices.ContainsFunc(s.selectUnseenIntents(view, part), func(in *head.Intent) bool {
+				return in.HasSelectedWriteIn(keys, w.isAwaited)
+			}) {
+				hasPendingIntent.Store(true)
+			}
 		})
 	})
 	if err == nil {
 		w.reads = slices.Concat(groups...)
+		w.hasPendingIntent = hasPendingIntent.Load()
 	}
 	return err
 }
 
-// waitForNotification returns true if an owner reports a possible change in the reads of w, and false if one of them has no owner.
+// waitForNotification returns true for a possible change in the reads of w, and false if no member answers for one of them.
 func (r Reader) waitForNotification(ctx context.Context, w *Wait) bool {
-	if r.Partitions.Peers == nil {
-		return false
+	if r.Partitions.Peers == nil || w.hasPendingIntent {
+		return r.Partitions.Peers != nil
 	}
 	hints := make(chan bool, 1)
 	for _, read := range w.reads {

@@ -20,9 +20,8 @@ type sliceQuery struct {
 	maxAge   time.Duration
 	// baseRevision is the revision that the follower has, or 0.
 	baseRevision uint64
-	// readCount and lastKey report the reads since the last call.
-	readCount uint64
-	lastKey   string
+	// load is that since the last call.
+	load slicing.Load
 	// knownMap is the follower's. Without hasSlices, it has only its version.
 	knownMap  slicing.Map
 	hasSlices bool
@@ -36,8 +35,7 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 	e.PutBool(q.isStrong)
 	e.PutInt(int64(q.maxAge))
 	e.PutUint(q.baseRevision)
-	e.PutUint(q.readCount)
-	e.PutString(q.lastKey)
+	slicing.PutLoad(e, q.load)
 	slicing.PutMap(e, q.knownMap)
 	e.PutBool(q.hasSlices)
 	return e.Bytes
@@ -46,7 +44,7 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 func getSliceQuery(d *codec.Decoder) sliceQuery {
 	return sliceQuery{
 		sliceID: sliceID{d.GetString(), getKeys(d)}, revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
-		baseRevision: d.GetUint(), readCount: min(d.GetUint(), maxEntryCount), lastKey: d.GetString(), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
+		baseRevision: d.GetUint(), load: slicing.GetLoad(d), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
 	}
 }
 
@@ -70,7 +68,7 @@ func (s *Service) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err != nil {
 		return err
 	}
-	s.recordReads(&view.Slice, query.lastKey, query.readCount)
+	s.recordLoad(&view.Slice, query.load)
 	e.PutUint(s.sliceMaps.getMap(query.start).Version)
 	s.sliceMaps.putLaterMap(e, query.start, query.knownMap.Version)
 	e.PutInt(int64(max(arrivedAt.Sub(view.requestedAt), 0)))

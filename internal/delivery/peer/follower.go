@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,9 +33,9 @@ type follower struct {
 	reloads       background.SharedCalls[uint64, *servedView]
 	// latest has the highest revision so far, or nil. A change needs the lock of confirmations.
 	latest atomic.Pointer[servedView]
-	// readCount reads, of which the last began at lastKey, have not been reported to the owner.
-	readCount atomic.Uint64
-	lastKey   atomic.Pointer[string]
+	// load has not been reported to the owner.
+	loadMutex sync.Mutex
+	load      slicing.Load
 	// ownerMapVersion is the version of the slicing.Map in the owner's last reply.
 	ownerMapVersion atomic.Uint64
 }
@@ -45,16 +46,23 @@ func (s *Service) getFollower(id sliceID) *follower {
 	}
 	f := &follower{sliceID: sliceID{strings.Clone(id.start), id.bounds.CloneBounds()}, service: s}
 	f.confirmations = delivery.NewFetches[servedView](s.Tasks, func() uint64 { return s.host.RequireFresh().Sequence })
-	f.lastKey.Store(new(string))
 	if concurrent, found, _ := s.followers.PeekOrAdd(f.sliceID, f); found {
 		return concurrent
 	}
 	return f
 }
 
-func (f *follower) recordRead(key string) {
-	f.lastKey.Store(&key)
-	f.readCount.Add(1)
+func (f *follower) recordLoad(load slicing.Load) {
+	f.loadMutex.Lock()
+	defer f.loadMutex.Unlock()
+	f.load = f.load.AddLoad(load)
+}
+
+func (f *follower) takeLoad() (load slicing.Load) {
+	f.loadMutex.Lock()
+	defer f.loadMutex.Unlock()
+	load, f.load = f.load, load
+	return load
 }
 
 // loadView returns a view that freshness accepts. It passes an earlier one to prefetch while it waits for the store.
@@ -167,7 +175,7 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 	if latest := f.latest.Load(); latest != nil {
 		base, query.baseRevision = &latest.Slice, latest.Revision
 	}
-	query.sliceID, query.readCount, query.lastKey = f.sliceID, f.readCount.Swap(0), *f.lastKey.Load()
+	query.sliceID, query.load = f.sliceID, f.takeLoad()
 	if query.knownMap = s.sliceMaps.getMap(f.start); query.knownMap.Version <= f.ownerMapVersion.Load() {
 		query.knownMap.Slices = nil
 	} else {

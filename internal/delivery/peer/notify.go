@@ -5,201 +5,158 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// notifier has the subscriptions that an instance serves as an owner. Its mutex guards them too.
-type notifier struct {
-	mutex sync.Mutex
-	heads map[string]*watchedHead
+// notification lists the subscriptions of one member that may have changed up to revision, and those that have ended.
+type notification struct {
+	revision             uint64
+	changedIDs, endedIDs []uint64
 }
 
-type watchedHead struct {
-	members map[mesh.MemberID]*memberWatches
-	// index has the waiting watches of all members. span contains their keys.
-	index watchIndex
-	span  keyrange.Range
-	// added has the watches that no revision has been compared with.
-	added []*watch
-	// wake has a value after an addition, and after a revision has been cached.
-	wake chan struct{}
+func putNotification(e *codec.Encoder, n notification) {
+	e.PutUint(n.revision)
+	codec.PutList(e, n.changedIDs, (*codec.Encoder).PutUint)
+	codec.PutList(e, n.endedIDs, (*codec.Encoder).PutUint)
 }
 
-// memberWatches has the subscriptions of one member, by their IDs.
-type memberWatches struct {
-	id        mesh.MemberID
-	version   uint64
-	renewedAt time.Time
-	waiting   map[uint64]*watch
-	// fired has those that each reply lists, until the member removes them.
-	fired map[uint64]struct{}
+func getNotification(d *codec.Decoder) notification {
+	return notification{d.GetUint(), codec.GetList(d, (*codec.Decoder).GetUint), codec.GetList(d, (*codec.Decoder).GetUint)}
 }
 
-func (h *watchedHead) startWatch(w *watch) {
-	if len(h.index.countsByMaxAge) == 0 {
-		h.span = w.read.Keys
-	}
-	w.member.waiting[w.id], h.added, h.span = w, append(h.added, w), h.span.ExtendRange(w.read.Keys)
-	h.index.addWatch(w)
-	background.NotifyChannel(h.wake)
-}
-
-func (h *watchedHead) endWatch(member *memberWatches, id uint64) {
-	if w := member.waiting[id]; w != nil {
-		h.index.removeWatch(w)
-	}
-	delete(member.waiting, id)
-	delete(member.fired, id)
-}
-
-func (h *watchedHead) removeMember(member *memberWatches) {
-	for id := range member.waiting {
-		h.endWatch(member, id)
-	}
-	delete(h.members, member.id)
-}
-
-func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	start, id, version, nextVersion := d.GetString(), mesh.MemberID(d.GetUint()), d.GetUint(), d.GetUint()
-	member := &memberWatches{id: id, waiting: map[uint64]*watch{}, fired: map[uint64]struct{}{}}
-	// An update without a member is a removal.
-	updates := codec.GetList(d, func(d *codec.Decoder) *watch {
-		w := &watch{id: d.GetUint()}
-		if d.GetBool() {
-			w.member = member
-			w.read, w.fences = head.GetCondition(d)
-			w.maxAge = time.Duration(d.GetInt())
+// fireWatches records that revision has changed some watches, and ends others.
+func (s *Service) fireWatches(h *watchedSlice, revision uint64, changed, ended []*watch) {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	for index, w := range slices.Concat(changed, ended) {
+		if w.member.watches[w.id] != w || w.hasEnded {
+			continue
 		}
-		return w
-	})
-	if err := d.FinishDecoding(); err != nil {
-		return err
+		if w.firedRevision, w.hasEnded = revision, index >= len(changed); w.hasEnded {
+			h.index.removeWatch(w)
+		}
+		if len(w.member.fired) == 0 {
+			w.member.firedAt = time.Now()
+		}
+		w.member.fired[w.id] = w
+	}
+}
+
+// listChanges returns the fired watches, and the single keys of those that have changed.
+func (m *memberWatches) listChanges() (changes notification, keys []string) {
+	fired := slices.SortedFunc(maps.Values(m.fired), func(first, second *watch) int { return cmp.Compare(first.id, second.id) })
+	for _, w := range fired {
+		if w.hasEnded {
+			changes.endedIDs = append(changes.endedIDs, w.id)
+			continue
+		}
+		changes.revision, changes.changedIDs = max(changes.revision, w.firedRevision), append(changes.changedIDs, w.id)
+		if w.read.Keys.IsSingleKey() {
+			keys = append(keys, w.read.Keys.Start)
+		}
+	}
+	return changes, keys
+}
+
+// acknowledgeChanges forgets what member has received, unless it has changed again.
+func (h *watchedSlice) acknowledgeChanges(member *memberWatches, changes notification) {
+	for _, id := range changes.changedIDs {
+		if w := member.fired[id]; w != nil && !w.hasEnded && w.firedRevision <= changes.revision {
+			delete(member.fired, id)
+		}
+	}
+	for _, id := range changes.endedIDs {
+		h.removeWatch(member, id)
+	}
+	member.firedAt = time.Now()
+}
+
+// takeOverdueChanges returns what no notification has delivered in time. If the reply with it is lost too, the member replaces all its subscriptions.
+func (h *watchedSlice) takeOverdueChanges(member *memberWatches) (changes notification) {
+	if time.Since(member.firedAt) >= policy.NotificationTimeout {
+		changes, _ = member.listChanges()
+		h.acknowledgeChanges(member, changes)
+	}
+	return changes
+}
+
+// notifyMembers calls each member that has fired watches and no outstanding call. view is the last that has been compared, or nil.
+func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	var due []*memberWatches
+	for _, member := range h.members {
+		if view != nil && view.sequence > member.localSequence {
+			member.confirmedSequence = member.memberSequence
+		}
+		if len(member.fired) > 0 && !member.isNotifying {
+			member.isNotifying, due = true, append(due, member)
+		}
+	}
+	slices.SortFunc(due, func(first, second *memberWatches) int { return cmp.Compare(first.id, second.id) })
+	for _, member := range due {
+		e := &codec.Encoder{Bytes: make([]byte, 0, 512)}
+		changes, keys := member.listChanges()
+		e.PutString(h.start)
+		e.PutUint(member.confirmedSequence)
+		putNotification(e, changes)
+		s.Tasks.StartGoroutine(func(ctx context.Context) {
+			ctx = overload.WithPriority(markRead(ctx), overload.PriorityWait)
+			s.encodeChangedKeys(ctx, e, h.groupID, view, keys)
+			s.sendNotification(ctx, h, member, changes, e.Bytes)
+		})
+	}
+}
+
+// encodeChangedKeys appends a partial view of keys, which saves their subscriber a read for each, unless that is too large.
+func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id groupID, view *servedView, keys []string) {
+	const maxViewSize = 256 << 10
+	if size := len(e.Bytes); view != nil && len(keys) > 0 && len(keys) <= policy.MaxExcerptCount {
+		s.recordNotification(id, view, keys[0])
+		extent := head.NewExtent(keyrange.ForKey(keys[0]))
+		extent.BatchKeys = head.EncodeKeys(keys[1:])
+		ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)))
+		defer cancel()
+		if e.PutBool(true); s.encodePartialView(ctx, e, view, &extent, fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
+			return
+		}
+		e.Bytes = e.Bytes[:size]
+	}
+	e.PutBool(false)
+}
+
+func (s *Service) sendNotification(ctx context.Context, h *watchedSlice, member *memberWatches, changes notification, payload []byte) {
+	s.Telemetry.CountEvent(telemetry.ReplicaNotified)
+	d, err := s.CallMember(ctx, member.id, methodNotify, payload)
+	if err != nil {
+		_ = background.SleepFor(ctx, s.Settings.AddJitter(policy.NotificationTimeout)) // The goroutine of h ends with ctx too.
 	}
 	s.notifier.mutex.Lock()
 	defer s.notifier.mutex.Unlock()
-	h := s.notifier.heads[start]
-	if h == nil {
-		h = &watchedHead{members: map[mesh.MemberID]*memberWatches{}, index: newWatchIndex(), wake: make(chan struct{}, 1)}
-		s.notifier.heads[start] = h
-		s.Tasks.StartGoroutine(func(ctx context.Context) { s.watchHead(markRead(ctx), start, h) })
+	if err == nil {
+		h.acknowledgeChanges(member, changes)
+		member.memberSequence, member.localSequence = d.GetUint(), s.host.RequireFresh().Sequence
 	}
-	switch known := h.members[id]; {
-	case version == 0 && known != nil:
-		h.removeMember(known)
-	case version != 0 && (known == nil || known.version != version):
-		e.PutBool(false)
-		return nil
-	case version != 0:
-		member = known
-	}
-	h.members[id], member.version, member.renewedAt = member, nextVersion, time.Now()
-	for _, w := range updates {
-		if h.endWatch(member, w.id); w.member != nil {
-			w.member = member
-			h.startWatch(w)
-		}
-	}
-	e.PutBool(true)
-	codec.PutList(e, slices.Sorted(maps.Keys(member.fired)), (*codec.Encoder).PutUint)
-	return nil
-}
-
-// NoticeRevision reports that the head at start has a new revision in the cache.
-func (s *Service) NoticeRevision(start string) {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
-	if h := s.notifier.heads[start]; h != nil {
+	if member.isNotifying = false; len(member.fired) > 0 {
 		background.NotifyChannel(h.wake)
 	}
 }
 
-// watchHead runs while h has members. It sees this instance's PUTs in the cache, and those of
-// others by one GET per PollInterval, or per the lowest maxAge of the watches if that is longer.
-func (s *Service) watchHead(ctx context.Context, start string, h *watchedHead) {
-	// All watches but h.added are unchanged in compared.
-	var compared head.ChangeBase
-	var reloadAt time.Time
-	for background.SleepFor(ctx, policy.NotificationInterval) == nil && background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) == nil {
-		if reloadAt = time.Now().Add(policy.SubscriptionRenewal); !s.expireMembers(start, h) {
-			return
-		}
-		s.notifier.mutex.Lock()
-		maxAge, hasWatch := h.index.findMaxAge()
-		added, span := h.added, h.span
-		h.added, maxAge = nil, max(maxAge, s.Settings.PollInterval)
-		s.notifier.mutex.Unlock()
-		if !hasWatch {
-			compared = head.ChangeBase{}
-			continue
-		}
-		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
-		if view, err := s.host.LoadStoredView(stepContext, start, delivery.Freshness{MaxAge: maxAge}); err != nil {
-			s.notifyMembers(start, h, s.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
-		} else {
-			candidates := s.listCandidates(h, added, view.ListPossibleChanges(stepContext, s.nodes, span, compared))
-			s.notifyMembers(start, h, slices.DeleteFunc(candidates, func(w *watch) bool {
-				_, isFenced := view.FindViolatedFence(w.fences)
-				return !isFenced && !view.MayInvalidateRead(stepContext, s.nodes, w.read)
-			}))
-			compared, reloadAt = view.GetChangeBase(), view.RequestedAt.Add(maxAge)
-		}
-		cancel()
-	}
-}
-
-// listCandidates returns added and the watches that overlap changes, in the order of members and IDs.
-func (s *Service) listCandidates(h *watchedHead, added []*watch, changes []keyrange.Range) []*watch {
-	s.notifier.mutex.Lock()
-	candidates := slices.Concat(added, h.index.selectWatches(changes))
-	s.notifier.mutex.Unlock()
-	slices.SortFunc(candidates, func(first, second *watch) int {
-		return cmp.Or(cmp.Compare(first.member.id, second.member.id), cmp.Compare(first.id, second.id))
-	})
-	return slices.Compact(candidates)
-}
-
-// expireMembers drops the members that have not renewed. If none remains, it removes h and returns false.
-func (s *Service) expireMembers(start string, h *watchedHead) bool {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
-	expiry := time.Now().Add(-policy.SubscriptionExpiry)
-	for _, member := range h.members {
-		if member.renewedAt.Before(expiry) {
-			h.removeMember(member)
-		}
-	}
-	if len(h.members) == 0 {
-		delete(s.notifier.heads, start)
-	}
-	return len(h.members) > 0
-}
-
-// notifyMembers fires those of changed that are still waiting, with one call to each of their members.
-func (s *Service) notifyMembers(start string, h *watchedHead, changed []*watch) {
-	s.notifier.mutex.Lock()
-	defer s.notifier.mutex.Unlock()
-	idsByMember := map[mesh.MemberID][]uint64{}
-	for _, w := range changed {
-		if w.member.waiting[w.id] == w {
-			h.endWatch(w.member, w.id)
-			w.member.fired[w.id], idsByMember[w.member.id] = struct{}{}, append(idsByMember[w.member.id], w.id)
-		}
-	}
-	for _, member := range slices.Sorted(maps.Keys(idsByMember)) {
-		var e codec.Encoder
-		e.PutString(start)
-		codec.PutList(&e, idsByMember[member], (*codec.Encoder).PutUint)
-		s.Tasks.StartGoroutine(func(ctx context.Context) {
-			_, _ = s.CallMember(ctx, member, methodNotify, e.Bytes) // The next renewal repeats it.
-		})
+// recordNotification counts a notification of key as load of its slice.
+func (s *Service) recordNotification(id groupID, view *servedView, key string) {
+	s.Mesh.RecordRead(id.unit, HashHead(id.start))
+	if load := (slicing.Load{Key: key, NotificationCount: 1}); id.bounds == (keyrange.Range{}) {
+		s.recordLoad(&view.Slice, load)
+	} else {
+		s.getFollower(id.sliceID).recordLoad(load)
 	}
 }

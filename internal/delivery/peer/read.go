@@ -131,7 +131,7 @@ func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec
 		return err
 	}
 	if query.suitsReplica() {
-		s.recordReads(&view.Slice, query.extent.Keys.Start, 1)
+		s.recordLoad(&view.Slice, slicing.Load{Key: query.extent.Keys.Start, ReadCount: 1})
 	}
 	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
 	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)

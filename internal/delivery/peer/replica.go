@@ -78,7 +78,7 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 		return err
 	}
 	s.Telemetry.CountEvent(telemetry.ReplicaRead)
-	f.recordRead(query.extent.Keys.Start)
+	f.recordLoad(slicing.Load{Key: query.extent.Keys.Start, ReadCount: 1})
 	ctx = markRead(ctx)
 	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { s.prefetchExtent(ctx, cached, &query.extent) })
 	if err != nil {

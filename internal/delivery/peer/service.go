@@ -92,7 +92,7 @@ type Service struct {
 	announcedEdits  *lru.Cache[string, *announcedEdit]
 	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
 	turns           *turn.Table
-	subscriber      subscriber
+	subscriber      *subscriber
 	notifier        notifier
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
@@ -122,7 +122,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)
-	s.subscriber.heads, s.notifier.heads = map[string]*subscribedHead{}, map[string]*watchedHead{}
+	s.subscriber, s.notifier.slices = newSubscriber(), map[groupID]*watchedSlice{}
 	return s
 }
 

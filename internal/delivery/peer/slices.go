@@ -31,7 +31,7 @@ type sliceMaps struct {
 	byStart *simplelru.LRU[string, knownMap]
 	// sampledHeads has the heads whose reads this instance has counted as their owner.
 	sampledHeads *lru.Cache[string, *sampledHead]
-	// startedCount counts the reads that this instance has started, and that a replica could answer.
+	// startedCount counts the reads that this instance has started and that a replica could answer, and its notifications.
 	startedCount atomic.Uint64
 }
 
@@ -97,8 +97,8 @@ func (s *Service) GetSliceMap(start string) slicing.Map {
 	return s.sliceMaps.getMap(start)
 }
 
-// recordReads counts reads of a head that this instance owns, of which one began at key. It plans the slices when that is due.
-func (s *Service) recordReads(owned *head.Slice, key string, count uint64) {
+// recordLoad counts load of a head that this instance owns. It plans the slices when that is due.
+func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
 	start := owned.Keys.Start
 	sampled, found := s.sliceMaps.sampledHeads.Get(start)
 	if !found {
@@ -107,7 +107,7 @@ func (s *Service) recordReads(owned *head.Slice, key string, count uint64) {
 	}
 	sampled.mutex.Lock()
 	defer sampled.mutex.Unlock()
-	sampled.planner.RecordReads(key, count)
+	sampled.planner.RecordLoad(load)
 	elapsed := time.Since(sampled.plannedAt)
 	if elapsed < s.Settings.SlicePlanInterval && sampled.keys == owned.Keys || !owned.IsActive() || !s.ownsHead(start) {
 		return

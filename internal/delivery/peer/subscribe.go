@@ -2,21 +2,22 @@ package peer
 
 import (
 	"context"
-	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// A wait subscribes to its reads at their owners. A notification is a hint: the wait then validates its reads. An
-// instance renews its subscriptions to one head with one call, whose reply repeats the notifications.
+// An instance has one subscription per key range, whatever the count of its listeners. It is at the replica of
+// that range, or else at the owner, and stays there when it is notified. A notification is a hint: the listener
+// then reads again. One call updates and renews all subscriptions of an instance to one slice.
 
 // An earlier release uses methods 20 and 21. Its waits poll if their owner lacks those, and so do the waits of this one.
 const (
@@ -24,133 +25,183 @@ const (
 	methodNotify
 )
 
-// maxUpdateCount bounds the subscriptions in one call.
-const maxUpdateCount = 512
-
-// Subscription asks for a hint once Read may be stale, or one of Fences is violated.
+// Subscription asks for a hint once Read may be stale, or one of Fences is violated. The
+// caller has to poll instead if Read.Revision has an intent in Read.Keys that may still commit.
 type Subscription struct {
 	Read   head.Read
 	Fences []head.Fence
 	// MaxAge, if set, replaces PollInterval as the time within which the owner notices the write of another instance.
 	MaxAge time.Duration
-	// Hints has a buffer. It receives true for a notification, and false if no owner answers.
+	// Hints has a buffer. It receives true for a notification, and false if no member answers.
 	Hints chan bool
 }
 
-// subscriber has the subscriptions of an instance. Its mutex guards them too.
+// subscriber has the subscriptions of an instance. Its mutex guards them and their groups too.
 type subscriber struct {
 	mutex  sync.Mutex
 	lastID uint64
-	heads  map[string]*subscribedHead
+	byKey  map[subscriptionKey]*sharedSubscription
+	byID   map[uint64]*sharedSubscription
+	groups map[groupID]*subscriptionGroup
+	// dueGroups wait for their next call, in order. isRunning means that sendUpdates serves them.
+	dueGroups []*subscriptionGroup
+	isRunning bool
+	wake      chan struct{}
+	// notifiedViews has the partial view that came with the last notification of a single key.
+	notifiedViews map[sliceID]notifiedView
 }
 
-type subscribedHead struct {
-	subscriptions map[uint64]*Subscription
-	// changedIDs has the additions and removals that the owner does not know.
-	changedIDs []uint64
-	wake       chan struct{}
+type notifiedView struct {
+	*delivery.View
+	receivedAt time.Time
 }
 
-// AddSubscription subscribes at the owner of the head that starts at start, until cancel is called.
+type subscriptionKey struct {
+	sliceID
+	// encodedFences makes the key comparable.
+	encodedFences string
+	maxAge        time.Duration
+}
+
+type sharedSubscription struct {
+	subscriptionKey
+	id     uint64
+	group  *subscriptionGroup
+	fences []head.Fence
+	// Every change after revision, except by the attempts in observed, is going to be notified.
+	revision uint64
+	observed []tree.TransactionID
+	// There is none up to unchangedRevision, so the next replica need not search old nodes.
+	unchangedRevision uint64
+	// listeners has been empty since idleAt, if it is.
+	listeners []*listener
+	idleAt    time.Time
+}
+
+type listener struct {
+	hints    chan bool
+	revision uint64
+	// index is in sharedSubscription.listeners.
+	index int
+}
+
+func (l *listener) sendHint(isNotification bool) {
+	select {
+	case l.hints <- isNotification:
+	default:
+	}
+}
+
+func newSubscriber() *subscriber {
+	return &subscriber{
+		byKey: map[subscriptionKey]*sharedSubscription{}, byID: map[uint64]*sharedSubscription{}, groups: map[groupID]*subscriptionGroup{},
+		wake: make(chan struct{}, 1), notifiedViews: map[sliceID]notifiedView{},
+	}
+}
+
+// AddSubscription subscribes to the head that starts at start, until cancel is called.
 func (s *Service) AddSubscription(start string, subscription *Subscription) (cancel func()) {
-	s.subscriber.mutex.Lock()
-	defer s.subscriber.mutex.Unlock()
-	h := s.subscriber.heads[start]
-	if h == nil {
-		start, h = strings.Clone(start), &subscribedHead{subscriptions: map[uint64]*Subscription{}, wake: make(chan struct{}, 1)}
-		s.subscriber.heads[start] = h
-		s.Tasks.StartGoroutine(func(ctx context.Context) { s.renewSubscriptions(ctx, start, h) })
+	key, b := subscriptionKey{sliceID: sliceID{start, subscription.Read.Keys}, maxAge: subscription.MaxAge}, s.subscriber
+	if len(subscription.Fences) > 0 {
+		var e codec.Encoder
+		head.PutCondition(&e, head.Read{}, subscription.Fences)
+		key.encodedFences = string(e.Bytes)
 	}
-	s.subscriber.lastID++
-	id := s.subscriber.lastID
-	h.subscriptions[id], h.changedIDs = subscription, append(h.changedIDs, id)
-	background.NotifyChannel(h.wake)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	shared := b.byKey[key]
+	if shared == nil {
+		b.lastID++
+		shared = &sharedSubscription{subscriptionKey: key, id: b.lastID, fences: subscription.Fences, revision: subscription.Read.Revision, observed: subscription.Read.Observed}
+		s.joinGroupLocked(shared, s.GetSliceMap(start))
+		shared.start = shared.group.start
+		b.byKey[shared.subscriptionKey], b.byID[shared.id] = shared, shared
+	}
+	added := &listener{subscription.Hints, subscription.Read.Revision, len(shared.listeners)}
+	if shared.listeners = append(shared.listeners, added); added.revision < shared.revision {
+		b.dropEarlierViewLocked(shared.sliceID, shared.revision)
+		added.sendHint(true)
+	}
 	return func() {
-		s.subscriber.mutex.Lock()
-		defer s.subscriber.mutex.Unlock()
-		delete(h.subscriptions, id)
-		h.changedIDs = append(h.changedIDs, id)
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		last := len(shared.listeners) - 1
+		shared.listeners[added.index], shared.listeners[last].index = shared.listeners[last], added.index
+		shared.listeners, shared.idleAt = slices.Delete(shared.listeners, last, last+1), time.Now()
 	}
 }
 
-// renewSubscriptions runs while h has subscriptions. version names the last update that the owner has, and 0
-// replaces all. It is random: a former owner, or one that has received a late call, could have an equal count of other updates.
-func (s *Service) renewSubscriptions(ctx context.Context, start string, h *subscribedHead) {
-	for version := uint64(0); background.SleepUnless(ctx, policy.SubscriptionRenewal, h.wake) == nil; {
-		nextVersion := max(s.Settings.GetRandom(), 1)
-		update := s.encodeUpdate(start, h, version, nextVersion)
-		if update == nil {
-			return
-		}
-		d, err := s.CallOwner(ctx, HashHead(start), methodSubscribe, update)
-		switch version = nextVersion; {
-		case err != nil:
-			version = 0
-			s.subscriber.mutex.Lock()
-			h.sendHints(slices.Sorted(maps.Keys(h.subscriptions)), false)
-			s.subscriber.mutex.Unlock()
-		case d.GetBool():
-			s.receiveNotifications(start, d)
-		default:
-			version = 0
-			background.NotifyChannel(h.wake)
-		}
+// dropEarlierViewLocked keeps a listener that has received a hint from reading again a view before revision.
+func (b *subscriber) dropEarlierViewLocked(id sliceID, revision uint64) {
+	if view, found := b.notifiedViews[id]; found && view.Revision < revision {
+		delete(b.notifiedViews, id)
 	}
 }
 
-// encodeUpdate returns the next call for h. If h has no subscriptions, it removes h and returns nil.
-func (s *Service) encodeUpdate(start string, h *subscribedHead, version, nextVersion uint64) []byte {
-	s.subscriber.mutex.Lock()
-	defer s.subscriber.mutex.Unlock()
-	if len(h.subscriptions) == 0 {
-		delete(s.subscriber.heads, start)
+// endSubscriptionLocked sends a hint to all listeners of shared. A later listener starts another subscription.
+func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotification bool) {
+	shared.group.removeSubscription(shared)
+	delete(b.byKey, shared.subscriptionKey)
+	delete(b.byID, shared.id)
+	delete(b.notifiedViews, shared.sliceID)
+	for _, l := range shared.listeners {
+		l.sendHint(isNotification)
+	}
+}
+
+// FindNotifiedView returns the partial view of extent that a recent notification has carried, or nil.
+func (s *Service) FindNotifiedView(start string, extent *head.Extent) *delivery.View {
+	if *extent != head.NewExtent(extent.Keys) {
 		return nil
 	}
-	if version == 0 {
-		h.changedIDs = slices.Sorted(maps.Keys(h.subscriptions))
-	}
-	ids := h.changedIDs[:min(len(h.changedIDs), maxUpdateCount)]
-	if h.changedIDs = h.changedIDs[len(ids):]; len(h.changedIDs) > 0 {
-		background.NotifyChannel(h.wake)
-	}
-	var e codec.Encoder
-	e.PutString(start)
-	e.PutUint(uint64(s.Mesh.GetSelf()))
-	e.PutUint(version)
-	e.PutUint(nextVersion)
-	codec.PutList(&e, ids, func(e *codec.Encoder, id uint64) {
-		subscription := h.subscriptions[id]
-		e.PutUint(id)
-		if e.PutBool(subscription != nil); subscription != nil {
-			head.PutCondition(e, subscription.Read, subscription.Fences)
-			e.PutInt(int64(subscription.MaxAge))
-		}
-	})
-	return e.Bytes
-}
-
-func (s *Service) serveNotification(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	s.receiveNotifications(d.GetString(), d)
-	e.PutBool(true)
-	return d.FinishDecoding()
-}
-
-func (s *Service) receiveNotifications(start string, d *codec.Decoder) {
-	ids := codec.GetList(d, (*codec.Decoder).GetUint)
 	s.subscriber.mutex.Lock()
 	defer s.subscriber.mutex.Unlock()
-	if h := s.subscriber.heads[start]; h != nil {
-		h.sendHints(ids, true)
-	}
+	return s.subscriber.notifiedViews[sliceID{start, extent.Keys}].View
 }
 
-func (h *subscribedHead) sendHints(ids []uint64, isNotification bool) {
-	for _, id := range ids {
-		if subscription := h.subscriptions[id]; subscription != nil {
-			select {
-			case subscription.Hints <- isNotification:
-			default:
+// serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
+// again first: the reply's sequence then follows their calls, so the next view ends those without a read.
+func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *codec.Encoder) (err error) {
+	start, sequence, changes := d.GetString(), d.GetUint(), getNotification(d)
+	var view *delivery.View
+	if d.GetBool() {
+		if view, err = s.decodeView(d, start, time.Now()); err != nil {
+			return err
+		}
+		view.Sequence = sequence
+	}
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.sliceMaps.startedCount.Add(1)
+	s.subscriber.receiveNotification(changes, view)
+	err = background.SleepUnless(ctx, policy.NotificationReplyDelay, s.Tasks.GetDraining())
+	e.PutUint(s.host.RequireFresh().Sequence)
+	return err
+}
+
+// receiveNotification wakes the listeners that precede changes. view, if it is not nil, has the single keys among those.
+func (b *subscriber) receiveNotification(changes notification, view *delivery.View) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, id := range changes.changedIDs {
+		shared := b.byID[id]
+		if shared == nil || changes.revision <= shared.revision {
+			continue
+		}
+		shared.revision, shared.observed = changes.revision, nil
+		if b.dropEarlierViewLocked(shared.sliceID, changes.revision); view != nil && shared.bounds.IsSingleKey() {
+			b.notifiedViews[shared.sliceID] = notifiedView{view, time.Now()}
+		}
+		for _, l := range shared.listeners {
+			if l.revision < changes.revision {
+				l.sendHint(true)
 			}
+		}
+	}
+	for _, id := range changes.endedIDs {
+		if shared := b.byID[id]; shared != nil {
+			b.endSubscriptionLocked(shared, true)
 		}
 	}
 }

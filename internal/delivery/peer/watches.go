@@ -9,13 +9,18 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-// watch is a subscription at its owner.
+// watch is a subscription at its replica or owner.
 type watch struct {
 	id     uint64
 	member *memberWatches
 	read   head.Read
 	fences []head.Fence
 	maxAge time.Duration
+	// addedSequence is the point in the instance's sequence at which it arrived.
+	addedSequence uint64
+	// firedRevision is the last that may have changed it. A watch that has ended is in no index.
+	firedRevision uint64
+	hasEnded      bool
 	// index is its position in its group of a watchIndex.
 	index int
 }

@@ -15,11 +15,8 @@ func IsVisibleKey(key string) bool {
 	return !isRecord
 }
 
-// MayInvalidateRead returns false only if h alone shows that no visible write has followed read.
+// MayInvalidateRead returns false only if h alone shows that no visible write has followed read. h is active and owns read.Keys.
 func (h *Head) MayInvalidateRead(ctx context.Context, source tree.Source, read Read) bool {
-	if !h.IsActive() || !h.Keys.ContainsRange(read.Keys) {
-		return true
-	}
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.HasSelectedWriteIn(read.Keys, IsVisibleKey) && !slices.Contains(read.Observed, in.ID) {
 			return true
@@ -34,10 +31,18 @@ type ChangeBase struct {
 	revision uint64
 	keys     keyrange.Range
 	fences   []Fence
+	// writers has the attempts whose intents have writes.
+	writers map[tree.TransactionID]bool
 }
 
 // GetChangeBase returns the ChangeBase of h.
-func (h *Head) GetChangeBase() ChangeBase { return ChangeBase{h.Revision, h.Keys, h.Fences} }
+func (h *Head) GetChangeBase() ChangeBase {
+	base := ChangeBase{h.Revision, h.Keys, h.Fences, make(map[tree.TransactionID]bool, len(h.Intents))}
+	for index := range h.Intents {
+		base.writers[h.Intents[index].ID] = len(h.Intents[index].Writes) > 0
+	}
+	return base
+}
 
 // ListPossibleChanges returns ranges that overlap each read within span that base left valid, and that h may invalidate or fence.
 func (h *Head) ListPossibleChanges(ctx context.Context, source tree.Source, span keyrange.Range, base ChangeBase) (changes []keyrange.Range) {
@@ -57,6 +62,9 @@ func (h *Head) ListPossibleChanges(ctx context.Context, source tree.Source, span
 		return allKeys
 	}
 	for index := range h.Intents {
+		if base.writers[h.Intents[index].ID] {
+			continue // The writes of an intent never change.
+		}
 		for _, write := range h.Intents[index].Writes {
 			switch {
 			case write.IsAppend:

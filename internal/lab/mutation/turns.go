@@ -15,13 +15,13 @@ var turnMutations = []Mutation{
 		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
 	}},
 	{"renewal-omits-notifications", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
-		{"internal/delivery/peer/notify.go", `slices.Sorted(maps.Keys(member.fired))`, `[]uint64{}`},
+		{peerPackage + "/notify.go", `time.Since(member.firedAt) >= policy.NotificationTimeout`, `false`},
 	}},
 	{"subscription-ignores-intents", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{"internal/format/head/watch.go", `in.HasSelectedWriteIn(read.Keys, IsVisibleKey)`, `false`},
 	}},
 	{"subscription-ignores-split", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
-		{"internal/format/head/watch.go", ` || !h.Keys.ContainsRange(read.Keys)`, ``},
+		{peerPackage + "/watch_slice.go", ` || !view.Keys.ContainsRange(w.read.Keys)`, ``},
 	}},
 	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
 		{"internal/partition/excerpts.go", `h.heads.EvictEarlierView(view)`, ``},

@@ -33,7 +33,19 @@ var watchMutations = []Mutation{
 		{"internal/engine/wait.go", `last.HasViewBefore(wait.Freshness.SpeculativeSequence)`, `false`},
 	}},
 	{"subscription-version-is-a-count", scenarios, "TestReturningOwnerLearnsSubscriptionsOfItsSubstitute", []Edit{
-		{peerPackage + "/subscribe.go", `max(s.Settings.GetRandom(), 1)`, `version + 1`},
+		{peerPackage + "/subscription_groups.go", `max(s.Settings.GetRandom(), 1)`, `g.version + 1`},
+	}},
+	{"notification-is-dated-on-arrival", scenarios, "TestLateViewOfReplicaEndsNoWaitWithReplacedValue", []Edit{
+		{peerPackage + "/subscribe.go", `view.Sequence = sequence`, `view.Sequence = max(sequence, s.host.RequireFresh().Sequence)`},
+	}},
+	{"notification-confirms-later-sequence", scenarios, "TestLateViewOfReplicaEndsNoWaitWithReplacedValue", []Edit{
+		{peerPackage + "/notify.go", ` && view.sequence > member.localSequence`, ``},
+	}},
+	{"renewal-skips-undelivered-change", scenarios, "TestNextReplicaFindsChangeThatItsPredecessorHasNotDelivered", []Edit{
+		{peerPackage + "/watch_slice.go", `len(member.fired) > 0 || `, ``},
+	}},
+	{"wait-subscribes-beside-pending-intent", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
+		{"internal/read/wait.go", ` || w.hasPendingIntent`, ``},
 	}},
 	{"wait-restarts-after-fence", "table", "TestIndexWaitSeesChangeBesideNewCatalog", []Edit{
 		{"internal/read/wait.go", `return w.isAwaited != nil`, `return false`},

@@ -5,8 +5,12 @@
 package slicing
 
 import (
+	"cmp"
+	"encoding/binary"
 	"slices"
 	"sort"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -49,6 +53,12 @@ func (m Map) FindSlice(section tree.Section, keys keyrange.Range, isReverse bool
 // HasFirstKey reports whether s has the first of keys in scan order.
 func (s *Slice) HasFirstKey(section tree.Section, keys keyrange.Range, isReverse bool) bool {
 	return s.getBounds(section).HasFirstKeyOf(keys, isReverse)
+}
+
+// SelectUnit returns the replica for member, by rendezvous hashing.
+func (s *Slice) SelectUnit(member uint64) uint64 {
+	getScore := func(unit uint64) uint64 { return xxhash.Sum64(binary.LittleEndian.AppendUint64(nil, unit^member)) }
+	return slices.MaxFunc(s.Units, func(first, second uint64) int { return cmp.Compare(getScore(first), getScore(second)) })
 }
 
 func (s *Slice) getBounds(section tree.Section) keyrange.Range {

@@ -42,42 +42,34 @@ func (l Limits) getTargetRate(headRate float64) float64 {
 	return max(fairRate, l.MinRate, min(maxRateRatio*l.MinRate, headRate/max(l.CacheCount, 1)))
 }
 
-// sample stands for weight reads that began near key.
-type sample struct {
-	key    string
-	weight float64
-}
-
-// Planner has the recent reads of one head. The zero value has none.
+// Planner has the recent load of one head. The zero value has none.
 type Planner struct {
-	samples []sample
-	// A read becomes a sample once skippedWeight reaches minWeight.
-	skippedWeight, minWeight float64
+	samples []Load
+	// unsampled becomes a sample once it has minCallCount calls.
+	unsampled    Load
+	minCallCount float64
 	// peakRates has the highest recent rate of each slice, by its start key.
 	peakRates      map[string]float64
 	peakTargetRate float64
 }
 
-// RecordReads counts reads of which one began at key.
-func (p *Planner) RecordReads(key string, count uint64) {
-	if p.skippedWeight += float64(count); count == 0 || p.skippedWeight < p.minWeight {
+// RecordLoad adds load to the next plan.
+func (p *Planner) RecordLoad(load Load) {
+	if load.countCalls() == 0 {
 		return
 	}
-	p.samples, p.skippedWeight = append(p.samples, sample{strings.Clone(key), p.skippedWeight}), 0
+	if p.unsampled = p.unsampled.AddLoad(load); p.unsampled.countCalls() < p.minCallCount {
+		return
+	}
+	p.unsampled.Key = strings.Clone(p.unsampled.Key)
+	p.samples, p.unsampled = append(p.samples, p.unsampled), Load{}
 	if len(p.samples) == maxSampleCount {
 		for index := range maxSampleCount / 2 {
-			p.samples[index] = sample{p.samples[2*index].key, p.samples[2*index].weight + p.samples[2*index+1].weight}
+			p.samples[index] = p.samples[2*index].AddLoad(p.samples[2*index+1])
 		}
 		p.samples = p.samples[:maxSampleCount/2]
-		p.minWeight = sumWeights(p.samples) / float64(len(p.samples))
+		p.minCallCount = sumLoads(p.samples).countCalls() / float64(len(p.samples))
 	}
-}
-
-func sumWeights(samples []sample) (sum float64) {
-	for index := range samples {
-		sum += samples[index].weight
-	}
-	return sum
 }
 
 type ratedSlice struct {
@@ -88,21 +80,22 @@ type ratedSlice struct {
 // PlanSlices returns the slices that follow current, given the reads of the last elapsed, and forgets those reads.
 // current is empty or covers keys. A slice keeps its replicas for as long as its rate is near the target.
 func (p *Planner) PlanSlices(current []Slice, keys keyrange.Range, elapsed time.Duration, limits Limits, newUnit func() uint64) []Slice {
-	samples := slices.DeleteFunc(p.samples, func(s sample) bool { return !keys.ContainsKey(s.key) })
-	slices.SortFunc(samples, func(first, second sample) int { return strings.Compare(first.key, second.key) })
+	samples := slices.DeleteFunc(p.samples, func(s Load) bool { return !keys.ContainsKey(s.Key) })
+	slices.SortFunc(samples, func(first, second Load) int { return strings.Compare(first.Key, second.Key) })
 	for index := range samples {
-		samples[index].weight /= elapsed.Seconds()
+		samples[index].ReadCount /= elapsed.Seconds()
+		samples[index].NotificationCount /= elapsed.Seconds()
 	}
 	decay := math.Exp2(-float64(elapsed) / float64(peakHalfLife))
-	target := limits.getTargetRate(sumWeights(samples))
-	p.samples, p.minWeight, p.peakTargetRate = nil, 0, max(target, p.peakTargetRate*decay)
+	target := limits.getTargetRate(sumLoads(samples).countCalls())
+	p.samples, p.minCallCount, p.peakTargetRate = nil, 0, max(target, p.peakTargetRate*decay)
 	if len(current) == 0 {
 		current = []Slice{{Keys: keys.CloneBounds()}}
 	}
 	var planned []ratedSlice
 	for _, slice := range current {
-		count := sort.Search(len(samples), func(index int) bool { return !slice.Keys.EndsAfter(samples[index].key) })
-		if rate := sumWeights(samples[:count]); rate > splitRatio*p.peakTargetRate*float64(max(len(slice.Units), 1)) {
+		count := sort.Search(len(samples), func(index int) bool { return !slice.Keys.EndsAfter(samples[index].Key) })
+		if rate := sumLoads(samples[:count]).countCalls(); rate > splitRatio*p.peakTargetRate*float64(max(len(slice.Units), 1)) {
 			planned = append(planned, divideSlice(slice, samples[:count], p.peakTargetRate, newUnit)...)
 		} else {
 			planned = appendMerged(planned, ratedSlice{slice, max(rate, p.peakRates[slice.Keys.Start]*decay)}, mergeRatio*target)
@@ -134,16 +127,17 @@ func appendMerged(planned []ratedSlice, next ratedSlice, maxRate float64) []rate
 	return planned
 }
 
-// divideSlice returns pieces of about the target rate. One whose reads begin at a single key gets several replicas instead.
-func divideSlice(rest Slice, samples []sample, target float64, newUnit func() uint64) (pieces []ratedSlice) {
+// divideSlice returns pieces of about the target rate of reads. One whose reads begin at a single key gets several replicas
+// instead. So does one with many notifications: each carries the changes of all its keys, so a cut would multiply them.
+func divideSlice(rest Slice, samples []Load, target float64, newUnit func() uint64) (pieces []ratedSlice) {
 	for len(samples) > 0 {
-		rate := sumWeights(samples)
+		rate := sumLoads(samples).ReadCount
 		piece := ratedSlice{Slice: Slice{Keys: rest.Keys}}
 		count := findCut(samples, rate, rate/max(math.Round(rate/target), 1))
 		if count < len(samples) {
-			piece.Keys.End = keyrange.FindSeparator(samples[count-1].key, samples[count].key)
+			piece.Keys.End = keyrange.FindSeparator(samples[count-1].Key, samples[count].Key)
 		}
-		piece.rate = sumWeights(samples[:count])
+		piece.rate = sumLoads(samples[:count]).countCalls()
 		for range max(int(math.Round(piece.rate/target)), 1) {
 			if len(rest.Units) == 0 {
 				rest.Units = []uint64{newUnit()}
@@ -157,16 +151,16 @@ func divideSlice(rest Slice, samples []sample, target float64, newUnit func() ui
 
 // findCut returns how many of samples, which have totalRate, form a piece of about pieceRate. Among
 // the cuts near that rate it takes the shortest separator, which keeps the keys of one entity together.
-func findCut(samples []sample, totalRate, pieceRate float64) (count int) {
+func findCut(samples []Load, totalRate, pieceRate float64) (count int) {
 	const tolerance = 0.25
 	count, rate, bestCost := len(samples), 0.0, math.Inf(1)
 	for index := 1; index < len(samples); index++ {
 		lower, upper := &samples[index-1], &samples[index]
-		if rate += lower.weight; lower.key == upper.key || min(rate, totalRate-rate) < pieceRate/2 || pieceRate >= totalRate {
+		if rate += lower.ReadCount; lower.Key == upper.Key || min(rate, totalRate-rate) < pieceRate/2 || pieceRate >= totalRate {
 			continue
 		}
 		deviation := math.Abs(rate/pieceRate - 1)
-		cost := float64(len(keyrange.FindSeparator(lower.key, upper.key))) + deviation
+		cost := float64(len(keyrange.FindSeparator(lower.Key, upper.Key))) + deviation
 		if deviation > tolerance {
 			cost = math.MaxUint16 + deviation
 		}

@@ -38,7 +38,7 @@ func (h *testHead) drawKey() string {
 func (h *testHead) runPlans(planCount, rate int, limits Limits, drawKey func() string) (replicaCount int) {
 	for range planCount {
 		for range rate {
-			h.planner.RecordReads(drawKey(), 1)
+			h.planner.RecordLoad(Load{Key: drawKey(), ReadCount: 1})
 		}
 		var e codec.Encoder
 		PutMap(&e, h.current.ReplaceSlices(h.planner.PlanSlices(h.current.Slices, headKeys, time.Second, limits, h.newUnit), 0))
@@ -120,5 +120,15 @@ func TestFindSliceReturnsThatOfFirstKeyInScanOrder(t *testing.T) {
 				t.Errorf("section=%d keys=%q isReverse=%t: unit=%d, expected %d", section, keys, test.isReverse, unit, test.expectedUnit)
 			}
 		}
+	}
+}
+
+func TestNotificationsAddReplicasAndNoCuts(t *testing.T) {
+	h := newTestHead(t)
+	for range 3100 {
+		h.planner.RecordLoad(Load{Key: h.drawKey(), NotificationCount: 1})
+	}
+	if count := h.runPlans(1, 100, Limits{MinRate: 40, MemberCount: 100}, h.drawKey); count != 10 || len(h.current.Slices) != 1 {
+		t.Errorf("slices=%v, expected one with 10 replicas", h.current.Slices)
 	}
 }

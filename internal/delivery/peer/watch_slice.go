@@ -1,0 +1,249 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// notifier has the subscriptions that an instance serves as a replica or an owner. Its mutex guards them too.
+type notifier struct {
+	mutex  sync.Mutex
+	slices map[groupID]*watchedSlice
+}
+
+// watchedSlice is a slice or, with zero bounds, an owned head.
+type watchedSlice struct {
+	groupID
+	members map[mesh.MemberID]*memberWatches
+	// index has the watches of all members that have not ended. span contains their keys.
+	index watchIndex
+	span  keyrange.Range
+	// added has the watches that no revision has been compared with.
+	added []*watch
+	// The watches that were added before comparedSequence have been compared with comparedRevision.
+	comparedSequence, comparedRevision uint64
+	// wake has a value after an addition, after a revision has been cached, and when a notification is due.
+	wake chan struct{}
+}
+
+// memberWatches has the subscriptions of one member, by their IDs.
+type memberWatches struct {
+	id        mesh.MemberID
+	version   uint64
+	expiresAt time.Time
+	watches   map[uint64]*watch
+	// fired has those whose last change the member has not acknowledged. It has acknowledged none since firedAt.
+	fired   map[uint64]*watch
+	firedAt time.Time
+	// addedSequence is that of its newest watch.
+	addedSequence uint64
+	// isNotifying means that a notification is outstanding.
+	isNotifying bool
+	// The member's last message had its own sequence memberSequence, and arrived at localSequence of this
+	// instance. Every view from now on was current after the member's confirmedSequence.
+	memberSequence, localSequence, confirmedSequence uint64
+}
+
+func (h *watchedSlice) addWatch(w *watch) {
+	if len(h.index.countsByMaxAge) == 0 {
+		h.span = w.read.Keys
+	}
+	w.member.watches[w.id], h.added, h.span = w, append(h.added, w), h.span.ExtendRange(w.read.Keys)
+	h.index.addWatch(w)
+	background.NotifyChannel(h.wake)
+}
+
+func (h *watchedSlice) removeWatch(member *memberWatches, id uint64) {
+	if w := member.watches[id]; w != nil && !w.hasEnded {
+		h.index.removeWatch(w)
+	}
+	delete(member.watches, id)
+	delete(member.fired, id)
+}
+
+func (h *watchedSlice) removeMember(member *memberWatches) {
+	for id := range member.watches {
+		h.removeWatch(member, id)
+	}
+	delete(h.members, member.id)
+}
+
+func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	id := groupID{sliceID{strings.Clone(d.GetString()), getKeys(d).CloneBounds()}, d.GetUint()}
+	member := &memberWatches{id: mesh.MemberID(d.GetUint()), watches: map[uint64]*watch{}, fired: map[uint64]*watch{}}
+	version, nextVersion, sequence, renewalInterval := d.GetUint(), d.GetUint(), d.GetUint(), time.Duration(d.GetInt())
+	// An update without a member is a removal.
+	updates := codec.GetList(d, func(d *codec.Decoder) *watch {
+		w := &watch{id: d.GetUint()}
+		if d.GetBool() {
+			w.member = member
+			w.read, w.fences = head.GetCondition(d)
+			if w.maxAge = time.Duration(d.GetInt()); !id.bounds.ContainsRange(w.read.Keys) {
+				d.RecordError("a subscription exceeds its slice")
+			}
+		}
+		return w
+	})
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	h := s.notifier.slices[id]
+	if h == nil {
+		h = &watchedSlice{groupID: id, members: map[mesh.MemberID]*memberWatches{}, index: newWatchIndex(), wake: make(chan struct{}, 1)}
+		s.notifier.slices[id] = h
+		s.Tasks.StartGoroutine(func(ctx context.Context) {
+			s.watchSlice(overload.WithPriority(markRead(ctx), overload.PriorityRead), h)
+		})
+	}
+	switch known := h.members[member.id]; {
+	case version == 0 && known != nil:
+		h.removeMember(known)
+	case version != 0 && (known == nil || known.version != version):
+		e.PutBool(false)
+		return nil
+	case version != 0:
+		member = known
+	}
+	h.members[member.id], member.version, member.expiresAt = member, nextVersion, time.Now().Add(policy.GetSubscriptionExpiry(renewalInterval))
+	member.memberSequence, member.localSequence = sequence, s.host.RequireFresh().Sequence
+	for _, w := range updates {
+		if h.removeWatch(member, w.id); w.member != nil {
+			w.member, w.addedSequence, member.addedSequence = member, member.localSequence, member.localSequence
+			h.addWatch(w)
+		}
+	}
+	e.PutBool(true)
+	putNotification(e, h.takeOverdueChanges(member))
+	e.PutUint(h.getNotifiedRevision(member))
+	return nil
+}
+
+// getNotifiedRevision returns a revision up to which member has received every change, or 0.
+func (h *watchedSlice) getNotifiedRevision(member *memberWatches) uint64 {
+	if len(member.fired) > 0 || member.addedSequence > h.comparedSequence {
+		return 0
+	}
+	return h.comparedRevision
+}
+
+// NoticeRevision reports that the head at start has a new revision in the cache.
+func (s *Service) NoticeRevision(start string) {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	if h := s.notifier.slices[getOwnerGroupID(start)]; h != nil {
+		background.NotifyChannel(h.wake)
+	}
+}
+
+// watchSlice runs while h has members. An owner sees its own PUTs in the cache, and those of others by one GET per
+// PollInterval, or per the lowest maxAge of the watches if that is longer. A replica shares the calls of its reads.
+func (s *Service) watchSlice(ctx context.Context, h *watchedSlice) {
+	// All watches but h.added have been compared with compared.
+	var compared head.ChangeBase
+	var reloadAt time.Time
+	for freshness := s.host.RequireFresh(); background.SleepFor(ctx, policy.NotificationInterval) == nil &&
+		background.SleepUnless(ctx, min(time.Until(reloadAt), policy.SubscriptionRenewal), h.wake) == nil; {
+		if reloadAt = time.Now().Add(policy.SubscriptionRenewal); !s.expireMembers(h) {
+			return
+		}
+		s.notifier.mutex.Lock()
+		maxAge, hasWatch := h.index.findMaxAge()
+		added, span, nextFreshness := h.added, h.span, s.host.RequireFresh()
+		h.added, maxAge = nil, max(maxAge, s.Settings.PollInterval)
+		s.notifier.mutex.Unlock()
+		if !hasWatch {
+			compared = head.ChangeBase{}
+			s.notifyMembers(h, nil)
+			continue
+		}
+		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
+		view, err := s.loadWatchedView(stepContext, h.sliceID, freshness, maxAge)
+		switch freshness = nextFreshness; {
+		case errors.Is(err, overload.ErrShed):
+			s.notifier.mutex.Lock()
+			h.added, reloadAt = append(h.added, added...), time.Time{}
+			s.notifier.mutex.Unlock()
+		case err != nil:
+			s.fireWatches(h, 0, nil, s.listCandidates(h, nil, []keyrange.Range{{}})) // The subscribers meet the error themselves.
+		default:
+			s.compareWatches(stepContext, h, view, s.listCandidates(h, added, view.ListPossibleChanges(stepContext, s.nodes, span, compared)))
+			s.notifier.mutex.Lock()
+			h.comparedSequence, h.comparedRevision = freshness.Sequence, view.Revision
+			s.notifier.mutex.Unlock()
+			if compared, reloadAt = view.GetChangeBase(), view.requestedAt.Add(maxAge); h.bounds != (keyrange.Range{}) {
+				reloadAt = time.Time{}
+			}
+		}
+		cancel()
+		s.notifyMembers(h, view)
+	}
+}
+
+// loadWatchedView returns a view that replicaFreshness accepts or, for an owned head, one that is younger than maxAge.
+func (s *Service) loadWatchedView(ctx context.Context, id sliceID, replicaFreshness delivery.Freshness, maxAge time.Duration) (*servedView, error) {
+	if id.bounds != (keyrange.Range{}) {
+		return s.getFollower(id).loadView(ctx, replicaFreshness, func(*servedView) {})
+	}
+	stored, err := s.host.LoadStoredView(ctx, id.start, delivery.Freshness{MaxAge: maxAge})
+	if err != nil {
+		return nil, err
+	}
+	return s.revisions.retainStoredView(stored), nil
+}
+
+// listCandidates returns added and the watches that overlap changes.
+func (s *Service) listCandidates(h *watchedSlice, added []*watch, changes []keyrange.Range) []*watch {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	return slices.Concat(added, h.index.selectWatches(changes))
+}
+
+// compareWatches fires those of candidates that view may have changed. Only the goroutine of h uses the revisions of their reads.
+func (s *Service) compareWatches(ctx context.Context, h *watchedSlice, view *servedView, candidates []*watch) {
+	var changed, ended []*watch
+	for _, w := range candidates {
+		if w.addedSequence < h.comparedSequence {
+			w.read.Revision = max(w.read.Revision, h.comparedRevision)
+		}
+		if _, isFenced := view.FindViolatedFence(w.fences); isFenced || !view.IsActive() || !view.Keys.ContainsRange(w.read.Keys) {
+			ended = append(ended, w)
+		} else if w.read.Revision < view.Revision {
+			if view.MayInvalidateRead(ctx, s.nodes, w.read) {
+				changed = append(changed, w)
+			}
+			w.read.Revision = view.Revision
+		}
+	}
+	s.fireWatches(h, view.Revision, changed, ended)
+}
+
+// expireMembers drops the members that have not renewed. If none remains, it removes h and returns false.
+func (s *Service) expireMembers(h *watchedSlice) bool {
+	s.notifier.mutex.Lock()
+	defer s.notifier.mutex.Unlock()
+	now := time.Now()
+	for _, member := range h.members {
+		if member.expiresAt.Before(now) {
+			h.removeMember(member)
+		}
+	}
+	if len(h.members) == 0 {
+		delete(s.notifier.slices, h.groupID)
+	}
+	return len(h.members) > 0
+}

@@ -1,0 +1,116 @@
+package scenario_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+func (f *fleet) countReads() uint64 {
+	return f.sumCounters("replica:read") + f.sumCounters("owner:read")
+}
+
+// followKey waits for each new value of key, as an agent does.
+func (i *instance) followKey(key string) <-chan string {
+	values := make(chan string, 100)
+	go func() {
+		for last, value := absent, ""; i.WaitUntil(i.t.Context(), func(tx *ledger.ReadTx) (_ bool, err error) {
+			value, err = readValue(tx, key)
+			return value != last, err
+		}) == nil; last = value {
+			values <- value
+		}
+	}()
+	return values
+}
+
+func TestReplicaWakesWaitsWithOneMessageAndNoRead(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const changeCount = 5
+		f := c.openReplicaFleet()
+		var agents []<-chan string
+		for _, key := range slices.Repeat([]string{"a1", "a2"}, 20) {
+			agents = append(agents, f.caller.followKey(key))
+		}
+		time.Sleep(time.Second)
+		readCount := f.countReads()
+		for index := range changeCount {
+			c.operator.commitValues(fmt.Sprint("a1=", index), fmt.Sprint("a2=", index))
+			time.Sleep(500 * time.Millisecond)
+			for _, values := range agents {
+				requireEqual(c.t, "wake-ups", len(values), 1)
+				requireEqual(c.t, "value", <-values, fmt.Sprint(index))
+			}
+		}
+		requireEqual(c.t, "reads", f.countReads(), readCount)
+		requireEqual(c.t, "notifications", f.lower.getCounter("replica:notified"), changeCount)
+	})
+}
+
+// The replica's view of the first value precedes the wait, but arrives after its subscription.
+func TestLateViewOfReplicaEndsNoWaitWithReplacedValue(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		values := f.caller.followKey("a1")
+		time.Sleep(time.Second)
+		c.operator.commitValues("a1=first")
+		waitForChannel(c.t, "wake-up", values)
+		defer f.lower.HoldRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
+		bounds := makeInternalKey("a5")
+		request, reply := f.lower.holdCalls(bounds), f.lower.holdCallReplies(bounds)
+		waitForChannel(c.t, "call to the owner", request.matched)
+		c.operator.commitValues("a1=done")
+		request.releaseCalls()
+		waitForChannel(c.t, "reply of the owner", reply.matched)
+		c.operator.commitValues("a1=replaced")
+		results := make(chan error, 1)
+		go func() { results <- <-f.caller.startWaiting("a1") }()
+		time.Sleep(policy.SubscriptionRenewal + 2*policy.SubscriptionCheckInterval)
+		reply.releaseCalls()
+		c.requireWakeUps(results, 0, time.Second)
+	})
+}
+
+func TestWaitAtReplicaEndsAfterBoundedDelay(t *testing.T) {
+	for name, fault := range map[string]func(f *replicaFleet){
+		"dead replica":      func(f *replicaFleet) { f.lower.killMember() },
+		"dead owner":        func(f *replicaFleet) { f.owner.killMember() },
+		"lost notification": func(f *replicaFleet) { f.lower.holdCalls("done") },
+		"split":             func(f *replicaFleet) { f.splitAt("a2") },
+		"moved slice": func(f *replicaFleet) {
+			f.assignSlices(f.upper, f.lower)
+			time.Sleep(2 * policy.GetSubscriptionExpiry(policy.SubscriptionRenewal))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				f := c.openReplicaFleet()
+				results := f.caller.startWaiting("a1", "a3", "a7")
+				fault(f)
+				c.operator.commitValues("a3=done")
+				c.requireWakeUps(results, 1, policy.SubscriptionRenewal+time.Second)
+			})
+		})
+	}
+}
+
+// The renewal arrives while the notification is outstanding, and then the slice moves.
+func TestNextReplicaFindsChangeThatItsPredecessorHasNotDelivered(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		results := f.caller.startWaiting("a1")
+		renewal, lost := f.caller.holdCalls(makeInternalKey("a5")), f.lower.holdCalls("done")
+		waitForChannel(c.t, "renewal", renewal.matched)
+		c.operator.commitValues("a1=done")
+		waitForChannel(c.t, "notification", lost.matched)
+		renewal.releaseCalls()
+		time.Sleep(scenario.RoundTrip / 10)
+		f.lower.killMember()
+		c.requireWakeUps(results, 1, policy.SubscriptionRenewal+time.Second)
+	})
+}
