@@ -182,7 +182,7 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 		query.hasSlices = true
 	}
 	sentAt := time.Now()
-	d, err := s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query))
+	d, err := decompressReply(s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query)))
 	if err != nil {
 		return nil, err
 	}

@@ -101,7 +101,7 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 			return d, target, nil
 		}
 	}
-	d, err := s.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes)
+	d, err := decompressReply(s.CallOwner(ctx, HashHead(query.start), methodReadOwner, e.Bytes))
 	if err == nil {
 		s.StoreSliceMap(query.start, slicing.GetMap(d))
 	}

@@ -41,7 +41,7 @@ func (s *Service) callReplica(ctx context.Context, target replica, method mesh.M
 		e.PutUint(unit)
 		return e.Bytes
 	}
-	return runHedged(ctx, s, policy.ReplicaHedgeDelay, func(ctx context.Context) (*codec.Decoder, error) {
+	return decompressReply(runHedged(ctx, s, policy.ReplicaHedgeDelay, func(ctx context.Context) (*codec.Decoder, error) {
 		return s.CallOwner(ctx, units[target.index], method, addTarget(request, units[target.index]))
 	}, func(ctx context.Context) (*codec.Decoder, error) {
 		member, found := s.Mesh.FindAlternate(units[target.index])
@@ -53,7 +53,7 @@ func (s *Service) callReplica(ctx context.Context, target replica, method mesh.M
 		}
 		s.Telemetry.CountEvent(telemetry.ReplicaHedged)
 		return s.CallMember(ctx, member, method, addTarget(slices.Clip(request), 0))
-	})
+	}))
 }
 
 // finishReplicaRequest reads what callReplica has appended, and counts the read.

@@ -76,3 +76,16 @@ func decompressPayload(stored []byte) ([]byte, error) {
 	}
 	return payload, err
 }
+
+// CompressMessage returns payload in the form for DecompressMessage. It has no envelope.
+func CompressMessage(payload []byte) []byte {
+	return appendCompressed(make([]byte, 0, len(payload)/2+minCompressedSize), payload, encoder.EncodeAll)
+}
+
+// DecompressMessage returns a Decoder for the result of CompressMessage that remains in d.
+func DecompressMessage(d *Decoder) (*Decoder, error) {
+	message := make([]byte, d.GetRemainingSize())
+	d.GetFixed(message)
+	payload, err := decompressPayload(message)
+	return TakeBytes(payload), err
+}
