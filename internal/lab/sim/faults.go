@@ -94,6 +94,16 @@ func (f *faultProfile) drawClockOffset(r workload.Random) time.Duration {
 	return time.Duration((2*r.Float64() - 1) * float64(f.maxClockOffset))
 }
 
+// getStoreTime returns what the store's clock shows at realTime.
+func (s *simulation) getStoreTime(realTime time.Time) time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if realTime.Before(s.storeClockFaultEnd) {
+		return realTime.Add(s.storeClockOffset)
+	}
+	return realTime
+}
+
 // injectDeleterKill may kill the process that is about to store h.
 func (p *process) injectDeleterKill(h *head.Head) {
 	deletesRange := func(in head.Intent) bool {

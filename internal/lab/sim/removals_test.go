@@ -13,6 +13,9 @@ const baseRemovalSeed = 1_000_000_000_000
 // baseTenantSeed is the first seed that runs RunTenantSeed.
 const baseTenantSeed = 5 * baseRemovalSeed
 
+// baseLifecycleSeed is the first seed that runs RunLifecycleSeed.
+const baseLifecycleSeed = 7 * baseRemovalSeed
+
 // TestRemovals is TestSimulation for range deletion, erasure and expiry.
 func TestRemovals(t *testing.T) {
 	runRemovalSeeds(t, baseRemovalSeed, 1, "removal/write/committed", "removal/expire/committed", "removal/read/ok", "removal/history/ok",
@@ -24,6 +27,18 @@ func TestRemovals(t *testing.T) {
 func TestTenants(t *testing.T) {
 	runRemovalSeeds(t, baseTenantSeed, 3, "tenant/write", "tenant/erase_record", "tenant/erase_history", "tenant/delete_parent", "tenant/erase_parent",
 		"tenant/restore", "tenant/import", "tenant/expired", "tenant/uniqueness_error")
+}
+
+// TestLifecycle is TestTenants beside exports, increments, restores, feeds, waits and a wrong store clock.
+func TestLifecycle(t *testing.T) {
+	requiredNames := []string{
+		"tenant/erase_record", "tenant/erase_history", "tenant/delete_parent", "tenant/erase_parent", "tenant/restore", "tenant/expired", "fault/store_clock",
+		"tenant/export_database", "tenant/increment", "tenant/export_beside_erasure", "tenant/feed_change", "tenant/feed_gap", "tenant/wait",
+	}
+	if *fleetName == "" {
+		requiredNames = append(requiredNames, "fleet/store-only", "fleet/peers")
+	}
+	runRemovalSeeds(t, baseLifecycleSeed, 3, requiredNames...)
 }
 
 // runRemovalSeeds also requires that the counters with requiredNames have risen.

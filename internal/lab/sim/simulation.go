@@ -79,6 +79,8 @@ type simulation struct {
 	driver     *workload.Driver
 	// instanceCount excludes the instance that reads the final state.
 	instanceCount int
+	// hasStoreClockFaults makes the store report its time, and keeps the instances' clocks right.
+	hasStoreClockFaults bool
 
 	traceMutex sync.Mutex
 	trace      io.Writer
@@ -94,6 +96,11 @@ type simulation struct {
 	origins           map[string]objectOrigin // By object name.
 	counters          map[string]uint64
 	violations        []checker.Violation
+	// erasureTimes has, for each value of a tenant, when its erasure returned.
+	erasureTimes map[string]time.Time
+	// The store's clock has storeClockOffset until storeClockFaultEnd.
+	storeClockOffset   time.Duration
+	storeClockFaultEnd time.Time
 }
 
 // RunSeed runs one simulation. If fleet is empty, the seed selects it. If trace is not nil, it receives every store call
@@ -126,7 +133,9 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 	s.profile = workload.DrawProfile(r, "", meanRequestCount)
 	driver := workload.NewDriver(s, instanceCount, s.seed)
 	s.driver, s.instanceCount, s.latencyLimit = driver, instanceCount, maxLatency
-	s.faults.adjustToProfile(s.profile)
+	if s.faults.adjustToProfile(s.profile); s.hasStoreClockFaults {
+		s.faults.reportsTime, s.faults.maxClockOffset = true, 0
+	}
 	settings := config.NewConfig()
 	for _, option := range s.getInstanceOptions(0) {
 		option(settings)

@@ -271,6 +271,8 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 	runSeed := RunSeed
 	if seed >= baseTenantSeed && seed < baseTenantSeed+baseRemovalSeed {
 		runSeed = RunTenantSeed
+	} else if seed >= baseLifecycleSeed && seed < baseLifecycleSeed+baseRemovalSeed {
+		runSeed = RunLifecycleSeed
 	} else if seed >= baseRemovalSeed {
 		runSeed = RunRemovalSeed
 	}

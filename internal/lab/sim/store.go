@@ -121,7 +121,7 @@ func callStore[T any](ctx context.Context, p *process, method, name string, appl
 	}
 	received := <-replies
 	if p.simulation.faults.reportsTime {
-		p.RecordReply(sentAt, sentAt.Add(plan.effectDelay).Truncate(time.Second), time.Second)
+		p.RecordReply(sentAt, p.simulation.getStoreTime(sentAt.Add(plan.effectDelay)).Truncate(time.Second), time.Second)
 	}
 	return received.result, received.err
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,7 @@ type tenantClient struct {
 
 	members   memberState
 	snapshots []tenantSnapshot
+	steps     []*tenantStep
 	// sessionToken is that of the last session, which was written at sessionTimestamp.
 	sessionToken     string
 	sessionTimestamp ledger.Timestamp
@@ -83,9 +85,9 @@ func (c *tenantClient) runCalls() {
 			})
 		}
 		if len(c.snapshots) == 0 {
-			c.writeMembers()
+			c.runStep(c.writeMembers)
 		} else {
-			workload.DrawElement(r, c.writeMembers, c.writeMembers, c.writeMembers, c.eraseMember, c.eraseMember, c.deleteParent, c.eraseParent, c.restoreParent, c.restoreParent, c.importParent)()
+			c.runStep(workload.DrawElement(r, c.writeMembers, c.writeMembers, c.writeMembers, c.eraseMember, c.eraseMember, c.deleteParent, c.eraseParent, c.restoreParent, c.restoreParent, c.importParent))
 		}
 		c.checkState()
 	}
@@ -99,30 +101,37 @@ func (c *tenantClient) repeatCall(name string, call func(context.Context, *ledge
 			c.countEvent("early_end_of_faults")
 			c.stopFaults()
 		}
-		p := c.getProcess(c.random.IntN(c.instanceCount))
-		<-p.opened
-		if p.waitWhilePaused(); p.openErr != nil {
-			continue
-		}
-		_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
-		c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
-		err = call(p.lifetime, p.db)
-		c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
-		if err == nil {
-			c.countEvent(name)
+		var mayRepeat bool
+		if mayRepeat, err = c.tryCall(name, call); err == nil {
 			return true
 		}
 		if conflict, isConflict := errors.AsType[*table.UniquenessError](err); isConflict && !valuePattern.MatchString(conflict.Error()) {
 			c.countEvent("uniqueness_error")
 			return false
 		}
-		if p.lifetime.Err() == nil && !errors.Is(err, ledger.ErrRetryable) && !errors.Is(err, ledger.ErrUnknownOutcome) {
+		if !mayRepeat {
 			break
 		}
 		time.Sleep(c.random.DrawDuration(time.Millisecond, time.Second))
 	}
 	c.addViolation("%s: %v", name, err)
 	return false
+}
+
+// tryCall runs call once on a random instance. mayRepeat reports whether a fault explains its error.
+func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.DB) error) (mayRepeat bool, err error) {
+	p := c.getProcess(c.random.IntN(c.instanceCount))
+	<-p.opened
+	if p.waitWhilePaused(); p.openErr != nil {
+		return true, p.openErr
+	}
+	_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
+	c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
+	if err = call(p.lifetime, p.db); err == nil {
+		c.countEvent(name)
+	}
+	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
+	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome), err
 }
 
 func (c *tenantClient) drawSecret(number int) string {
@@ -196,6 +205,11 @@ func (c *tenantClient) eraseValues(name string, values []string, erase func(cont
 		c.requireErased(objectNames, values)
 		return err
 	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, value := range values {
+		c.erasureTimes[value] = cmp.Or(c.erasureTimes[value], time.Now())
+	}
 }
 
 func (c *tenantClient) eraseMember() {
@@ -222,11 +236,13 @@ func (c *tenantClient) eraseMember() {
 }
 
 func (c *tenantClient) deleteParent() {
+	c.markPartialStep(memberState{})
 	c.repeatCall("delete_parent", func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) })
 	c.members, c.sessionToken = memberState{}, ""
 }
 
 func (c *tenantClient) eraseParent() {
+	c.markPartialStep(memberState{})
 	erased := slices.Concat(slices.Collect(maps.Values(c.values))...)
 	slices.Sort(erased)
 	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB) error { return tenants.EraseParent(ctx, db, c.name) })
@@ -277,7 +293,7 @@ func (c *tenantClient) importParent() {
 // replaceMembers runs a restore or an import. If another tenant takes a value meanwhile, some of its transactions may
 // have committed, or may still do so. An erasure then leads back to a known state.
 func (c *tenantClient) replaceMembers(name string, expected memberState, call func(context.Context, *ledger.DB) error) {
-	if c.repeatCall(name, call) {
+	if c.markPartialStep(expected); c.repeatCall(name, call) {
 		c.members = expected
 	} else {
 		time.Sleep(time.Minute)

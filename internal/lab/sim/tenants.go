@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
@@ -50,18 +51,27 @@ var (
 // RunTenantSeed is RunSeed with one tenantClient for each of several tenants, which share indexes and partitions.
 func RunTenantSeed(t *testing.T, seed uint64, fleet workload.Fleet, trace io.Writer) Result {
 	t.Helper()
-	s := &simulation{seed: seed, fleet: fleet, trace: trace, logger: slog.New(slog.DiscardHandler), counters: map[string]uint64{}}
-	clients, r := make([]*tenantClient, tenantCount), workload.NewRandom(^seed, streamSetup)
+	return runTenants(t, &simulation{seed: seed, fleet: fleet, trace: trace}, runTenantClients)
+}
+
+func runTenantClients(clients []*tenantClient) {
+	var running sync.WaitGroup
+	for _, client := range clients {
+		running.Go(client.runCalls)
+	}
+	running.Wait()
+}
+
+func runTenants(t *testing.T, s *simulation, runClients func([]*tenantClient)) Result {
+	t.Helper()
+	s.logger, s.counters, s.erasureTimes = slog.New(slog.DiscardHandler), map[string]uint64{}, map[string]time.Time{}
+	clients, r := make([]*tenantClient, tenantCount), workload.NewRandom(^s.seed, streamSetup)
 	for index := range clients {
 		clients[index] = &tenantClient{simulation: s, name: strings.Repeat("a", 1+index), random: workload.NewRandom(r.Uint64(), 0), members: memberState{}, values: map[int][]string{}}
 	}
 	synctest.Test(t, func(*testing.T) {
 		s.runPhases(func() {
-			var running sync.WaitGroup
-			for _, client := range clients {
-				running.Go(client.runCalls)
-			}
-			running.Wait()
+			runClients(clients)
 			s.endRetention()
 		}, s.verifyTenantIndexes)
 	})
@@ -87,12 +97,17 @@ func (s *simulation) endRetention() {
 func (s *simulation) verifyTenantIndexes(reader *process) {
 	<-reader.opened
 	ctx := context.Background()
-	members, membersErr := tenantMembers.VerifyIndexes(ctx, reader.db)
-	sessions, sessionsErr := tenantSessions.VerifyIndexes(ctx, reader.db)
-	if s.reportError("verification of indexes", errors.Join(membersErr, sessionsErr)); members.FaultCount+sessions.FaultCount > 0 {
-		s.reportError("verification of indexes", fmt.Errorf("%+v %+v", members, sessions))
-	}
+	s.reportError("verification of indexes", verifyIndexes(ctx, reader.db))
 	s.collectAndVerify(ctx, reader)
+}
+
+func verifyIndexes(ctx context.Context, db *ledger.DB) error {
+	members, membersErr := tenantMembers.VerifyIndexes(ctx, db)
+	sessions, sessionsErr := tenantSessions.VerifyIndexes(ctx, db)
+	if members.FaultCount+sessions.FaultCount > 0 {
+		return fmt.Errorf("%+v %+v", members, sessions)
+	}
+	return errors.Join(membersErr, sessionsErr)
 }
 
 // drawTenantBoundary returns an internal key inside an index, or among the records of a tenant.
