@@ -41,10 +41,6 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err != nil {
 		return err
 	}
-	return r.RunErasure(ctx, removal.Erasure{Keys: r.keys, Timestamp: timestamp}, func() error { return r.purgeVersions(ctx, timestamp, newPurge) })
-}
-
-func (r *recordRange) purgeVersions(ctx context.Context, timestamp uint64, newPurge func(timestamp uint64) head.Purge) error {
 	c, err := loadCatalog(ctx, r.engine)
 	if err != nil {
 		return err

@@ -14,7 +14,6 @@ type state struct {
 	policies    []storedPolicy
 	trims       []Trim
 	protections []protection
-	erasures    []storedErasure
 }
 
 func (s *state) encodeState() []byte {
@@ -38,11 +37,6 @@ func (s *state) encodeState() []byte {
 		e.PutInt(p.expiryTime)
 		e.PutBool(p.isFeed)
 	})
-	codec.PutList(&e, s.erasures, func(e *codec.Encoder, erasure storedErasure) {
-		e.PutRange(erasure.Keys)
-		e.PutUint(erasure.Timestamp)
-		e.PutBool(erasure.isFinished)
-	})
 	return e.Bytes
 }
 
@@ -58,9 +52,6 @@ func decodeState(body []byte) (*state, error) {
 	s.trims = codec.GetList(d, func(d *codec.Decoder) Trim { return Trim{getScope(d), d.GetUint(), d.GetUint()} })
 	s.protections = codec.GetList(d, func(d *codec.Decoder) protection {
 		return protection{d.GetUint(), d.GetRange(), d.GetUint(), d.GetInt(), d.GetBool()}
-	})
-	s.erasures = codec.GetList(d, func(d *codec.Decoder) storedErasure {
-		return storedErasure{Erasure{d.GetRange(), d.GetUint()}, d.GetBool()}
 	})
 	return s, d.FinishDecoding()
 }

@@ -1,12 +1,8 @@
-// Package registry keeps the one object through which removals and long readers agree: the stored
-// retention policies, the protected timestamps, and the trims and erasures that are in progress.
+// Package registry keeps the one object through which retention passes and long readers
+// agree: the stored retention policies, the protected timestamps, and the unfinished trims.
 //
-// Invariants, each kept by a conditional PUT of that object:
-//   - A pass registers its trim before it purges, and that trim ends at or below every protected timestamp of its keys.
-//   - An erasure of a range or a record registers before it purges. It stays listed until it
-//     has finished and no protection of an earlier state of its keys remains.
-//
-// So a reader that has stored a protection either bounds a removal or learns of it.
+// A pass registers its trim before it purges, with the conditional PUT that bounds the trim by every
+// protected timestamp of its keys. So a reader that has stored a protection either bounds a trim or learns of it.
 package registry
 
 import (
@@ -48,7 +44,6 @@ func (r Registry) updateState(ctx context.Context, edit func(*state) error) erro
 			return err
 		}
 		r.expireProtections(current)
-		current.dropFinishedErasures()
 		current.nonce = r.store.Settings.GetRandom()
 		_, isOwn, err := r.store.SwapObject(ctx, storeio.Swap{Name: r.name, Body: codec.SealEnvelope(codec.KindRegistry, current.encodeState()), ExpectedETag: eTag})
 		if err != nil || isOwn {

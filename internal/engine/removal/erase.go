@@ -150,9 +150,7 @@ func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
 	if err != nil {
 		return err
 	}
-	return r.RunErasure(ctx, Erasure{Keys: keys, Timestamp: timestamp}, func() error {
-		return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
-	})
+	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
 }
 
 // EraseVersions returns when no stored object has a version that the purges select, and no

@@ -11,9 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
-// Erasure removes the versions in a range that had ended at a timestamp, and their index entries.
-type Erasure = registry.Erasure
-
 // Protection keeps retention policies from making a timestamp unreadable. It expires if its instance dies.
 type Protection struct {
 	remover     Remover
@@ -61,16 +58,6 @@ func (p *Protection) renewUntilReleased(ctx context.Context, released <-chan str
 	}
 }
 
-// ListErasures returns the erasures of records and ranges that may have overtaken a read since ProtectTimestamp.
-// It returns ErrHistoryUnavailable if the protection has expired meanwhile.
-func (p *Protection) ListErasures(ctx context.Context) (erasures []Erasure, err error) {
-	err = p.remover.runStep(ctx, func(ctx context.Context) (err error) {
-		erasures, err = p.remover.registry.ListErasures(ctx, p.id)
-		return err
-	})
-	return erasures, err
-}
-
 // Release ends the protection. If ctx ends first, that continues in the background. After a failure the protection expires.
 func (p *Protection) Release(ctx context.Context) {
 	p.stopRenewal()
@@ -83,15 +70,4 @@ func (p *Protection) Release(ctx context.Context) {
 	case <-done:
 	case <-ctx.Done():
 	}
-}
-
-// RunErasure calls erase, which performs erasure, so that the holders of protections learn of it.
-func (r Remover) RunErasure(ctx context.Context, erasure Erasure, erase func() error) error {
-	if err := r.runStep(ctx, func(ctx context.Context) error { return r.registry.BeginErasure(ctx, erasure) }); err != nil {
-		return err
-	}
-	if err := erase(); err != nil {
-		return err
-	}
-	return r.runStep(ctx, func(ctx context.Context) error { return r.registry.FinishErasure(ctx, erasure) })
 }

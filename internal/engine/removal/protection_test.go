@@ -1,7 +1,6 @@
 package removal_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -47,16 +46,13 @@ func TestProtectionOfUnreachableInstanceExpiresAtAnyClockOffset(t *testing.T) {
 			first, holder := d.putValue("a/1", "first"), d.openInstance()
 			d.putValue("a/1", "second")
 			holder.SetClockOffset(offset)
-			protection := d.protectTimestamp(holder.DB, "", first)
+			d.protectTimestamp(holder.DB, "", first)
 			holder.DisconnectStore()
 			for _, expected := range []error{nil, nil, ledger.ErrHistoryUnavailable} {
 				d.applyRetention("a/", shortHistory)
 				d.requireError(d.getReadError("a/1", ledger.AsOf(first)), expected)
 				time.Sleep(policy.ProtectionDuration * 3 / 5)
 			}
-			holder.ReconnectStore()
-			_, err := protection.ListErasures(t.Context())
-			d.requireError(err, ledger.ErrHistoryUnavailable)
 		})
 	}
 }
@@ -71,18 +67,5 @@ func TestProtectionFinishesEarlierTrim(t *testing.T) {
 		d.requireError(err, nil)
 		d.protectTimestamp(d.db, "", first)
 		d.requireError(d.getReadError("a/1", ledger.AsOf(first)), ledger.ErrHistoryUnavailable)
-	})
-}
-
-func TestProtectionListsErasuresWithoutErasedKeys(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		ctx := t.Context()
-		d.putValue("user/secret@test/device", "value")
-		protection := d.protectTimestamp(d.db, "", d.putMember(memberKey{"acme", 1}, member{}).Timestamp)
-		d.requireError(errors.Join(members.EraseRecord(ctx, d.db, memberKey{"acme", 1}),
-			d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/secret@test/"}), d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"})), nil)
-		if erasures, err := protection.ListErasures(ctx); err != nil || len(erasures) != 2 || erasures[1].Keys != keyrange.ForPrefix(keyrange.UserNamespace+"user/") {
-			t.Fatalf("erasures=%v err=%v, expected those of the record and of the outer range", erasures, err)
-		}
 	})
 }
