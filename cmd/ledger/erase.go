@@ -105,6 +105,14 @@ func newEraseCommand() *cobra.Command {
 		Long:    "Delete a key or a range, and destroy all its values.\n\n" + erasureNotes,
 		Example: "  ledger erase org/acme/api-token --keep-current\n  ledger erase --prefix user/ada/ --yes",
 		Args: func(command *cobra.Command, operands []string) error {
+			for _, name := range []string{"prefix", "start", "end"} {
+				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+					return fmt.Errorf("--%s is empty", name)
+				}
+			}
+			if keys.Prefix == "" && (keys.Start == "") != (keys.End == "") {
+				return errors.New("a range needs --prefix, or both --start and --end")
+			}
 			if idempotencyKey != "" && keys != (ledger.KeyRange{}) {
 				return errors.New("--idempotency-key excludes --prefix, --start and --end")
 			}
