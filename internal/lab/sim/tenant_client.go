@@ -274,6 +274,10 @@ func (c *tenantClient) importParent() {
 		export.Reset()
 		_, err := tenants.ExportParent(ctx, db, c.name, &export, table.ExportOptions{AsOf: snapshot.timestamp, Exclude: withoutSessions})
 		switch {
+		case len(snapshot.members) == 0 && err == nil:
+			return errors.New("the export of an empty state has succeeded")
+		case len(snapshot.members) == 0 && errors.Is(err, ledger.ErrNotFound):
+			return nil
 		case len(snapshot.isErased) == 0:
 		case err == nil:
 			return errors.New("the export of an erased version has succeeded")
@@ -282,7 +286,7 @@ func (c *tenantClient) importParent() {
 		}
 		return err
 	})
-	if len(snapshot.isErased) == 0 {
+	if len(snapshot.isErased) == 0 && len(snapshot.members) > 0 {
 		c.replaceMembers("import", maps.Clone(snapshot.members), func(ctx context.Context, db *ledger.DB) error {
 			_, err := tenants.ImportParent(ctx, db, c.name, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
 			return err
