@@ -18,7 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
-	"github.com/nuvola-fleet/ledger/internal/engine/admission"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -35,9 +34,8 @@ import (
 
 // Engine is one open instance of a database.
 type Engine struct {
-	resolver  *conflict.Resolver
-	runner    *txn.Runner
-	admission *admission.Controller
+	resolver *conflict.Resolver
+	runner   *txn.Runner
 	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
 	newWaitSlots, wokenWaitSlots *semaphore.Weighted
 	// extensionStates has what package table caches per instance.
@@ -65,9 +63,8 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
-	controller := admission.NewController(client.Tasks, policy.GetAdmissionDelay(settings), client.GetSaturation)
 	return &Engine{
-		resolver: resolver, runner: txn.NewRunner(resolver), admission: controller,
+		resolver: resolver, runner: txn.NewRunner(resolver),
 		newWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount), wokenWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount),
 	}, nil
 }
@@ -131,28 +128,29 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
 		e.meetObligations(ctx, obligations)
 		if errors.Is(err, failure.ErrRetryable) {
-			_ = background.SleepFor(ctx, policy.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
+			_ = background.SleepFor(ctx, overload.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
 		return err
 	})
 }
 
 func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
-	class, priority := admission.ClassRead, overload.PriorityRead
+	priority := overload.PriorityRead
 	if name == "transaction" || name == "resolve_token" {
-		class, priority = admission.ClassWrite, overload.PriorityNewCommit
+		priority = overload.PriorityNewCommit
 	}
-	admittedAt, err := e.admission.AdmitOperation(ctx, class, getGroupName)
+	admittedAt, err := e.resolver.Overload.AdmitCall(ctx, priority, getGroupName)
 	if err != nil {
 		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
 		return err
 	}
-	defer e.admission.FinishOperation(admittedAt)
+	defer e.resolver.Overload.FinishCall(admittedAt)
 	return markRetryable(ctx, run(storeio.MarkStart(overload.WithPriority(ctx, priority))))
 }
 
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.
 func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
+	ctx = overload.WithPriority(ctx, overload.PriorityWait)
 	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error { return e.resolver.Tasks.RunUntilClosed(ctx, run) })
 }
 

@@ -6,12 +6,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/engine/admission"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -88,18 +86,18 @@ func (e *Engine) runAdmittedWait(ctx context.Context, run func(context.Context) 
 	if err != nil {
 		return err
 	}
-	defer e.admission.FinishOperation(admitted)
+	defer e.resolver.Overload.FinishCall(admitted)
 	return run(ctx)
 }
 
-func (e *Engine) admitWait(ctx context.Context) (admission.Admission, error) {
+func (e *Engine) admitWait(ctx context.Context) (overload.Admission, error) {
 	for {
 		attemptContext, cancel := context.WithTimeout(ctx, e.resolver.Settings.OperationTimeout)
-		admitted, err := e.admission.AdmitOperation(attemptContext, admission.ClassWait, nil)
+		admitted, err := e.resolver.Overload.AdmitCall(attemptContext, overload.PriorityWait, nil)
 		if cancel(); err == nil {
 			return admitted, nil
 		}
-		if err := background.SleepFor(ctx, policy.MinRefusalTime); err != nil {
+		if err := background.SleepFor(ctx, overload.MinRefusalTime); err != nil {
 			return admitted, err
 		}
 	}

@@ -1,7 +1,5 @@
 package overload
 
-import "time"
-
 const (
 	// MaxHandlerMemory bounds the calls that an instance serves for its peers. Each counts as its request plus handlerSize, for its stack and its reply.
 	MaxHandlerMemory = 64 << 20
@@ -27,7 +25,7 @@ func (s *State) ReserveHandler(priority Priority, size int) bool {
 		return true
 	}
 	s.ReleaseHandler(size)
-	s.refusedAt.Store(int64(time.Since(s.startedAt) + 1))
+	s.refusal.raiseSignal()
 	return false
 }
 

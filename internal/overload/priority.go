@@ -7,7 +7,7 @@ type Priority uint8
 
 // Priorities.
 const (
-	// PriorityWait is the reads and subscriptions of waits, which one commit can wake by the thousand.
+	// PriorityWait is scans, feeds and waits, which one commit can wake by the thousand. An overload delays them, and does not end them.
 	PriorityWait Priority = iota + 1
 	PriorityRead
 	// PriorityNewCommit is the reads and Prewrites of a transaction.

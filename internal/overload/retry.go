@@ -30,7 +30,7 @@ type Backoff struct {
 // that is not in doubt gets ErrShed after half of its remaining time. Any other error is that of ctx.
 func (s *State) WaitForRetry(ctx context.Context, b *Backoff, minDelay time.Duration) error {
 	priority := GetPriority(ctx)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && b.factor == 0 && priority < PriorityMaintenance {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && b.factor == 0 && priority > PriorityWait && priority < PriorityMaintenance {
 		b.shedAt = time.Now().Add(getMaxWait(time.Until(deadline)))
 	}
 	for {

@@ -1,11 +1,13 @@
 // Package overload has the one overload state of an instance, and every decision that follows from it: which
 // application calls and peer calls start, and which requests are repeated. See journal/overload-state.md.
 //
-// The layers above report measurements and ask for decisions. They keep no signal and no budget of their own.
+// The state is two pressures, of the CPU and of the store. A pressure of 1 or more is an overload. The layers
+// above report measurements and ask for decisions. They keep no signal and no budget of their own.
 package overload
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -13,7 +15,7 @@ import (
 )
 
 const (
-	// sampleInterval is between two measurements of the lag.
+	// sampleInterval is between two measurements of the lag, and two steps of the limit on calls.
 	sampleInterval = 50 * time.Millisecond
 	// lagSampleCount is about how many samples the lag weights.
 	lagSampleCount = 4
@@ -24,37 +26,106 @@ const (
 // State is safe for concurrent use.
 type State struct {
 	Budget
-	// MeasureLag sleeps for an interval, and returns how much longer that took. Tests replace it before the first use of the State.
-	MeasureLag func(ctx context.Context, interval time.Duration) time.Duration
+	// Objects paces the requests for single objects.
+	Objects Pacer
 
-	startedAt time.Time
-	maxLag    time.Duration
+	tasks  *background.Group
+	maxLag time.Duration
+	// measureLag sleeps for an interval, and returns how much longer that took.
+	measureLag func(ctx context.Context, interval time.Duration) time.Duration
 
 	lag, handlerMemory atomic.Int64
-	// refusedAt is the time from startedAt to the last refusal, or 0.
-	refusedAt atomic.Int64
+	refusal            signal
+	fallback           fallbackBudget
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	store storeLoad
+	limit callLimit
+	calls callQueue
+	// watcherCount counts the callers of WatchLag.
+	watcherCount int
+	isSampling   bool
 }
+
+// signal remembers when something last happened.
+type signal struct {
+	origin time.Time
+	// expiry is relative to origin.
+	expiry atomic.Int64
+}
+
+func (s *signal) raiseSignal()   { s.expiry.Store(int64(time.Since(s.origin) + signalMemory)) }
+func (s *signal) isRaised() bool { return int64(time.Since(s.origin)) < s.expiry.Load() }
 
 // NewState returns the State of an instance that is short of CPU from a lag of maxLag.
-func NewState(maxLag time.Duration) *State {
-	return &State{MeasureLag: background.MeasureSchedulingDelay, startedAt: time.Now(), maxLag: maxLag}
+// Without an overload or WatchLag, it has no goroutine below minCPULimit calls.
+func NewState(tasks *background.Group, maxLag time.Duration, addJitter func(mean time.Duration) time.Duration) *State {
+	s := &State{tasks: tasks, maxLag: min(maxLag, time.Hour), measureLag: background.MeasureSchedulingDelay, limit: newCallLimit()}
+	s.Objects = Pacer{addJitter: addJitter, objects: map[string]*objectLoad{}, deadlines: map[string][]time.Time{}}
+	s.refusal.origin, s.fallback.use.origin, s.calls.groups = time.Now(), time.Now(), map[string]*group{}
+	return s
 }
 
-// MonitorLag measures the lag until ctx ends.
-func (s *State) MonitorLag(ctx context.Context) {
-	for ctx.Err() == nil {
-		sample := s.MeasureLag(ctx, sampleInterval)
-		s.lag.Add(int64(sample-s.GetLag()) / lagSampleCount)
+// WatchLag keeps GetLag current until stop is called.
+func (s *State) WatchLag() (stop func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.watcherCount++
+	s.startSamplingLocked()
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.watcherCount--
 	}
 }
 
 // GetLag returns how long goroutines have lately waited for a CPU.
 func (s *State) GetLag() time.Duration { return time.Duration(s.lag.Load()) }
 
-func (s *State) getCPUPressure() float64 { return (float64(s.GetLag()) + 1) / (float64(s.maxLag) + 1) }
+func (s *State) getCPUPressure() float64 { return float64(s.GetLag()+1) / float64(s.maxLag+1) }
 
-// IsOverloaded reports whether the instance is short of CPU, or has just refused work.
+// IsShortOfCPU reports whether the pressure of the CPU is an overload.
+func (s *State) IsShortOfCPU() bool { return s.getCPUPressure() >= 1 }
+
+// IsOverloaded reports whether the CPU or the store has no capacity to spare, or the instance has just
+// refused work. It then sends no request that only saves time, and leaves more time for a commit.
 func (s *State) IsOverloaded() bool {
-	refusedAt := time.Duration(s.refusedAt.Load())
-	return s.getCPUPressure() >= 1 || refusedAt != 0 && time.Since(s.startedAt)-refusedAt < signalMemory
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.store.getPressure() >= sparePressure || s.IsShortOfCPU() || s.refusal.isRaised()
+}
+
+func (s *State) needsSamplesLocked() bool {
+	return s.watcherCount > 0 || s.limit.needsSamples(s.calls.runningCount, s.store.getPressure())
+}
+
+func (s *State) startSamplingLocked() {
+	if !s.isSampling && s.needsSamplesLocked() {
+		s.isSampling, s.calls.progressAt = true, time.Now()
+		s.tasks.StartGoroutine(func(ctx context.Context) {
+			for isSampling := true; isSampling && ctx.Err() == nil; {
+				isSampling = s.applySample(s.measureLag(ctx, sampleInterval))
+			}
+		})
+	}
+}
+
+// applySample reports whether another sample is needed.
+func (s *State) applySample(lag time.Duration) bool {
+	// One long pause is over by now, and says little about the next second.
+	s.lag.Add(int64(min(lag, 2*lagSampleCount*s.maxLag)-s.GetLag()) / lagSampleCount)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	now := time.Now()
+	s.limit.applySample(limitSample{
+		isShortOfCPU: s.IsShortOfCPU(), storePressure: s.store.getPressure(), idleTime: now.Sub(s.calls.progressAt),
+		runningCount: s.calls.runningCount, waitingCount: s.calls.countWaiters(),
+	}, now)
+	s.store.applyLimit(s.limit.value, now)
+	s.admitWaitersLocked()
+	if s.isSampling = s.needsSamplesLocked(); !s.isSampling {
+		s.lag.Store(0)
+	}
+	return s.isSampling
 }

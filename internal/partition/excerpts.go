@@ -113,6 +113,9 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
+		if err := m.Overload.AdmitFallback(ctx, m.Peers.Mesh.GetMemberCount()); err != nil {
+			return nil, err
+		}
 	}
 	return m.heads.LoadView(ctx, start, needed.Freshness)
 }

@@ -1,6 +1,10 @@
 package policy
 
-import "time"
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+)
 
 // Retries and hedges of store requests.
 const (
@@ -43,79 +47,30 @@ func GetStoreBackoff(retryCount int, isShared bool) time.Duration {
 	return min(10*time.Millisecond<<min(retryCount, 7), limit)
 }
 
-// The interval between an instance's GETs of a congested object is a moving average of its refusals. That
-// converges to the same value in every instance. A rate that halves with each refusal leaves some at the minimum.
-const (
-	// An object is no longer congested below MinPacingInterval, or CongestionExpiry after its last GET was due.
-	MinPacingInterval = 60 * time.Millisecond
-	CongestionExpiry  = 2 * time.Second
-	// maxAnsweredInterval bounds the interval after a reply.
-	maxAnsweredInterval = 500 * time.Millisecond
-	// CongestedWriteGetCount is the count of paced GETs within which a write's outcome is almost always known.
-	CongestedWriteGetCount = 6
-)
-
-// GetMaxPriorityDelay bounds the time between two requests that decide the outcome of a commit, with remaining until its
-// deadline. Their count grows with the logarithm of the timeout, and only a commit that stays in doubt sends the later ones.
-func GetMaxPriorityDelay(remaining time.Duration) time.Duration {
-	return max(remaining.Abs()/8, MinPacingInterval)
-}
-
-// CountWriteRoundTrips returns the count of median round trips below which the outcome of a write is unlikely to be known.
-func CountWriteRoundTrips(isCombined bool, saturation float64) int {
-	count := 1
+// EstimateWriteTime returns the time below which the outcome of a write is unlikely to be known. pacingInterval is between the GETs of its head.
+func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOverloaded bool) time.Duration {
+	const pacedGetCount = 6
+	count := time.Duration(1)
 	if isCombined {
 		count = 5 // The outbox's PUT, LIST and GET, and the head's PUT and GET.
 	}
-	if saturation >= MaxSpeculativeSaturation {
+	if isOverloaded {
 		count = 2*count + 4
 	}
-	return count
+	return max(count*roundTrip, pacedGetCount*pacingInterval)
 }
 
-// IncreasePacingInterval returns the interval after a refusal.
-func IncreasePacingInterval(interval time.Duration) time.Duration {
-	return min(interval+100*time.Millisecond, time.Second)
+// GetMaxLag returns the scheduling delay from which an instance refuses work. In peer mode it first gives
+// up its heads: its own calls are a small part of an owner's load, and a limit would make them wait for seconds.
+func GetMaxLag(settings *config.Config) time.Duration {
+	if settings.Peers != nil {
+		return 4 * min(settings.MaxSchedulingDelay, time.Hour)
+	}
+	return settings.MaxSchedulingDelay
 }
 
-// IsQueuedReply reports whether a GET of a congested object has waited in the store's queue. While that queue is
-// full, the head's PUTs and flushes are slow, so the head stays large and its GETs keep the queue full. The
-// bound on sinceRefusal ends the congestion of an object that is slow for another reason.
-func IsQueuedReply(latency, minMedian, sinceRefusal time.Duration) bool {
-	return minMedian > 0 && latency > 2*minMedian && sinceRefusal < 5*time.Second
-}
-
-// ExtendPacingInterval returns the interval after a queued reply.
-func ExtendPacingInterval(interval time.Duration) time.Duration {
-	return min(interval+40*time.Millisecond, maxAnsweredInterval)
-}
-
-// DecreasePacingInterval returns the interval after replyCount consecutive replies. It falls
-// faster with each, so that the congestion ends about 2 s after the overload.
-func DecreasePacingInterval(interval time.Duration, replyCount int) time.Duration {
-	const maxReplyCount = 12
-	return min(interval, maxAnsweredInterval) * time.Duration(max(maxReplyCount-replyCount, 0)) / maxReplyCount
-}
-
-// MaxSpeculativeSaturation is the saturation from which no request is sent only to save time.
-const MaxSpeculativeSaturation = 0.5
-
-// GetSaturation is 1 or more if the store as a whole seems overloaded: if refusedShare of the operations had
-// HTTP 503, or if the median GET takes so much longer than minMedian that it probably waits in a queue.
-func GetSaturation(refusedShare float64, median, minMedian time.Duration) float64 {
-	// minQueuedMedian keeps the variation of a fast store from counting.
-	const saturatedShare, minQueuedMedian = 0.25, 250 * time.Millisecond
-	return max(refusedShare/saturatedShare, float64(median)/float64(max(4*minMedian, minQueuedMedian)))
-}
-
-// Budgets of extra requests, and latency estimates.
+// Duplicate requests and latency estimates.
 const (
-	RepliesPerHedge = 16
-	MaxHedgeBurst   = 16
-	// A repeat costs RepeatCost, and an answer after one refunds twice that. The budget
-	// therefore lasts while half of the repeats succeed. Any other answer refunds 1.
-	RepeatCost     = 256
-	MaxRepeatBurst = 16
 	// MaxDuplicateLateness ends the duplication for an operation that is long by nature.
 	MaxDuplicateLateness = 4
 	MaxSwapPollCount     = 3

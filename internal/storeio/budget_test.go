@@ -69,9 +69,9 @@ func TestFailedSubsetOfObjectsGetsFewRepeatsAndDelaysNoOthers(t *testing.T) {
 				}
 				reads.Wait()
 				amplification := float64(store.failedCount.Load()) * failedInterval / readCount
-				if amplification > maxAmplification || delayedCount.Load() > 0 || client.GetSaturation() >= 1 {
-					t.Errorf("amplification=%g delayedCount=%d saturation=%g, expected at most %g, 0 and below 1",
-						amplification, delayedCount.Load(), client.GetSaturation(), maxAmplification)
+				if amplification > maxAmplification || delayedCount.Load() > 0 || client.Overload.IsOverloaded() {
+					t.Errorf("amplification=%g delayedCount=%d isOverloaded=%t, expected at most %g, 0 and false",
+						amplification, delayedCount.Load(), client.Overload.IsOverloaded(), maxAmplification)
 				}
 				if err := client.Close(t.Context()); err != nil {
 					t.Error(err)

@@ -29,15 +29,10 @@ type Client struct {
 	store                               objectstore.Store
 	startedAt                           time.Time
 	getLatency, putLatency, listLatency latencyTracker
-	hedges                              hedgeBudget
-	// Failing reads must not use up the repeats of writes, which finish work in progress.
-	readRepeats, writeRepeats repeatBudget
-	refusals                  refusalShare
-	congestion                congestionTable
-	convergentClock           convergentClock
-	wallClock                 wallClock
-	hasLoggedExpiration       atomic.Bool
-	lastFailure               atomic.Pointer[transientFailure]
+	convergentClock                     convergentClock
+	wallClock                           wallClock
+	hasLoggedExpiration                 atomic.Bool
+	lastFailure                         atomic.Pointer[transientFailure]
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64
 	exchangeCount   atomic.Int64
@@ -58,14 +53,12 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	client := &Client{
-		Services: instance.Services{Settings: settings, Tasks: background.NewGroup(), Telemetry: recorder, Overload: overload.NewState(policy.GetAdmissionDelay(settings))},
-		store:    store, startedAt: time.Now(),
-		congestion: congestionTable{addJitter: settings.AddJitter, objects: map[string]*congestion{}, priorityDeadlines: map[string][]time.Time{}},
-	}
+	tasks := background.NewGroup()
+	state := overload.NewState(tasks, policy.GetMaxLag(settings), settings.AddJitter)
+	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, store: store, startedAt: time.Now()}
 	client.installClockCorrection()
 	if settings.Peers != nil {
-		client.Tasks.StartGoroutine(client.Overload.MonitorLag)
+		state.WatchLag()
 	}
 	return client, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -24,7 +25,7 @@ func WithDuplicateGets(ctx context.Context) context.Context {
 
 func (c *Client) shouldDuplicate(ctx context.Context) bool {
 	startedAt, isMarked := ctx.Value(startKey{}).(time.Time)
-	if !isMarked || c.Settings.DuplicateDelay == 0 || c.hedges.isExhausted() {
+	if !isMarked || c.Settings.DuplicateDelay == 0 || !c.Overload.HasToken(overload.PriorityRead, 1) {
 		return false
 	}
 	lateness := float64(time.Since(startedAt)) / float64(c.GetDelay(policy.Timeout(c.Settings.DuplicateDelay)))

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -16,7 +17,9 @@ type reply struct {
 	page   objectstore.ListPage
 	err    error
 	isPut  bool
-	sentAt time.Time
+	// isResend means that the request was a hedge or a retry.
+	isResend bool
+	sentAt   time.Time
 }
 
 // exchange is the requests of one operation. Several can be outstanding.
@@ -39,7 +42,6 @@ type exchange struct {
 	overloadDelay time.Duration
 	// resendCount counts the hedges and retries.
 	resendCount int
-	repeats     *repeatBudget
 	// isShared is Swap.IsShared.
 	isShared bool
 	// isSampled means that the first answer is yet to be added to Client.refusals.
@@ -50,7 +52,7 @@ type exchange struct {
 	rejection error
 }
 
-func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration, repeats *repeatBudget) *exchange {
+func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
 	if ctx.Value(lateHedgesKey{}) != nil {
 		hedgeDelay *= policy.OverdueHedgeDelayCount
 	}
@@ -59,7 +61,7 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
 		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * hedgeDelay,
-		repeats: repeats, isSampled: !c.IsCongested(name),
+		isSampled: !c.IsCongested(name),
 	}
 }
 
@@ -88,6 +90,7 @@ func (x *exchange) finishExchange() {
 }
 
 func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracker, call func(context.Context) reply) {
+	isResend := x.resendCount > 0
 	x.sentAt = time.Now()
 	if x.outstandingCount++; x.outstandingCount == 1 {
 		x.overloadAt = x.sentAt.Add(x.overloadDelay)
@@ -99,20 +102,25 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		defer cancel()
 		sentAt := time.Now()
 		result := call(ctx)
-		result.sentAt = sentAt
+		result.sentAt, result.isResend = sentAt, isResend
 		if isDefinite(result.err) {
-			tracker.addSample(time.Since(sentAt))
-			x.client.hedges.addReply()
-			x.client.unansweredSince.Store(0)
-			x.client.congestion.recordReply(x.name, time.Since(sentAt), time.Duration(tracker.minMedian.Load()))
+			x.client.recordReply(x.name, tracker, time.Since(sentAt))
 		} else if errors.Is(result.err, objectstore.ErrThrottled) {
-			x.client.congestion.recordOverload(x.name, sentAt)
+			x.client.Overload.Objects.RecordRefusal(x.name, sentAt)
 		}
 		select {
 		case x.replies <- result:
 		case <-x.requestContext.Done():
 		}
 	})
+}
+
+func (c *Client) recordReply(name string, tracker *latencyTracker, latency time.Duration) {
+	if tracker.addSample(latency) && tracker == &c.getLatency {
+		c.Overload.RecordStoreLatency(time.Duration(tracker.median.Load()), tracker.getQuantile())
+	}
+	c.unansweredSince.Store(0)
+	c.Overload.Objects.RecordReply(name, func() bool { return c.Overload.IsQueuedReply(latency) })
 }
 
 func isDefinite(err error) bool {
@@ -131,7 +139,7 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		case result = <-x.replies:
 			x.outstandingCount--
 			if isDefinite(result.err) {
-				x.recordAnswer()
+				x.recordAnswer(result)
 				return result, false, nil
 			}
 			x.recordFailure(result)
@@ -151,7 +159,7 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		case <-ctx.Done():
 			if x.outstandingCount > 0 && errors.Is(ctx.Err(), context.DeadlineExceeded) && x.client.IsCongested(x.name) {
 				// Callers that have waited for their turn time out before a request is overdue.
-				x.client.congestion.recordOverload(x.name, x.sentAt)
+				x.client.Overload.Objects.RecordRefusal(x.name, x.sentAt)
 			}
 			return result, false, x.explainTimeout(ctx.Err())
 		case <-x.client.Tasks.GetContext().Done():
@@ -180,10 +188,10 @@ func (x *exchange) recordFailure(result reply) {
 	}
 }
 
-func (x *exchange) recordAnswer() {
-	x.repeats.addAnswer(x.resendCount > 1)
+func (x *exchange) recordAnswer(result reply) {
+	x.client.Overload.RecordAnswer(result.isResend)
 	if x.isSampled {
-		x.client.refusals.addSample(x.wasRefused)
+		x.client.Overload.RecordStoreAnswer(x.wasRefused)
 	}
 	x.resendCount, x.isSampled = 0, false
 }
@@ -196,19 +204,17 @@ func (x *exchange) shouldResend() bool {
 	}
 	isOverdue := isHedge && !time.Now().Before(x.overloadAt)
 	if isOverdue {
-		x.client.congestion.recordOverload(x.name, x.sentAt)
+		x.client.Overload.Objects.RecordRefusal(x.name, x.sentAt)
 	}
 	switch {
 	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || x.isShared && !isHedge:
 		return true
-	case !isHedge && time.Since(x.sentAt) >= x.client.congestion.limitDelay(x.name, policy.MaxHedgeDelay):
+	case !isHedge && time.Since(x.sentAt) >= x.client.Overload.Objects.LimitDelay(x.name, policy.MaxHedgeDelay):
 		return true
 	case isHedge && !isOverdue && x.client.IsCongested(x.name):
 		return false
-	case x.resendCount > 0:
-		return x.repeats.takeToken()
 	default:
-		return !isHedge || x.client.hedges.takeToken()
+		return x.client.Overload.TakeToken(overload.GetPriority(x.requestContext), x.resendCount)
 	}
 }
 
@@ -216,9 +222,9 @@ func (x *exchange) shouldResend() bool {
 func (x *exchange) scheduleRetry(isPut bool) {
 	delay := x.client.Settings.AddJitter(policy.GetStoreBackoff(x.failureCount, x.isShared))
 	if !isPut && !x.isShared {
-		delay = max(delay, x.client.congestion.getDelay(x.name))
+		delay = max(delay, x.client.Overload.Objects.GetDelay(x.name))
 	}
-	x.timer.Reset(x.client.congestion.limitDelay(x.name, delay))
+	x.timer.Reset(x.client.Overload.Objects.LimitDelay(x.name, delay))
 	x.failureCount++
 }
 
@@ -230,9 +236,10 @@ func (x *exchange) explainTimeout(cause error) error {
 }
 
 func (x *exchange) sendGet(cachedETag objectstore.ETag) {
-	x.client.congestion.recordGet(x.name)
+	x.client.Overload.Objects.RecordGet(x.name)
 	x.sendRequest(telemetry.StoreGet, &x.client.getLatency, func(ctx context.Context) reply {
 		object, err := x.client.store.GetObject(ctx, x.name, cachedETag)
+		x.client.Overload.RecordDownload(ctx, len(object.Body))
 		return reply{object: object, err: err}
 	})
 }

@@ -20,8 +20,7 @@ const (
 type latencyTracker struct {
 	// quantile is 0 at first, and then a guess until the first estimate.
 	quantile atomic.Int64
-	// median is the latest one, and minMedian the lowest so far.
-	median, minMedian atomic.Int64
+	median   atomic.Int64
 	// estimatedAt is nil until the first estimate.
 	estimatedAt atomic.Pointer[time.Time]
 
@@ -42,7 +41,8 @@ func (t *latencyTracker) getEstimateAge() time.Duration {
 	return math.MaxInt64
 }
 
-func (t *latencyTracker) addSample(latency time.Duration) {
+// addSample reports whether it has renewed the estimate.
+func (t *latencyTracker) addSample(latency time.Duration) (isRenewed bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.samples[t.sampleCount%sampleWindow], t.sampledAt[t.sampleCount%sampleWindow] = latency, time.Now()
@@ -63,12 +63,11 @@ func (t *latencyTracker) addSample(latency time.Duration) {
 		t.estimatedAt.Store(new(time.Now()))
 		slices.Sort(sorted)
 		tail, median := sorted[len(sorted)-1-len(sorted)/32], sorted[len(sorted)/2]
-		if lowest := t.minMedian.Load(); lowest == 0 || int64(median) < lowest {
-			t.minMedian.Store(int64(max(median, 1)))
-		}
 		t.median.Store(int64(median))
 		t.quantile.Store(int64(max(min(tail, policy.MaxMedianRatio*median, policy.MaxRoundTrip), 1)))
+		return true
 	}
+	return false
 }
 
 // getHedgeDelay returns how long to wait for a reply before sending another request.

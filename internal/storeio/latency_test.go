@@ -5,6 +5,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -27,7 +29,7 @@ func TestLatencyEstimateIsBoundedAfterProcessWasFrozen(t *testing.T) {
 
 func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 	const latency, freezeDuration = 50 * time.Millisecond, 3 * time.Minute
-	var client Client
+	client := newOfflineClient()
 	for _, test := range []struct{ getLatency, expected time.Duration }{{freezeDuration, policy.MaxRoundTrip}, {latency, latency}} {
 		for range sampleWindow {
 			client.putLatency.addSample(freezeDuration)
@@ -35,29 +37,6 @@ func TestWriteEstimateRecoversThroughGetsAfterProcessWasFrozen(t *testing.T) {
 		}
 		if estimate := client.EstimateWriteTime("object", false); estimate != test.expected {
 			t.Errorf("getLatency=%v: estimate=%v, expected %v", test.getLatency, estimate, test.expected)
-		}
-	}
-}
-
-func TestStoreIsOverloadedOnlyFarAboveItsOwnLatency(t *testing.T) {
-	const millisecond = time.Millisecond
-	for name, test := range map[string]struct {
-		latencies  []time.Duration
-		isExpected bool
-	}{
-		"queueing":      {[]time.Duration{50 * millisecond, 300 * millisecond}, true},
-		"recovered":     {[]time.Duration{50 * millisecond, 300 * millisecond, 50 * millisecond}, false},
-		"distant store": {[]time.Duration{300 * millisecond, 900 * millisecond}, false},
-		"local store":   {[]time.Duration{millisecond, 100 * millisecond}, false},
-	} {
-		var client Client
-		for _, latency := range test.latencies {
-			for range sampleWindow {
-				client.getLatency.addSample(latency)
-			}
-		}
-		if (client.GetSaturation() >= 1) != test.isExpected {
-			t.Errorf("%s: GetSaturation()=%v, expected an overload: %v", name, client.GetSaturation(), test.isExpected)
 		}
 	}
 }
@@ -83,7 +62,7 @@ func TestLatencyEstimateForgetsExpiredSamples(t *testing.T) {
 func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const latency, expectedLimit = 5 * time.Millisecond, 20 * time.Millisecond
-		var client Client
+		client := newOfflineClient()
 		for range sampleWindow {
 			client.putLatency.addSample(time.Second)
 			client.getLatency.addSample(time.Second)
@@ -99,7 +78,7 @@ func TestEstimatesRecoverFromSlowPeriodWithOneGet(t *testing.T) {
 func TestNewInstanceFollowsItsStoreAfterThreeGets(t *testing.T) {
 	const millisecond = time.Millisecond
 	for latency, expected := range map[time.Duration]time.Duration{2 * millisecond: 8 * millisecond, 50 * millisecond: 80 * millisecond, 300 * millisecond: 600 * millisecond} {
-		var client Client
+		client := newOfflineClient()
 		for _, sample := range []time.Duration{latency + time.Second, latency, latency} { // The first includes a dial.
 			client.getLatency.addSample(sample)
 		}
@@ -107,4 +86,8 @@ func TestNewInstanceFollowsItsStoreAfterThreeGets(t *testing.T) {
 			t.Errorf("latency=%v: roundTrip=%v, expected %v", latency, roundTrip, expected)
 		}
 	}
+}
+
+func newOfflineClient() *Client {
+	return &Client{Services: instance.Services{Overload: overload.NewState(nil, time.Hour, nil)}}
 }

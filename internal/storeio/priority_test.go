@@ -24,13 +24,13 @@ func TestPrioritizedObjectGetsMoreTriesUntilItIsUnmarked(t *testing.T) {
 			_, _ = client.GetObject(ctx, name, objectstore.NoETag) // Every try is refused.
 			return store.failedCount.Swap(0)
 		}
-		unmark := client.PrioritizeObject(name, timeout)
+		unmark := client.Overload.Objects.PrioritizeObject(name, timeout)
 		if tryCount := countTries(); tryCount < 15 || tryCount > 30 {
 			t.Errorf("tryCount=%d with priority, expected 15 to 30", tryCount)
 		}
 		unmark()
-		if tryCount := countTries(); tryCount > 10 || len(client.congestion.priorityDeadlines) > 0 {
-			t.Errorf("tryCount=%d priorityDeadlines=%v, expected at most 10 and none", tryCount, client.congestion.priorityDeadlines)
+		if tryCount := countTries(); tryCount > 10 {
+			t.Errorf("tryCount=%d, expected at most 10", tryCount)
 		}
 		if err := client.Close(t.Context()); err != nil {
 			t.Error(err)

@@ -16,7 +16,7 @@ func (c *Client) GetObject(ctx context.Context, name string, cachedETag objectst
 	if err := c.WaitUntilGetIsDue(ctx, name); err != nil {
 		return objectstore.Object{}, &failure.ObjectError{Name: name, Err: err}
 	}
-	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0), &c.readRepeats)
+	x := c.startExchange(ctx, name, c.getLatency.getHedgeDelay(0))
 	isDuplicated := c.shouldDuplicate(ctx) && c.maySpeculate(name)
 	result := x.repeatUntilReply(ctx, func() {
 		if isDuplicated {
@@ -38,7 +38,7 @@ func (c *Client) ListObjects(ctx context.Context, prefix string) (objects []obje
 // VisitObjects is ListObjects in the memory of one page.
 func (c *Client) VisitObjects(ctx context.Context, prefix string, visit func(objectstore.ObjectInfo)) error {
 	for token := ""; ; {
-		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0), &c.writeRepeats), token
+		x, pageToken := c.startExchange(ctx, prefix, c.listLatency.getHedgeDelay(0)), token
 		result := x.repeatUntilReply(ctx, func() {
 			x.sendRequest(telemetry.StoreList, &c.listLatency, func(ctx context.Context) reply {
 				page, err := c.store.ListObjects(ctx, prefix, pageToken)
@@ -79,7 +79,7 @@ func (c *Client) PutIdempotently(ctx context.Context, name string, body []byte, 
 }
 
 func (c *Client) putUntilReply(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	x := c.startExchange(ctx, name, c.selectPutLatency().getHedgeDelay(len(body)), &c.writeRepeats)
+	x := c.startExchange(ctx, name, c.selectPutLatency().getHedgeDelay(len(body)))
 	result := x.repeatUntilReply(ctx, func() { x.sendPut(body, expectedETag) })
 	return result.object.ETag, result.err
 }

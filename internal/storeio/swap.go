@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -36,7 +37,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	if err := cmp.Or(ctx.Err(), c.RequireVerifiedStore(ctx)); err != nil {
 		return current, false, unappliedError{err}
 	}
-	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)), &c.writeRepeats)
+	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))
 	defer x.finishExchange()
 	x.isShared = swap.IsShared
 	var poll <-chan time.Time
@@ -45,7 +46,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		poll = time.After(pollInterval / 5) // Another writer's PUT has often been applied already.
 	}
 	pollCount, refusedCount := 0, 0
-	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.hedges.takeToken() {
+	if swap.DuplicatesPut && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) && c.Overload.TakeToken(overload.PriorityRead, 1) {
 		x.sendPut(swap.Body, swap.ExpectedETag)
 	}
 	x.sendPut(swap.Body, swap.ExpectedETag)
@@ -58,7 +59,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 		case err != nil:
 			return current, false, err
 		case isDue:
-			if isRefused || c.congestion.getDelay(swap.Name) == 0 {
+			if isRefused || c.Overload.Objects.GetDelay(swap.Name) == 0 {
 				x.sendGet(swap.ExpectedETag)
 			}
 			if !isRefused {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -26,9 +27,9 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
 }
 
-// runBeforeCommit calls run. On an overloaded store, it ends that once too little time remains for the Commit.
+// runBeforeCommit calls run. In an overload, it ends that once too little time remains for the Commit.
 func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context) error) error {
-	if !a.store.IsOverloaded() {
+	if !a.Overload.IsOverloaded() {
 		return run(ctx)
 	}
 	// Half of the time is always left to run, whose GETs correct an outdated estimate.
@@ -41,7 +42,7 @@ func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context)
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	cause := a.store.ExplainTimeout(err, a.call.startedAt).Error() // Not wrapped, because ctx has not ended.
-	return fmt.Errorf("%w: the store is overloaded, and too little time remains for the commit: %s", failure.ErrRetryable, cause)
+	return fmt.Errorf("%w, and too little time remains for the commit: %s", overload.ErrShed, cause)
 }
 
 // limitWait returns the context of a wait for blockers with intents held. It ends while there is still time for an
@@ -72,5 +73,5 @@ func (a *attempt) waitForAbort(ctx context.Context, cause error) {
 
 // prioritizeHead gives the requests for the head at start priority until unmark is called.
 func (a *attempt) prioritizeHead(ctx context.Context, start string) (unmark func()) {
-	return a.store.PrioritizeObject(a.partitions.GetHeadName(start), getRemainingTime(ctx))
+	return a.Overload.Objects.PrioritizeObject(a.partitions.GetHeadName(start), getRemainingTime(ctx))
 }

@@ -13,9 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// latenessSmoothing is about how many renewals the mean scheduling delay weights.
-const latenessSmoothing = 32
-
 // watchLease reads the lease while postings are waiting, and takes over if it is free or stalled.
 func (g *group) watchLease(ctx context.Context) {
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
@@ -87,13 +84,13 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 
 // waitForHeartbeat reports whether the instance should stay the combiner.
 func (r *role) waitForHeartbeat(ctx context.Context) bool {
-	dueAt := time.Now().Add(policy.LeaseRenewalPause)
 	if background.SleepFor(ctx, policy.LeaseRenewalPause) != nil {
 		return false
 	}
-	// One long pause is over by now, and says little about the next seconds.
-	r.meanLateness += (min(time.Since(dueAt), 4*r.Settings.MaxSchedulingDelay) - r.meanLateness) / latenessSmoothing
-	if r.meanLateness < r.Settings.MaxSchedulingDelay || time.Since(r.startedAt) < policy.MinCombinerDuration {
+	if !r.Overload.IsShortOfCPU() {
+		r.hadCPUAt = time.Now()
+	}
+	if time.Since(r.hadCPUAt) < r.store.GetDelay(policy.CombinerIdleDelay) || time.Since(r.startedAt) < policy.MinCombinerDuration {
 		return true
 	}
 	r.Telemetry.CountEvent(telemetry.CombineCPULimited)
@@ -103,6 +100,7 @@ func (r *role) waitForHeartbeat(ctx context.Context) bool {
 
 // keepLease runs the role until another instance takes over, the group is idle, or the instance closes or is short of CPU.
 func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
+	defer r.Overload.WatchLag()()
 	roleContext, stop := context.WithCancel(ctx)
 	r.Tasks.StartGoroutine(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
 	isOwn := true

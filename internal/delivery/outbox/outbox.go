@@ -135,7 +135,7 @@ func (g *group) failPostings(err error) {
 
 // prioritizeObject marks a step on the way from a sender to the combiner, which must end before the sender posts again.
 func (s *Service) prioritizeObject(name string) (unmark func()) {
-	return s.store.PrioritizeObject(name, s.store.GetDelay(policy.GetRepostTimeout(0)))
+	return s.Overload.Objects.PrioritizeObject(name, s.store.GetDelay(policy.GetRepostTimeout(0)))
 }
 
 func (g *group) writeOutboxOnce(ctx context.Context) error {

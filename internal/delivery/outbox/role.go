@@ -28,8 +28,8 @@ type role struct {
 	headRates                     map[string]headRate
 	listCount                     int
 	hasListed                     bool
-	// meanLateness belongs to keepLease.
-	meanLateness time.Duration
+	// hadCPUAt is the last renewal at which the instance was not short of CPU. It belongs to keepLease.
+	hadCPUAt time.Time
 }
 
 // slotState is what the combiner has read of one outbox.

@@ -47,7 +47,7 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 	if h.store.Settings.Peers != nil {
 		interval = h.store.GetDelay(policy.OwnerFetchInterval)
 	}
-	return interval, outstandingCount >= delivery.MaxFetchCount || outstandingCount > 0 && h.store.IsCongested(h.getName(h.start))
+	return interval, outstandingCount >= delivery.MaxFetchCount || outstandingCount > 0 && (h.store.Overload.IsFallingBack() || h.store.IsCongested(h.getName(h.start)))
 }
 
 func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {

@@ -38,6 +38,7 @@ func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, paylo
 	switch {
 	case reply.kind == kindSuccess:
 		m.Telemetry.CountEvent(telemetry.PeerCallSucceeded)
+		m.Overload.RecordAnswer(false)
 		return reply.payload, nil
 	case background.CheckDeadline(ctx) != nil: // The handler has the same deadline.
 		return nil, ctx.Err()

@@ -1,8 +1,9 @@
-package admission
+package overload
 
 import (
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,17 +13,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const operationDuration, maxSchedulingDelay = 100 * time.Millisecond, 8 * time.Millisecond
 
-// testProcess is a Controller whose scheduling delay the test sets.
+const idleLatency = 50 * time.Millisecond
+
+func addNoJitter(mean time.Duration) time.Duration { return mean }
+
+// testProcess is a State whose scheduling delay the test sets.
 type testProcess struct {
-	*Controller
-	t                                       *testing.T
-	delay                                   atomic.Int64
-	getLoad                                 func() float64
+	*State
+	t     *testing.T
+	delay atomic.Int64
+	// The latency of the store, in units of minInflatedLatency, is slowness plus the active count divided by capacity.
+	capacity, slowness                      atomic.Int64
 	operations                              sync.WaitGroup
 	activeCount, successCount, refusedCount atomic.Int64
 }
@@ -30,14 +35,23 @@ type testProcess struct {
 func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 	synctest.Test(t, func(t *testing.T) {
 		tasks := background.NewGroup()
-		p := &testProcess{t: t, getLoad: func() float64 { return 0 }}
-		p.Controller = NewController(tasks, maxSchedulingDelay, func() float64 { return p.getLoad() })
+		p := &testProcess{t: t}
+		p.capacity.Store(math.MaxInt64)
+		p.State = NewState(tasks, maxSchedulingDelay*3/4, addNoJitter)
+		p.RecordStoreLatency(idleLatency, idleLatency)
 		p.delay.Store(int64(delay))
-		p.measureDelay = func() time.Duration { return measureSchedulingDelay() + time.Duration(p.delay.Load()) }
+		p.measureLag = func(_ context.Context, interval time.Duration) time.Duration {
+			time.Sleep(interval)
+			load := float64(p.slowness.Load()) + float64(p.activeCount.Load())/float64(p.capacity.Load())
+			latency := max(time.Duration(load*float64(minInflatedLatency)), idleLatency)
+			p.RecordStoreLatency(latency, latency)
+			return time.Duration(p.delay.Load())
+		}
+		defer p.WatchLag()()
 		script(p)
 		p.operations.Wait()
-		if err := tasks.Close(t.Context()); err != nil || p.runningCount != 0 || p.countWaitersLocked() != 0 {
-			t.Errorf("err=%v runningCount=%d waiterCount=%d after the last operation", err, p.runningCount, p.countWaitersLocked())
+		if err := tasks.Close(t.Context()); err != nil || p.calls.runningCount != 0 || p.calls.countWaiters() != 0 {
+			t.Errorf("err=%v runningCount=%d waiterCount=%d after the last operation", err, p.calls.runningCount, p.calls.countWaiters())
 		}
 	})
 }
@@ -48,14 +62,14 @@ func (p *testProcess) startOperations(count int, timeout time.Duration) {
 		p.operations.Go(func() {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
+			admittedAt, err := p.AdmitCall(ctx, PriorityRead, nil)
 			if err != nil {
 				if p.refusedCount.Add(1); !errors.Is(err, failure.ErrRetryable) || ctx.Err() != nil {
 					p.t.Errorf("err=%v ctx.Err()=%v, expected ErrRetryable before the deadline", err, ctx.Err())
 				}
 				return
 			}
-			defer p.FinishOperation(admittedAt)
+			defer p.FinishCall(admittedAt)
 			p.activeCount.Add(1)
 			time.Sleep(operationDuration)
 			p.activeCount.Add(-1)
@@ -82,7 +96,7 @@ func TestProcessWithSpareCPUHasNoLimit(t *testing.T) {
 func TestCPULimitedProcessRefusesExcessAndRecovers(t *testing.T) {
 	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
 		p.startOperations(3000, time.Second)
-		p.requireActiveCount(policy.MinCPULimit, policy.MinCPULimit)
+		p.requireActiveCount(minCPULimit, minCPULimit)
 		if refusedCount := p.refusedCount.Load(); refusedCount < 1500 {
 			t.Errorf("refusedCount=%d, expected at least 1500", refusedCount)
 		}
@@ -94,30 +108,39 @@ func TestCPULimitedProcessRefusesExcessAndRecovers(t *testing.T) {
 
 func TestLimitFollowsCapacityOfStore(t *testing.T) {
 	runProcess(t, 0, func(p *testProcess) {
-		var capacity atomic.Int64
-		p.getLoad = func() float64 { return float64(p.activeCount.Load()) / float64(capacity.Load()) }
 		for _, count := range []int64{40, 16} {
-			capacity.Store(count)
+			p.capacity.Store(count)
 			p.startOperations(10_000, time.Second)
 			p.requireActiveCount(count-2, count+1)
 		}
-		capacity.Store(1000)
+		p.capacity.Store(1000)
 		p.startOperations(3000, time.Second)
 		p.requireActiveCount(99, 100)
 	})
 }
 
+func TestStoreThatBecomesSlowIsNotLimited(t *testing.T) {
+	runProcess(t, 0, func(p *testProcess) {
+		for _, slowness := range []int64{3, 0, 8} {
+			p.slowness.Store(slowness)
+			p.startOperations(2000, time.Second)
+			p.requireActiveCount(99, 100)
+		}
+	})
+}
+
+// A store that slows in two steps resembles a queue.
 func TestStoreThatIsSlowAtAnyLoadIsLimitedOnlyForAWhile(t *testing.T) {
 	runProcess(t, 0, func(p *testProcess) {
-		var load atomic.Int64
-		p.getLoad = func() float64 { return float64(load.Load()) }
 		for range 2 { // The store recovers in between, so the second slowdown is limited again.
-			load.Store(3)
-			p.startOperations(2000, time.Second)
-			p.requireActiveCount(policy.MinStoreLimit, policy.MinStoreLimit)
-			p.startOperations(5000, time.Second)
+			p.slowness.Store(1)
+			p.startOperations(200, time.Second)
+			p.slowness.Store(3)
+			p.startOperations(3200, time.Second)
+			p.requireActiveCount(minStoreLimit, minStoreLimit)
+			p.startOperations(6000, time.Second)
 			p.requireActiveCount(99, 100)
-			load.Store(0)
+			p.slowness.Store(0)
 			p.startOperations(2000, time.Second)
 		}
 	})
@@ -129,9 +152,9 @@ func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
 		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
 			startedAt := time.Now()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
+			admittedAt, err := p.AdmitCall(ctx, PriorityRead, nil)
 			if cancel(); err == nil {
-				p.FinishOperation(admittedAt)
+				p.FinishCall(admittedAt)
 			}
 			if wait := time.Since(startedAt); (err == nil) != isExpected || wait > operationDuration {
 				t.Errorf("timeout=%v: err=%v after %v, expected admission=%t within %v", timeout, err, wait, isExpected, operationDuration)
@@ -156,11 +179,11 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 		runOperation = func(depth int) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
 			defer cancel()
-			admittedAt, err := p.AdmitOperation(ctx, ClassRead, nil)
+			admittedAt, err := p.AdmitCall(ctx, PriorityRead, nil)
 			if err != nil {
 				return err
 			}
-			defer p.FinishOperation(admittedAt)
+			defer p.FinishCall(admittedAt)
 			if time.Sleep(operationDuration); depth == 0 {
 				return runOperation(depth + 1)
 			}
@@ -186,12 +209,12 @@ func TestWriteIsAdmittedAheadOfExcessReads(t *testing.T) {
 		p.startOperations(2000, time.Minute)
 		ctx, cancel := context.WithTimeout(p.t.Context(), 4*operationDuration)
 		defer cancel()
-		admittedAt, err := p.AdmitOperation(ctx, ClassWrite, nil)
+		admittedAt, err := p.AdmitCall(ctx, PriorityNewCommit, nil)
 		if err != nil {
 			p.t.Errorf("err=%v, expected the write to be admitted", err)
 			return
 		}
-		p.FinishOperation(admittedAt)
+		p.FinishCall(admittedAt)
 	})
 }
 
@@ -205,7 +228,7 @@ func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
 				ctx, cancel := context.WithTimeout(p.t.Context(), time.Minute)
 				defer cancel()
 				var err error
-				if admissions[index], err = p.AdmitOperation(ctx, ClassRead, func() string { return "head" }); err != nil {
+				if admissions[index], err = p.AdmitCall(ctx, PriorityRead, func() string { return "head" }); err != nil {
 					p.t.Error(err)
 				}
 			})
@@ -213,9 +236,9 @@ func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
 		}
 		members.Wait()
 		time.Sleep(2 * operationDuration)
-		p.requireActiveCount(policy.MinCPULimit-1, policy.MinCPULimit-1)
+		p.requireActiveCount(minCPULimit-1, minCPULimit-1)
 		for _, admission := range admissions {
-			if p.FinishOperation(admission); !admission.time.Equal(admissions[0].time) {
+			if p.FinishCall(admission); !admission.time.Equal(admissions[0].time) {
 				p.t.Errorf("admitted at %v, expected %v", admission.time, admissions[0].time)
 			}
 		}
@@ -225,7 +248,7 @@ func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
 func TestSheddingProcessWithOnlyShortTimeoutsKeepsItsThroughput(t *testing.T) {
 	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
 		p.startOperations(10_000, 3*operationDuration)
-		if expected := int64(policy.MinCPULimit * 10 * time.Second / operationDuration); p.successCount.Load() < expected*9/10 {
+		if expected := int64(minCPULimit * 10 * time.Second / operationDuration); p.successCount.Load() < expected*9/10 {
 			p.t.Errorf("successCount=%d, expected about %d", p.successCount.Load(), expected)
 		}
 	})

@@ -1,0 +1,79 @@
+package overload
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+)
+
+const (
+	// fallbackRate is the bytes per second that the reads of a whole fleet may download at first, when no member answers them.
+	fallbackRate = 512 << 20
+	// fallbackDoublingTime is the time without an overload after which they may download twice as much.
+	fallbackDoublingTime = 20 * time.Second
+)
+
+// fallbackBudget bounds the downloads of reads that bypass their owner. A head is a thousand times the size of
+// its owner's reply, so a fleet whose members all did that would overload the store, and stop the commits too.
+type fallbackBudget struct {
+	// use is raised while calls bypass their owners.
+	use signal
+
+	mutex sync.Mutex
+	// debt is the bytes that the rate had not covered at updatedAt.
+	debt      float64
+	updatedAt time.Time
+	// calmSince is the start of the fallback, or the last overload.
+	calmSince time.Time
+}
+
+// getFallbackRate returns the bytes per second of one instance. It grows only while the budget is in use.
+func getFallbackRate(memberCount int, calmTime time.Duration) float64 {
+	return fallbackRate / float64(max(memberCount, 1)) * math.Exp2(min(float64(calmTime)/float64(fallbackDoublingTime), 16))
+}
+
+// getDelay returns the time until a read may download. The burst is one signalMemory at the rate.
+func (b *fallbackBudget) getDelay(memberCount int, isOverloaded bool) time.Duration {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := time.Now()
+	if isOverloaded || !b.use.isRaised() {
+		b.calmSince = now
+	}
+	b.use.raiseSignal()
+	rate := getFallbackRate(memberCount, now.Sub(b.calmSince))
+	b.debt, b.updatedAt = max(b.debt-rate*now.Sub(b.updatedAt).Seconds(), 0), now
+	return time.Duration(b.debt/rate*float64(time.Second)) - signalMemory
+}
+
+// AdmitFallback returns nil if a call that none of memberCount members answers may use the store. A commit always
+// may. While the budget is spent, a read with a deadline gets ErrShed, and any other waits.
+func (s *State) AdmitFallback(ctx context.Context, memberCount int) error {
+	for {
+		delay := s.fallback.getDelay(memberCount, s.IsOverloaded())
+		if delay <= 0 || GetPriority(ctx) > PriorityRead {
+			return nil
+		}
+		if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
+			return ErrShed
+		}
+		if err := background.SleepFor(ctx, s.Objects.addJitter(signalMemory/2)); err != nil {
+			return err
+		}
+	}
+}
+
+// IsFallingBack reports whether calls have lately bypassed their owners. The readers of a head then share one GET at a time.
+func (s *State) IsFallingBack() bool { return s.fallback.use.isRaised() }
+
+// RecordDownload counts the body of a GET with ctx.
+func (s *State) RecordDownload(ctx context.Context, size int) {
+	if size > 0 && s.IsFallingBack() && GetPriority(ctx) <= PriorityRead {
+		s.fallback.mutex.Lock()
+		defer s.fallback.mutex.Unlock()
+		s.fallback.debt += float64(size)
+	}
+}

@@ -1,0 +1,95 @@
+package overload
+
+import (
+	"cmp"
+	"math"
+	"time"
+)
+
+const (
+	// Below sparePressure, the store has capacity to spare.
+	sparePressure = 0.5
+	// overloadedShare is the share of refused requests from which the store, or one object, is overloaded.
+	overloadedShare = 0.25
+	// storeSampleCount is about how many operations the store's share weights.
+	storeSampleCount = 64
+	// A median latency is inflated from inflationFactor times the lowest. minInflatedLatency keeps the variation of a fast store from counting.
+	inflationFactor, minInflatedLatency = 4, 250 * time.Millisecond
+)
+
+// storeLoad is what an instance's requests show about the store as a whole.
+//
+// An inflated latency alone is no overload. A slow store stays at its new level, whereas a queue keeps growing: its
+// median soon exceeds the slowest requests of the time at which the inflation began.
+type storeLoad struct {
+	// refusedShare is the share of the answered operations that were refused before their answer.
+	refusedShare      float64
+	median, minMedian time.Duration
+	// maxSlowMedian is the highest median that a slow store explains, or 0 while the latency is not inflated.
+	maxSlowMedian time.Duration
+	isQueueing    bool
+	// loadedAt is the last time at which the limit on calls was above its minimum.
+	loadedAt time.Time
+}
+
+func (l *storeLoad) getInflation() float64 {
+	return float64(l.median) / float64(max(inflationFactor*l.minMedian, minInflatedLatency))
+}
+
+func (l *storeLoad) getPressure() float64 {
+	if l.isQueueing {
+		return max(l.refusedShare/overloadedShare, l.getInflation())
+	}
+	return l.refusedShare / overloadedShare
+}
+
+func (l *storeLoad) addLatency(median, tail time.Duration, isLimited bool) {
+	l.median, l.minMedian = median, min(cmp.Or(l.minMedian, math.MaxInt64), max(median, 1))
+	switch inflation := l.getInflation(); {
+	case inflation < sparePressure && !(l.isQueueing && isLimited):
+		l.maxSlowMedian, l.isQueueing = 0, false
+	case l.maxSlowMedian == 0 && inflation >= 1:
+		l.maxSlowMedian = max(tail, median) * 3 / 2
+	case l.maxSlowMedian != 0 && median > l.maxSlowMedian:
+		l.isQueueing = true
+	}
+}
+
+// applyLimit accepts a latency that the lowest limit on calls has had the time to reduce, and has not.
+func (l *storeLoad) applyLimit(limit float64, now time.Time) {
+	if limit > minStoreLimit || !l.isQueueing {
+		l.loadedAt = now
+	} else if now.Sub(l.loadedAt) > 2*(signalMemory+l.median) {
+		l.maxSlowMedian, l.isQueueing = 2*l.median, false
+	}
+}
+
+// addToShare returns the moving average of about sampleCount samples that follows share.
+func addToShare(share float64, isCounted bool, sampleCount float64) float64 {
+	if isCounted {
+		return share + (1-share)/sampleCount
+	}
+	return share - share/sampleCount
+}
+
+// RecordStoreLatency takes a new estimate of the median GET and of the slowest percents.
+func (s *State) RecordStoreLatency(median, tail time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.store.addLatency(median, tail, s.limit.isActive())
+}
+
+// RecordStoreAnswer counts an answered operation. The caller leaves out an object that is congested
+// or never answers: fewer calls would not help that object, and would fail on the others.
+func (s *State) RecordStoreAnswer(wasRefused bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.store.refusedShare = addToShare(s.store.refusedShare, wasRefused, storeSampleCount)
+}
+
+// IsQueuedReply reports whether a GET with latency has probably waited in a queue of the store.
+func (s *State) IsQueuedReply(latency time.Duration) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.store.minMedian > 0 && latency > inflationFactor*sparePressure*s.store.minMedian
+}

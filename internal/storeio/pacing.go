@@ -1,0 +1,33 @@
+package storeio
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// IsCongested reports whether the store keeps refusing requests for name, or leaving them unanswered.
+func (c *Client) IsCongested(name string) bool { return c.Overload.Objects.GetInterval(name) > 0 }
+
+// maySpeculate reports whether a request for name that only saves time is worth its load.
+func (c *Client) maySpeculate(name string) bool {
+	return !c.Overload.IsOverloaded() && !c.IsCongested(name)
+}
+
+// EstimateWriteTime returns the time below which the outcome of a write to name is unlikely to be known.
+func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
+	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
+	roundTrip := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
+	return policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.IsOverloaded())
+}
+
+// WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A
+// caller that shares one GET among its readers calls it first, so that more can join.
+func (c *Client) WaitUntilGetIsDue(ctx context.Context, name string) error {
+	if delay := c.Overload.Objects.GetDelay(name); delay > 0 {
+		return background.SleepUnless(ctx, delay, c.Tasks.GetContext().Done())
+	}
+	return nil
+}
