@@ -13,6 +13,8 @@ const (
 	SubscriptionCheckInterval = 250 * time.Millisecond
 	// IdleSubscriptionTimeout is how long a subscription and its last version outlast their use. A caller that has been woken usually waits again.
 	IdleSubscriptionTimeout = 2 * time.Second
+	// RelocationTimeout is how long subscriptions wait for the end of a merge.
+	RelocationTimeout = Timeout(time.Second)
 	// MaxWaitReadCount bounds the first reads of an instance's waits that run at once, and separately the reads of its woken waits.
 	MaxWaitReadCount = 48
 	// NotificationInterval is the shortest time between two comparisons of a slice with its subscriptions.

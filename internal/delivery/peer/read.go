@@ -108,19 +108,6 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 	return d, replica{}, err
 }
 
-// serveHead answers a member that knows no slices, because the fleet has members of an earlier release.
-func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	query := getHeadQuery(d)
-	if err := d.FinishDecoding(); err != nil {
-		return err
-	}
-	view, err := s.loadOwnedView(ctx, &query)
-	if err != nil {
-		return err
-	}
-	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)
-}
-
 func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	query, knownVersion := getHeadQuery(d), d.GetUint()
 	if err := d.FinishDecoding(); err != nil {

@@ -31,7 +31,7 @@ import (
 const (
 	methodReadHead mesh.Method = iota + 1
 	methodReadRevision
-	_ // An earlier release reads a subtree from the store if this method has no handler.
+	methodReadSubtree
 	methodSubmitRequest
 	// MethodReserveMerge and the methods after it are served by package partition.
 	MethodReserveMerge
@@ -64,6 +64,8 @@ type Host interface {
 	LoadStoredView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error)
 	// ConfirmStoredView is LoadStoredView that passes an earlier view to prefetch while it waits for the store.
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
+	// LoadExcerpt returns a view of the head that owns the first key of extent.
+	LoadExcerpt(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
 	// EnqueueRequest adds p to the queue of view's head.
 	EnqueueRequest(view *delivery.View, p *delivery.Pending)
 	// DeferResolve keeps a Resolve for the next PUT of view's head.
@@ -115,6 +117,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
 	s.handleHeadMethod(methodReadHead, "peer.read_head", s.serveHead)
 	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
+	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
 	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.serveOwnerRead))
 	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.serveReplicaRead))
 	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))

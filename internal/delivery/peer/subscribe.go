@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -11,7 +12,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -48,7 +51,7 @@ type subscriber struct {
 	isRunning bool
 	wake      chan struct{}
 	// notifiedViews has the partial view that came with the last notification of a single key.
-	notifiedViews map[sliceID]notifiedView
+	notifiedViews map[keyrange.Range]notifiedView
 }
 
 type notifiedView struct {
@@ -57,7 +60,7 @@ type notifiedView struct {
 }
 
 type subscriptionKey struct {
-	sliceID
+	keys keyrange.Range
 	// encodedFences makes the key comparable.
 	encodedFences string
 	maxAge        time.Duration
@@ -65,7 +68,10 @@ type subscriptionKey struct {
 
 type sharedSubscription struct {
 	subscriptionKey
-	id     uint64
+	// start is that of the head that probably owns keys.
+	start string
+	id    uint64
+	// group is nil while relocateSubscriptions has it.
 	group  *subscriptionGroup
 	fences []head.Fence
 	// Every change after revision, except by the attempts in observed, is going to be notified.
@@ -95,13 +101,13 @@ func (l *listener) sendHint(isNotification bool) {
 func newSubscriber() *subscriber {
 	return &subscriber{
 		byKey: map[subscriptionKey]*sharedSubscription{}, byID: map[uint64]*sharedSubscription{}, groups: map[groupID]*subscriptionGroup{},
-		wake: make(chan struct{}, 1), notifiedViews: map[sliceID]notifiedView{},
+		wake: make(chan struct{}, 1), notifiedViews: map[keyrange.Range]notifiedView{},
 	}
 }
 
 // AddSubscription subscribes to the head that starts at start, until cancel is called.
 func (s *Service) AddSubscription(start string, subscription *Subscription) (cancel func()) {
-	key, b := subscriptionKey{sliceID: sliceID{start, subscription.Read.Keys}, maxAge: subscription.MaxAge}, s.subscriber
+	key, b := subscriptionKey{keys: subscription.Read.Keys, maxAge: subscription.MaxAge}, s.subscriber
 	if len(subscription.Fences) > 0 {
 		var e codec.Encoder
 		head.PutCondition(&e, head.Read{}, subscription.Fences)
@@ -112,14 +118,13 @@ func (s *Service) AddSubscription(start string, subscription *Subscription) (can
 	shared := b.byKey[key]
 	if shared == nil {
 		b.lastID++
-		shared = &sharedSubscription{subscriptionKey: key, id: b.lastID, fences: subscription.Fences, revision: subscription.Read.Revision, observed: subscription.Read.Observed}
+		shared = &sharedSubscription{subscriptionKey: key, start: start, id: b.lastID, fences: subscription.Fences, revision: subscription.Read.Revision, observed: subscription.Read.Observed}
 		s.joinGroupLocked(shared, s.GetSliceMap(start))
-		shared.start = shared.group.start
 		b.byKey[shared.subscriptionKey], b.byID[shared.id] = shared, shared
 	}
 	added := &listener{subscription.Hints, subscription.Read.Revision, len(shared.listeners)}
 	if shared.listeners = append(shared.listeners, added); added.revision < shared.revision {
-		b.dropEarlierViewLocked(shared.sliceID, shared.revision)
+		b.dropEarlierViewLocked(shared.keys, shared.revision)
 		added.sendHint(true)
 	}
 	return func() {
@@ -132,18 +137,18 @@ func (s *Service) AddSubscription(start string, subscription *Subscription) (can
 }
 
 // dropEarlierViewLocked keeps a listener that has received a hint from reading again a view before revision.
-func (b *subscriber) dropEarlierViewLocked(id sliceID, revision uint64) {
-	if view, found := b.notifiedViews[id]; found && view.Revision < revision {
-		delete(b.notifiedViews, id)
+func (b *subscriber) dropEarlierViewLocked(keys keyrange.Range, revision uint64) {
+	if view, found := b.notifiedViews[keys]; found && view.Revision < revision {
+		delete(b.notifiedViews, keys)
 	}
 }
 
 // endSubscriptionLocked sends a hint to all listeners of shared. A later listener starts another subscription.
 func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotification bool) {
-	shared.group.removeSubscription(shared)
+	shared.leaveGroup()
 	delete(b.byKey, shared.subscriptionKey)
 	delete(b.byID, shared.id)
-	delete(b.notifiedViews, shared.sliceID)
+	delete(b.notifiedViews, shared.keys)
 	for _, l := range shared.listeners {
 		l.sendHint(isNotification)
 	}
@@ -156,7 +161,10 @@ func (s *Service) FindNotifiedView(start string, extent *head.Extent) *delivery.
 	}
 	s.subscriber.mutex.Lock()
 	defer s.subscriber.mutex.Unlock()
-	return s.subscriber.notifiedViews[sliceID{start, extent.Keys}].View
+	if view, found := s.subscriber.notifiedViews[extent.Keys]; found && view.Keys.Start == start {
+		return view.View
+	}
+	return nil
 }
 
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
@@ -174,14 +182,15 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 		return err
 	}
 	s.sliceMaps.startedCount.Add(1)
-	s.subscriber.receiveNotification(changes, view)
+	s.receiveNotification(changes, view)
 	err = background.SleepUnless(ctx, policy.NotificationReplyDelay, s.Tasks.GetDraining())
 	e.PutUint(s.host.RequireFresh().Sequence)
 	return err
 }
 
 // receiveNotification wakes the listeners that precede changes. view, if it is not nil, has the single keys among those.
-func (b *subscriber) receiveNotification(changes notification, view *delivery.View) {
+func (s *Service) receiveNotification(changes notification, view *delivery.View) {
+	b := s.subscriber
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, id := range changes.changedIDs {
@@ -190,8 +199,8 @@ func (b *subscriber) receiveNotification(changes notification, view *delivery.Vi
 			continue
 		}
 		shared.revision, shared.observed = changes.revision, nil
-		if b.dropEarlierViewLocked(shared.sliceID, changes.revision); view != nil && shared.bounds.IsSingleKey() {
-			b.notifiedViews[shared.sliceID] = notifiedView{view, time.Now()}
+		if b.dropEarlierViewLocked(shared.keys, changes.revision); view != nil && shared.keys.IsSingleKey() {
+			b.notifiedViews[shared.keys] = notifiedView{view, time.Now()}
 		}
 		for _, l := range shared.listeners {
 			if l.revision < changes.revision {
@@ -199,9 +208,42 @@ func (b *subscriber) receiveNotification(changes notification, view *delivery.Vi
 			}
 		}
 	}
+	var ended []*sharedSubscription
 	for _, id := range changes.endedIDs {
-		if shared := b.byID[id]; shared != nil {
-			b.endSubscriptionLocked(shared, true)
+		if shared := b.byID[id]; shared != nil && shared.group != nil {
+			shared.leaveGroup()
+			delete(b.notifiedViews, shared.keys)
+			ended = append(ended, shared)
 		}
+	}
+	if len(ended) > 0 {
+		s.Tasks.StartGoroutine(func(ctx context.Context) { s.relocateSubscriptions(ctx, ended) })
+	}
+}
+
+// relocateSubscriptions moves the subscriptions that a split or a merge has ended to their new
+// heads, so that thousands of listeners need not read again. The listeners of all others do.
+func (s *Service) relocateSubscriptions(ctx context.Context, ended []*sharedSubscription) {
+	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.RelocationTimeout))
+	defer cancel()
+	slices.SortFunc(ended, func(first, second *sharedSubscription) int {
+		return strings.Compare(first.keys.Start, second.keys.Start)
+	})
+	var view *delivery.View
+	var err error
+	for _, shared := range ended {
+		for err == nil && (view == nil || !view.IsActive() || !view.Keys.ContainsKey(shared.keys.Start)) {
+			if view, err = s.host.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(shared.keys.Start)}, s.host.RequireFresh()); err == nil && !view.IsActive() {
+				err = background.SleepFor(ctx, policy.NotificationInterval)
+			}
+		}
+		s.subscriber.mutex.Lock()
+		if err == nil && view.Keys.Start != shared.start && view.Keys.ContainsRange(shared.keys) {
+			shared.start = view.Keys.Start
+			s.joinGroupLocked(shared, s.GetSliceMap(shared.start))
+		} else {
+			s.subscriber.endSubscriptionLocked(shared, true)
+		}
+		s.subscriber.mutex.Unlock()
 	}
 }

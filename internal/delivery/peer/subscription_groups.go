@@ -48,30 +48,31 @@ type subscriptionGroup struct {
 	isBusy bool
 }
 
-func (g *subscriptionGroup) removeSubscription(shared *sharedSubscription) {
-	delete(g.subscriptions, shared.id)
-	g.changedIDs = append(g.changedIDs, shared.id)
+func (s *sharedSubscription) leaveGroup() {
+	if g := s.group; g != nil {
+		delete(g.subscriptions, s.id)
+		s.group, g.changedIDs = nil, append(g.changedIDs, s.id)
+	}
 }
 
 // joinGroupLocked moves shared to the group that known selects. Of a slice's replicas, that is the same for all keys of an instance.
 func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map) {
 	id := getOwnerGroupID(shared.start)
-	if slice := known.FindSlice(tree.SectionLive, shared.bounds, false); slice != nil && slice.Keys.ContainsRange(shared.bounds) {
+	if slice := known.FindSlice(tree.SectionLive, shared.keys, false); slice != nil && slice.Keys.ContainsRange(shared.keys) {
 		id.bounds, id.unit = slice.Keys, slice.SelectUnit(uint64(s.Mesh.GetSelf()))
 	}
-	if shared.group != nil {
-		if shared.group.groupID == id {
-			return
-		}
-		shared.group.removeSubscription(shared)
+	if shared.group != nil && shared.group.groupID == id {
+		return
 	}
+	shared.leaveGroup()
 	g := s.subscriber.groups[id]
 	if g == nil {
 		id.start = strings.Clone(id.start)
 		g = &subscriptionGroup{groupID: id, subscriptions: map[uint64]*sharedSubscription{}, mapVersion: known.Version}
 		s.subscriber.groups[id] = g
 	}
-	shared.group, g.subscriptions[shared.id], g.changedIDs = g, shared, append(g.changedIDs, shared.id)
+	shared.group, shared.start = g, g.start
+	g.subscriptions[shared.id], g.changedIDs = shared, append(g.changedIDs, shared.id)
 	s.scheduleUpdateLocked(g)
 }
 
@@ -114,7 +115,7 @@ func (s *Service) sendUpdates(ctx context.Context) {
 // checkGroupsLocked drops what is unused, and schedules the calls for renewals and for moved slices.
 func (s *Service) checkGroupsLocked() {
 	b, expiry := s.subscriber, time.Now().Add(-policy.IdleSubscriptionTimeout)
-	maps.DeleteFunc(b.notifiedViews, func(_ sliceID, view notifiedView) bool { return view.receivedAt.Before(expiry) })
+	maps.DeleteFunc(b.notifiedViews, func(_ keyrange.Range, view notifiedView) bool { return view.receivedAt.Before(expiry) })
 	for _, g := range slices.SortedFunc(maps.Values(b.groups), func(first, second *subscriptionGroup) int { return cmp.Compare(first.unit, second.unit) }) {
 		known := s.GetSliceMap(g.start)
 		for _, shared := range g.subscriptions {
@@ -143,7 +144,7 @@ func (s *Service) updateGroup(ctx context.Context, g *subscriptionGroup) {
 	isAccepted := err == nil && d.GetBool()
 	var unchangedRevision uint64
 	if isAccepted {
-		b.receiveNotification(getNotification(d), nil)
+		s.receiveNotification(getNotification(d), nil)
 		unchangedRevision = d.GetUint()
 	}
 	b.mutex.Lock()
@@ -188,7 +189,7 @@ func (s *Service) encodeUpdate(g *subscriptionGroup, nextVersion uint64) []byte 
 		shared := g.subscriptions[id]
 		e.PutUint(id)
 		if e.PutBool(shared != nil); shared != nil {
-			head.PutCondition(e, head.Read{Keys: shared.bounds, Revision: max(shared.revision, shared.unchangedRevision), Observed: shared.observed}, shared.fences)
+			head.PutCondition(e, head.Read{Keys: shared.keys, Revision: max(shared.revision, shared.unchangedRevision), Observed: shared.observed}, shared.fences)
 			e.PutInt(int64(shared.maxAge))
 		}
 	})

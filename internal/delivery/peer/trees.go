@@ -120,14 +120,9 @@ func (t *remoteTree) GetFragment(ctx context.Context, options tree.ScanOptions) 
 	if index := slices.IndexFunc(t.cached, func(f *tree.Fragment) bool { return f.Keys == options.Keys }); index >= 0 {
 		return t.cached[index], nil
 	}
-	f, err := t.fetchFragment(ctx, options)
-	if err == nil && options.IsPointRead() {
-		t.linkOlderEntries(f)
-	}
-	return f, err
+	return t.fetchFragment(ctx, options)
 }
 
-// fetchFragment calls another member. Only one of an earlier release leaves subtrees of a scan unread, which the caller then reads from the store.
 func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions) (*tree.Fragment, error) {
 	s, query := t.service, t.query
 	query.options = options
@@ -140,6 +135,7 @@ func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions
 	}
 	if err == nil {
 		if f := tree.GetFragment(d); d.FinishDecoding() == nil {
+			t.linkSubtrees(f, options.IsPointRead())
 			return f, nil
 		}
 	} else if !errors.Is(err, ErrNoOwner) {
@@ -158,15 +154,17 @@ func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
 	return t.service.selectReplica(t.service.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
-// linkOlderEntries keeps the caller from loading the node at which a point read has stopped.
-func (t *remoteTree) linkOlderEntries(f *tree.Fragment) {
-	if len(f.Pointers) == 1 && f.Keys.IsSingleKey() {
-		knownCount := 0
-		for _, layer := range f.Layers {
-			knownCount += len(layer)
-		}
-		f.Pointers[0].Remote = &olderEntries{t, f.Keys, knownCount}
+// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread.
+func (t *remoteTree) linkSubtrees(f *tree.Fragment, isPointRead bool) {
+	if !isPointRead || len(f.Pointers) != 1 || t.service.Mesh.HasLegacyMembers() {
+		t.service.linkLegacySubtrees(f)
+		return
 	}
+	knownCount := 0
+	for _, layer := range f.Layers {
+		knownCount += len(layer)
+	}
+	f.Pointers[0].Remote = &olderEntries{t, f.Keys, knownCount}
 }
 
 // olderEntries is the entries of a single key below its knownCount newest ones.

@@ -158,7 +158,7 @@ func (s *Service) decodeRoots(d *codec.Decoder, part *head.Head, source replica)
 	for index, root := range [...]*tree.Root{&part.LiveRoot, &part.HistoryRoot} {
 		remote := &remoteTree{s, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}
 		for _, f := range remote.cached {
-			remote.linkOlderEntries(f)
+			remote.linkSubtrees(f, f.Keys.IsSingleKey())
 		}
 		*root = tree.NewRemoteRoot(summaries[index], remote)
 	}

@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -112,5 +113,28 @@ func TestNextReplicaFindsChangeThatItsPredecessorHasNotDelivered(t *testing.T) {
 		time.Sleep(scenario.RoundTrip / 10)
 		f.lower.killMember()
 		c.requireWakeUps(results, 1, policy.SubscriptionRenewal+time.Second)
+	})
+}
+
+func TestSplitAndMergeRunNoClosureOfWaitAgain(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		var runCount atomic.Int64
+		results := make(chan error, 1)
+		go func() {
+			results <- f.caller.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+				runCount.Add(1)
+				value, err := readValue(tx, "a7")
+				return value == "done", err
+			})
+		}()
+		time.Sleep(time.Second)
+		c.splitAt("a3")
+		time.Sleep(3 * time.Second)
+		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("a3")))
+		time.Sleep(3 * time.Second)
+		requireEqual(c.t, "runCount", runCount.Load(), 1)
+		c.operator.commitValues("a7=done")
+		c.requireWakeUps(results, 1, time.Second)
 	})
 }
