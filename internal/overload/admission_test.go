@@ -37,10 +37,10 @@ func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 		tasks := background.NewGroup()
 		p := &testProcess{t: t}
 		p.capacity.Store(math.MaxInt64)
-		p.State = NewState(tasks, maxSchedulingDelay*3/4, addNoJitter)
+		p.State = NewState(Environment{Tasks: tasks, MaxLag: maxSchedulingDelay * 3 / 4})
 		p.RecordStoreLatency(idleLatency, idleLatency)
 		p.delay.Store(int64(delay))
-		p.measureLag = func(_ context.Context, interval time.Duration) time.Duration {
+		p.environment.MeasureLag = func(_ context.Context, interval time.Duration) time.Duration {
 			time.Sleep(interval)
 			load := float64(p.slowness.Load()) + float64(p.activeCount.Load())/float64(p.capacity.Load())
 			latency := max(time.Duration(load*float64(minInflatedLatency)), idleLatency)

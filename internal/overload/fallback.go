@@ -60,7 +60,7 @@ func (s *State) AdmitFallback(ctx context.Context, memberCount int) error {
 		if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
 			return ErrShed
 		}
-		if err := background.SleepFor(ctx, s.Objects.addJitter(signalMemory/2)); err != nil {
+		if err := background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2)); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,7 @@ func TestRefusedCallsAreRetriedWithinTheBudgetAndThenShed(t *testing.T) {
 	const callCount, timeout = 1000, 2 * time.Second
 	for priority, expected := range map[Priority]error{PriorityRead: ErrShed, PriorityRunningCommit: ErrShed, PriorityInDoubt: context.DeadlineExceeded} {
 		synctest.Test(t, func(t *testing.T) {
-			s := NewState(nil, time.Second, addNoJitter)
+			s := NewState(Environment{MaxLag: time.Second, AddJitter: addNoJitter})
 			ctx, cancel := context.WithTimeout(WithPriority(t.Context(), priority), timeout)
 			defer cancel()
 			var calls sync.WaitGroup
@@ -63,7 +63,7 @@ func TestShortageOfCPURefusesReadsBeforeRunningCommits(t *testing.T) {
 func TestFallbackBoundsTheBytesOfReadsButNotOfCommits(t *testing.T) {
 	const memberCount, headSize, seconds = 600, 100 << 10, 10
 	synctest.Test(t, func(t *testing.T) {
-		s, sizes := NewState(nil, time.Second, addNoJitter), map[Priority]int{}
+		s, sizes := NewState(Environment{MaxLag: time.Second, AddJitter: addNoJitter}), map[Priority]int{}
 		for range 100 * seconds {
 			for _, priority := range []Priority{PriorityRead, PriorityNewCommit} {
 				ctx, cancel := context.WithTimeout(WithPriority(t.Context(), priority), time.Millisecond)

@@ -29,10 +29,7 @@ type State struct {
 	// Objects paces the requests for single objects.
 	Objects Pacer
 
-	tasks  *background.Group
-	maxLag time.Duration
-	// measureLag sleeps for an interval, and returns how much longer that took.
-	measureLag func(ctx context.Context, interval time.Duration) time.Duration
+	environment Environment
 
 	lag, handlerMemory atomic.Int64
 	refusal            signal
@@ -58,11 +55,20 @@ type signal struct {
 func (s *signal) raiseSignal()   { s.expiry.Store(int64(time.Since(s.origin) + signalMemory)) }
 func (s *signal) isRaised() bool { return int64(time.Since(s.origin)) < s.expiry.Load() }
 
-// NewState returns the State of an instance that is short of CPU from a lag of maxLag.
-// Without an overload or WatchLag, it has no goroutine below minCPULimit calls.
-func NewState(tasks *background.Group, maxLag time.Duration, addJitter func(mean time.Duration) time.Duration) *State {
-	s := &State{tasks: tasks, maxLag: min(maxLag, time.Hour), measureLag: background.MeasureSchedulingDelay, limit: newCallLimit()}
-	s.Objects = Pacer{addJitter: addJitter, objects: map[string]*objectLoad{}, deadlines: map[string][]time.Time{}}
+// Environment is what a State needs of its instance.
+type Environment struct {
+	Tasks *background.Group
+	// MeasureLag sleeps for interval, and returns how much longer that took. From MaxLag, the instance is short of CPU.
+	MeasureLag func(ctx context.Context, interval time.Duration) time.Duration
+	MaxLag     time.Duration
+	AddJitter  func(mean time.Duration) time.Duration
+}
+
+// NewState returns a State. Without an overload or WatchLag, it has no goroutine below minCPULimit calls.
+func NewState(environment Environment) *State {
+	environment.MaxLag = min(environment.MaxLag, time.Hour)
+	s := &State{environment: environment, limit: newCallLimit()}
+	s.Objects = Pacer{addJitter: environment.AddJitter, objects: map[string]*objectLoad{}, deadlines: map[string][]time.Time{}}
 	s.refusal.origin, s.fallback.use.origin, s.calls.groups = time.Now(), time.Now(), map[string]*group{}
 	return s
 }
@@ -83,7 +89,9 @@ func (s *State) WatchLag() (stop func()) {
 // GetLag returns how long goroutines have lately waited for a CPU.
 func (s *State) GetLag() time.Duration { return time.Duration(s.lag.Load()) }
 
-func (s *State) getCPUPressure() float64 { return float64(s.GetLag()+1) / float64(s.maxLag+1) }
+func (s *State) getCPUPressure() float64 {
+	return float64(s.GetLag()+1) / float64(s.environment.MaxLag+1)
+}
 
 // IsShortOfCPU reports whether the pressure of the CPU is an overload.
 func (s *State) IsShortOfCPU() bool { return s.getCPUPressure() >= 1 }
@@ -103,9 +111,9 @@ func (s *State) needsSamplesLocked() bool {
 func (s *State) startSamplingLocked() {
 	if !s.isSampling && s.needsSamplesLocked() {
 		s.isSampling, s.calls.progressAt = true, time.Now()
-		s.tasks.StartGoroutine(func(ctx context.Context) {
+		s.environment.Tasks.StartGoroutine(func(ctx context.Context) {
 			for isSampling := true; isSampling && ctx.Err() == nil; {
-				isSampling = s.applySample(s.measureLag(ctx, sampleInterval))
+				isSampling = s.applySample(s.environment.MeasureLag(ctx, sampleInterval))
 			}
 		})
 	}
@@ -114,7 +122,7 @@ func (s *State) startSamplingLocked() {
 // applySample reports whether another sample is needed.
 func (s *State) applySample(lag time.Duration) bool {
 	// One long pause is over by now, and says little about the next second.
-	s.lag.Add(int64(min(lag, 2*lagSampleCount*s.maxLag)-s.GetLag()) / lagSampleCount)
+	s.lag.Add(int64(min(lag, 2*lagSampleCount*s.environment.MaxLag)-s.GetLag()) / lagSampleCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()

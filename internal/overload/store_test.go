@@ -34,7 +34,7 @@ func TestOnlyFrequentRefusalsAreAnOverload(t *testing.T) {
 	const requestCount = 10_000
 	for refusedShare, isExpected := range map[float64]bool{0.03: false, 0.6: true} {
 		synctest.Test(t, func(t *testing.T) {
-			s, random := NewState(nil, time.Second, addNoJitter), rand.New(rand.NewPCG(1, 2))
+			s, random := NewState(Environment{MaxLag: time.Second, AddJitter: addNoJitter}), rand.New(rand.NewPCG(1, 2))
 			var counts [3]int
 			for range requestCount {
 				isRefused := random.Float64() < refusedShare

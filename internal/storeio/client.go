@@ -54,7 +54,7 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 		return nil, err
 	}
 	tasks := background.NewGroup()
-	state := overload.NewState(tasks, policy.GetMaxLag(settings), settings.AddJitter)
+	state := overload.NewState(overload.Environment{Tasks: tasks, MeasureLag: settings.MeasureLag, MaxLag: policy.GetMaxLag(settings), AddJitter: settings.AddJitter})
 	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, store: store, startedAt: time.Now()}
 	client.installClockCorrection()
 	if settings.Peers != nil {

@@ -89,5 +89,5 @@ func TestNewInstanceFollowsItsStoreAfterThreeGets(t *testing.T) {
 }
 
 func newOfflineClient() *Client {
-	return &Client{Services: instance.Services{Overload: overload.NewState(nil, time.Hour, nil)}}
+	return &Client{Services: instance.Services{Overload: overload.NewState(overload.Environment{MaxLag: time.Hour})}}
 }

@@ -14,6 +14,7 @@ import (
 	"go.opentelemetry.io/otel/metric"
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -37,6 +38,8 @@ type Config struct {
 	ClockID uint64
 	// GetRandom is the source of IDs and jitter. It is safe for concurrent use.
 	GetRandom func() uint64
+	// MeasureLag sleeps for interval, and returns how much longer the goroutine waited for a CPU.
+	MeasureLag func(ctx context.Context, interval time.Duration) time.Duration
 	// BeforeFlip, if set, runs after an attempt's prewrites. If it returns an
 	// error, the transaction returns that error and leaves its intents behind,
 	// as a killed writer would.
@@ -136,6 +139,7 @@ func NewConfig() *Config {
 	return &Config{
 		GetWallTime:    time.Now,
 		GetRandom:      rand.Uint64,
+		MeasureLag:     background.MeasureSchedulingDelay,
 		Logger:         slog.Default(),
 		MeterProvider:  otel.GetMeterProvider(),
 		TracerProvider: otel.GetTracerProvider(),

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
@@ -188,6 +189,10 @@ func (processHost) listenForPeers(host string) (transport.Transport, error) {
 		return nil, err
 	}
 	return tlsnet.NewTransport(listener, "")
+}
+
+func (processHost) measureLag(ctx context.Context, interval time.Duration) time.Duration {
+	return background.MeasureSchedulingDelay(ctx, interval)
 }
 
 func (processHost) crashInstance() {

@@ -80,6 +80,8 @@ type virtualCluster struct {
 	profiled *profileStore
 	// getCapacity, if set, limits the store unless the profile is none.
 	getCapacity func(prefix string) faultstore.Capacity
+	// coreCount is that of each instance, or 0 for no limit.
+	coreCount float64
 	// wrapOperation, if set, replaces the operations that instances receive.
 	wrapOperation func(operation) operation
 	// isCutOff, if set, reports whether a machine cannot reach the store now.
@@ -144,7 +146,7 @@ func runVirtual(t *testing.T, options Options, reporter Reporter, configure func
 }
 
 func newVirtualCluster(t *testing.T, seed uint64) *virtualCluster {
-	cluster := &virtualCluster{objects: memstore.NewStore(), objectSizes: map[string]int64{}}
+	cluster := &virtualCluster{objects: memstore.NewStore(), objectSizes: map[string]int64{}, coreCount: *virtualCoreCount}
 	cluster.peers = memnet.NewNetwork(seed, memnet.Conditions{Delay: *virtualPeerDelay})
 	cluster.profiled = newProfileStore(usageStore{cluster.objects, cluster}, seed)
 	cluster.Store = faultstore.NewStore(cluster.profiled, faultstore.Profile{}, seed)
@@ -193,6 +195,7 @@ func (c *virtualCluster) GetStatistics(context.Context) (storecluster.Statistics
 
 // virtualConnection is the store as one process sees it.
 type virtualConnection struct {
+	virtualCPU
 	cluster      *virtualCluster
 	machineIndex int
 	// lifetime ends when the process is killed or stopped.
@@ -223,6 +226,7 @@ func (c *virtualCluster) startInstance(ctx context.Context, machineIndex int, se
 	data := c.data
 	c.mutex.Unlock()
 	started := &virtualInstance{virtualConnection: c.newConnection(ctx, machineIndex)}
+	started.coreCount = c.coreCount
 	var err error
 	started.server, err = openServer(ctx, started, data, settings, started)
 	return started, err
@@ -250,14 +254,18 @@ func forwardRequest[Reply any](v *virtualConnection, send func() (Reply, error))
 }
 
 func (v *virtualConnection) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
-	return forwardRequest(v, func() (objectstore.Object, error) { return v.cluster.GetObject(ctx, name, cachedETag) })
+	object, err := forwardRequest(v, func() (objectstore.Object, error) { return v.cluster.GetObject(ctx, name, cachedETag) })
+	v.runWork(storeRequestCPUTime, len(object.Body))
+	return object, err
 }
 
 func (v *virtualConnection) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	defer v.runWork(storeRequestCPUTime, len(body))
 	return forwardRequest(v, func() (objectstore.ETag, error) { return v.cluster.PutObject(ctx, name, body, expectedETag) })
 }
 
 func (v *virtualConnection) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
+	defer v.runWork(storeRequestCPUTime, 0)
 	return forwardRequest(v, func() (objectstore.ListPage, error) { return v.cluster.ListObjects(ctx, prefix, token) })
 }
 
@@ -295,7 +303,7 @@ func (v *virtualInstance) getExitChannel() <-chan struct{} { return v.lifetime.D
 
 func (v *virtualInstance) listenForPeers(string) (transport.Transport, error) {
 	v.node = v.cluster.peers.AddNode()
-	return v.node, nil
+	return meteredTransport{v.node, &v.virtualCPU}, nil
 }
 
 func (v *virtualInstance) crashInstance() {
@@ -303,8 +311,6 @@ func (v *virtualInstance) crashInstance() {
 		v.node.KillNode()
 	}
 }
-
-func (v *virtualInstance) getResourceUsage() (cpuSeconds float64, peakRSSBytes int64) { return 0, 0 }
 
 func (v *virtualInstance) killInstance() {
 	v.crashInstance()

@@ -51,7 +51,7 @@ func startServer(t testing.TB) *echoServer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &echoServer{State: overload.NewState(nil, time.Hour, nil), blocked: make(chan context.Context)}
+	s := &echoServer{State: overload.NewState(overload.Environment{MaxLag: time.Hour}), blocked: make(chan context.Context)}
 	if s.Transport, err = NewTransport(listener, ""); err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,96 @@
+package bench
+
+import (
+	"context"
+	"flag"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+)
+
+var virtualCoreCount = flag.Float64("cores", 0, "give each instance this many cores in virtual time; 0 means no limit")
+
+// The CPU times of a saturated instance process.
+const (
+	operationCPUTime    = 150 * time.Microsecond
+	messageCPUTime      = 60 * time.Microsecond
+	refusalCPUTime      = 20 * time.Microsecond
+	storeRequestCPUTime = 200 * time.Microsecond
+	byteCPUTime         = 5 * time.Nanosecond
+)
+
+// virtualCPU makes the operations, messages and store requests of one instance wait for each other.
+type virtualCPU struct {
+	// coreCount is 0 for a CPU that takes no time.
+	coreCount float64
+
+	mutex     sync.Mutex
+	busyUntil time.Time
+	usedTime  time.Duration
+}
+
+// queueWork returns the time until work of cpuTime, on size bytes, is complete.
+func (c *virtualCPU) queueWork(cpuTime time.Duration, size int) time.Duration {
+	if c.coreCount == 0 {
+		return 0
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cpuTime += time.Duration(size) * byteCPUTime
+	c.usedTime += cpuTime
+	c.busyUntil = getLaterTime(c.busyUntil, time.Now()).Add(time.Duration(float64(cpuTime) / c.coreCount))
+	return time.Until(c.busyUntil)
+}
+
+// runWork sleeps for whole milliseconds, because each distinct wake-up time slows a run.
+func (c *virtualCPU) runWork(cpuTime time.Duration, size int) {
+	time.Sleep(c.queueWork(cpuTime, size).Truncate(time.Millisecond))
+}
+
+func (c *virtualCPU) measureLag(ctx context.Context, interval time.Duration) time.Duration {
+	sleepFor(ctx, interval)
+	lag := c.queueWork(0, 0)
+	sleepFor(ctx, lag.Truncate(time.Millisecond))
+	return lag
+}
+
+func (c *virtualCPU) getResourceUsage() (cpuSeconds float64, peakRSSBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.usedTime.Seconds(), 0
+}
+
+type meteredTransport struct {
+	transport.Transport
+	cpu *virtualCPU
+}
+
+func (t meteredTransport) SendRequest(ctx context.Context, target transport.Endpoint, request []byte) ([]byte, error) {
+	t.cpu.queueWork(messageCPUTime, len(request))
+	reply, err := t.Transport.SendRequest(ctx, target, request)
+	t.cpu.runWork(messageCPUTime, len(reply))
+	return reply, err
+}
+
+func (t meteredTransport) ServeRequests(ctx context.Context, server transport.Server) {
+	t.Transport.ServeRequests(ctx, meteredServer{server, t.cpu})
+}
+
+type meteredServer struct {
+	transport.Server
+	cpu *virtualCPU
+}
+
+func (s meteredServer) ReserveHandler(priority overload.Priority, size int) bool {
+	s.cpu.queueWork(refusalCPUTime, 0)
+	return s.Server.ReserveHandler(priority, size)
+}
+
+func (s meteredServer) HandleMessage(ctx context.Context, caller transport.Key, request []byte) []byte {
+	s.cpu.runWork(messageCPUTime, len(request))
+	reply := s.Server.HandleMessage(ctx, caller, request)
+	s.cpu.runWork(messageCPUTime, len(reply))
+	return reply
+}
