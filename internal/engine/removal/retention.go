@@ -159,21 +159,25 @@ func (r Remover) ApplyPolicy(ctx context.Context, policy *Policy) error {
 	if err != nil {
 		return err
 	}
-	return r.ApplyPolicyAt(ctx, policy, now)
+	var clocks storeio.ClockReports
+	err = r.runStep(ctx, func(ctx context.Context) (err error) {
+		clocks, err = r.partitions.Store.LoadClockReports(ctx, r.partitions.Directory.Names)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return r.ApplyPolicyAt(ctx, policy, func(age time.Duration) time.Time { return clocks.AdjustCutoff(now.Add(-age)) })
 }
 
-// ApplyPolicyAt is ApplyPolicy for a time that is known to have been reached.
-func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, now time.Time) error {
+// ApplyPolicyAt is ApplyPolicy for which getCutoffTime returns the time up to which all commits are known to have an age.
+func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, getCutoffTime func(age time.Duration) time.Time) error {
 	var ages registry.Ages
-	var clocks storeio.ClockReports
 	err := r.runStep(ctx, func(ctx context.Context) (err error) {
-		if clocks, err = r.partitions.Store.LoadClockReports(ctx, r.partitions.Directory.Names); err != nil {
-			return err
-		}
 		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
 		return err
 	})
-	getCutoff := func(age time.Duration) uint64 { return uint64(max(clocks.AdjustCutoff(now.Add(-age)).UnixMicro(), 0)) }
+	getCutoff := func(age time.Duration) uint64 { return uint64(max(getCutoffTime(age).UnixMicro(), 0)) }
 	if err == nil && ages.ValueAge != registry.UnlimitedAge {
 		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
 	}

@@ -140,7 +140,7 @@ var removalMutations = []Mutation{
 		{"table/drop.go", `return errDropFinished`, ``},
 	}},
 	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
-		{"internal/engine/removal/retention.go", `r.ApplyPolicyAt(ctx, policy, now)`, `r.ApplyPolicyAt(ctx, policy, r.partitions.Settings.GetWallTime().In(now.Location()))`},
+		{"internal/engine/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
 	}},
 	{"expiry-deletes-renewed-value", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > cutoff`, `entry.IsTombstone()`},

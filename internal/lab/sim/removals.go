@@ -309,6 +309,6 @@ func (s *removalRun) removeVersions(ctx context.Context, db *ledger.DB, call *ch
 			run.Transaction.AddWrite(head.Write{Operation: head.OperationExpire, Key: key})
 			run.Transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: keyrange.UserNamespace + formatWitnessKey(expiry)})
 		}
-		return remover.ApplyPolicyAt(ctx, policy, now)
+		return remover.ApplyPolicyAt(ctx, policy, func(age time.Duration) time.Time { return now.Add(-age) })
 	})
 }
