@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 )
 
@@ -11,7 +12,8 @@ import (
 // object holds one of them, and no read returns one. The key stays, and its history shows each
 // version with RemovalErased. A read of such a version gives ErrHistoryUnavailable.
 //
-// It blocks no other call and takes a few seconds. After any error, or a crash, call it again on any instance.
+// It blocks no other call and takes a few seconds. ErrVersionedBucket means that it is complete, except
+// for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
 func (db *DB) EraseKey(ctx context.Context, key string) error {
 	return db.eraseKey(ctx, key, removal.Remover.EraseKeys)
 }
@@ -26,7 +28,7 @@ func (db *DB) eraseKey(ctx context.Context, key string, erase func(removal.Remov
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
 		return erase(removal.NewRemover(db.getEngine()), ctx, internalKey)
 	})
 }
@@ -39,7 +41,7 @@ func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
 		return removal.NewRemover(db.getEngine()).EraseRange(ctx, internalKeys)
 	})
 }
@@ -54,7 +56,7 @@ func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...Transaction
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
 		return removal.NewRemover(db.getEngine()).EraseIdempotencyRecord(ctx, key)
 	})
 }

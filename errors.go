@@ -39,6 +39,8 @@ var (
 	ErrTooLarge = failure.ErrTooLarge
 	// ErrUnsafeStore means that the store accepted a PUT whose condition was false, or refused a true condition.
 	ErrUnsafeStore = failure.ErrUnsafeStore
+	// ErrVersionedBucket means that an erasure is complete, except that the store keeps the old versions of the overwritten objects.
+	ErrVersionedBucket = failure.ErrVersionedBucket
 	// ErrDatabaseNotFound means that the store has no database and WithoutCreate was given.
 	ErrDatabaseNotFound = failure.ErrDatabaseNotFound
 	// ErrClosed means that DB.Close has been called.

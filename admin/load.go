@@ -99,6 +99,9 @@ func (p *LoadPlan) LoadPartition(ctx context.Context, store objectstore.Store, i
 		return fmt.Errorf("%w: index=%d, the plan has %d partitions", ledger.ErrInvalidArgument, index, p.GetPartitionCount())
 	}
 	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
+		if err := bulk.RegisterLoad(ctx, client, p.DatabaseID); err != nil {
+			return err
+		}
 		writer := bulk.NewWriter(ctx, client, storeio.NewNames(p.DatabaseID), p.getInternalRange(index))
 		defer writer.Close()
 		loadTime, previousKey := client.Settings.GetWallMicros(), ""

@@ -31,7 +31,7 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 		return err
 	}
 	r := newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(internalKey))
-	return runScanningOperation(ctx, r.engine, "erase", func(ctx context.Context) error {
+	return runScanningOperation(ctx, r.engine, engine.OperationErase, func(ctx context.Context) error {
 		if includesCurrent {
 			if err := r.deleteRecords(ctx); err != nil {
 				return err
@@ -54,7 +54,7 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 		keys[index] = key
 	}
 	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "erase", func(ctx context.Context) error {
+	return e.RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
 		if err := removal.NewRemover(e).EraseKeys(ctx, keys...); err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 }
 
 func (r *recordRange) eraseRange(ctx context.Context) error {
-	return runScanningOperation(ctx, r.engine, "erase", func(ctx context.Context) error {
+	return runScanningOperation(ctx, r.engine, engine.OperationErase, func(ctx context.Context) error {
 		if err := r.deleteRecords(ctx); err != nil {
 			return err
 		}

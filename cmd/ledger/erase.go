@@ -55,7 +55,9 @@ func (e erasure) confirmAndErase(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := e.erase(); err != nil {
+	if err := e.erase(); errors.Is(err, ledger.ErrVersionedBucket) {
+		return err
+	} else if err != nil {
 		return fmt.Errorf("the erasure is incomplete: %w", err)
 	}
 	command.PrintErrln("Erased.")

@@ -36,6 +36,7 @@ import (
 type Engine struct {
 	resolver *conflict.Resolver
 	runner   *txn.Runner
+	sweeps   *sweep.Scheduler
 	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
 	newWaitSlots, wokenWaitSlots *semaphore.Weighted
 	// extensionStates has what package table caches per instance.
@@ -64,7 +65,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	return &Engine{
-		resolver: resolver, runner: txn.NewRunner(resolver),
+		resolver: resolver, runner: txn.NewRunner(resolver), sweeps: sweep.NewScheduler(sweeper),
 		newWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount), wokenWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount),
 	}, nil
 }
@@ -127,6 +128,9 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		callContext, obligations := partition.TrackObligations(ctx)
 		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
 		e.meetObligations(ctx, obligations)
+		if err == nil && name == "transaction" {
+			e.sweeps.NoticeCommit()
+		}
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, overload.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
@@ -151,7 +155,12 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.
 func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
 	ctx = overload.WithPriority(ctx, overload.PriorityWait)
-	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error { return e.resolver.Tasks.RunUntilClosed(ctx, run) })
+	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error {
+		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || name != OperationErase {
+			return err
+		}
+		return e.checkOverwritesDestroy()
+	})
 }
 
 func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {

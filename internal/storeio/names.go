@@ -28,6 +28,12 @@ func (n Names) GetHeadName(id tree.HeadID) string {
 	return n.GetHeadPrefix() + digits[:3] + "/" + digits[3:]
 }
 
+// GetDatabasePrefix returns the prefix of all objects that have the database's ID.
+func (n Names) GetDatabasePrefix() string { return n.prefix }
+
+// GetSweepScheduleName returns the name of the list of sweeps that follow erasures.
+func (n Names) GetSweepScheduleName() string { return n.prefix + "sweep-schedule" }
+
 // GetLegacyValuesName returns the name of the marker of a bulk load that has values of format 1.
 func (n Names) GetLegacyValuesName() string { return n.prefix + "legacy-values" }
 

@@ -19,6 +19,7 @@ var (
 	ErrInvalidArgument  = errors.New("invalid argument")
 	ErrTooLarge         = errors.New("size limit exceeded")
 	ErrUnsafeStore      = errors.New("store does not enforce conditional writes")
+	ErrVersionedBucket  = errors.New("the bucket keeps old object versions")
 	ErrDatabaseNotFound = errors.New("database not found")
 	ErrClosed           = errors.New("database is closed")
 

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -177,10 +178,16 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 				scrubErr = outbox.ScrubOutboxes(ctx, r.partitions.Store, r.partitions.Directory.Names, r.partitions.Settings.ReclaimDelay)
 			})
 		}
-		err := sweeper.SweepRanges(ctx, getAllRanges(stage))
+		starts, err := sweeper.SweepRanges(ctx, getAllRanges(stage))
+		if err == nil {
+			err = r.engine.GetSweepScheduler().ScheduleSweeps(ctx, starts)
+		}
 		if scrub.Wait(); err != nil || scrubErr != nil {
 			return errors.Join(err, scrubErr)
 		}
+	}
+	if err := bulk.ReclaimAbandonedLoads(ctx, r.partitions.Store, r.partitions.Directory.Names.ID); err != nil {
+		return err
 	}
 	return r.logErasedKeys(ctx, purges)
 }

@@ -29,6 +29,7 @@ const (
 	KindSchedule      Kind = 'S'
 	KindRegistry      Kind = 'E'
 	KindClockReports  Kind = 'K'
+	KindSweepSchedule Kind = 'G'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindCursor        Kind = 'C'

@@ -159,7 +159,8 @@ func TestErasureAbortsHoldThatMergeHasMoved(t *testing.T) {
 		c.mergeHead("b")
 		ctx, cancel := context.WithTimeout(c.t.Context(), time.Minute)
 		defer cancel()
-		requireNoError(c.t, sweep.NewSweeper(manager, 1).SweepRanges(ctx, keyrange.Set{keyrange.ForKey(write.Key)}))
+		_, sweepErr := sweep.NewSweeper(manager, 1).SweepRanges(ctx, keyrange.Set{keyrange.ForKey(write.Key)})
+		requireNoError(c.t, sweepErr)
 	})
 }
 

@@ -44,10 +44,12 @@ type loadRecord struct {
 	loadTime   uint64
 }
 
-func (l Load) getRecordName() string { return "imports/" + hex.EncodeToString(l.Digest[:]) }
+const recordPrefix = "imports/"
 
-func (l Load) readRecord(ctx context.Context) (record loadRecord, err error) {
-	object, err := l.Client.GetObject(ctx, l.getRecordName(), objectstore.NoETag)
+func (l Load) getRecordName() string { return recordPrefix + hex.EncodeToString(l.Digest[:]) }
+
+func readRecord(ctx context.Context, client *storeio.Client, name string) (record loadRecord, err error) {
+	object, err := client.GetObject(ctx, name, objectstore.NoETag)
 	if err != nil {
 		return record, err
 	}
@@ -58,27 +60,31 @@ func (l Load) readRecord(ctx context.Context) (record loadRecord, err error) {
 		err = d.FinishDecoding()
 	}
 	if err != nil {
-		return record, &failure.ObjectError{Name: l.getRecordName(), Err: err}
+		return record, &failure.ObjectError{Name: name, Err: err}
 	}
 	return record, nil
+}
+
+func storeRecord(ctx context.Context, client *storeio.Client, name string, databaseID storeio.DatabaseID) error {
+	var e codec.Encoder
+	e.PutFixed(databaseID[:])
+	e.PutUint(client.Settings.GetWallMicros())
+	return client.CreateObject(ctx, name, codec.SealEnvelope(codec.KindImport, e.Bytes))
 }
 
 // createRecord returns the record of the first attempt.
 func (l Load) createRecord(ctx context.Context) (loadRecord, error) {
 	var databaseID storeio.DatabaseID
 	l.Client.Settings.FillRandom(databaseID[:])
-	var e codec.Encoder
-	e.PutFixed(databaseID[:])
-	e.PutUint(l.Client.Settings.GetWallMicros())
-	if err := l.Client.CreateObject(ctx, l.getRecordName(), codec.SealEnvelope(codec.KindImport, e.Bytes)); err != nil {
+	if err := storeRecord(ctx, l.Client, l.getRecordName(), databaseID); err != nil {
 		return loadRecord{}, err
 	}
-	return l.readRecord(ctx)
+	return readRecord(ctx, l.Client, l.getRecordName())
 }
 
 // HasCreatedDatabase reports whether the existing database is the result of l.
 func (l Load) HasCreatedDatabase(ctx context.Context) (bool, error) {
-	record, err := l.readRecord(ctx)
+	record, err := readRecord(ctx, l.Client, l.getRecordName())
 	if errors.Is(err, objectstore.ErrNotFound) {
 		return false, nil
 	}

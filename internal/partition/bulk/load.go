@@ -69,7 +69,9 @@ func (w *Writer) enableResume() error {
 	objects, err := w.client.ListObjects(w.ctx, w.names.GetObjectPrefix(head.GetID(w.head.Keys.Start)))
 	w.storedNames = make(map[string]bool, len(objects))
 	for _, object := range objects {
-		w.storedNames[object.Name] = true
+		if w.storedNames[object.Name] = true; object.Size == 0 {
+			return fmt.Errorf("%w: object %q of an earlier attempt has been reclaimed; load into an empty location", failure.ErrInvalidArgument, object.Name)
+		}
 	}
 	return err
 }

@@ -74,6 +74,12 @@ func CheckDatabaseExists(ctx context.Context, client *storeio.Client) (bool, err
 	return err == nil, err
 }
 
+// ReadDatabaseID returns the ID in the stored descriptor.
+func ReadDatabaseID(ctx context.Context, client *storeio.Client) (storeio.DatabaseID, error) {
+	descriptor, err := readDescriptor(ctx, client)
+	return descriptor.databaseID, err
+}
+
 func findDescriptor(ctx context.Context, client *storeio.Client) (listing, error) {
 	object, err := client.GetObject(ctx, DescriptorName, objectstore.NoETag)
 	if err == nil {

@@ -20,12 +20,12 @@ import (
 
 // SweepRanges returns when every object that was written for a head while that owned one of keys, and
 // before the call, is either referenced or reclaimed, and no head holds a copy of such a head's state.
-func (s *Sweeper) SweepRanges(ctx context.Context, keys keyrange.Set) error {
-	starts, err := s.listFormerOwners(ctx, keys)
-	if err != nil {
-		return err
+// starts has the start keys of those heads.
+func (s *Sweeper) SweepRanges(ctx context.Context, keys keyrange.Set) (starts []string, err error) {
+	if starts, err = s.listFormerOwners(ctx, keys); err != nil {
+		return nil, err
 	}
-	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error { return s.sweepCompletely(ctx, starts[index]) })
+	return starts, background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error { return s.sweepCompletely(ctx, starts[index]) })
 }
 
 // listFormerOwners returns the start keys of the heads that own one of keys, or ever did. Each of the
@@ -103,16 +103,24 @@ func (s *Sweeper) VisitStoredHeads(ctx context.Context, include func(name string
 		return err
 	}
 	return background.RunParallel(ctx, len(names), func(ctx context.Context, index int) error {
-		object, err := s.manager.Store.GetRequiredObject(ctx, names[index])
+		stored, err := s.readStoredHead(ctx, names[index])
 		if err != nil {
 			return err
 		}
-		stored, err := head.DecodeAnyHead(object.Body)
-		if err != nil {
-			return &failure.ObjectError{Name: names[index], Err: err}
-		}
 		return visit(ctx, stored)
 	})
+}
+
+func (s *Sweeper) readStoredHead(ctx context.Context, name string) (*head.Head, error) {
+	object, err := s.manager.Store.GetRequiredObject(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := head.DecodeAnyHead(object.Body)
+	if err != nil {
+		return nil, &failure.ObjectError{Name: name, Err: err}
+	}
+	return stored, nil
 }
 
 // sweepCompletely finishes the merge or split of the head at start, and sweeps its objects until none is deferred.

@@ -1,0 +1,46 @@
+package bulk
+
+import (
+	"context"
+	"encoding/hex"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// RegisterLoad lets ReclaimAbandonedLoads find the objects of a load that is not a Load. It must precede their PUTs.
+func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) error {
+	return storeRecord(ctx, client, recordPrefix+hex.EncodeToString(id[:]), id)
+}
+
+// ReclaimAbandonedLoads overwrites the objects of every load but the one that created the database
+// currentID. The descriptor never names another ID, so those loads can no longer complete.
+func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) error {
+	records, err := client.ListObjects(ctx, recordPrefix)
+	for index := 0; err == nil && index < len(records); index++ {
+		var record loadRecord
+		if record, err = readRecord(ctx, client, records[index].Name); err == nil && record.databaseID != currentID {
+			err = reclaimLoad(ctx, client, record.databaseID, currentID)
+		}
+	}
+	return err
+}
+
+func reclaimLoad(ctx context.Context, client *storeio.Client, loadID, currentID storeio.DatabaseID) error {
+	objects, err := client.ListObjects(ctx, storeio.NewNames(loadID).GetDatabasePrefix())
+	if err != nil {
+		return err
+	}
+	// If an operator has deleted the descriptor under this instance, the load is the successor of its database.
+	if storedID, err := directory.ReadDatabaseID(ctx, client); err != nil || storedID != currentID {
+		return err
+	}
+	objects = slices.DeleteFunc(objects, func(info objectstore.ObjectInfo) bool { return info.Size == 0 })
+	return background.RunParallel(ctx, len(objects), func(ctx context.Context, index int) error {
+		_, _, err := client.SwapObject(ctx, storeio.Swap{Name: objects[index].Name, ExpectedETag: objects[index].ETag})
+		return err
+	})
+}
