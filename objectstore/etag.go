@@ -1,6 +1,7 @@
 package objectstore
 
 import (
+	"crypto/fips140"
 	"crypto/md5"
 	"encoding/hex"
 )
@@ -9,7 +10,8 @@ import (
 // object: the quoted hexadecimal MD5 of body. It is for implementations of
 // Store. Callers of a Store must treat ETags as opaque.
 func ComputeETag(body []byte) ETag {
-	digest := md5.Sum(body)
+	var digest [md5.Size]byte
+	fips140.WithoutEnforcement(func() { digest = md5.Sum(body) }) // An ETag is not a security function.
 	var quoted [2*md5.Size + 2]byte
 	quoted[0], quoted[len(quoted)-1] = '"', '"'
 	hex.Encode(quoted[1:], digest[:])

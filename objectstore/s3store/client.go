@@ -3,12 +3,15 @@ package s3store
 import (
 	"bytes"
 	"context"
+	"crypto/fips140"
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io"
 	"maps"
 	"net/http"
@@ -157,8 +160,8 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 	if input.operation == operationPut {
 		httpRequest.Method = http.MethodPut
 		httpRequest.Header["Content-Type"] = []string{"application/octet-stream"}
-		checksum := md5.Sum(input.body)
-		httpRequest.Header["Content-Md5"] = []string{base64.StdEncoding.EncodeToString(checksum[:])}
+		checksumHeader, checksum := computeChecksum(input.body)
+		httpRequest.Header[checksumHeader] = []string{base64.StdEncoding.EncodeToString(checksum)}
 		payloadHash = unsignedPayload
 		if target.Scheme != "https" {
 			digest := sha256.Sum256(input.body)
@@ -177,4 +180,13 @@ func (c *bucketClient) newHTTPRequest(ctx context.Context, input *request) *http
 	httpRequest.Header[payloadHashHeader] = []string{payloadHash}
 	maps.Copy(httpRequest.Header, c.header)
 	return httpRequest
+}
+
+// computeChecksum prefers MD5, which every compatible server verifies. FIPS mode forbids it.
+func computeChecksum(body []byte) (headerName string, checksum []byte) {
+	if fips140.Enabled() {
+		return "X-Amz-Checksum-Crc32", binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body))
+	}
+	digest := md5.Sum(body)
+	return "Content-Md5", digest[:]
 }

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// dialTimeout includes the wait for other dials, and the TLS handshake.
+	// dialTimeout includes the wait for other dials, and the TLS handshake, but not the lookup.
 	dialTimeout = 3 * time.Second
 	// maxConcurrentDials keeps a burst of hedges from spending all CPU on handshakes.
 	maxConcurrentDials = 32
@@ -21,16 +21,16 @@ const (
 
 // dialer opens the connections to one endpoint.
 type dialer struct {
-	tlsConfig      *tls.Config
-	semaphore      chan struct{}
-	resolveHost    func(ctx context.Context, network, host string) ([]netip.Addr, error)
+	tlsConfig *tls.Config
+	semaphore chan struct{}
+	resolver
 	connectAddress func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 func newDialer(tlsConfig *tls.Config) *dialer {
 	tlsConfig = cmp.Or(tlsConfig.Clone(), &tls.Config{})
 	tlsConfig.NextProtos = []string{"http/1.1"}
-	return &dialer{tlsConfig, make(chan struct{}, maxConcurrentDials), net.DefaultResolver.LookupNetIP, new(net.Dialer).DialContext}
+	return &dialer{tlsConfig, make(chan struct{}, maxConcurrentDials), resolver{resolveHost: net.DefaultResolver.LookupNetIP, lastAddresses: map[string][]netip.Addr{}}, new(net.Dialer).DialContext}
 }
 
 // IsDialError reports whether a request failed before any of it was transmitted.
@@ -57,6 +57,10 @@ func (d *dialer) dialConnection(ctx context.Context, address string, usesTLS boo
 	if err != nil {
 		return nil, err
 	}
+	addresses, err := d.listAddresses(ctx, host)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	select {
@@ -65,7 +69,7 @@ func (d *dialer) dialConnection(ctx context.Context, address string, usesTLS boo
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	socket, err := d.connectHost(ctx, host, port)
+	socket, err := d.connectFirst(ctx, orderAddresses(addresses), port)
 	if err != nil {
 		return nil, err
 	}
@@ -85,23 +89,34 @@ func (d *dialer) dialConnection(ctx context.Context, address string, usesTLS boo
 	return stream, nil
 }
 
-// connectHost spreads connections over the addresses of host in its preferred
-// family. net.Dialer takes the first one that works, and so is the second choice.
-func (d *dialer) connectHost(ctx context.Context, host, port string) (net.Conn, error) {
-	addresses, err := d.resolveHost(ctx, "ip", host)
-	if err != nil {
-		return nil, err
-	}
-	preferred := slices.DeleteFunc(slices.Clone(addresses), func(address netip.Addr) bool {
-		return address.Unmap().Is4() != addresses[0].Unmap().Is4()
-	})
-	if len(preferred) > 1 {
-		addressContext, cancel := context.WithTimeout(ctx, dialTimeout/3)
-		defer cancel()
-		address := net.JoinHostPort(preferred[rand.IntN(len(preferred))].Unmap().String(), port)
-		if socket, err := d.connectAddress(addressContext, "tcp", address); err == nil {
-			return socket, nil
+// orderAddresses spreads connections over the addresses of the preferred family, which is that of
+// addresses[0]. The other family follows the second of them, in case the preferred one has no route.
+func orderAddresses(addresses []netip.Addr) []netip.Addr {
+	var preferred, others []netip.Addr
+	for _, index := range rand.Perm(len(addresses)) {
+		if address := addresses[index].Unmap(); address.Is4() == addresses[0].Unmap().Is4() {
+			preferred = append(preferred, address)
+		} else {
+			others = append(others, address)
 		}
 	}
-	return d.connectAddress(ctx, "tcp", net.JoinHostPort(host, port))
+	return slices.Insert(preferred, min(2, len(preferred)), others...)
+}
+
+// connectFirst tries addresses in order, and returns the first error if none connects.
+func (d *dialer) connectFirst(ctx context.Context, addresses []netip.Addr, port string) (net.Conn, error) {
+	var firstErr error
+	for index, address := range addresses {
+		timeout := dialTimeout / 3
+		if index == len(addresses)-1 {
+			timeout = dialTimeout
+		}
+		addressContext, cancel := context.WithTimeout(ctx, timeout)
+		socket, err := d.connectAddress(addressContext, "tcp", net.JoinHostPort(address.String(), port))
+		if cancel(); err == nil {
+			return socket, nil
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return nil, cmp.Or(firstErr, errors.New("the host has no address"))
 }

@@ -20,8 +20,8 @@ const refusingAddress = "127.0.0.3:80"
 
 // mockNetwork connects a Transport to in-memory servers. It opens no socket.
 type mockNetwork struct {
-	transport *Transport
-	latency   time.Duration
+	transport            *Transport
+	latency, lookupDelay time.Duration
 
 	mutex                      sync.Mutex
 	dialCount, maxDialCount    int
@@ -35,6 +35,7 @@ func runOnMockNetwork(t *testing.T, connectionLimit int, latency time.Duration, 
 		dialer := newDialer(nil)
 		dialer.connectAddress = network.connectAddress
 		dialer.resolveHost = func(context.Context, string, string) ([]netip.Addr, error) {
+			time.Sleep(network.lookupDelay)
 			return []netip.Addr{netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3"), netip.IPv6Loopback()}, nil
 		}
 		network.transport.pool.DialContext = dialer.dialPlain
@@ -139,6 +140,20 @@ func TestSlowEndpointKeepsItsConnections(t *testing.T) {
 		network.sendRequests(t, 10, 300*time.Millisecond)
 		if network.connectionCount != idleCount {
 			t.Errorf("connectionCount=%d, expected %d", network.connectionCount, idleCount)
+		}
+	})
+}
+
+func TestSlowNameServerDelaysOnlyFirstConnection(t *testing.T) {
+	const connectionCount, latency = 20, 50 * time.Millisecond
+	runOnMockNetwork(t, connectionCount, latency, func(t *testing.T, network *mockNetwork) {
+		network.lookupDelay = 10 * time.Second
+		network.sendRequests(t, 1, 0)
+		time.Sleep(2 * idleConnectionTimeout)
+		startedAt := time.Now()
+		network.sendRequests(t, connectionCount, 0)
+		if elapsed, limit := time.Since(startedAt), maxRefreshDelay+2*latency; elapsed > limit {
+			t.Errorf("later connections took %v, expected at most %v", elapsed, limit)
 		}
 	})
 }

@@ -1,4 +1,4 @@
-//go:build !race
+//go:build !race && !386
 
 package rawio
 
@@ -9,15 +9,25 @@ import (
 
 // readDescriptor makes one read call, which must not block. Its error is a syscall.Errno.
 func readDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	return makeCall(syscall.SYS_READ, descriptor, buffer)
+	return makeCall(syscall.SYS_READ, descriptor, buffer, 0)
 }
 
 func writeDescriptor(descriptor uintptr, buffer []byte) (int, error) {
-	return makeCall(syscall.SYS_WRITE, descriptor, buffer)
+	return makeCall(syscall.SYS_WRITE, descriptor, buffer, 0)
 }
 
-func makeCall(number, descriptor uintptr, buffer []byte) (int, error) {
-	count, _, errorNumber := syscall.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+// readSocket does not block even if other code has put the socket into blocking mode. A raw call
+// that blocks stops the whole process at the next garbage collection.
+func readSocket(descriptor uintptr, buffer []byte) (int, error) {
+	return makeCall(syscall.SYS_RECVFROM, descriptor, buffer, syscall.MSG_DONTWAIT)
+}
+
+func writeSocket(descriptor uintptr, buffer []byte) (int, error) {
+	return makeCall(syscall.SYS_SENDTO, descriptor, buffer, syscall.MSG_DONTWAIT)
+}
+
+func makeCall(number, descriptor uintptr, buffer []byte, flags uintptr) (int, error) {
+	count, _, errorNumber := syscall.RawSyscall6(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)), flags, 0, 0)
 	if errorNumber != 0 {
 		return 0, errorNumber
 	}

@@ -18,16 +18,23 @@ type File interface {
 	syscall.Conn
 }
 
-type stream struct{ descriptor syscall.RawConn }
+type systemCall func(descriptor uintptr, buffer []byte) (int, error)
+
+type stream struct {
+	descriptor  syscall.RawConn
+	read, write systemCall
+}
 
 // NewStream returns an equivalent of file's Read and Write. They observe its
 // deadlines and its Close.
-func NewStream(file File) io.ReadWriter {
+func NewStream(file File) io.ReadWriter { return newStream(file, readDescriptor, writeDescriptor) }
+
+func newStream(file File, read, write systemCall) io.ReadWriter {
 	descriptor, err := file.SyscallConn()
 	if err != nil {
 		return file
 	}
-	return stream{descriptor}
+	return stream{descriptor, read, write}
 }
 
 type connection struct {
@@ -36,7 +43,9 @@ type connection struct {
 }
 
 // WrapConnection returns socket with the Read and Write of NewStream.
-func WrapConnection(socket *net.TCPConn) net.Conn { return connection{socket, NewStream(socket)} }
+func WrapConnection(socket *net.TCPConn) net.Conn {
+	return connection{socket, newStream(socket, readSocket, writeSocket)}
+}
 
 func (c connection) Read(buffer []byte) (int, error)  { return c.stream.Read(buffer) }
 func (c connection) Write(buffer []byte) (int, error) { return c.stream.Write(buffer) }
@@ -45,7 +54,7 @@ func (s stream) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes("read", s.descriptor.Read, readDescriptor, buffer)
+	count, err := transferBytes("read", s.descriptor.Read, s.read, buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
@@ -55,14 +64,14 @@ func (s stream) Read(buffer []byte) (int, error) {
 func (s stream) Write(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
 		var count int
-		count, err = transferBytes("write", s.descriptor.Write, writeDescriptor, buffer[total:])
+		count, err = transferBytes("write", s.descriptor.Write, s.write, buffer[total:])
 		total += count
 	}
 	return total, err
 }
 
 // transferBytes repeats call, with poll, until it neither would block nor is interrupted.
-func transferBytes(name string, poll func(func(uintptr) bool) error, call func(uintptr, []byte) (int, error), buffer []byte) (int, error) {
+func transferBytes(name string, poll func(func(uintptr) bool) error, call systemCall, buffer []byte) (int, error) {
 	var result struct {
 		count int
 		err   error
