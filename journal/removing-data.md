@@ -140,3 +140,14 @@ such splits. Booleans and small integers identify nobody, and stay divisible.
 Over 60 retention ages the store grew from 41 KB to 92 KB, about 10 bytes per commit. The cause was the 9-byte reclaim markers: with empty ones, 30 ages
 stay between 31 and 41 KB. The count of names still grows. Writing nodes over markers would end that, but a pass frees a sixteenth of a partition at once,
 so the free list does not fit in a head, and the epoch sweep would miss a killed flush's node in an old name. Not built.
+
+## Uploads that arrive after an erasure
+
+A node PUT that was 3 s late left an erased value in an idle head for good. A PUT has no expiry, and its name is not known in advance, so it cannot be fenced.
+
+| Option | Verdict |
+| --- | --- |
+| The erasure waits before it sweeps | Not built. A useful wait takes minutes |
+| A timer in the erasing process | Not built. The command line exits at once |
+| Every instance polls a schedule | Not built. Idle and read-only instances would send requests |
+| **A stored schedule, read by the eraser and beside commits** | Chosen. One GET per committing instance in 5 minutes. Erasures of one head share their sweeps |

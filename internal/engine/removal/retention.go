@@ -142,7 +142,8 @@ func (r Remover) ApplyPolicies(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	_, err := r.engine.GetSweepScheduler().RunDueSweeps(ctx)
+	return err
 }
 
 func (r Remover) getConfirmedTime() (time.Time, error) {

@@ -52,7 +52,8 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 				abortedKeys.Store(keyrange.ForKey(strings.Clone(in.PrimaryKey)), true)
 			}
 		}
-		hasRejection := erasesKeys && hasRejectionOf(view, keys) || hasAbortedStatusIn(view, scopes)
+		hasRejection := erasesKeys && hasRejectionOf(view, keys) || hasAbortedStatusIn(view, scopes) ||
+			view.MayHaveLegacySamples(r.partitions.Store.GetConvergentMicros()) && slices.ContainsFunc(view.Load.Samples, scopes.OverlapsRange)
 		if len(intents) == 0 && !hasRejection {
 			unaffectedNames.Store(r.partitions.GetHeadName(view.Keys.Start), true)
 		}

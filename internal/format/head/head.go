@@ -137,6 +137,9 @@ func (h *Head) MakeNextRevision() *Head {
 	next.History = slices.Clone(h.History)
 	next.Garbage = slices.Clone(h.Garbage)
 	next.Load.Samples = slices.Clone(h.Load.Samples)
+	if h.IsStoredInLegacyFormat() {
+		next.Load.Sampling = Sampling{} // See MayHaveLegacySamples.
+	}
 	return &next
 }
 

@@ -70,6 +70,9 @@ func (h *Head) applyPurge(r *Request) {
 func (h *Head) forgetRequests(r *Request, wallTime uint64) {
 	h.LowWatermark = min(r.BaseRevision+1, h.Revision)
 	h.pruneRecords(wallTime)
+	if h.MayHaveLegacySamples(wallTime) {
+		h.Load.Sampling = Sampling{}
+	}
 }
 
 // recordCompaction applies c. Between two tree versions both lists only grow at their ends, so its indexes are valid.

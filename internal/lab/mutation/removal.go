@@ -4,6 +4,12 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"erasure-schedules-no-sweep", scenarios, "TestNodeStoredAfterErasureIsSweptWithoutOperator", []Edit{
+		{"internal/engine/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
+	}},
+	{"stale-instance-reclaims-current-load", scenarios, "TestErasureCoversLoadsThatCreatedNoDatabase", []Edit{
+		{"internal/partition/bulk/abandoned.go", `storedID != currentID`, `len(storedID) == 0`},
+	}},
 	{"pass-ignores-stored-ages", removalTests, "TestShorterDeclarationRemovesNothing", []Edit{
 		{"internal/registry/policies.go", `declared.ExtendAges(current.getAges(scope))`, `declared.ExtendAges(current.getAges(Scope{}))`},
 	}},

@@ -10,6 +10,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -109,4 +113,25 @@ func TestErasureCompletesAndReportsVersionedBucket(t *testing.T) {
 		requireErrorIs(c.t, idempotencyGroup.EraseParent(c.t.Context(), db, "acme"), ledger.ErrVersionedBucket)
 		c.requireNoSecret()
 	})
+}
+
+// Format 1 kept the span of an aborted attempt. The index entry has no version, so no purge lists its key.
+func TestErasureDropsLegacySamplesInItsScope(t *testing.T) {
+	for name, convertedRevisionCount := range map[string]uint64{"unconverted": 0, "converted by the second release": 1, "converted now": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				c.operator.commitValues("a=1")
+				c.editHead("b", func(h *head.Head) {
+					h.LegacyRevision, h.Load.Samples = h.Revision-convertedRevisionCount, []keyrange.Range{keyrange.ForKey(makeInternalKey("b/secret"))}
+				})
+				if name == "converted now" {
+					c.openInstance().commitValues("b=1")
+				}
+				scope := keyrange.Range{Start: makeInternalKey("a"), End: makeInternalKey("c")}
+				purge := removal.NewKeyPurge(uint64(c.operator.GetTimestamp()), scope, keyrange.ForKey(makeInternalKey("a")))
+				requireNoError(c.t, removal.NewRemover(engine.UnwrapHandle(c.operator.DB)).EraseVersions(c.t.Context(), []head.Purge{purge}))
+				c.requireNoSecret()
+			})
+		})
+	}
 }
