@@ -1,8 +1,9 @@
 // Package mutation shows that the protocol's tests can fail. Each mutation is a
 // plausible but wrong implementation of one step, and names the test that must
-// catch it. Mutations reach the compiler through go test -overlay only.
+// catch it in every run. Mutations reach the compiler through go test -overlay only.
 //
 //	go test ./internal/lab/mutation -timeout 0 -args -mutate
+//	go test ./internal/lab/mutation -run TestMutations/NAME -args -mutate -runs=20
 //	go test ./internal/lab/mutation -timeout 0 -v -args -simulation-seeds=1000
 //
 // When a change to the library breaks a search text, update the mutation so that it

@@ -13,6 +13,7 @@ import (
 
 var (
 	isMutating = flag.Bool("mutate", false, "build each mutation and require that its test fails")
+	runCount = flag.Int("runs", 1, "with -mutate, run each test this many times and require that every run fails")
 	seedCount  = flag.Int("simulation-seeds", 0, "run up to this many seeds of the simulation on each mutation, and log the first that fails")
 )
 
@@ -65,16 +66,22 @@ func TestMutations(t *testing.T) {
 				t.Fatalf("package %s has no %s", m.Package, m.Test)
 			}
 			if *isMutating {
-				// Some faults show only with some of the random owners and delays of a test.
-				output := runMutated(t, cache, m, m.Package, "-timeout=5m", "-count=20", "-failfast", "-run=^"+m.Test+"$")
-				if t.Logf("%.1500s", output); !strings.Contains(output, "--- FAIL: "+m.Test+" ") {
-					t.Errorf("%s did not fail", m.Test)
-				}
+				requireDetection(t, cache, m)
 			}
 			if *seedCount > 0 {
 				t.Log("simulation: " + runSimulation(t, cache, m))
 			}
 		})
+	}
+}
+
+// requireDetection fails unless every run of the test of m fails. A panic ends the runs early.
+func requireDetection(t *testing.T, cache buildCache, m Mutation) {
+	t.Helper()
+	output := runMutated(t, cache, m, m.Package, "-v", "-timeout=2m", fmt.Sprintf("-count=%d", *runCount), "-run=^"+m.Test+"$")
+	passCount, failureCount := strings.Count(output, "--- PASS: "+m.Test+" "), strings.Count(output, "--- FAIL: "+m.Test+" ")
+	if t.Logf("%.1500s", output); passCount > 0 || failureCount == 0 {
+		t.Errorf("%s passed %d times and failed %d times, expected only failures", m.Test, passCount, failureCount)
 	}
 }
 
