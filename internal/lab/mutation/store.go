@@ -15,7 +15,7 @@ var storeMutations = []Mutation{
 		{"objectstore/filestore/put.go", `err == nil || errors.Is(err, objectstore.ErrPreconditionFailed)`, `err == nil`},
 	}},
 	{"put-has-no-checksum", "objectstore/s3store", "TestOnlyPutHasSignedChecksumAndEncryptionHeaders", []Edit{
-		{"objectstore/s3store/client.go", `httpRequest.Header["Content-Md5"] =`, `_ =`},
+		{"objectstore/s3store/client.go", `httpRequest.Header[checksumHeader] =`, `_, _ = checksumHeader,`},
 	}},
 	{"batch-resolves-pending-insert", scenarios, "TestBatchKeepsIntentOfRunningInsert", []Edit{
 		{"internal/conflict/batch.go", `if status.State == head.StatePending {`, `if status.State != head.StateCommitted { status.State = head.StateAborted }; if false {`},
