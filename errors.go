@@ -24,6 +24,8 @@ var (
 	// ErrRetryable means that contention, overload or the end of the context
 	// stopped the call. It is safe to repeat.
 	ErrRetryable = failure.ErrRetryable
+	// ErrReadOnly is the ErrRetryable of a write to a database that admin.SetReadOnly has made read-only.
+	ErrReadOnly = failure.ErrReadOnly
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.
 	ErrUnknownOutcome = failure.ErrUnknownOutcome
 	// ErrHistoryUnavailable means that a timestamp or cursor is before the available

@@ -94,7 +94,7 @@ func (db *DB) FollowChanges(ctx context.Context, query Query, options FeedOption
 // its own keys and checkpoints. cursors belong to one feed of this package or of package table, and have no key in common.
 func (db *DB) DivideFeed(ctx context.Context, count int, cursors ...string) (parts []string, err error) {
 	err = db.getEngine().RunOperation(ctx, "divide_feed", func(ctx context.Context) (err error) {
-		parts, err = feed.DivideCursors(ctx, db.getEngine().GetReader().Partitions.Directory, count, cursors)
+		parts, err = feed.DivideCursors(ctx, db.getEngine().GetReader().Partitions, count, cursors)
 		return err
 	})
 	return parts, err

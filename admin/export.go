@@ -2,13 +2,12 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // maxPassCount bounds the passes of one export. Each is shorter than the one before it.
@@ -59,7 +58,8 @@ func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options
 		if err != nil || !isOvertaken {
 			return err
 		}
-		return job.writeLaterPasses(ctx, output)
+		// A slow output must not give erasures time to overtake these too.
+		return transfer.SpoolOutput(output, func(file io.Writer) error { return job.writeLaterPasses(ctx, file) })
 	})
 	return job.report, err
 }
@@ -93,24 +93,11 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 	return isOvertaken, err
 }
 
-// writeLaterPasses collects the passes in a temporary file, so that a slow output gives erasures no time to overtake them.
-func (j *exportJob) writeLaterPasses(ctx context.Context, output io.Writer) (err error) {
-	file, err := os.CreateTemp("", "ledger-export-")
-	if err != nil {
-		return err
-	}
-	_ = os.Remove(file.Name()) // Windows refuses, and leaves the file to its own cleanup.
-	defer func() { err = errors.Join(err, file.Close()) }()
-	for passCount, isOvertaken := 1, true; isOvertaken; passCount++ {
-		if passCount == maxPassCount {
-			return errTooManyPasses
-		}
-		if isOvertaken, err = j.writePass(ctx, file); err != nil {
+func (j *exportJob) writeLaterPasses(ctx context.Context, output io.Writer) error {
+	for range maxPassCount - 1 {
+		if isOvertaken, err := j.writePass(ctx, output); err != nil || !isOvertaken {
 			return err
 		}
 	}
-	if _, err = file.Seek(0, io.SeekStart); err == nil {
-		_, err = io.Copy(output, file)
-	}
-	return err
+	return errTooManyPasses
 }

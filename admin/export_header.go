@@ -11,6 +11,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -23,12 +25,27 @@ func (h *exportHeader) getKeys() keyrange.Range {
 	return keyrange.ForPrefix(keyrange.UserNamespace + string(h.Prefix))
 }
 
+func getDatabaseID(partitions *partition.Manager) string {
+	return hex.EncodeToString(partitions.Directory.Names.ID[:])
+}
+
+// getOrigin returns the zero value unless h, which may be nil, is that of an export of a whole database with a known ID.
+func (h *exportHeader) getOrigin() (origin directory.Origin) {
+	if h == nil || len(h.Prefix) > 0 {
+		return origin
+	}
+	if id, err := hex.DecodeString(h.DatabaseID); err == nil && len(id) == len(origin.DatabaseID) {
+		origin = directory.Origin{DatabaseID: storeio.DatabaseID(id), Timestamp: h.Timestamp}
+	}
+	return origin
+}
+
 // createHeader chooses the timestamp of a pass, and records it in the database.
 func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) (header exportHeader, err error) {
 	partitions := e.GetReader().Partitions
 	header = exportHeader{
 		Version: exportVersion, Timestamp: uint64(options.AsOf), History: options.History, Since: uint64(options.Since),
-		Prefix: []byte(options.Prefix), DatabaseID: hex.EncodeToString(partitions.Directory.Names.ID[:]),
+		Prefix: []byte(options.Prefix), DatabaseID: getDatabaseID(partitions),
 	}
 	if options.AsOf == 0 {
 		header.Timestamp = max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.

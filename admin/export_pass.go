@@ -41,7 +41,7 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 		return err
 	}
 	defer protection.Release(ctx)
-	pass := &exportPass{reader: e.GetReader(), header: header}
+	pass := &exportPass{reader: e.GetReader(), header: header, progress: &progressCounter{}}
 	if pass.legacyImports, err = pass.reader.LoadLegacyImports(ctx); err != nil {
 		return err
 	}

@@ -65,15 +65,6 @@ func separateIndexesFromRecords(t *testing.T, db *ledger.DB) {
 	mustSucceed(t, manager.SplitHead(t.Context(), view, starts))
 }
 
-// requireSameValues compares the current values of two databases, index entries included.
-func requireSameValues(t *testing.T, restored, source *ledger.DB) {
-	t.Helper()
-	actual, expected := exportDatabase(t, restored, admin.ExportOptions{}), exportDatabase(t, source, admin.ExportOptions{})
-	if getRecordLines(actual) != getRecordLines(expected) {
-		t.Fatalf("export of the restored database:\n%.3000s\nexpected:\n%.3000s", actual, expected)
-	}
-}
-
 func TestExportBesideErasureRestoresLaterState(t *testing.T) {
 	ada, bob := accountKey{"acme", "ada"}, accountKey{"globex", "bob"}
 	removals := map[string]func(context.Context, *ledger.DB) error{
@@ -110,7 +101,7 @@ func TestExportBesideErasureRestoresLaterState(t *testing.T) {
 						t.Fatalf("the restored database has the erased value:\n%s", versions)
 					}
 					if phase == "before_records" {
-						requireSameValues(t, restoreDatabase(t, chain.files[0]), db)
+						requireSameState(t, restoreDatabase(t, chain.files[0]), db, admin.ExportOptions{})
 					}
 				})
 			})

@@ -44,7 +44,11 @@ func mustSucceed(t testing.TB, err error) {
 
 // newSlowStore returns a store with the standard latency and faults, for synctest.
 func newSlowStore(t *testing.T, seed uint64) objectstore.Store {
-	store := faultstore.NewStore(memstore.NewStore(), faultstore.GetStandardProfile(), seed)
+	return newSlowConnection(t, memstore.NewStore(), seed)
+}
+
+func newSlowConnection(t *testing.T, target objectstore.Store, seed uint64) objectstore.Store {
+	store := faultstore.NewStore(target, faultstore.GetStandardProfile(), seed)
 	t.Cleanup(store.Close)
 	return &retryingLister{store}
 }

@@ -54,7 +54,6 @@ func (c *exportChain) checkIncrement(ctx context.Context, name string, input sec
 	for pattern, ranges := range next.replaced {
 		next.replaced[pattern] = keyrange.NewSet(ranges...)
 	}
-	addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
 	return next, nil
 }
 
@@ -65,6 +64,7 @@ func (c *exportChain) checkIncrements(ctx context.Context, name string, input se
 		if err != nil {
 			return nil, err
 		}
+		addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
 		if increments = append(increments, next); !next.bounds.continues {
 			return increments, nil
 		}

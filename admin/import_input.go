@@ -12,15 +12,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // maxFutureTime is how far a timestamp that no export header covers may be ahead of the
 // wall clock. It becomes the clock of its partition, which never goes back.
 const maxFutureTime = 12 * time.Hour
 
-const truncationRemedy = "to import it as it is, remove the lines that start with {\"ledger_"
-
-var errTrailerMissing = fmt.Errorf("%w: the export is truncated, it has no ledger_export_end line; %s", ledger.ErrInvalidArgument, truncationRemedy)
+var exportFrame = transfer.Frame{Name: "ledger_export", MaxVersion: exportVersion, Remedy: `; to import it as it is, remove the lines that start with {"ledger_`}
 
 // historyBounds is the interval of timestamps whose states an input holds completely.
 type historyBounds struct {
@@ -51,9 +50,9 @@ type inputParser struct {
 	isIncrement bool
 
 	bounds historyBounds
-	// header is that of the export whose trailer is next, or nil. recordCount counts from it.
-	header      *exportHeader
-	recordCount int64
+	// header is that of the export whose trailer is next, or nil.
+	header *exportHeader
+	frame  transfer.Frame
 	// maxPlainTimestamp is the highest timestamp of the records outside an export.
 	maxPlainTimestamp uint64
 }
@@ -62,13 +61,13 @@ type inputParser struct {
 // counts the records between them, and the input must have a line, so an export that is
 // truncated at any byte is an error.
 func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.Entry) error) (historyBounds, error) {
-	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement}
+	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement, frame: exportFrame}
 	switch err := jsonl.ReadLinesAfter(s.newReader(), s.skippedLineCount, p.parseLine); {
 	case errors.Is(err, errSectionEnd):
 	case err != nil:
 		return historyBounds{}, err
 	case p.header != nil:
-		return historyBounds{}, errTrailerMissing
+		return historyBounds{}, p.frame.RequireTrailer()
 	case p.bounds.lineCount == 0 && s.skippedLineCount > 0:
 		return historyBounds{}, fmt.Errorf("%w: the export is truncated, its last line says that it continues", ledger.ErrInvalidArgument)
 	case p.bounds.lineCount == 0:
@@ -106,7 +105,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.Floor == nil && line.Replaced == nil && line.ErasedKey == nil && line.Trailer == nil:
 		return p.parseRecord(line)
 	case p.header == nil:
-		return fmt.Errorf("%w: the export is truncated, it has no ledger_export line; %s", ledger.ErrInvalidArgument, truncationRemedy)
+		return p.frame.RequireHeader()
 	case line.Floor != nil:
 		return p.parseFloor(line.Floor)
 	case line.Replaced != nil:
@@ -114,8 +113,9 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		return nil
 	case line.ErasedKey != nil:
 		return p.parseErasedKey(line.ErasedKey)
-	case line.Trailer.RecordCount != p.recordCount:
-		return fmt.Errorf("%w: the export has %d records, expected %d; %s", ledger.ErrInvalidArgument, p.recordCount, line.Trailer.RecordCount, truncationRemedy)
+	}
+	if err := p.frame.EndExport(line.Trailer.RecordCount); err != nil {
+		return err
 	}
 	if p.header, p.bounds.continues = nil, line.Trailer.Continues; p.bounds.continues {
 		return errSectionEnd
@@ -132,17 +132,15 @@ func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
 }
 
 func (p *inputParser) parseHeader(header *exportHeader) error {
-	switch {
-	case header.Version > exportVersion:
-		return fmt.Errorf("%w: export version %d, this release reads up to %d", ledger.ErrNewerFormat, header.Version, exportVersion)
-	case p.header != nil:
-		return errTrailerMissing
+	switch err := p.frame.BeginExport(header.Version); {
+	case err != nil:
+		return err
 	case header.Since != 0 && !p.isIncrement:
 		return fmt.Errorf("%w: the export has only the changes since timestamp %d; import a full export together with its increments, each in a file of its own", ledger.ErrInvalidArgument, header.Since)
 	case !header.History:
 		p.addFloor(head.HistoryFloor{Timestamp: header.Timestamp})
 	}
-	p.header, p.recordCount, p.bounds.timestamp = header, 0, max(p.bounds.timestamp, header.Timestamp)
+	p.header, p.bounds.timestamp = header, max(p.bounds.timestamp, header.Timestamp)
 	return checkExportTimestamp(header.Timestamp)
 }
 
@@ -178,6 +176,6 @@ func (p *inputParser) parseRecord(line *exportLine) error {
 			p.maxPlainTimestamp = max(p.maxPlainTimestamp, entry.Timestamp)
 		}
 	}
-	p.recordCount++
+	p.frame.CountRecord()
 	return p.visit(entry)
 }

@@ -14,6 +14,9 @@ import (
 
 // loadDatabase builds one partition per namespace. They split under load.
 func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
+	if !j.options.SkipTables {
+		load.Origin = j.bounds.onlyHeader.getOrigin()
+	}
 	starts := []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
 	err := load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {
 		for _, writer := range writers {

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
 // ExportOptions configure Group.ExportParent. The zero value is valid.
@@ -32,39 +33,53 @@ type ExportReport struct {
 }
 
 // ExportParent writes one snapshot of the records, events, counters and idempotency records of parent to output, as JSON
-// Lines with readable keys. It blocks no writer. After an error the output lacks its last line, and ImportParent refuses it.
+// Lines with readable keys. It blocks no writer. It collects the lines in a temporary file, so that it can start again if an
+// erasure removes a value of the snapshot. After an error the output lacks its last line, and ImportParent refuses it.
 func (g *Group[P]) ExportParent(ctx context.Context, db *ledger.DB, parent P, output io.Writer, options ExportOptions) (report ExportReport, err error) {
-	err = g.runParentOperation(ctx, db, "export_parent", parent, func(ctx context.Context, r *recordRange) error {
-		timestamp, err := r.getCurrentTimestamp(ctx)
-		if err != nil {
-			return err
-		}
-		timestamp = cmp.Or(uint64(options.AsOf), timestamp)
-		snapshot, err := r.openParentSnapshot(ctx, timestamp)
-		if err != nil {
-			return err
-		}
-		defer snapshot.protection.Release(ctx)
-		keys, err := snapshot.selectCollections(ctx, db, options.Exclude, options.AsOf == 0)
-		if err == nil && options.AsOf != 0 {
-			err = snapshot.requireValue(ctx, keys, "export")
-		}
-		if err != nil {
-			return err
-		}
-		encoder := newParentEncoder(output, r.parent)
-		err = encoder.writeHeader(timestamp, options.Exclude)
-		for _, part := range keys {
-			if err == nil {
-				err = snapshot.visitRecords(ctx, part, encoder.writeRecord)
-			}
-		}
-		if report = (ExportReport{ledger.Timestamp(timestamp), encoder.recordCount}); err != nil {
-			return err
-		}
-		return encoder.writeTrailer()
-	})
+	r, err := g.newParentRange(db, parent)
+	if err != nil {
+		return report, err
+	}
+	writeExport := func(ctx context.Context) error {
+		return transfer.SpoolOutput(output, func(file io.Writer) error { return r.writeExport(ctx, db, file, options, &report) })
+	}
+	if options.AsOf == 0 {
+		err = runScanningOperation(ctx, r.engine, "export_parent", writeExport)
+	} else {
+		err = r.engine.RunUnboundedOperation(ctx, "export_parent", writeExport)
+	}
 	return report, err
+}
+
+func (r *recordRange) writeExport(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions, report *ExportReport) error {
+	timestamp, err := r.getCurrentTimestamp(ctx)
+	if err != nil {
+		return err
+	}
+	timestamp = cmp.Or(uint64(options.AsOf), timestamp)
+	snapshot, err := r.openParentSnapshot(ctx, timestamp)
+	if err != nil {
+		return err
+	}
+	defer snapshot.protection.Release(ctx)
+	keys, err := snapshot.selectCollections(ctx, db, options.Exclude, options.AsOf == 0)
+	if err == nil && options.AsOf != 0 {
+		err = snapshot.requireValue(ctx, keys, "export")
+	}
+	if err != nil {
+		return err
+	}
+	encoder := newParentEncoder(output, r.parent)
+	err = encoder.writeHeader(timestamp, options.Exclude)
+	for _, part := range keys {
+		if err == nil {
+			err = snapshot.visitRecords(ctx, part, encoder.writeRecord)
+		}
+	}
+	if *report = (ExportReport{ledger.Timestamp(timestamp), encoder.recordCount}); err != nil {
+		return err
+	}
+	return encoder.writeTrailer()
 }
 
 // getCurrentTimestamp returns a timestamp that includes all acknowledged commits in r.keys, and all complete index builds.

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -27,13 +28,13 @@ type parentParser struct {
 	addTable func(CollectionInfo) error
 	visit    func(parentRecord) error
 
+	frame                 transfer.Frame
 	hasHeader, hasTrailer bool
 	collection            *collectionHeader
 	// The keys of collection start with prefix, and its indexes have valueTypes.
-	prefix      string
-	valueTypes  [][]string
-	lastKey     string
-	recordCount int64
+	prefix     string
+	valueTypes [][]string
+	lastKey    string
 
 	hasCollectionRecord bool
 	maxEventTimestamp   uint64
@@ -44,14 +45,12 @@ func newInputError(format string, arguments ...any) error {
 }
 
 func (p *parentParser) readInput(input io.Reader) error {
+	p.frame = transfer.Frame{Name: "ledger_parent_export", MaxVersion: parentExportVersion}
 	err := jsonl.ReadLines(input, p.parseLine)
-	switch {
-	case !p.hasHeader && (err == nil || errors.Is(err, ledger.ErrInvalidArgument)):
+	if !p.hasHeader && (err == nil || errors.Is(err, ledger.ErrInvalidArgument)) {
 		return fmt.Errorf("the input does not start as the export of a parent does: %w", cmp.Or(err, newInputError("it is empty")))
-	case err == nil && !p.hasTrailer:
-		return newInputError("the export is truncated, it has no ledger_parent_export_end line")
 	}
-	return err
+	return cmp.Or(err, p.frame.RequireTrailer())
 }
 
 func (p *parentParser) parseLine(line *parentLine) error {
@@ -67,16 +66,15 @@ func (p *parentParser) parseLine(line *parentLine) error {
 		return p.parseCollection(line.Collection)
 	case line.Trailer == nil:
 		return p.parseRecord(line)
-	case line.Trailer.RecordCount != p.recordCount:
-		return newInputError("the export has %d records, expected record_count %d", p.recordCount, line.Trailer.RecordCount)
 	}
 	p.hasTrailer = true
-	return nil
+	return p.frame.EndExport(line.Trailer.RecordCount)
 }
 
 func (p *parentParser) parseHeader(header *parentHeader) error {
-	if p.hasHeader = true; header.Version > parentExportVersion {
-		return fmt.Errorf("%w: parent export version %d, this release reads up to %d", ledger.ErrNewerFormat, header.Version, parentExportVersion)
+	p.hasHeader = true
+	if err := p.frame.BeginExport(header.Version); err != nil {
+		return err
 	}
 	if !isValidName(header.Group) {
 		return newInputError("%.200q is not the name of a group", header.Group)
@@ -128,8 +126,8 @@ func (p *parentParser) parseRecord(line *parentLine) (err error) {
 			return err
 		}
 	}
-	p.lastKey, p.recordCount = record.Key, p.recordCount+1
-	p.hasCollectionRecord = p.hasCollectionRecord || line.Key != nil
+	p.frame.CountRecord()
+	p.lastKey, p.hasCollectionRecord = record.Key, p.hasCollectionRecord || line.Key != nil
 	return p.visit(record)
 }
 

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,151 +11,81 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 )
 
-func newExportCommand() *cobra.Command {
-	var options admin.ExportOptions
-	var asOf timestampFlag
+func newBackupCommand() *cobra.Command {
+	var printsJSON bool
+	var options admin.BackupOptions
 	command := &cobra.Command{
-		Use:   "export",
-		Short: "Write one consistent snapshot to standard output as JSON Lines",
-		Long: `Write one consistent snapshot to standard output as JSON Lines, without blocking
-writers. It includes tables, indexes and idempotency records. The first and the last
-line describe the export, so that "ledger import" detects a truncated file.
+		Use:   "backup URL",
+		Short: "Save the database in another bucket or directory, with any number of processes",
+		Long: `Save one consistent state of the database at URL, which has the form of --store, without
+blocking writers. The first backup at a URL has everything. Each later one adds the changes.
 
-With --since it has only what changed after that timestamp, which the first line of an
-earlier export has.`,
-		Example: `  ledger export --history > backup.jsonl
-  ledger export --history --since 1799219407624708 > increment.jsonl
-  ledger export --prefix org/42/ --as-of 2026-12-31T09:30:00Z | gzip > org.jsonl.gz`,
-		RunE: func(command *cobra.Command, _ []string) error {
+To finish sooner, run the same command in several processes, on any machines. They share the
+work, and each ends when the backup is complete. To resume an interrupted backup, run it again.`,
+		Example: `  ledger backup --history s3://backups/fleet/week-01`,
+		Args:    requireOperands("URL"),
+		RunE: func(command *cobra.Command, operands []string) error {
+			destination, err := openStoreURL(command, operands[0])
+			if err != nil {
+				return err
+			}
 			return runWithDatabase(command, func(db *ledger.DB) error {
 				progress := newProgressPrinter(command)
-				if options.AsOf = ledger.Timestamp(asOf); !isTerminalFile(command.OutOrStdout()) {
-					options.OnProgress = progress.printProgress
-				}
-				report, err := admin.ExportRecords(command.Context(), db, command.OutOrStdout(), options)
+				options.OnProgress = progress.printProgress
+				report, err := admin.BackUpDatabase(command.Context(), db, destination, options)
 				if progress.eraseProgress(); err != nil {
-					return fmt.Errorf("the export is incomplete: %w", err)
+					return err
 				}
-				command.PrintErrf("Exported %s as of timestamp %d.\n", formatCount(report.RecordCount, "record"), report.Timestamp)
-				if report.LacksPredecessor {
-					command.PrintErrln("This database has no record of an export at or after --since. If it was restored, take a full export.")
-				}
-				return nil
+				return writeBackupReport(command, "Saved", report, printsJSON)
 			}, ledger.WithoutCreate())
 		},
 	}
-	command.Flags().BoolVar(&options.History, "history", false, "export every version and deletion, not only the current values")
-	command.Flags().StringVar(&options.Prefix, "prefix", "", "export only the keys that start with `PREFIX`, and no tables")
-	command.Flags().Var((*timestampFlag)(&options.Since), "since", "export only the changes after this timestamp of an earlier export, or RFC 3339 time")
-	addAsOfFlag(command, &asOf)
-	return command
-}
-
-func newImportCommand() *cobra.Command {
-	var printsJSON bool
-	var options admin.ImportOptions
-	command := &cobra.Command{
-		Use:   "import [FILE [INCREMENT...]]",
-		Short: "Restore an export, or load records from JSON Lines",
-		Long: `Read an export, or lines such as {"key":"k","value":"v"} and {"key":"k","deleted":true},
-from FILE or standard input. Nothing is written unless every line is valid. To resume an
-interrupted import, run it again: each record is applied once.
-
-Sorted input, such as an export, builds a new database directly and keeps its timestamps.
-Other input, and any input to an existing database, is committed in batches with new
-timestamps. It changes no existing value without --overwrite. Tables can only be restored
-to a store that has no database.
-
-Each INCREMENT is the output of "ledger export --since", and continues the file before it.`,
-		Example: `  ledger --store file:///srv/restored import backup.jsonl monday.jsonl tuesday.jsonl
-  gunzip -c org.jsonl.gz | ledger import`,
-		Args: cobra.ArbitraryArgs,
-		RunE: func(command *cobra.Command, operands []string) error {
-			store, err := openStore(command)
-			if err != nil {
-				return err
-			}
-			input, err := readInput(command, append(operands, "-")[0], openSeekableInput)
-			if err != nil {
-				return err
-			}
-			defer input.Close()
-			for _, name := range operands[min(len(operands), 1):] {
-				increment, err := readInput(command, name, openSeekableInput)
-				if err != nil {
-					return err
-				}
-				defer increment.Close()
-				options.Increments = append(options.Increments, increment)
-			}
-			progress := newProgressPrinter(command)
-			options.OnProgress = progress.printProgress
-			report, err := admin.ImportRecords(command.Context(), store, input, options)
-			if progress.eraseProgress(); err != nil {
-				return explainImportError(err)
-			}
-			return writeImportReport(command.OutOrStdout(), report, printsJSON)
-		},
-	}
-	command.Flags().StringVar(&options.ID, "id", "", "distinguish this import from an earlier one of the same records, which otherwise is resumed")
-	command.Flags().BoolVar(&options.Overwrite, "overwrite", false, "replace and delete values that the database already has")
-	command.Flags().BoolVar(&options.SkipTables, "skip-tables", false, "leave out the records of tables")
+	command.Flags().BoolVar(&options.History, "history", false, "save every version and deletion, not only the current values")
 	addReportFlag(command, &printsJSON)
 	return command
 }
 
-// openSeekableInput returns a regular file with the content of input, which an import
-// reads twice. It copies a pipe to a temporary file that has no name.
-func openSeekableInput(input io.Reader) (*os.File, error) {
-	if file, isFile := input.(*os.File); isFile && file != os.Stdin {
-		switch info, err := file.Stat(); {
-		case err != nil:
-			return nil, err
-		case info.IsDir():
-			return nil, errors.New("expected a file, found a directory")
-		case info.Mode().IsRegular():
-			return os.Open(file.Name())
-		}
+func newRestoreCommand() *cobra.Command {
+	var printsJSON bool
+	var options admin.RestoreOptions
+	command := &cobra.Command{
+		Use:   "restore URL",
+		Short: "Build a database from a backup, with any number of processes",
+		Long: `Build a database at --store, which must have none, from the last complete backup at URL.
+The database appears atomically, at the end.
+
+To finish sooner, run the same command in several processes, on any machines. They share the
+work, and each ends when the database exists. To resume an interrupted restore, run it again.`,
+		Example: `  ledger --store s3://fleet/restored restore s3://backups/fleet/week-01`,
+		Args:    requireOperands("URL"),
+		RunE: func(command *cobra.Command, operands []string) error {
+			source, err := openStoreURL(command, operands[0])
+			if err != nil {
+				return err
+			}
+			store, err := openStore(command)
+			if err != nil {
+				return err
+			}
+			progress := newProgressPrinter(command)
+			options.OnProgress = progress.printProgress
+			report, err := admin.RestoreDatabase(command.Context(), store, source, options)
+			if progress.eraseProgress(); err != nil {
+				return err
+			}
+			return writeBackupReport(command, "Restored", report, printsJSON)
+		},
 	}
-	file, err := os.CreateTemp("", "ledger-import-")
-	if err != nil {
-		return nil, err
-	}
-	_ = os.Remove(file.Name()) // Windows refuses, and leaves the file to its own cleanup.
-	if _, err = io.Copy(file, input); err == nil {
-		_, err = file.Seek(0, io.SeekStart)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return file, nil
+	command.Flags().Var((*timestampFlag)(&options.Until), "until", "restore the last backup at or before this timestamp or RFC 3339 time")
+	addReportFlag(command, &printsJSON)
+	return command
 }
 
-func explainImportError(err error) error {
-	switch {
-	case errors.Is(err, admin.ErrTablesNeedEmptyStore):
-		return fmt.Errorf("%w; nothing was changed; to import the other records, add --skip-tables", err)
-	case errors.Is(err, ledger.ErrKeyExists):
-		return fmt.Errorf("%w; no existing value was changed; to replace existing values, add --overwrite", err)
-	case errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrTooLarge) || errors.Is(err, ledger.ErrNewerFormat):
-		return fmt.Errorf("%w; nothing was changed", err)
-	}
-	return fmt.Errorf("%w; to resume the import, run the same command again", err)
-}
-
-func writeImportReport(output io.Writer, report admin.ImportReport, printsJSON bool) error {
+func writeBackupReport(command *cobra.Command, verb string, report admin.BackupReport, printsJSON bool) error {
 	if printsJSON {
-		return jsonl.NewEncoder(output).Encode(report)
+		return jsonl.NewEncoder(command.OutOrStdout()).Encode(report)
 	}
-	summary := "Imported " + formatCount(report.RecordCount, "record")
-	switch {
-	case report.ResumedCount == report.RecordCount && report.RecordCount > 0:
-		summary = "These records were imported before, so nothing was changed. To apply them again, set a new --id"
-	case report.IsBulkLoad:
-		summary += " into a new database"
-	case report.ResumedCount > 0:
-		summary += fmt.Sprintf(", %d of them in an earlier run", report.ResumedCount)
-	}
-	_, err := fmt.Fprintln(output, summary+".")
+	_, err := fmt.Fprintf(command.OutOrStdout(), "%s %s as of timestamp %d (%s).\n",
+		verb, formatCount(report.RecordCount, "record"), report.Timestamp, report.Timestamp.GetTime().UTC().Format(time.RFC3339))
 	return err
 }

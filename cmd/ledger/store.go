@@ -42,6 +42,10 @@ func openStore(command *cobra.Command) (objectstore.Store, error) {
 	if storeURL == "" {
 		return nil, newUsageError("--store is required: s3://bucket/prefix[?endpoint=...] or file:///directory")
 	}
+	return openStoreURL(command, storeURL)
+}
+
+func openStoreURL(command *cobra.Command, storeURL string) (objectstore.Store, error) {
 	store, err := storeurl.OpenStore(command.Context(), storeURL)
 	if errors.Is(err, storeurl.ErrInvalidURL) {
 		return nil, usageError{err}

@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/table"
@@ -29,6 +30,7 @@ type watcher struct {
 	// tableName, if set, replaces query.
 	tableName, kind      string
 	options              ledger.FeedOptions
+	rewinds              bool
 	cursorPath           string
 	startsFirst, endsNow bool
 }
@@ -66,6 +68,7 @@ below the checkpoint has been printed, and the cursor continues after that line.
 	flags.Var((*timestampFlag)(&w.options.Until), "until", "exit after the changes at this commit timestamp or RFC 3339 time")
 	flags.BoolVar(&w.endsNow, "catch-up", false, "exit after the changes that are committed now")
 	flags.StringVar(&w.options.Cursor, "cursor", "", "continue from `CURSOR`, with the same selection")
+	flags.BoolVar(&w.rewinds, "rewind", false, "in a restored database, continue a later cursor of the original at the restored timestamp")
 	flags.StringVar(&w.cursorPath, "cursor-file", "", "continue from the cursor in `FILE` if that exists, and save it there after each batch")
 	flags.BoolVar(&w.options.IsOrdered, "ordered", false, "print whole transactions in timestamp order, instead of each key in order")
 	flags.DurationVar(&w.options.CheckpointInterval, "checkpoint-interval", 0, "advance the checkpoint this often, even while nothing changes")
@@ -112,7 +115,12 @@ func (w *watcher) loadCursor() error {
 	return nil
 }
 
-func (w *watcher) followChanges(ctx context.Context, db *ledger.DB, elements []string) error {
+func (w *watcher) followChanges(ctx context.Context, db *ledger.DB, elements []string) (err error) {
+	if w.rewinds && w.options.Cursor != "" {
+		if w.options.Cursor, err = admin.RewindFeedCursor(ctx, db, w.options.Cursor); err != nil {
+			return err
+		}
+	}
 	w.options.StartsNow = !w.startsFirst && w.options.After == 0
 	if w.endsNow {
 		snapshot, err := db.OpenSnapshot(ctx)

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
@@ -152,18 +153,18 @@ func decodeCursor(cursor string) (id identity, f frontier, err error) {
 }
 
 // DivideCursors returns up to count cursors that together continue cursors, with about equal counts of partitions.
-func DivideCursors(ctx context.Context, dir *directory.Directory, count int, cursors []string) ([]string, error) {
+func DivideCursors(ctx context.Context, manager *partition.Manager, count int, cursors []string) ([]string, error) {
 	if count < 1 || len(cursors) == 0 {
 		return nil, fmt.Errorf("%w: count is %d and there are %d feed cursors, expected at least 1 of each", failure.ErrInvalidArgument, count, len(cursors))
 	}
 	var shared identity
 	var joined frontier
 	for index, cursor := range cursors {
-		id, f, err := decodeCursor(cursor)
+		id, f, err := adoptCursor(ctx, manager, cursor, false)
 		if err != nil {
 			return nil, err
 		}
-		if id.database != dir.Names.ID || index > 0 && id != shared {
+		if index > 0 && id != shared {
 			return nil, errForeignCursor
 		}
 		shared, joined = id, append(joined, f...)
@@ -174,7 +175,7 @@ func DivideCursors(ctx context.Context, dir *directory.Directory, count int, cur
 			return nil, fmt.Errorf("%w: two feed cursors have keys in common", failure.ErrInvalidArgument)
 		}
 	}
-	partitions, err := joined.listPartitions(ctx, dir)
+	partitions, err := joined.listPartitions(ctx, manager.Directory)
 	if err != nil {
 		return nil, err
 	}

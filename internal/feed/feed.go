@@ -182,7 +182,7 @@ func (f *follower) findStart(ctx context.Context) (start frontier, err error) {
 	case options.CheckpointInterval < 0:
 		return nil, fmt.Errorf("%w: FeedOptions.CheckpointInterval %v is negative", failure.ErrInvalidArgument, options.CheckpointInterval)
 	case options.Cursor != "":
-		id, start, err := decodeCursor(options.Cursor)
+		id, start, err := adoptCursor(ctx, f.reader.Partitions, options.Cursor, false)
 		if err != nil {
 			return nil, err
 		}

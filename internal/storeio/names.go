@@ -101,6 +101,12 @@ func (n Names) GetScheduleName(id [8]byte) string {
 // GetRegistryName returns the name of the object with the retention policies and the protected timestamps.
 func (n Names) GetRegistryName() string { return n.prefix + "retention/registry" }
 
+// GetLoadPrefix returns the prefix of the claims and results with which the processes of a restore share their work.
+func (n Names) GetLoadPrefix() string { return n.prefix + "load/" }
+
+// GetOriginName returns the name of the object that says from which database this one was restored.
+func (n Names) GetOriginName() string { return n.prefix + "origin" }
+
 // GetExportPrefix returns the prefix of the empty objects that record the timestamps of exports.
 func (n Names) GetExportPrefix() string { return n.prefix + "exports/" }
 

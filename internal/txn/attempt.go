@@ -109,6 +109,8 @@ func (a *attempt) explainOutcome(outcome head.Outcome) error {
 		return &ConditionError{Key: rejection.Key, Err: fmt.Errorf("%w: %s", failure.ErrConditionFailed, rejection.Message)}
 	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired:
 		return &retryError{cause: telemetry.RetryAborted, reason: rejection.Reason}
+	case rejection == head.ReadOnlyRejection:
+		return failure.ErrReadOnly
 	case rejection.Reason == head.ReasonFenced:
 		return failure.ErrFenced
 	case outcome.Code != head.CodeDone || rejection.Reason != head.ReasonNone || outcome.Status.State == head.StateAborted:

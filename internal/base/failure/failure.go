@@ -24,6 +24,7 @@ var (
 	ErrClosed           = errors.New("database is closed")
 
 	ErrHistoryUnavailable = errors.New("history is unavailable")
+	ErrReadOnly           = fmt.Errorf("%w: the database is read-only", ErrRetryable)
 
 	ErrIdempotencyKeyReused = errors.New("the idempotency key was used for a different request")
 	ErrEarlierCallFailed    = errors.New("an earlier call with the idempotency key has failed")

@@ -162,3 +162,22 @@ func TestEmptyExportDoesNotDeleteParent(t *testing.T) {
 		d.requireError(err, ledger.ErrNotFound)
 	})
 }
+
+// The export is cut off at each point, while another instance erases a value of its snapshot.
+func TestExportOfParentPassesErasure(t *testing.T) {
+	for delay := time.Duration(0); delay < 500*time.Millisecond; delay += 50 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			d.putProfiles("old")
+			exporter, result := d.openInstance(), make(chan error, 1)
+			go func() {
+				_, err := orgs.ExportParent(t.Context(), exporter.DB, "acme", io.Discard, table.ExportOptions{})
+				result <- err
+			}()
+			time.Sleep(delay)
+			exporter.DisconnectStore()
+			d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+			exporter.ReconnectStore()
+			d.requireError(<-result, nil)
+		})
+	}
+}

@@ -196,6 +196,9 @@ func (h *Head) evaluateRequest(ctx context.Context, r *Request, environment *Env
 	if h.IsOverloaded(r, environment.Settings) {
 		return nil, Outcome{Code: CodeOverloaded}
 	}
+	if len(r.Writes) > 0 && h.IsReadOnly() {
+		return nil, Outcome{Code: CodeDone, Rejection: ReadOnlyRejection}
+	}
 	if fence, violated := h.FindViolatedFence(r.Fences); violated {
 		return nil, Outcome{Code: CodeDone, Rejection: Rejection{Reason: ReasonFenced, Key: fence.Prefix}}
 	}

@@ -26,6 +26,8 @@ type Builder struct {
 	leafStart string
 	// root holds the pointers that have no parent yet.
 	root Root
+	// span is set in a Builder of leaves only.
+	span *keyrange.Range
 }
 
 // NewBuilder returns a Builder that passes each finished node first to newID,
@@ -36,6 +38,17 @@ func NewBuilder(section Section, limits Limits, newID func(*Node) ObjectID, stor
 
 // SetLimits changes the limits of the nodes that are not finished yet.
 func (b *Builder) SetLimits(limits Limits) { b.limits = limits.normalizeLimits() }
+
+// BuildOnlyLeaves makes FinishTree return all leaves, with bounds inside span, for the AddLeaves of another Builder.
+func (b *Builder) BuildOnlyLeaves(span keyrange.Range) { b.span = &span }
+
+// AddLeaves appends leaves, whose bounds must be above all previous ones. It cannot be combined with AddEntry.
+func (b *Builder) AddLeaves(leaves Root) (err error) {
+	for index := 0; index < len(leaves) && err == nil; index++ {
+		err = b.addLeaf(leaves[index])
+	}
+	return err
+}
 
 // AddEntry appends entry, whose key must be above all previous keys.
 func (b *Builder) AddEntry(entry Entry) error {
@@ -49,18 +62,26 @@ func (b *Builder) AddEntry(entry Entry) error {
 				return err
 			}
 		}
+	} else if b.span != nil && b.span.Start != "" {
+		// The bounds of span may hold the key of a record that has been erased since they were chosen.
+		if b.leafStart = entry.Key; entry.Key != b.span.Start {
+			b.leafStart = keyrange.FindSeparator(b.span.Start, entry.Key)
+		}
 	}
 	b.entries, b.leafSize = append(b.entries, entry), b.leafSize+entry.GetSize()
 	return nil
 }
 
 // FinishTree stores the remaining nodes and returns the root.
-func (b *Builder) FinishTree() (Root, error) {
-	if len(b.entries) == 0 {
-		return nil, nil
+func (b *Builder) FinishTree() (_ Root, err error) {
+	switch count := len(b.entries); {
+	case count == 0:
+	case b.span == nil || b.span.End == "":
+		err = b.finishLeaf("")
+	default:
+		err = b.finishLeaf(keyrange.FindSeparator(b.entries[count-1].Key, b.span.End))
 	}
-	err := b.finishLeaf("")
-	for err == nil && len(b.root) > b.limits.MaxRootFanout {
+	for err == nil && b.span == nil && len(b.root) > b.limits.MaxRootFanout {
 		err = b.lowerRun(b.selectFinalRun())
 	}
 	return b.root, err
@@ -81,8 +102,15 @@ func (b *Builder) finishLeaf(end string) error {
 	b.previous = b.entries
 	b.entries, b.leafSize, b.leafStart = make([]Entry, 0, len(b.entries)+1), 0, end
 	pointer, err := b.addNode(leaf, span)
-	b.root = append(b.root, pointer)
-	for err == nil && len(b.root) > maxPendingNodeCount*max(b.limits.MaxFanout, b.limits.MaxRootFanout) {
+	if err != nil {
+		return err
+	}
+	return b.addLeaf(pointer)
+}
+
+func (b *Builder) addLeaf(leaf Pointer) (err error) {
+	b.root = append(b.root, leaf)
+	for err == nil && b.span == nil && len(b.root) > maxPendingNodeCount*max(b.limits.MaxFanout, b.limits.MaxRootFanout) {
 		run := b.limits.selectRunToLower(b.section, b.root)
 		run.end = min(run.end, run.start+b.limits.getFanout(run.height+1))
 		err = b.lowerRun(run)

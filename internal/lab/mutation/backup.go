@@ -2,6 +2,18 @@ package mutation
 
 // backupMutations break export, import and history floors.
 var backupMutations = []Mutation{
+	{"resumed-backup-omits-later-commits", "admin", "TestBackupAndRestoreResumeAfterAnyPut", []Edit{
+		{"admin/backup.go", `Timestamp >= lastCommit`, `Timestamp >= lastCommit*0`},
+	}},
+	{"restore-ends-with-overtaken-pass", "admin", "TestResumedBackupPassesErasure", []Edit{
+		{"admin/restore.go", `!ends[index].Continues &&`, ``},
+	}},
+	{"read-only-leaves-intents", "admin", "TestPausedWriterCannotCommitInReadOnlyDatabase", []Edit{
+		{"admin/read_only.go", `len(view.Intents), func`, `0, func`},
+	}},
+	{"feed-skips-changes-after-restore", "admin", "TestFeedContinuesOnRestoredDatabase", []Edit{
+		{"internal/feed/origin.go", `&& !rewinds:`, `&& false:`},
+	}},
 	{"export-ends-with-erased-value", "admin", "TestExportBesideErasureRestoresLaterState", []Edit{
 		{"admin/export_scan.go", `isCurrent && last.Flags&head.FlagErased != 0`, `false`},
 	}},

@@ -35,6 +35,8 @@ func GetStatusStarts(count int) []string {
 type Load struct {
 	Client *storeio.Client
 	Digest [sha256.Size]byte
+	// Origin is set if the input is an export.
+	Origin directory.Origin
 }
 
 // loadRecord fixes the random choices of a Load. Every attempt therefore
@@ -74,6 +76,9 @@ func storeRecord(ctx context.Context, client *storeio.Client, name string, datab
 
 // createRecord returns the record of the first attempt.
 func (l Load) createRecord(ctx context.Context) (loadRecord, error) {
+	if err := directory.ProbeStore(ctx, l.Client); err != nil {
+		return loadRecord{}, err
+	}
 	var databaseID storeio.DatabaseID
 	l.Client.Settings.FillRandom(databaseID[:])
 	if err := storeRecord(ctx, l.Client, l.getRecordName(), databaseID); err != nil {
@@ -98,18 +103,14 @@ func (l Load) HasCreatedDatabase(ctx context.Context) (bool, error) {
 // CreateDatabase passes a Writer for each of starts, which ascend from the idempotency namespace, to addVersions.
 // It stores no head unless that succeeds. It returns ErrKeyExists if the store holds another database by then.
 func (l Load) CreateDatabase(ctx context.Context, starts []string, addVersions func(writers []*Writer, loadTime uint64) error) error {
-	if err := directory.ProbeStore(ctx, l.Client); err != nil {
-		return err
-	}
 	record, err := l.createRecord(ctx)
 	if err != nil {
 		return err
 	}
-	names, writers, isStored := storeio.NewNames(record.databaseID), make([]*Writer, len(starts)), map[string]bool{}
+	names, writers := storeio.NewNames(record.databaseID), make([]*Writer, len(starts))
 	for index, end := range slices.Concat(starts[1:], []string{""}) {
 		writers[index] = NewWriter(ctx, l.Client, names, keyrange.Range{Start: starts[index], End: end})
 		defer writers[index].Close()
-		isStored[names.GetHeadName(head.GetID(starts[index]))] = true
 	}
 	callWriters := func(method func(*Writer) error) error {
 		return background.RunParallel(ctx, len(writers), func(_ context.Context, index int) error { return method(writers[index]) })
@@ -122,6 +123,24 @@ func (l Load) CreateDatabase(ctx context.Context, starts []string, addVersions f
 	}
 	if err := callWriters((*Writer).FinishPartition); err != nil {
 		return err
+	}
+	return l.FinishLoad(ctx, names, starts)
+}
+
+// BeginLoad returns the names under which all processes of l store their partitions.
+func (l Load) BeginLoad(ctx context.Context) (storeio.Names, error) {
+	record, err := l.createRecord(ctx)
+	return storeio.NewNames(record.databaseID), err
+}
+
+// FinishLoad makes the database visible, once the partitions at starts are stored.
+func (l Load) FinishLoad(ctx context.Context, names storeio.Names, starts []string) error {
+	if err := directory.StoreOrigin(ctx, l.Client, names, l.Origin); err != nil {
+		return err
+	}
+	isStored := map[string]bool{}
+	for _, start := range starts {
+		isStored[names.GetHeadName(head.GetID(start))] = true
 	}
 	return directory.CreateDatabase(ctx, l.Client, names.ID, append(GetStatusStarts(DefaultStatusPartitionCount), starts...), isStored)
 }

@@ -36,6 +36,9 @@ type Writer struct {
 	// storedNames is not nil in a resumable Writer.
 	storedNames map[string]bool
 
+	// keys is the range of head, or of a part of it.
+	keys           keyrange.Range
+	hasFixedShape  bool
 	head           *head.Head
 	live, history  *tree.Builder
 	residentBudget int
@@ -48,7 +51,7 @@ type Writer struct {
 
 // NewWriter returns a Writer for keys. The caller must call Close.
 func NewWriter(ctx context.Context, client *storeio.Client, names storeio.Names, keys keyrange.Range) *Writer {
-	w := &Writer{client: client, names: names, head: head.NewHead(keys), residentBudget: client.Settings.ResidentSize}
+	w := &Writer{client: client, names: names, keys: keys, head: head.NewHead(keys), residentBudget: client.Settings.ResidentSize}
 	w.head.Revision, w.head.LowWatermark, w.head.SweptRevision = firstRevision, firstRevision, firstRevision
 	w.ctx, w.cancel = context.WithCancelCause(ctx)
 	w.puts.SetLimit(maxPutCount)
@@ -119,7 +122,7 @@ func (w *Writer) startPut(id tree.ObjectID, encodeBody func() []byte) error {
 func (w *Writer) AddVersion(version tree.Entry) error {
 	isUpdate := w.hasPrevious && version.Key == w.previous.Key
 	switch {
-	case !w.head.Keys.ContainsKey(version.Key):
+	case !w.keys.ContainsKey(version.Key):
 		return fmt.Errorf("%w: the key is outside the partition", failure.ErrInvalidArgument)
 	case w.hasPrevious && version.Key < w.previous.Key:
 		return fmt.Errorf("%w: keys are not ascending", failure.ErrInvalidArgument)
@@ -180,17 +183,13 @@ func (w *Writer) placePrevious() error {
 // A Builder has stored only leaves when a partition reaches the size for that.
 func (w *Writer) updateShape(addedSize int) {
 	settings := w.client.Settings
-	if w.treeSize += uint64(addedSize); settings.Peers != nil && !w.head.Load.IsCoarse && head.NeedsCoarseShape(settings, w.treeSize, 0, false) {
-		w.head.Load.IsCoarse = true
-		limits := w.head.GetShape(settings).Limits
-		w.live.SetLimits(limits[tree.SectionLive])
-		w.history.SetLimits(limits[tree.SectionHistory])
+	if w.treeSize += uint64(addedSize); settings.Peers != nil && !w.hasFixedShape && !w.head.Load.IsCoarse && head.NeedsCoarseShape(settings, w.treeSize, 0, false) {
+		w.setCoarseShape()
 	}
 }
 
-// FinishPartition stores the remaining nodes and then the head. Unless w is
-// resumable, it returns ErrKeyExists if another Writer has stored the head.
-func (w *Writer) FinishPartition() error {
+// finishTrees stores the remaining nodes, and completes the head.
+func (w *Writer) finishTrees() error {
 	if err := w.placePrevious(); err != nil {
 		return err
 	}
@@ -207,6 +206,15 @@ func (w *Writer) FinishPartition() error {
 		return err
 	}
 	w.head.MaxCommitTimestamp = w.head.Clock
+	return nil
+}
+
+// FinishPartition stores the remaining nodes and then the head. Unless w is
+// resumable, it returns ErrKeyExists if another Writer has stored the head.
+func (w *Writer) FinishPartition() error {
+	if err := w.finishTrees(); err != nil {
+		return err
+	}
 	name := w.names.GetHeadName(head.GetID(w.head.Keys.Start))
 	_, isOwn, err := w.client.SwapObject(w.ctx, storeio.Swap{Name: name, Body: head.EncodeHead(w.head)})
 	if err == nil && !isOwn && w.storedNames == nil {

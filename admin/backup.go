@@ -1,0 +1,166 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// BackupOptions configure [BackUpDatabase].
+type BackupOptions struct {
+	// History keeps every version and deletion. It must be the same in all calls for one destination.
+	History    bool
+	OnProgress ProgressFunc
+}
+
+// A BackupReport is the result of [BackUpDatabase] and [RestoreDatabase]. It covers the work of all processes.
+type BackupReport struct {
+	// Timestamp is that of the state that was saved or restored.
+	Timestamp   ledger.Timestamp `json:"timestamp"`
+	RecordCount int64            `json:"record_count"`
+}
+
+// BackUpDatabase saves one consistent state of db in destination, as [ExportRecords] does in a stream. The first
+// backup in a destination has everything, and each later one adds the changes since the one before it.
+//
+// Any number of processes may call it at once. They share the work, and each returns when the destination has every
+// commit that was acknowledged before its call. After an error or a crash, a new call continues where the others have stopped.
+func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.Store, options BackupOptions) (BackupReport, error) {
+	job := &backupJob{engine: engine.UnwrapHandle(db), options: options}
+	useLogger := func(settings *config.Config) { settings.Logger = job.engine.GetReader().Settings.Logger }
+	err := job.engine.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
+		return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {
+			job.client = client
+			if err := job.loadPlan(ctx); err != nil {
+				return err
+			}
+			return job.runPasses(ctx)
+		})
+	})
+	return job.report, err
+}
+
+// backupJob is one call of BackUpDatabase.
+type backupJob struct {
+	backupStore
+	engine  *engine.Engine
+	options BackupOptions
+	plan    backupPlan
+	report  BackupReport
+}
+
+func (j *backupJob) loadPlan(ctx context.Context) error {
+	exists, err := directory.CheckDatabaseExists(ctx, j.client)
+	if exists {
+		err = fmt.Errorf("%w: the destination of the backup holds a database", ledger.ErrInvalidArgument)
+	}
+	if err == nil {
+		err = j.client.ProbeFalseConditions(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	partitions := j.engine.GetReader().Partitions
+	j.plan, err = j.getPlanTask().agreeOnResult(ctx, func(ctx context.Context) (backupPlan, error) {
+		parts, err := planParts(ctx, partitions, j.options.History)
+		return backupPlan{backupVersion, getDatabaseID(partitions), j.options.History, parts}, err
+	})
+	if err != nil {
+		return err
+	}
+	if err := j.plan.checkPlan(); err != nil {
+		return err
+	}
+	if j.plan.DatabaseID != getDatabaseID(partitions) || j.plan.History != j.options.History {
+		return fmt.Errorf("%w: the destination has a backup of database %.40q with history=%t, expected database %q and history=%t; use a new destination",
+			ledger.ErrInvalidArgument, j.plan.DatabaseID, j.plan.History, getDatabaseID(partitions), j.options.History)
+	}
+	return nil
+}
+
+func (j *backupJob) runPasses(ctx context.Context) error {
+	lastCommit, err := j.engine.GetReader().FindLastCommit(ctx, keyrange.Set{{Start: keyrange.ErasureNamespace}})
+	if err != nil {
+		return err
+	}
+	firstIndex, err := j.countCompletePasses(ctx)
+	if err != nil {
+		return err
+	}
+	for passIndex := firstIndex; passIndex < firstIndex+maxPassCount; passIndex++ {
+		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) { return j.startPass(ctx, passIndex) })
+		if err != nil {
+			return err
+		}
+		if err := j.requireExportAt(ctx, start.Header.Timestamp); err != nil {
+			return err
+		}
+		end, err := j.exportParts(ctx, passIndex, start.Header)
+		if err != nil {
+			return err
+		}
+		j.report = BackupReport{ledger.Timestamp(start.Header.Timestamp), j.report.RecordCount + end.RecordCount}
+		if !end.Continues && start.Header.Timestamp >= lastCommit {
+			return nil
+		}
+	}
+	return errTooManyPasses
+}
+
+// requireExportAt refuses to continue the backup from a copy of the bucket that lacks one of its passes.
+func (j *backupJob) requireExportAt(ctx context.Context, timestamp uint64) error {
+	timestamps, err := listExports(ctx, j.engine.GetReader().Partitions, timestamp, timestamp)
+	if err == nil && !slices.Contains(timestamps, timestamp) {
+		err = fmt.Errorf("%w: the destination has a backup at timestamp %d, which was not taken from this copy of the database; use a new destination", ledger.ErrInvalidArgument, timestamp)
+	}
+	return err
+}
+
+func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passStart, err error) {
+	if passIndex > 0 {
+		if start, err = j.getStartTask(passIndex-1).loadResult(ctx, 0); err == nil {
+			err = j.requireExportAt(ctx, start.Header.Timestamp)
+		}
+		if err != nil {
+			return start, err
+		}
+	}
+	if start.Header, err = createHeader(ctx, j.engine, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
+		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, start.Header)
+	}
+	return start, err
+}
+
+// exportParts returns the sum of their trailers.
+func (j *backupJob) exportParts(ctx context.Context, passIndex int, header exportHeader) (exportTrailer, error) {
+	tasks := j.getPartTasks(j.plan, passIndex)
+	err := runPass(ctx, j.engine, header, func(pass *exportPass) error {
+		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (part exportedPart, err error) {
+			part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", index, passIndex), func(output io.Writer) (err error) {
+				part.Trailer, err = pass.writeExport(ctx, j.plan.getKeys(index, index+1), output)
+				return err
+			})
+			return part, err
+		})
+	})
+	if err != nil {
+		return exportTrailer{}, err
+	}
+	return j.getEndTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (sum exportTrailer, err error) {
+		parts, err := tasks.loadResults(ctx)
+		for _, part := range parts {
+			sum = exportTrailer{sum.RecordCount + part.Trailer.RecordCount, sum.Continues || part.Trailer.Continues}
+		}
+		return sum, err
+	})
+}

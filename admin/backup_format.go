@@ -1,0 +1,123 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const backupVersion = 1
+
+// backupStore is the location of a backup. It has a plan, which divides the keys into parts, and a
+// sequence of passes. A pass has one export of each part: a full one in pass 0, and an increment in the others.
+type backupStore struct{ client *storeio.Client }
+
+// passStart is what all parts of a pass share.
+type passStart struct {
+	Header     exportHeader      `json:"header"`
+	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
+}
+
+// exportedPart is the export of one part in one pass.
+type exportedPart struct {
+	Stream  transfer.Stream `json:"stream"`
+	Trailer exportTrailer   `json:"trailer"`
+}
+
+func (b backupStore) getPlanTask() typedTasks[backupPlan] {
+	return newTasks[backupPlan](b.client, 1, "plan/")
+}
+
+func (b backupStore) getStartTask(passIndex int) typedTasks[passStart] {
+	return newTasks[passStart](b.client, 1, fmt.Sprintf("starts/%06d/", passIndex))
+}
+
+func (b backupStore) getPartTasks(plan backupPlan, passIndex int) typedTasks[exportedPart] {
+	return newTasks[exportedPart](b.client, len(plan.Parts), fmt.Sprintf("parts/%06d/", passIndex))
+}
+
+const passEndPrefix = "ends/"
+
+// getEndTask returns the task whose result sums up the trailers of a complete pass.
+func (b backupStore) getEndTask(passIndex int) typedTasks[exportTrailer] {
+	return newTasks[exportTrailer](b.client, 1, fmt.Sprintf("%s%06d/", passEndPrefix, passIndex))
+}
+
+func (b backupStore) countCompletePasses(ctx context.Context) (passCount int, err error) {
+	err = b.client.VisitObjects(ctx, passEndPrefix, func(object objectstore.ObjectInfo) {
+		if strings.Contains(object.Name, "/results/") {
+			passCount++
+		}
+	})
+	return passCount, err
+}
+
+// typedTasks are tasks whose results are stored as JSON.
+type typedTasks[Result any] struct{ transfer.Tasks }
+
+func newTasks[Result any](client *storeio.Client, count int, prefix string) typedTasks[Result] {
+	return typedTasks[Result]{transfer.Tasks{Client: client, Prefix: prefix, Count: count}}
+}
+
+// finishTasks returns when this process and the others have finished all tasks.
+func (t typedTasks[Result]) finishTasks(ctx context.Context, onProgress ProgressFunc, unit string, run func(context.Context, int) (Result, error)) error {
+	// A task waits for the store for most of its time. Each takes tens of MiB.
+	const tasksPerCore, maxParallelism = 4, 16
+	return t.RunTasks(ctx, min(tasksPerCore*runtime.GOMAXPROCS(0), maxParallelism), func(ctx context.Context, index int) ([]byte, error) {
+		result, err := run(ctx, index)
+		if err != nil {
+			return nil, err
+		}
+		return json.Marshal(result)
+	}, func(finishedCount int) {
+		if onProgress != nil {
+			onProgress(Progress{unit, int64(finishedCount), int64(t.Count)})
+		}
+	})
+}
+
+// agreeOnResult returns the result of the only task, which one of the processes computes.
+func (t typedTasks[Result]) agreeOnResult(ctx context.Context, compute func(context.Context) (Result, error)) (result Result, err error) {
+	if err := t.finishTasks(ctx, nil, "", func(ctx context.Context, _ int) (Result, error) { return compute(ctx) }); err != nil {
+		return result, err
+	}
+	return t.loadResult(ctx, 0)
+}
+
+func (t typedTasks[Result]) loadResult(ctx context.Context, index int) (Result, error) {
+	result, _, err := t.loadResultAndETag(ctx, index)
+	return result, err
+}
+
+func (t typedTasks[Result]) loadResultAndETag(ctx context.Context, index int) (result Result, eTag objectstore.ETag, err error) {
+	object, err := t.LoadResult(ctx, index)
+	if err != nil {
+		return result, eTag, err
+	}
+	if err := json.Unmarshal(object.Body, &result); err != nil {
+		return result, eTag, &failure.ObjectError{Name: t.GetResultName(index), Err: errors.Join(ledger.ErrCorrupt, err)}
+	}
+	return result, object.ETag, nil
+}
+
+func (t typedTasks[Result]) loadResults(ctx context.Context) ([]Result, error) {
+	return collectParallel(ctx, t.Count, t.loadResult)
+}
+
+func collectParallel[Result any](ctx context.Context, count int, compute func(context.Context, int) (Result, error)) ([]Result, error) {
+	results := make([]Result, count)
+	return results, background.RunParallel(ctx, count, func(ctx context.Context, index int) (err error) {
+		results[index], err = compute(ctx, index)
+		return err
+	})
+}

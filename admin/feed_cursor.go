@@ -1,0 +1,22 @@
+package admin
+
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/feed"
+)
+
+// RewindFeedCursor returns a cursor with which a feed of the original database continues on db, which was restored from it.
+//
+// A cursor that is not beyond the restored timestamp works as it is. A later one is refused, because its consumer may have
+// changes that db lacks. The result continues at the restored timestamp instead. A cursor of db itself is returned unchanged.
+func RewindFeedCursor(ctx context.Context, db *ledger.DB, cursor string) (rewound string, err error) {
+	e := engine.UnwrapHandle(db)
+	err = e.RunOperation(ctx, "rewind_feed", func(ctx context.Context) (err error) {
+		rewound, err = feed.RewindCursor(ctx, e.GetReader().Partitions, cursor)
+		return err
+	})
+	return rewound, err
+}

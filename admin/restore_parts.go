@@ -1,0 +1,116 @@
+package admin
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// restoredPart is a part whose leaves are stored.
+type restoredPart struct {
+	RecordCount int64 `json:"record_count"`
+	// Leaves has keys, which no erasure would find here. It is removed once the head of the partition is stored.
+	Leaves []byte `json:"leaves_base64,omitempty"`
+}
+
+func (j *restoreJob) getPartTasks() typedTasks[restoredPart] {
+	return newTasks[restoredPart](j.load.Client, len(j.plan.Parts), j.names.GetLoadPrefix()+"parts/")
+}
+
+// findPartition returns the partition of a part, which has the parts in [startIndex, endIndex).
+func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex, endIndex int) {
+	parts := j.plan.Parts
+	for startIndex = partIndex; !parts[startIndex].StartsPartition; {
+		startIndex--
+	}
+	for endIndex = partIndex + 1; endIndex < len(parts) && !parts[endIndex].StartsPartition; {
+		endIndex++
+	}
+	return bulk.Partition{Client: j.load.Client, Names: j.names, Keys: j.plan.getKeys(startIndex, endIndex), IsCoarse: parts[startIndex].IsCoarse}, startIndex, endIndex
+}
+
+// openChain returns the exports of one part.
+func (j *restoreJob) openChain(ctx context.Context, partIndex int) (*exportChain, error) {
+	chain := &exportChain{hasContinuation: true, erasedKeys: j.erasedKeys, increments: make([]*increment, j.passCount-1)}
+	// The readers outlast the context of these calls.
+	return chain, background.RunParallel(ctx, j.passCount, func(_ context.Context, passIndex int) error {
+		part, err := j.source.getPartTasks(j.plan, passIndex).loadResult(ctx, partIndex)
+		input := section{newReader: func() io.Reader { return part.Stream.NewReader(ctx, j.source.client) }}
+		if passIndex == 0 {
+			chain.base = input
+		} else if err == nil {
+			chain.increments[passIndex-1], err = chain.checkIncrement(ctx, fmt.Sprint("pass ", passIndex), input)
+		}
+		return err
+	})
+}
+
+// restorePart needs no earlier check of its input, because nothing is visible before all parts are stored.
+func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part restoredPart, err error) {
+	partition, _, _ := j.findPartition(partIndex)
+	writer := partition.NewPartWriter(ctx, j.plan.getKeys(partIndex, partIndex+1))
+	defer writer.Close()
+	var bounds historyBounds
+	chain, err := j.openChain(ctx, partIndex)
+	if err == nil {
+		bounds, err = chain.mergeIncrements(func(version tree.Entry) error {
+			if chain.isRemovedKey(version) {
+				return nil
+			}
+			part.RecordCount++
+			return writer.AddVersion(version)
+		})
+	}
+	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {
+		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)
+	}
+	if err != nil {
+		return part, fmt.Errorf("part %d of the backup: %w", partIndex, err)
+	}
+	writer.SetHistoryBounds(bounds.floors, bounds.timestamp)
+	part.Leaves, err = writer.FinishPart()
+	return part, err
+}
+
+// joinParts stores the partition that starts with a part, and returns the count of its records.
+func (j *restoreJob) joinParts(ctx context.Context, partIndex int) (recordCount int64, err error) {
+	partition, startIndex, endIndex := j.findPartition(partIndex)
+	writer, tasks, isStored := partition.NewWriter(ctx), j.getPartTasks(), false
+	defer writer.Close()
+	removals := make([]storeio.Swap, endIndex-startIndex)
+	const maxLoadedPartCount = 32
+	for offset := 0; offset < len(removals); offset += maxLoadedPartCount {
+		parts, err := collectParallel(ctx, min(maxLoadedPartCount, len(removals)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
+			removal := &removals[offset+index]
+			removal.Name = tasks.GetResultName(startIndex + offset + index)
+			if part, removal.ExpectedETag, err = tasks.loadResultAndETag(ctx, startIndex+offset+index); err == nil {
+				removal.Body, err = json.Marshal(restoredPart{RecordCount: part.RecordCount})
+			}
+			return part, err
+		})
+		for _, part := range parts {
+			if recordCount, isStored = recordCount+part.RecordCount, isStored || part.Leaves == nil; err == nil && !isStored {
+				err = writer.AddPart(part.Leaves)
+			}
+		}
+		if err != nil {
+			return 0, err
+		}
+	}
+	if !isStored {
+		if err := writer.FinishPartition(); err != nil {
+			return 0, err
+		}
+	}
+	return recordCount, background.RunParallel(ctx, len(removals), func(ctx context.Context, index int) error {
+		_, _, err := tasks.Client.SwapObject(ctx, removals[index])
+		return err
+	})
+}

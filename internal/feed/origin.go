@@ -1,0 +1,39 @@
+package feed
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+)
+
+// adoptCursor is decodeCursor that gives a cursor of the original of a restored database the identity of the copy. The two
+// have the same changes up to the timestamp of the restore. A cursor beyond that is refused, or with rewinds lowered to it.
+func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor string, rewinds bool) (identity, frontier, error) {
+	names := partitions.Directory.Names
+	id, f, err := decodeCursor(cursor)
+	if err != nil || id.database == names.ID {
+		return id, f, err
+	}
+	origin, err := directory.LoadOrigin(ctx, partitions.Store, names)
+	switch {
+	case err != nil:
+	case id.database != origin.DatabaseID:
+		err = errForeignCursor
+	case f.getMaxTimestamp() > origin.Timestamp && !rewinds:
+		err = fmt.Errorf("%w: the feed cursor is at timestamp %d, and the database was restored to timestamp %d; discard the later changes, and rewind the cursor",
+			failure.ErrInvalidArgument, f.getMaxTimestamp(), origin.Timestamp)
+	}
+	return identity{names.ID, id.selection}, f.clampTimestamps(0, origin.Timestamp), err
+}
+
+// RewindCursor returns the cursor of a restored database that is nearest to one of its original.
+func RewindCursor(ctx context.Context, partitions *partition.Manager, cursor string) (string, error) {
+	id, f, err := adoptCursor(ctx, partitions, cursor, true)
+	if err != nil {
+		return "", err
+	}
+	return encodeCursor(id, f), nil
+}

@@ -1,0 +1,64 @@
+package bulk
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// Partition is one that several processes build. Each stores the leaves of a part of the keys, and one then
+// stores the nodes above all leaves. Objects are named by content, so a repetition of either step leaves no garbage.
+type Partition struct {
+	Client   *storeio.Client
+	Names    storeio.Names
+	Keys     keyrange.Range
+	IsCoarse bool
+}
+
+// NewWriter returns a Writer that takes the encoded parts. The caller must call Close.
+func (p Partition) NewWriter(ctx context.Context) *Writer {
+	w := NewWriter(ctx, p.Client, p.Names, p.Keys)
+	if w.storedNames, w.residentBudget, w.hasFixedShape = map[string]bool{}, 0, true; p.IsCoarse {
+		w.setCoarseShape()
+	}
+	return w
+}
+
+// NewPartWriter returns a Writer that takes the versions of keys. The caller must call Close.
+func (p Partition) NewPartWriter(ctx context.Context, keys keyrange.Range) *Writer {
+	w := p.NewWriter(ctx)
+	w.keys = keys
+	w.live.BuildOnlyLeaves(keys)
+	w.history.BuildOnlyLeaves(head.GetHistoryRange(keys))
+	return w
+}
+
+// FinishPart stores the remaining leaves, and returns the argument of AddPart.
+func (w *Writer) FinishPart() ([]byte, error) {
+	if err := w.finishTrees(); err != nil {
+		return nil, err
+	}
+	return head.EncodeHead(w.head), nil
+}
+
+// AddPart adds the part that follows those added before.
+func (w *Writer) AddPart(encoded []byte) error {
+	part, _, err := head.DecodeHead(w.head.Keys.Start, encoded)
+	if err != nil {
+		return err
+	}
+	w.SetHistoryBounds(part.HistoryFloors, part.Clock)
+	w.head.MaxExpiredTimestamp = max(w.head.MaxExpiredTimestamp, part.MaxExpiredTimestamp)
+	return errors.Join(w.live.AddLeaves(part.LiveRoot), w.history.AddLeaves(part.HistoryRoot))
+}
+
+func (w *Writer) setCoarseShape() {
+	w.head.Load.IsCoarse = true
+	limits := w.head.GetShape(w.client.Settings).Limits
+	w.live.SetLimits(limits[tree.SectionLive])
+	w.history.SetLimits(limits[tree.SectionHistory])
+}

@@ -1,0 +1,49 @@
+package directory
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// Origin says that a database began as a copy of the database DatabaseID at Timestamp. Any other has the zero Origin.
+type Origin struct {
+	DatabaseID storeio.DatabaseID
+	Timestamp  uint64
+}
+
+// StoreOrigin must precede the creation of the database.
+func StoreOrigin(ctx context.Context, client *storeio.Client, names storeio.Names, origin Origin) error {
+	if origin == (Origin{}) {
+		return nil
+	}
+	var e codec.Encoder
+	e.PutFixed(origin.DatabaseID[:])
+	e.PutUint(origin.Timestamp)
+	return client.CreateObject(ctx, names.GetOriginName(), codec.SealEnvelope(codec.KindImport, e.Bytes))
+}
+
+// LoadOrigin returns what StoreOrigin has stored.
+func LoadOrigin(ctx context.Context, client *storeio.Client, names storeio.Names) (origin Origin, err error) {
+	object, err := client.GetObject(ctx, names.GetOriginName(), objectstore.NoETag)
+	if errors.Is(err, objectstore.ErrNotFound) {
+		return origin, nil
+	}
+	if err != nil {
+		return origin, err
+	}
+	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
+	if err == nil {
+		d.GetFixed(origin.DatabaseID[:])
+		origin.Timestamp = d.GetUint()
+		err = d.FinishDecoding()
+	}
+	if err != nil {
+		return origin, &failure.ObjectError{Name: names.GetOriginName(), Err: err}
+	}
+	return origin, nil
+}

@@ -1,0 +1,208 @@
+package transfer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// A process takes over a task whose claim it has seen unchanged for claimTimeout.
+	claimTimeout         = 20 * time.Second
+	claimRenewalInterval = claimTimeout / 4
+	minPollInterval      = 50 * time.Millisecond
+	maxPollInterval      = 2 * time.Second
+)
+
+// Tasks is work that any number of processes share through a store. A task is finished once its result object
+// exists, and the first result stays. Claims only avoid repeated work: a task may still run twice, even at once.
+type Tasks struct {
+	Client *storeio.Client
+	// Prefix starts the names of the claims and results.
+	Prefix string
+	Count  int
+}
+
+// TaskFunc performs one task, and returns its result.
+type TaskFunc func(ctx context.Context, index int) ([]byte, error)
+
+func (t Tasks) getClaimName(index int) string { return fmt.Sprintf("%sclaims/%06d", t.Prefix, index) }
+
+// GetResultName returns the name of the object with the result of a task.
+func (t Tasks) GetResultName(index int) string { return fmt.Sprintf("%sresults/%06d", t.Prefix, index) }
+
+// LoadResult returns the result of a finished task.
+func (t Tasks) LoadResult(ctx context.Context, index int) (objectstore.Object, error) {
+	return t.Client.GetRequiredObject(ctx, t.GetResultName(index))
+}
+
+// RunTasks returns when all tasks are finished. It performs up to parallelism at once. onProgress, if set, receives the count of finished tasks.
+func (t Tasks) RunTasks(ctx context.Context, parallelism int, run TaskFunc, onProgress func(finishedCount int)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	s := &scheduler{Tasks: t, run: run, onProgress: onProgress, group: group, slots: make(chan struct{}, parallelism), finished: make(chan struct{}, 1), states: make([]taskState, t.Count)}
+	group.Go(func() error { return s.scheduleTasks(ctx) })
+	return group.Wait()
+}
+
+// scheduler is one process's share of Tasks.
+type scheduler struct {
+	Tasks
+	run        TaskFunc
+	onProgress func(int)
+	group      *errgroup.Group
+	// slots has an element for each running task, and finished one after a task has ended.
+	slots, finished chan struct{}
+	states          []taskState
+	finishedCount   atomic.Int64
+	// hasLostClaim means that the last listing is outdated.
+	hasLostClaim atomic.Bool
+}
+
+type taskState struct {
+	// The claim has had eTag since seenAt.
+	eTag   objectstore.ETag
+	seenAt time.Time
+	// isOwn means that this process is claiming the task, runs it or has finished it.
+	isOwn atomic.Bool
+}
+
+func (s *scheduler) scheduleTasks(ctx context.Context) error {
+	for idleSince := time.Now(); ; {
+		available, isComplete, err := s.listAvailableTasks(ctx)
+		if s.reportProgress(); err != nil || isComplete {
+			return err
+		}
+		if len(available) > 0 {
+			err, idleSince = s.startTasks(ctx, available), time.Now()
+		} else {
+			// Polling adds at most an eighth to the wait for other processes.
+			err = background.SleepUnless(ctx, min(max(time.Since(idleSince)/8, minPollInterval), maxPollInterval), s.finished)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *scheduler) reportProgress() {
+	if s.onProgress != nil {
+		s.onProgress(min(int(s.finishedCount.Load()), s.Count))
+	}
+}
+
+// listAvailableTasks returns the tasks that nobody works on. Their order is random, so that processes seldom race for one.
+func (s *scheduler) listAvailableTasks(ctx context.Context) (available []int, isComplete bool, err error) {
+	s.hasLostClaim.Store(false)
+	objects, finishedCount := map[string]objectstore.ObjectInfo{}, 0
+	if err := s.Client.VisitObjects(ctx, s.Prefix, func(object objectstore.ObjectInfo) { objects[object.Name] = object }); err != nil {
+		return nil, false, err
+	}
+	for _, index := range rand.New(rand.NewPCG(s.Client.Settings.GetRandom(), 0)).Perm(s.Count) {
+		state, claim := &s.states[index], objects[s.getClaimName(index)]
+		if claim.ETag != state.eTag {
+			state.eTag, state.seenAt = claim.ETag, time.Now()
+		}
+		if _, isFinished := objects[s.GetResultName(index)]; isFinished {
+			finishedCount++
+		} else if !state.isOwn.Load() && (claim.Size == 0 || time.Since(state.seenAt) >= claimTimeout) {
+			available = append(available, index)
+		}
+	}
+	s.finishedCount.Store(int64(finishedCount))
+	return available, finishedCount == s.Count, nil
+}
+
+func (s *scheduler) startTasks(ctx context.Context, available []int) error {
+	for _, index := range available {
+		select {
+		case s.slots <- struct{}{}:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if s.reportProgress(); s.hasLostClaim.Load() {
+			<-s.slots
+			return nil
+		}
+		eTag := s.states[index].eTag
+		s.states[index].isOwn.Store(true)
+		s.group.Go(func() error {
+			defer s.releaseSlot()
+			return s.runTask(ctx, index, eTag)
+		})
+	}
+	return nil
+}
+
+func (s *scheduler) releaseSlot() {
+	<-s.slots
+	select {
+	case s.finished <- struct{}{}:
+	default:
+	}
+}
+
+// runTask does nothing if the claim no longer has eTag.
+func (s *scheduler) runTask(ctx context.Context, index int, eTag objectstore.ETag) error {
+	c := &claim{s.Client, s.getClaimName(index), eTag}
+	if err := c.renewClaim(ctx); errors.Is(err, errClaimLost) {
+		s.states[index].isOwn.Store(false)
+		s.hasLostClaim.Store(true)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	ended := make(chan struct{})
+	var renewal errgroup.Group
+	renewal.Go(func() error { return c.renewUntil(ctx, ended) })
+	result, err := s.run(ctx, index)
+	if err == nil {
+		err = s.Client.CreateObject(ctx, s.GetResultName(index), result)
+	}
+	close(ended)
+	if renewalErr := renewal.Wait(); err != nil && !errors.Is(renewalErr, errClaimLost) {
+		c.releaseClaim(ctx)
+	}
+	return err
+}
+
+// claim is an object that changes while a process works on its task. An empty one is free.
+type claim struct {
+	client *storeio.Client
+	name   string
+	eTag   objectstore.ETag
+}
+
+var errClaimLost = errors.New("another process has claimed the task")
+
+func (c *claim) renewClaim(ctx context.Context) error {
+	current, isOwn, err := c.client.SwapObject(ctx, storeio.Swap{Name: c.name, Body: fmt.Append(nil, c.client.Settings.GetRandom()), ExpectedETag: c.eTag})
+	if err != nil || !isOwn {
+		return cmp.Or(err, errClaimLost)
+	}
+	c.eTag = current.ETag
+	return nil
+}
+
+func (c *claim) renewUntil(ctx context.Context, ended <-chan struct{}) (err error) {
+	for err == nil && background.SleepUnless(ctx, claimRenewalInterval, ended) == nil && !background.IsClosed(ended) {
+		err = c.renewClaim(ctx)
+	}
+	return err
+}
+
+// releaseClaim spares the next process the claimTimeout, even if ctx has ended.
+func (c *claim) releaseClaim(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), time.Second)
+	defer cancel()
+	_, _, _ = c.client.SwapObject(ctx, storeio.Swap{Name: c.name, ExpectedETag: c.eTag}) // Otherwise the claim expires.
+}
