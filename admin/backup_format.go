@@ -3,14 +3,11 @@ package admin
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"runtime"
 	"strings"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -100,14 +97,8 @@ func (t typedTasks[Result]) loadResult(ctx context.Context, index int) (Result, 
 }
 
 func (t typedTasks[Result]) loadResultAndETag(ctx context.Context, index int) (result Result, eTag objectstore.ETag, err error) {
-	object, err := t.LoadResult(ctx, index)
-	if err != nil {
-		return result, eTag, err
-	}
-	if err := json.Unmarshal(object.Body, &result); err != nil {
-		return result, eTag, &failure.ObjectError{Name: t.GetResultName(index), Err: errors.Join(ledger.ErrCorrupt, err)}
-	}
-	return result, object.ETag, nil
+	eTag, err = t.LoadResult(ctx, index, func(content []byte) error { return json.Unmarshal(content, &result) })
+	return result, eTag, err
 }
 
 func (t typedTasks[Result]) loadResults(ctx context.Context) ([]Result, error) {

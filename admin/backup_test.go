@@ -160,13 +160,7 @@ func TestRestoredDatabaseKeepsNoErasedData(t *testing.T) {
 		mustSucceed(t, db.EraseHistory(t.Context(), "password"))
 		backUpDatabase(t, db, backup, true)
 		mustSucceed(t, restoreBackup(t, store, backup, restoreOptions).EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}))
-		for _, info := range listObjects(t, store) {
-			object, err := store.GetObject(t.Context(), info.Name, objectstore.NoETag)
-			if mustSucceed(t, err); strings.Contains(string(object.Body), "leaves_base64") {
-				t.Errorf("object %q still has the bounds of leaves", info.Name)
-			}
-		}
-		if report, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile("secret")); err != nil || len(report.ObjectNames) > 0 {
+		if report, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile("secret|leaves_base64")); err != nil || len(report.ObjectNames) > 0 {
 			t.Errorf("remnants=%v err=%v, expected none", report.ObjectNames, err)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // restoredPart is a part whose leaves are stored.
@@ -84,33 +84,29 @@ func (j *restoreJob) joinParts(ctx context.Context, partIndex int) (recordCount 
 	partition, startIndex, endIndex := j.findPartition(partIndex)
 	writer, tasks, isStored := partition.NewWriter(ctx), j.getPartTasks(), false
 	defer writer.Close()
-	removals := make([]storeio.Swap, endIndex-startIndex)
+	eTags, recordCounts := make([]objectstore.ETag, endIndex-startIndex), []int64{}
 	const maxLoadedPartCount = 32
-	for offset := 0; offset < len(removals); offset += maxLoadedPartCount {
-		parts, err := collectParallel(ctx, min(maxLoadedPartCount, len(removals)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
-			removal := &removals[offset+index]
-			removal.Name = tasks.GetResultName(startIndex + offset + index)
-			if part, removal.ExpectedETag, err = tasks.loadResultAndETag(ctx, startIndex+offset+index); err == nil {
-				removal.Body, err = json.Marshal(restoredPart{RecordCount: part.RecordCount})
-			}
+	for offset := 0; offset < len(eTags) && err == nil; offset += maxLoadedPartCount {
+		var parts []restoredPart
+		parts, err = collectParallel(ctx, min(maxLoadedPartCount, len(eTags)-offset), func(ctx context.Context, index int) (part restoredPart, err error) {
+			part, eTags[offset+index], err = tasks.loadResultAndETag(ctx, startIndex+offset+index)
 			return part, err
 		})
 		for _, part := range parts {
-			if recordCount, isStored = recordCount+part.RecordCount, isStored || part.Leaves == nil; err == nil && !isStored {
+			recordCount, recordCounts = recordCount+part.RecordCount, append(recordCounts, part.RecordCount)
+			if isStored = isStored || part.Leaves == nil; err == nil && !isStored {
 				err = writer.AddPart(part.Leaves)
 			}
 		}
-		if err != nil {
-			return 0, err
-		}
 	}
-	if !isStored {
-		if err := writer.FinishPartition(); err != nil {
-			return 0, err
-		}
+	if err == nil && !isStored {
+		err = writer.FinishPartition()
 	}
-	return recordCount, background.RunParallel(ctx, len(removals), func(ctx context.Context, index int) error {
-		_, _, err := tasks.Client.SwapObject(ctx, removals[index])
-		return err
+	if err != nil {
+		return 0, err
+	}
+	return recordCount, background.RunParallel(ctx, len(eTags), func(ctx context.Context, index int) error {
+		result, _ := json.Marshal(restoredPart{RecordCount: recordCounts[index]}) // It has only a number.
+		return tasks.ReplaceResult(ctx, startIndex+index, eTags[index], result)
 	})
 }

@@ -12,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -38,12 +40,34 @@ type TaskFunc func(ctx context.Context, index int) ([]byte, error)
 
 func (t Tasks) getClaimName(index int) string { return fmt.Sprintf("%sclaims/%06d", t.Prefix, index) }
 
-// GetResultName returns the name of the object with the result of a task.
-func (t Tasks) GetResultName(index int) string { return fmt.Sprintf("%sresults/%06d", t.Prefix, index) }
+func (t Tasks) getResultName(index int) string { return fmt.Sprintf("%sresults/%06d", t.Prefix, index) }
 
-// LoadResult returns the result of a finished task.
-func (t Tasks) LoadResult(ctx context.Context, index int) (objectstore.Object, error) {
-	return t.Client.GetRequiredObject(ctx, t.GetResultName(index))
+func sealContent(content []byte) []byte { return codec.SealEnvelope(codec.KindTask, content) }
+
+// LoadResult passes the result of a finished task to decode. It returns the argument of ReplaceResult.
+func (t Tasks) LoadResult(ctx context.Context, index int, decode func([]byte) error) (objectstore.ETag, error) {
+	object, err := t.Client.GetRequiredObject(ctx, t.getResultName(index))
+	if err != nil {
+		return objectstore.NoETag, err
+	}
+	d, err := codec.OpenEnvelope(codec.KindTask, object.Body)
+	if err == nil {
+		result := make([]byte, d.GetRemainingSize())
+		d.GetFixed(result)
+		if err = decode(result); err != nil {
+			err = errors.Join(failure.ErrCorrupt, err)
+		}
+	}
+	if err != nil {
+		return objectstore.NoETag, &failure.ObjectError{Name: t.getResultName(index), Err: err}
+	}
+	return object.ETag, nil
+}
+
+// ReplaceResult does nothing if another process has replaced the result since it had eTag.
+func (t Tasks) ReplaceResult(ctx context.Context, index int, eTag objectstore.ETag, result []byte) error {
+	_, _, err := t.Client.SwapObject(ctx, storeio.Swap{Name: t.getResultName(index), Body: sealContent(result), ExpectedETag: eTag})
+	return err
 }
 
 // RunTasks returns when all tasks are finished. It performs up to parallelism at once. onProgress, if set, receives the count of finished tasks.
@@ -112,7 +136,7 @@ func (s *scheduler) listAvailableTasks(ctx context.Context) (available []int, is
 		if claim.ETag != state.eTag {
 			state.eTag, state.seenAt = claim.ETag, time.Now()
 		}
-		if _, isFinished := objects[s.GetResultName(index)]; isFinished {
+		if _, isFinished := objects[s.getResultName(index)]; isFinished {
 			finishedCount++
 		} else if !state.isOwn.Load() && (claim.Size == 0 || time.Since(state.seenAt) >= claimTimeout) {
 			available = append(available, index)
@@ -166,7 +190,7 @@ func (s *scheduler) runTask(ctx context.Context, index int, eTag objectstore.ETa
 	renewal.Go(func() error { return c.renewUntil(ctx, ended) })
 	result, err := s.run(ctx, index)
 	if err == nil {
-		err = s.Client.CreateObject(ctx, s.GetResultName(index), result)
+		err = s.Client.CreateObject(ctx, s.getResultName(index), sealContent(result))
 	}
 	close(ended)
 	if renewalErr := renewal.Wait(); err != nil && !errors.Is(renewalErr, errClaimLost) {
@@ -185,7 +209,7 @@ type claim struct {
 var errClaimLost = errors.New("another process has claimed the task")
 
 func (c *claim) renewClaim(ctx context.Context) error {
-	current, isOwn, err := c.client.SwapObject(ctx, storeio.Swap{Name: c.name, Body: fmt.Append(nil, c.client.Settings.GetRandom()), ExpectedETag: c.eTag})
+	current, isOwn, err := c.client.SwapObject(ctx, storeio.Swap{Name: c.name, Body: sealContent(fmt.Append(nil, c.client.Settings.GetRandom())), ExpectedETag: c.eTag})
 	if err != nil || !isOwn {
 		return cmp.Or(err, errClaimLost)
 	}

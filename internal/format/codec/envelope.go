@@ -32,6 +32,7 @@ const (
 	KindSweepSchedule Kind = 'G'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
+	KindTask          Kind = 'A'
 	KindCursor        Kind = 'C'
 	KindFeedCursor    Kind = 'F'
 	KindToken         Kind = 'T'
