@@ -100,6 +100,9 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 	if err != nil || report.IsBulkLoad || report.RecordCount == 0 {
 		return report, err
 	}
+	if job.hasTables && !job.isSorted {
+		return report, fmt.Errorf("%w; record %d of the input is out of that order", ErrTablesNeedEmptyStore, job.sortedCount+1)
+	}
 	if job.hasTables {
 		return report, ErrTablesNeedEmptyStore
 	}
@@ -118,10 +121,11 @@ type importJob struct {
 
 	// digest identifies the import. It covers the ID and the decoded records, so it
 	// does not depend on line endings or spacing.
-	digest              [sha256.Size]byte
-	recordCount         int64
-	isSorted, hasTables bool
-	bounds              historyBounds
+	digest [sha256.Size]byte
+	// The first sortedCount records are in the order of an export.
+	recordCount, sortedCount int64
+	isSorted, hasTables      bool
+	bounds                   historyBounds
 }
 
 var errInputChanged = errors.New("the input changed during the import")
@@ -196,7 +200,9 @@ func (j *importJob) checkRecords(ctx context.Context) (err error) {
 		isLaterVersion := entry.Key == previous.Key && (entry.Timestamp == 0 || previous.Timestamp != 0 && entry.Timestamp > previous.Timestamp)
 		j.isSorted = j.isSorted && (entry.Key > previous.Key || isLaterVersion)
 		j.hasTables = j.hasTables || strings.HasPrefix(entry.Key, keyrange.TableNamespace)
-		j.recordCount, previous = j.recordCount+1, entry
+		if j.recordCount, previous = j.recordCount+1, entry; j.isSorted {
+			j.sortedCount = j.recordCount
+		}
 		progress.addCount(1)
 		return nil
 	})

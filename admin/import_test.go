@@ -136,6 +136,7 @@ func TestImportNamesBadLineAndWritesNothing(t *testing.T) {
 		record + `{"key":"b","value":"","transaction_id":"ab"}`:                          "line 2: invalid argument: transaction_id",
 		record + `{"key":"b","value":"","timestamp":9000000000000000}`:                   "line 2: invalid argument: timestamp",
 		record + `{"key":"` + strings.Repeat("b", ledger.MaxKeySize+1) + `","value":""}`: "line 2: size limit exceeded",
+		`{"namespace":"table","key":"a","value":""}` + "\n" + record:                     "record 2 of the input is out of that order",
 		header + record:          "the export is truncated",
 		header + record + header: "line 3: invalid argument: the export is truncated",
 		header + record + `{"ledger_export_end":{"record_count":2}}`: "line 3: invalid argument: the export has 1 records, expected 2",

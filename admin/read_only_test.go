@@ -55,6 +55,15 @@ func TestReadOnlyDatabaseRefusesWritesUntilItIsWritable(t *testing.T) {
 	}
 }
 
+func TestCachedReadOnlyHeadRefusesNoLaterWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := memstore.NewStore()
+		db := openDatabase(t, store)
+		mustSucceed(t, errors.Join(admin.SetReadOnly(t.Context(), db, true), admin.SetReadOnly(t.Context(), openDatabase(t, store), false)))
+		mustPutValue(t, db, "key", nil)
+	})
+}
+
 func TestPausedWriterCannotCommitInReadOnlyDatabase(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store, resumed, results := memstore.NewStore(), make(chan struct{}), make(chan error, 1)

@@ -221,7 +221,7 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*boundInd
 	for _, index := range indexes {
 		ordinal := slices.Index(batch[position].indexes, indexIdentity{index.name, index.stored.Definition})
 		if ordinal < 0 {
-			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited or has another parent; pass the table's declaration in the option Tables",
+			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited (even by reordering its fields) or has another parent; pass the table's declaration in the option Tables",
 				ErrSchemaMismatch, index.table.describeKey(record.Key), index.indexDeclaration)
 		}
 		values = append(values, batch[position].indexValues[ordinal])

@@ -192,7 +192,9 @@ func (s *scheduler) runTask(ctx context.Context, index int, eTag objectstore.ETa
 	if err == nil {
 		err = s.Client.CreateObject(ctx, s.getResultName(index), sealContent(result))
 	}
-	close(ended)
+	if close(ended); err == nil {
+		s.finishedCount.Add(1)
+	}
 	if renewalErr := renewal.Wait(); err != nil && !errors.Is(renewalErr, errClaimLost) {
 		c.releaseClaim(ctx)
 	}

@@ -26,7 +26,7 @@ import (
 const maxLineSize = 8 << 20
 
 // ReadLines decodes each line of input that is not blank, and passes it to visit.
-// It accepts a byte order mark and CRLF, and refuses unknown and repeated fields. The
+// It accepts a byte order mark and lines that end with LF, CRLF or CR, and refuses unknown and repeated fields. The
 // error of a line, that of visit included, names the line.
 func ReadLines[Line any](input io.Reader, visit func(*Line) error) error {
 	return ReadLinesAfter(input, 0, visit)
@@ -36,6 +36,7 @@ func ReadLines[Line any](input io.Reader, visit func(*Line) error) error {
 func ReadLinesAfter[Line any](input io.Reader, skippedCount int64, visit func(*Line) error) error {
 	scanner := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	scanner.Buffer(make([]byte, 64<<10), maxLineSize)
+	scanner.Split(cutLine)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		text := bytes.TrimSpace(scanner.Bytes())
@@ -62,6 +63,14 @@ func ReadLinesAfter[Line any](input io.Reader, skippedCount int64, visit func(*L
 		return fmt.Errorf("line %d: %w: the line has more than %d bytes", lineNumber, failure.ErrTooLarge, maxLineSize)
 	}
 	return scanner.Err()
+}
+
+// cutLine is bufio.ScanLines that also ends a line at a CR that no LF follows.
+func cutLine(data []byte, isEnd bool) (int, []byte, error) {
+	if index := bytes.IndexAny(data, "\r\n"); index >= 0 && index+1 < len(data) && data[index] == '\r' && data[index+1] != '\n' {
+		return index + 1, data[:index], nil
+	}
+	return bufio.ScanLines(data, isEnd)
 }
 
 func decodeLine[Line any](text []byte, line *Line) error {

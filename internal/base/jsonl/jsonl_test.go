@@ -30,6 +30,7 @@ func TestReadLinesAcceptsOrdinaryFiles(t *testing.T) {
 	}
 	for name, input := range map[string]string{
 		"clean": clean, "BOM": "\ufeff" + clean, "UTF-16": utf16, "no final newline": strings.TrimSpace(clean),
+		"CR":                   strings.ReplaceAll(clean, "\n", "\r"),
 		"CRLF and blank lines": "\r\n" + strings.ReplaceAll(clean, "\n", " \r\n\t\r\n"), "upper case": strings.ReplaceAll(clean, "key", "KEY"),
 	} {
 		if keys, err := readKeys(strings.NewReader(input)); err != nil || !slices.Equal(keys, []string{"é", `😀\ud800`}) {

@@ -165,7 +165,7 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 		outcome, changed := next.ApplyRequest(ctx, p.Request, &head.Environment{Nodes: source, Settings: r.Settings, WallTime: wallTime})
 		switch {
 		case changed && len(applied) == 0 && outcome.Rejection.Reason != head.ReasonNone && !p.MayApply &&
-			(!outcome.Rejection.IsCondition() || p.Freshness.AcceptsRequest(view.Sequence, view.RequestedAt)):
+			(!outcome.Rejection.IsTransient() || p.Freshness.AcceptsRequest(view.Sequence, view.RequestedAt)):
 			// No copy of the request exists that could apply later, so the rejection needs no record.
 			p.SetOutcome(outcome, view)
 			next = view.MakeNextRevision()

@@ -6,6 +6,9 @@ const readOnlySubject = "read-only"
 // ReadOnlyRejection is that of a write to a read-only head.
 var ReadOnlyRejection = Rejection{Reason: ReasonFenced, Message: readOnlySubject}
 
+// IsTransient reports whether a later revision may accept the request that r rejects.
+func (r Rejection) IsTransient() bool { return r.IsCondition() || r == ReadOnlyRejection }
+
 // GetReadOnlyVersion returns the count of changes between read-only and writable that have reached h.
 func (h *Head) GetReadOnlyVersion() uint64 { return h.getFenceVersion(Fence{Subject: readOnlySubject}) }
 

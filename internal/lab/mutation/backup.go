@@ -8,6 +8,9 @@ var backupMutations = []Mutation{
 	{"restore-ends-with-overtaken-pass", "admin", "TestResumedBackupPassesErasure", []Edit{
 		{"admin/restore.go", `!ends[index].Continues &&`, ``},
 	}},
+	{"read-only-rejection-from-cached-head", "admin", "TestCachedReadOnlyHeadRefusesNoLaterWrite", []Edit{
+		{"internal/format/head/read_only.go", ` || r == ReadOnlyRejection`, ``},
+	}},
 	{"read-only-leaves-intents", "admin", "TestPausedWriterCannotCommitInReadOnlyDatabase", []Edit{
 		{"admin/read_only.go", `len(view.Intents), func`, `0, func`},
 	}},

@@ -89,7 +89,7 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},
 	}},
 	{"reject-without-put-on-any-head", scenarios, "TestConditionIsNotRejectedOnHeadOlderThanReads", []Edit{
-		{"internal/delivery/direct/direct.go", `!outcome.Rejection.IsCondition() ||`, `true ||`},
+		{"internal/delivery/direct/direct.go", `!outcome.Rejection.IsTransient() ||`, `true ||`},
 	}},
 	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
 		{"internal/delivery/outbox/conditional.go", `participant.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.FindResult(prerequisite.RequestID), &head.Result{}); true`},
