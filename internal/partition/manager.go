@@ -77,6 +77,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
 	}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
+	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
 	m.merges, m.layout = newMerges(), newLayout()

@@ -17,22 +17,33 @@ type Sized interface{ GetMemorySize() int }
 // Cache is a 2Q cache with a byte budget. A value enters the recent segment, and
 // moves to the frequent one only if it is needed again after its eviction. The
 // many values that are read once therefore do not displace the upper nodes of an index.
+// Half of the budget is protected in that way. In the rest, the least recently used value is evicted.
 type Cache[K comparable, V Sized] struct {
 	mutex            sync.Mutex
 	recent, frequent *segment[K, V]
 	evicted          *simplelru.LRU[K, struct{}]
-	budget           int
+	// Another cache has lent it borrowedSize bytes. lendSpace, if set, is told how much of budget is unused.
+	budget, borrowedSize int
+	lendSpace            func(size int)
+	useCount             uint64
+}
+
+type item[V Sized] struct {
+	value V
+	size  int
+	// usedAt is Cache.useCount at the last use.
+	usedAt uint64
 }
 
 type segment[K comparable, V Sized] struct {
-	*simplelru.LRU[K, V]
+	*simplelru.LRU[K, *item[V]]
 	size int
 }
 
 // NewLRU fails only for a size below 1.
 func newSegment[K comparable, V Sized]() *segment[K, V] {
 	s := &segment[K, V]{}
-	s.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ K, value V) { s.size -= value.GetMemorySize() })
+	s.LRU, _ = simplelru.NewLRU(math.MaxInt, func(_ K, evicted *item[V]) { s.size -= evicted.size })
 	return s
 }
 
@@ -50,13 +61,18 @@ func (c *Cache[K, V]) GetSize() int {
 }
 
 // GetValue returns the value of key, and marks it as used.
-func (c *Cache[K, V]) GetValue(key K) (V, bool) {
+func (c *Cache[K, V]) GetValue(key K) (value V, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if value, found := c.recent.Get(key); found {
-		return value, true
+	used, found := c.recent.Get(key)
+	if !found {
+		if used, found = c.frequent.Get(key); !found {
+			return value, false
+		}
 	}
-	return c.frequent.Get(key)
+	c.useCount++
+	used.usedAt = c.useCount
+	return used.value, true
 }
 
 // HasValue reports whether key has a value, and does not mark that as used.
@@ -82,12 +98,32 @@ func (c *Cache[K, V]) SetValue(key K, value V) {
 	if c.recent.Remove(key); c.frequent.Remove(key) || c.evicted.Remove(key) {
 		target = c.frequent
 	}
-	target.Add(key, value)
-	for target.size += value.GetMemorySize(); c.recent.size+c.frequent.size > c.budget; {
-		if c.frequent.size > c.budget/2 {
+	c.useCount++
+	added := &item[V]{value, value.GetMemorySize(), c.useCount}
+	target.Add(key, added)
+	target.size += added.size
+	c.evictValuesLocked()
+}
+
+// BorrowSpace sets the bytes that c may use beyond its budget.
+func (c *Cache[K, V]) BorrowSpace(size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.borrowedSize = size
+	c.evictValuesLocked()
+}
+
+func (c *Cache[K, V]) evictValuesLocked() {
+	for budget := c.budget + c.borrowedSize; c.recent.size+c.frequent.size > budget; {
+		recentKey, recent, hasRecent := c.recent.GetOldest()
+		if _, frequent, _ := c.frequent.GetOldest(); !hasRecent || c.frequent.size > budget/2 && frequent.usedAt < recent.usedAt {
 			c.frequent.RemoveOldest()
-		} else if evictedKey, _, found := c.recent.RemoveOldest(); found {
-			c.evicted.Add(evictedKey, struct{}{})
+		} else {
+			c.recent.RemoveOldest()
+			c.evicted.Add(recentKey, struct{}{})
 		}
+	}
+	if c.lendSpace != nil {
+		c.lendSpace(c.budget - c.recent.size - c.frequent.size)
 	}
 }

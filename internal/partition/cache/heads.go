@@ -44,6 +44,12 @@ func NewHeads(store *storeio.Client, names storeio.Names, budget int, observer O
 	return h
 }
 
+// LendSpace calls borrowSpace with the unused part of the budget, now and after each change. It must precede all other methods.
+func (h *Heads) LendSpace(borrowSpace func(size int)) {
+	h.views.lendSpace = borrowSpace
+	borrowSpace(h.views.budget)
+}
+
 // GetSequence returns a number above those of all GETs and PUTs sent so far.
 func (h *Heads) GetSequence() uint64 { return h.sequence.Add(1) }
 
