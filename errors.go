@@ -35,6 +35,8 @@ var (
 	ErrCorrupt = failure.ErrCorrupt
 	// ErrNewerFormat means that a later release wrote an object. The message names it.
 	ErrNewerFormat = failure.ErrNewerFormat
+	// ErrUpgradePending means that an earlier release is writing the database, and could not read what the call would write.
+	ErrUpgradePending = failure.ErrUpgradePending
 	// ErrInvalidArgument means that a key, query, cursor, token or option is invalid.
 	ErrInvalidArgument = failure.ErrInvalidArgument
 	// ErrTooLarge means that a key, value, transaction or page exceeds its limit.

@@ -156,6 +156,9 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run func(context.Context) error) error {
 	ctx = overload.WithPriority(ctx, overload.PriorityWait)
 	return e.traceUnboundedOperation(ctx, name, func(ctx context.Context) error {
+		if err := e.prepareMaintenance(ctx, name); err != nil {
+			return err
+		}
 		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || name != OperationErase {
 			return err
 		}

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -19,4 +20,12 @@ func (e *Engine) checkOverwritesDestroy() error {
 		return nil
 	}
 	return fmt.Errorf("%w: the database no longer has the erased values, but noncurrent object versions hold them until those are deleted", failure.ErrVersionedBucket)
+}
+
+// prepareMaintenance checks the storage format before an operation that writes outside transactions.
+func (e *Engine) prepareMaintenance(ctx context.Context, name string) error {
+	if name != OperationErase && name != "collect_garbage" && name != "apply_retention" {
+		return nil
+	}
+	return e.resolver.Partitions.Directory.Format.PrepareWrite(ctx)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
@@ -62,10 +63,32 @@ func (m *Manager) advanceClock(ctx context.Context, view *View, key string, time
 	if err := m.WaitUntilReached(ctx, timestamp); err != nil {
 		return nil, err
 	}
+	if current, err := m.assumeClock(ctx, key, timestamp); current != nil || err != nil {
+		return current, err
+	}
 	// Advancing to the wall time serves the readers that follow, too.
 	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
 	result, err := m.submitRequest(ctx, view, request, isLatencyCritical)
 	return result.View, err
+}
+
+// assumeClock replaces the PUT of advanceClock while an upgrade is pending, and otherwise returns nil. Its view is not cached.
+func (m *Manager) assumeClock(ctx context.Context, key string, timestamp uint64) (*View, error) {
+	var view View
+	isUnchanged, err := m.Directory.Format.ConfirmUnchanged(ctx, timestamp, func() (string, objectstore.ETag, error) {
+		current, err := m.LoadHead(ctx, key, m.RequireFresh())
+		if err != nil {
+			return "", objectstore.NoETag, err
+		}
+		view = *current
+		return m.GetHeadName(view.Keys.Start), view.ETag, nil
+	})
+	if !isUnchanged {
+		return nil, err
+	}
+	view.Head = new(*view.Head)
+	view.Clock = max(view.Clock, timestamp)
+	return &view, nil
 }
 
 // isTimestampReached reports whether the wall clock, or the clock of any head, is known to be at or above timestamp.

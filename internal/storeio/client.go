@@ -40,6 +40,7 @@ type Client struct {
 	uploadSize atomic.Int64
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
+	writeGate    atomic.Pointer[WriteGate]
 	probes       singleflight.Group
 }
 

@@ -27,6 +27,21 @@ func (c *Client) ProbeFalseConditions(ctx context.Context) error {
 	return err
 }
 
+// WriteGate returns an error if no PUT of the object called name may be sent.
+type WriteGate func(ctx context.Context, name string) error
+
+// SetWriteGate makes every later PUT, except those of the probes, pass gate.
+func (c *Client) SetWriteGate(gate WriteGate) { c.writeGate.Store(&gate) }
+
+func (c *Client) checkPut(ctx context.Context, name string) error {
+	if gate := c.writeGate.Load(); gate != nil {
+		if err := (*gate)(ctx, name); err != nil {
+			return err
+		}
+	}
+	return c.RequireVerifiedStore(ctx)
+}
+
 // RequireVerifiedStore repeats ProbeFalseConditions if its last call failed. Concurrent callers share one probe.
 func (c *Client) RequireVerifiedStore(ctx context.Context) error {
 	if !c.isUnverified.Load() {

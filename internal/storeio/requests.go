@@ -72,7 +72,7 @@ func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 // PutIdempotently sends a PUT until one copy succeeds or gets
 // objectstore.ErrPreconditionFailed. That error does not tell whose PUT won.
 func (c *Client) PutIdempotently(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	if err := c.RequireVerifiedStore(ctx); err != nil {
+	if err := c.checkPut(ctx, name); err != nil {
 		return objectstore.NoETag, err
 	}
 	return c.putUntilReply(ctx, name, body, expectedETag)

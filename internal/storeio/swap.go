@@ -34,7 +34,7 @@ type Swap struct {
 // swap.Body. If it is not, the PUT may still have been applied before it: the
 // caller decides from the content. After an error the PUT may yet apply, unless IsUnapplied.
 func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore.Object, isOwn bool, err error) {
-	if err := cmp.Or(ctx.Err(), c.RequireVerifiedStore(ctx)); err != nil {
+	if err := cmp.Or(ctx.Err(), c.checkPut(ctx, swap.Name)); err != nil {
 		return current, false, unappliedError{err}
 	}
 	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))

@@ -20,6 +20,7 @@ var (
 	ErrTooLarge         = errors.New("size limit exceeded")
 	ErrUnsafeStore      = errors.New("store does not enforce conditional writes")
 	ErrVersionedBucket  = errors.New("the bucket keeps old object versions")
+	ErrUpgradePending   = errors.New("the upgrade is not finalized")
 	ErrDatabaseNotFound = errors.New("database not found")
 	ErrClosed           = errors.New("database is closed")
 

@@ -13,7 +13,7 @@ import (
 
 var (
 	isMutating = flag.Bool("mutate", false, "build each mutation and require that its test fails")
-	runCount = flag.Int("runs", 1, "with -mutate, run each test this many times and require that every run fails")
+	runCount   = flag.Int("runs", 1, "with -mutate, run each test this many times and require that every run fails")
 	seedCount  = flag.Int("simulation-seeds", 0, "run up to this many seeds of the simulation on each mutation, and log the first that fails")
 )
 

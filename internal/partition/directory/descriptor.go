@@ -59,7 +59,10 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 		return nil, err
 	}
 	directory := newDirectory(client, descriptor)
-	directory.Format = format
+	directory.Format, format.names = format, directory.Names
+	if format.IsUpgradePending() {
+		client.SetWriteGate(format.checkPut)
+	}
 	return directory, nil
 }
 

@@ -1,9 +1,12 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -14,14 +17,20 @@ import (
 // Format is what the creation marker states about a database.
 type Format struct {
 	client *storeio.Client
+	names  storeio.Names
 	// version is that of the marker's envelope.
 	version atomic.Int64
 	// hasLegacyValues is the marker's optional payload.
 	hasLegacyValues atomic.Bool
+
+	// These fields are used only while an upgrade is pending.
+	hasSearchedHeads atomic.Bool
+	lastObservation  atomic.Pointer[observation]
+	sharedWork       singleflight.Group
 }
 
 // GetVersion returns the storage format of the database, as of the last ReloadMarker.
-func (f *Format) GetVersion() int { return int(f.version.Load()) }
+func (f *Format) GetVersion() int { return cmp.Or(int(f.version.Load()), codec.FormatVersion) }
 
 // MayHaveLegacyValues reports whether format 1 has written the database, or an export that was imported into it.
 func (f *Format) MayHaveLegacyValues() bool { return f.GetVersion() == 1 || f.hasLegacyValues.Load() }
