@@ -20,3 +20,11 @@ func (r *Recorder) TracePeerCall(ctx context.Context, name string, serve func(co
 	}
 	return err
 }
+
+// StartClientSpan starts the caller's side of a peer call. It returns nil if ctx records no trace.
+func (r *Recorder) StartClientSpan(ctx context.Context) (span trace.Span) {
+	if trace.SpanFromContext(ctx).IsRecording() {
+		_, span = r.tracer.Start(ctx, "peer.call", trace.WithSpanKind(trace.SpanKindClient))
+	}
+	return span
+}

@@ -236,7 +236,7 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name string, startedAt time.Time, err error) {
 	outcome := ClassifyError(err)
 	attributes := []attribute.KeyValue{attribute.String("operation", name), attribute.String("outcome", outcome)}
-	if err != nil && !errors.Is(err, failure.ErrNotFound) {
+	if err != nil && !errors.Is(err, failure.ErrNotFound) && outcome != outcomeCancelled {
 		errorType := attribute.String("error.type", outcome)
 		attributes = append(attributes, errorType)
 		span.SetAttributes(errorType)
@@ -244,6 +244,9 @@ func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name stri
 	}
 	r.duration.Record(ctx, time.Since(startedAt).Seconds(), metric.WithAttributes(attributes...))
 }
+
+// outcomeCancelled is not a failure: cancellation is the normal end of a wait or a feed.
+const outcomeCancelled = "cancelled"
 
 var errorClasses = []struct {
 	err  error
@@ -256,6 +259,7 @@ var errorClasses = []struct {
 	{failure.ErrIdempotencyKeyReused, "idempotency_key_reused"},
 	{failure.ErrEarlierCallFailed, "earlier_call_failed"},
 	{failure.ErrHistoryUnavailable, "history_unavailable"},
+	{context.Canceled, outcomeCancelled},
 	{failure.ErrRetryable, "retryable"},
 	{failure.ErrCorrupt, "corrupt"},
 }

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"go.opentelemetry.io/otel/trace"
-
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -55,7 +53,8 @@ func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, paylo
 }
 
 func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (message, error) {
-	if span := trace.SpanFromContext(ctx); span.IsRecording() {
+	if span := m.Telemetry.StartClientSpan(ctx); span != nil {
+		defer span.End()
 		request.span = span.SpanContext()
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
