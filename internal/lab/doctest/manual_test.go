@@ -29,6 +29,7 @@ func TestManualRunsAsWritten(t *testing.T) {
 			runSteps(t, binaryDirectory, parseSteps(t, readRepositoryFile(t, path)))
 		})
 	}
+	runRunbook(t, binaryDirectory)
 	t.Run("fleetapi.md", func(t *testing.T) {
 		t.Parallel()
 		steps := append([]step{{command: startDevCluster(t, binaryDirectory)}}, parseSteps(t, readRepositoryFile(t, "docs/fleetapi.md"))...)

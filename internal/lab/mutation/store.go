@@ -2,6 +2,12 @@ package mutation
 
 // storeMutations break the handling of stores that reject or refuse requests, or ignore conditions, and the batches that save PUTs.
 var storeMutations = []Mutation{
+	{"read-converts-legacy-head", scenarios, "TestReadsDoNotConvertLegacyDatabase", []Edit{
+		{"internal/partition/directory/descriptor.go", `client.SetWriteGate(format.checkPut)`, ``},
+	}},
+	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
+		{"internal/partition/directory/upgrade.go", `current.eTags[name] == eTag`, `name+string(eTag) != ""`},
+	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},
 	}},

@@ -156,6 +156,7 @@ func (c *cluster) countStoredResults(key string) (count int) {
 
 func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
 	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
 		expirer := c.openClockedInstance(1, clockOffsets{})
 		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
 		time.Sleep(time.Minute)

@@ -46,9 +46,9 @@ func (c *cluster) requireRollbackPossible(script func()) {
 	before := c.readAllObjects()
 	script()
 	time.Sleep(time.Minute) // For background work.
-	after := c.readAllObjects()
+	after, names := c.readAllObjects(), c.operator.getResolver().Partitions.Directory.Names
 	maps.DeleteFunc(after, func(name string, body []byte) bool {
-		return slices.Equal(body, before[name]) || name == c.getLegacyWriterHeadName() || name == c.operator.getResolver().Partitions.Directory.Names.GetRegistryName()
+		return slices.Equal(body, before[name]) || name == c.getLegacyWriterHeadName() || name == names.GetRegistryName() || strings.HasPrefix(name, names.GetExportPrefix())
 	})
 	requireEqual(c.t, "changed objects", strings.Join(slices.Sorted(maps.Keys(after)), " "), "")
 }

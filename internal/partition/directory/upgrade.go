@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -60,9 +61,9 @@ func (f *Format) FinalizeUpgrade(ctx context.Context) error {
 	return f.RecordLegacyValues(ctx)
 }
 
-// checkPut is the client's write gate.
+// checkPut is the client's write gate. It passes the side objects that an export needs.
 func (f *Format) checkPut(ctx context.Context, name string) error {
-	if !f.IsUpgradePending() || name == creationMarkerName || name == f.names.GetRegistryName() {
+	if !f.IsUpgradePending() || name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
 		return nil
 	}
 	if err := f.RefreshState(ctx); err != nil || !f.IsUpgradePending() {
@@ -118,6 +119,9 @@ func (f *Format) ConfirmUnchanged(ctx context.Context, timestamp uint64, loadHea
 	name, eTag, err := loadHead()
 	if err != nil || current.eTags[name] == eTag {
 		return err == nil, err
+	}
+	if err := f.ReloadMarker(ctx); err != nil || !f.IsUpgradePending() {
+		return false, err
 	}
 	if current.eTags != nil {
 		f.lastObservation.CompareAndSwap(current, &observation{endedAt: time.Now()})
