@@ -79,7 +79,13 @@ func decompressPayload(stored []byte) ([]byte, error) {
 
 // CompressMessage returns payload in the form for DecompressMessage. It has no envelope.
 func CompressMessage(payload []byte) []byte {
-	return appendCompressed(make([]byte, 0, len(payload)/2+minCompressedSize), payload, encoder.EncodeAll)
+	// Each compression has a fixed cost, and most messages are smaller than this.
+	const minMessageSize = 2048
+	body := make([]byte, 0, len(payload)+binary.MaxVarintLen32)
+	if len(payload) < minMessageSize {
+		return append(binary.AppendUvarint(body, uint64(len(payload))), payload...)
+	}
+	return appendCompressed(body, payload, encoder.EncodeAll)
 }
 
 // DecompressMessage returns a Decoder for the result of CompressMessage that remains in d.
