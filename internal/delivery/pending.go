@@ -48,6 +48,8 @@ type Pending struct {
 	WasSent  bool
 	// LostRaceCount counts the PUTs with the request that another writer has preceded.
 	LostRaceCount int
+	// HasTurn marks a Commit that may have read the writes of the Commits with turns before it.
+	HasTurn bool
 	// IsLatencyCritical justifies store requests that only save time.
 	IsLatencyCritical bool
 	EnqueuedAt        time.Time

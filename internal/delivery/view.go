@@ -31,6 +31,8 @@ type Freshness struct {
 	Sequence uint64
 	// MaxAge, if set, excludes GETs that were sent longer ago.
 	MaxAge time.Duration
+	// NeedsOwner excludes replicas, whose last revision may be older than the owner's.
+	NeedsOwner bool
 	// SharesCalls makes a caller wait for a running call to an owner for the same excerpt, before it makes its own.
 	SharesCalls bool
 	// SpeculativeSequence, if set, accepts the view in the last notification of a key too. The caller compares View.Sequence with it.

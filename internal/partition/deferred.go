@@ -41,7 +41,7 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	d.count++
 	isDue := d.count > maxDeferredCount || d.isDraining
 	d.mutex.Unlock()
-	if h.turns.NoticeRequest(p, view); isDue {
+	if isDue || h.queues.IsWaitingForResolve(start) {
 		h.queues.EnqueueRequests(view.Keys.Start, view)
 	}
 }

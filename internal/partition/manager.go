@@ -57,7 +57,7 @@ type Manager struct {
 	outboxes *outbox.Service
 	reads    readSample
 	merges   *merges
-	turns    turn.Table
+	turns    *turn.Table
 
 	observed  observedClocks
 	deferred  deferredResolves
@@ -80,6 +80,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
+	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
 	m.merges, m.layout = newMerges(), newLayout()
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
@@ -94,7 +95,7 @@ func (m *Manager) JoinPeers() {
 		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
 		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
 		m.Tasks.StartGoroutine(m.adjustLayout)
-		m.Peers.ServeTurns(&m.turns)
+		m.Peers.ServeTurns(m.turns)
 		m.Peers.Start()
 	}
 }

@@ -18,7 +18,7 @@ func (h routeHost) NewRoutes(q *queue.Queue) (routes []delivery.Route) {
 		routes = append(routes, m.Peers.NewRoute(q.Start, q.Wake))
 	}
 	return append(routes, m.newStarvationRoute(), q.NewSettlement(), isolation{m, q.Wake, map[*delivery.Pending]chan struct{}{}},
-		m.outboxes.NewRoute(q.Start, q.Wake), m.outboxes.NewInboxRoute(q.Start, q.Wake),
+		m.turns.NewRoute(q.Wake), m.outboxes.NewRoute(q.Start, q.Wake), m.outboxes.NewInboxRoute(q.Start, q.Wake),
 		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.Start, q.Wake))
 }
 

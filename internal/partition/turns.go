@@ -11,30 +11,53 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// AcquireTurn waits for a turn among all members if the key has an owner, and otherwise among the closures of this instance.
-func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) turn.Grant {
-	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: request.Key}); err == nil && m.Peers != nil {
+// AcquireTurn waits for a turn among all members if the head has an owner, and otherwise among the closures of this instance.
+// Only an owner's grant has an excerpt.
+func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) (turn.Grant, error) {
+	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: request.GetFirstKey()}); err == nil && m.Peers != nil {
 		if grant, err := m.Peers.AcquireTurn(ctx, start, request); err == nil {
-			return grant
+			return grant, nil
 		}
 	}
-	// A local holder cannot die alone. Other instances write the head, so its cached version is probably stale.
-	request.HoldTimeout = policy.MaxTurnDuration
-	return m.turns.AcquireTurn(ctx, request, m.Store.GetDelay(policy.TurnReadTime), func() *tree.Entry { return nil })
+	request.TurnTimeout = m.Store.GetDelay(policy.MaxTurnDuration) // A local closure cannot die alone.
+	return m.turns.AcquireTurn(ctx, request, func() (*View, error) {
+		return m.LoadHead(ctx, request.GetFirstKey(), Freshness{MaxAge: m.Store.GetDelay(policy.MaxRaceViewAge)})
+	})
 }
 
-// YieldToHolder is turn.Table.YieldToHolder for a Commit of this instance, which may own its keys.
-func (m *Manager) YieldToHolder(ctx context.Context, commit *head.Request) {
-	m.turns.YieldToHolder(ctx, commit, m.Store.GetDelay(2*policy.TurnReadTime))
-}
-
-// ReleaseTurn ends a turn that no Commit has ended.
-func (m *Manager) ReleaseTurn(grant turn.Grant, key string, transaction tree.TransactionID) {
-	if grant.View != nil {
-		m.Peers.ReleaseTurn(grant.View.Keys.Start, key, transaction)
-	} else {
-		m.turns.ReleaseTurn(key, transaction)
+// AnnounceWrites is turn.Table.AnnounceWrites for the turn that came with view. An unreachable owner does not stop the attempt.
+func (m *Manager) AnnounceWrites(ctx context.Context, view *View, announcement turn.Announcement) bool {
+	if view.Excerpt == nil {
+		return m.turns.AnnounceWrites(announcement, view)
 	}
+	isAccepted, err := m.Peers.AnnounceWrites(ctx, view.Keys.Start, announcement)
+	return isAccepted || err != nil
+}
+
+// ReleaseTurn ends the turn that came with view.
+func (m *Manager) ReleaseTurn(view *View, request *turn.Request) {
+	if view.Excerpt == nil {
+		m.turns.ReleaseTurn(request.Transaction)
+	} else {
+		m.Peers.ReleaseTurn(view.Keys.Start, request.GetFirstKey(), request.Transaction)
+	}
+}
+
+// HasTurns reports whether closures are taking turns on key. view is the result of PreviewKey.
+func (m *Manager) HasTurns(view *View, key string) bool {
+	return view.HasTurns || m.turns.HasRecentConflict(key)
+}
+
+// SelectKeysInHead returns those of keys that, by the directory, share a head with key.
+func (m *Manager) SelectKeysInHead(ctx context.Context, key string, keys []string) (selected []string, err error) {
+	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
+	for index := 0; index < len(keys) && err == nil; index++ {
+		var otherStart string
+		if otherStart, err = m.Directory.FindStart(ctx, directory.Position{Key: keys[index]}); otherStart == start || keys[index] == key {
+			selected = append(selected, keys[index])
+		}
+	}
+	return selected, err
 }
 
 // PreviewAtOwner returns an excerpt for key, with entryCount 0 or 1, from the cache of its owner. It returns nil without one.

@@ -27,6 +27,8 @@ const (
 	MinPrecedentCount = 2
 	// AddContentionMemory outlasts a stall of the adds to a key, after which they must not all become intents.
 	AddContentionMemory = 10 * time.Second
+	// BusyKeyAge is the age of a key's previous version below which an intent on that key would probably block another writer.
+	BusyKeyAge = Interval(500 * time.Millisecond)
 	// MaxUnlockedReadCount bounds what readers of a pending intent have to check.
 	MaxUnlockedReadCount = 8
 )

@@ -6,6 +6,8 @@ import "time"
 const (
 	// UnattendedRequestTimeout is how long a combiner keeps a request that it cannot apply.
 	UnattendedRequestTimeout = Timeout(3 * time.Second)
+	// BlockedCommitTimeout is how long an owner keeps a blocked Commit. A running blocker is resolved within that time.
+	BlockedCommitTimeout = Interval(300 * time.Millisecond)
 	// DeniedLockBackoff is the mean delay between the cuts of a reader whose PUTs the store rejects.
 	DeniedLockBackoff = Timeout(50 * time.Millisecond)
 )

@@ -8,12 +8,12 @@ const (
 
 	// LockingReadCount is the count of reads from which a transaction queues for its keys after one failure, instead of two.
 	LockingReadCount = 64
-	// RewriteFailureCount applies instead to a small transaction that loses to others like it.
-	// Each retry has the same chance as the winner had, and a lock would delay all of them.
-	RewriteFailureCount = 6
 
-	// MaxRaceCount is how often a closure that is faster than MaxRaceDuration races for a key in one partition, without locks.
+	// MaxRaceCount is how often a closure that is faster than MaxRaceDuration takes a turn without an owner, if only its Commit races.
 	MaxRaceCount, MaxRaceDuration = 200, 20 * time.Millisecond
+
+	// MaxRaceViewAge accepts the revision that a lost PUT has just loaded.
+	MaxRaceViewAge = Interval(160 * time.Millisecond)
 
 	minRaceBackoff = Interval(20 * time.Millisecond)
 	maxRaceBackoff = Interval(4500 * time.Millisecond)

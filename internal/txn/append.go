@@ -60,14 +60,9 @@ func (a *attempt) followCommittedAppends(ctx context.Context, write *head.Write)
 	}
 	// view can be later than the prewrite, and have resolved an intent since.
 	a.raiseMinTimestamp(view.MaxCommitTimestamp + 1)
-	owners := view.GetRemoteAppenders(write.Key, a.owner.ID)
-	return background.RunParallel(ctx, len(owners), func(ctx context.Context, index int) error {
-		status, err := a.resolver.GetStatus(ctx, view, &owners[index])
-		if err == nil && status.State == head.StateCommitted {
-			a.raiseMinTimestamp(status.Timestamp + 1)
-		}
-		return err
-	})
+	bound, err := a.resolver.BoundCommitTimestamps(ctx, view.GetRemoteAppenders(write.Key, a.owner.ID), a.call.freshness)
+	a.raiseMinTimestamp(bound + 1)
+	return err
 }
 
 func (a *attempt) raiseMinTimestamp(timestamp uint64) {

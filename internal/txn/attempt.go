@@ -25,13 +25,15 @@ type retryError struct {
 	staleKey string
 	// reason is set if the rejection of a request changes how the next attempt runs.
 	reason head.Reason
+	// shouldReplan means that the next attempt chooses a better status object.
+	shouldReplan bool
 	// blockers has the attempts that this one has aborted itself for.
 	blockers []conflict.Blocker
 }
 
 func (e *retryError) Error() string { return "the attempt conflicted with another transaction" }
 
-// attempt is one try to commit. See commitTransaction for its invariants.
+// attempt is one try to commit. See commitItems for its invariants.
 type attempt struct {
 	*dependencies
 	call  *call
@@ -44,6 +46,12 @@ type attempt struct {
 	conditional *conditionalCommit
 	// repair is nil if a stale read ends the attempt.
 	repair *repair
+	// retained is nil unless the attempt has kept its intents for another Commit.
+	retained *repair
+	// isRejectionUnstored means that the last Commit had a stale read, that no copy of it can apply, and that the attempt is still pending.
+	isRejectionUnstored bool
+	// turn is that of the current run.
+	turn activeTurn
 	// conditionFreshness accepts the heads on which a condition may fail: those
 	// that were current after the closure's reads.
 	conditionFreshness partition.Freshness

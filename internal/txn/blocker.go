@@ -81,11 +81,14 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	if a.call.needsLocks(blockers) {
 		return &retryError{cause: telemetry.CommitWaiting}
 	}
+	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.Excerpt != nil) { // A plan sees no intent in an excerpt.
+		return &retryError{cause: telemetry.CommitWaiting, shouldReplan: true}
+	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
 		return err
 	}
 	isOlder := func(b conflict.Blocker) bool { return b.IsPending() && b.HasPriorityOver(&a.owner) }
-	hasIntents := a.repair != nil || slices.ContainsFunc(a.plan.prewrites, func(other *part) bool { return other.span != p.span })
+	hasIntents := a.repair != nil || a.retained != nil || slices.ContainsFunc(a.plan.prewrites, func(other *part) bool { return other.span != p.span })
 	if hasIntents {
 		a.announceWait(blockers)
 	}
@@ -113,7 +116,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 
 // checkForBlockers ends an attempt before its first request if the heads of its plan show that it would have to wait.
 func (a *attempt) checkForBlockers(ctx context.Context) error {
-	if a.call.isLocking {
+	if a.call.isLocking || a.turn.isFromOwner() {
 		return nil
 	}
 	// A Commit can wait for its turn to write, but a writer would invalidate its reads.
@@ -129,7 +132,7 @@ func (a *attempt) checkForBlockers(ctx context.Context) error {
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 		return err
 	}
-	return &retryError{cause: telemetry.CommitWaiting, blockers: blockers}
+	return &retryError{cause: telemetry.CommitWaiting, blockers: blockers, shouldReplan: a.recordContendedKeys(blockers, a.plan.prewrites...)}
 }
 
 // findBlockers returns the attempts in the views of parts that block the items of waiter.

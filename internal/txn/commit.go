@@ -3,13 +3,12 @@ package txn
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
-// commitTransaction commits one run of a closure. It returns nil if the attempt has committed.
+// commitItems commits the items of one run of a closure. It returns nil if the attempt has committed.
 //
 // Invariants:
 //   - An attempt has one status object, and commits exactly when that head applies its Commit.
@@ -19,6 +18,7 @@ import (
 //   - The writes of an intent never change, and an attempt has at most one intent in a head.
 //   - The commit timestamp is above the clock of every head at the time of the attempt's Prewrite there.
 //   - A Commit fails a condition only on a revision that was current while all reads of the attempt were valid.
+//     A chained read becomes valid later than it was made, so only a Commit has one.
 //   - While isInDoubt is set, only the status object can tell the outcome. Otherwise an attempt
 //     that has not committed never will, and may roll back its intents without recording that.
 //
@@ -28,8 +28,7 @@ import (
 //  3. Validate: check the reads that have no lock.
 //  4. Commit: one request validates and writes the status object's own items, and records the status.
 //  5. Resolve: intents become versions, or are dropped. That is resolveAttempt, which follows every outcome.
-func (a *attempt) commitTransaction(ctx context.Context, t *Transaction) error {
-	all := items{reads: t.getReads(), writes: t.getWrites()}
+func (a *attempt) commitItems(ctx context.Context, t *Transaction, all items) error {
 	defer a.withdrawConditionalCommit()
 
 	var commit *head.Request
@@ -64,16 +63,11 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 
 // sendCommit returns nil if the attempt has committed.
 func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
-	a.partitions.YieldToHolder(ctx, commit)
 	if err := ctx.Err(); err != nil {
 		return a.settleOutcome(ctx, err)
 	}
 	commit.Timestamp, a.maxWallTime = a.Settings.GetWallMicros(), a.partitions.GetMaxWallMicros()
 	defer a.prioritizeHead(ctx, a.statusView.Keys.Start)()
-	if slices.ContainsFunc(a.prewritten, (*part).hasChainedRead) {
-		// The version of a chained read may have been stored only just before its Prewrite.
-		a.conditionFreshness = a.partitions.RequireFresh()
-	}
 	submission := a.newSubmission(commit)
 	if a.isInDoubt {
 		submission.MarkCopySent()
@@ -82,7 +76,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
-	a.call.passTurn(commit)
+	a.passTurn()
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
 		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
@@ -94,6 +88,8 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
 	a.isInDoubt = result.Code != head.CodeDone && (result.Code == head.CodeBelowWatermark || submission.MayApply())
 	a.statusView, a.status = result.View, result.Status
+	a.isRejectionUnstored = !submission.MayApply() && result.View.Excerpt == nil && result.Rejection.Reason == head.ReasonStaleRead &&
+		result.View.FindOutcome(commit).Code == head.CodeNotApplied
 	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
 }
 

@@ -24,7 +24,7 @@ type conditionalCommit struct {
 // divideItems returns a target if all is a small transaction that writes one indirect
 // head and, by the directory, one other. It sends no GET of a head.
 func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.IndirectHead, primary, other *part) {
-	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.call.ordersAppends || len(all.writes) > policy.MaxSmallCount ||
+	if !a.Settings.EarlyCommit || a.Settings.DedicatedStatus || a.call.isLocking || a.turn.isGranted() || a.call.ordersAppends || len(all.writes) > policy.MaxSmallCount ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return write.IsRangeDeletion() }) ||
 		slices.ContainsFunc(all.writes, func(write head.Write) bool { return len(write.Value) > a.Settings.MaxInlineValueSize }) {
 		return nil, nil, nil
@@ -46,7 +46,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 	if len(other.writes) == 0 || other.span.OverlapsRange(target.GetKeys()) || len(a.partitions.Directory.ListNextStarts(other.span, false, 1)) > 0 {
 		return nil, nil, nil
 	}
-	if a.mayPreferOther(ctx, *primary, *other) || slices.ContainsFunc(other.writes, isAppend) {
+	if a.mayPreferOther(ctx, *primary, *other) || a.hasContendedWrite(other) || slices.ContainsFunc(other.writes, isAppend) {
 		return nil, nil, nil
 	}
 	if slices.ContainsFunc(other.writes, isAddOrMerge) && !slices.ContainsFunc(primary.writes, isAddOrMerge) {
@@ -58,7 +58,7 @@ func (a *attempt) divideItems(ctx context.Context, all items) (target delivery.I
 // mayPreferOther reports whether, by the cached heads, selectPrimary may prefer other to the indirect primary.
 func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool {
 	primary.view, other.view = a.partitions.FindCachedHead(ctx, primary.span.Start), a.partitions.FindCachedHead(ctx, other.span.Start)
-	return other.view != nil && (a.partitions.IsIndirect(other.view) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
+	return other.view != nil && (a.partitions.IsIndirect(other.view) || a.hasBusyWrite(&other) || primary.view != nil && countPrecedents(&other, []*part{&primary, &other}) >= policy.MinPrecedentCount)
 }
 
 // planConditionalCommit sends a conditional Commit if all allows one, and then returns the parts. If the

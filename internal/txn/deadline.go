@@ -19,12 +19,20 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 	if len(a.plan.prewrites) > 1 && len(a.prewritten) == 0 {
 		required += policy.PrewriteRoundTrips * a.store.GetRoundTrip()
 	}
+	if a.call.failureCount > 0 { // Calls that contend would otherwise all send a Commit just before their deadlines.
+		required = max(required, a.call.getContendedCommitTime(ctx)/2)
+	}
 	remaining := getRemainingTime(ctx)
 	if a.isInDoubt || remaining >= required {
 		return nil
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
+}
+
+// getContendedCommitTime returns how long before the deadline of ctx the call stops to wait for a turn.
+func (c *call) getContendedCommitTime(ctx context.Context) time.Duration {
+	return policy.GetContendedCommitTime(min(getRemainingTime(ctx), time.Hour)+time.Since(c.startedAt), c.store.GetSlowRoundTrip())
 }
 
 // runBeforeCommit calls run. In an overload, it ends that once too little time remains for the Commit.

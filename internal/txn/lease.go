@@ -29,8 +29,8 @@ func (a *attempt) startLease(parts []*part) {
 		a.lease.renewedAt = time.Now()
 	}
 	a.owner.Priority, a.owner.CreatedAt, a.owner.Participants = a.call.priority, a.store.GetConvergentMicros(), nil
-	if a.repair != nil {
-		// Its closure may run again, which no renewal covers.
+	if a.repair != nil && len(parts) >= a.Settings.RepairPartitionCount {
+		// Its closure may read many heads again, which no renewal covers.
 		a.owner.Expiry = max(a.owner.Expiry, uint64((2 * a.Settings.IntentExpiry).Microseconds()))
 	}
 	if len(parts) > 1 {

@@ -36,8 +36,7 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	if err := a.loadPrimary(ctx, key); err != nil {
 		return err
 	}
-	// The next run may not write key. An erasure of that entry would then miss a later commit record under it.
-	a.owner.PrimaryKey = max(head.CutIndexValue(key), a.statusView.Keys.Start)
+	a.owner.PrimaryKey = getUnwrittenPrimaryKey(key, a.statusView)
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
 	a.startLease(parts)
 	defer a.startRenewing(0)()
@@ -102,10 +101,24 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
-// The call must hold no intent.
-func (c *call) waitForWriters(ctx context.Context, keys []string) error {
+// The call must have no intent. It returns those of keys on which closures are taking turns.
+func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, err error) {
 	parts := make([]*part, len(keys))
+	if err := c.yieldToWriters(ctx, keys, parts); err != nil {
+		return nil, err
+	}
+	for index, key := range keys {
+		if c.partitions.HasTurns(parts[index].view, key) {
+			keysWithTurns = append(keysWithTurns, key)
+		}
+	}
+	return keysWithTurns, nil
+}
+
+// yieldToWriters is waitForWriters that sets parts to the last preview of each key.
+func (c *call) yieldToWriters(ctx context.Context, keys []string, parts []*part) error {
 	for yieldCount := 0; ; {
+		sentAt := time.Now()
 		err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
 			view, err := c.partitions.PreviewKey(ctx, keys[index], c.freshness)
 			if err != nil {
@@ -115,7 +128,7 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) error {
 			// Most intents of wide attempts are committed, since those resolve late. This lookup overlaps the GETs of the other heads.
 			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, parts[index]), func(b conflict.Blocker) bool { return !b.IsWide() }))
 		})
-		if err != nil {
+		if c.queue.callDuration = time.Since(sentAt); err != nil {
 			return err
 		}
 		blockers := findBlockers(youngest, parts...)

@@ -29,11 +29,17 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 	if a.minTimestamp = max(a.minTimestamp, t.minTimestamp); len(all.reads) > 0 {
 		a.conditionFreshness = a.partitions.RequireFresh()
 	}
+	if err := a.announceWrites(ctx, all); err != nil {
+		return err
+	}
 	if err := a.call.uploadAhead(ctx, all.writes); err != nil {
 		return err
 	}
 	if a.repair != nil {
 		return a.planRepair(ctx, all)
+	}
+	if a.retained != nil {
+		return a.planNextCommit(all)
 	}
 	parts, err := a.planConditionalCommit(ctx, all)
 	if err == nil && a.conditional == nil {
@@ -43,22 +49,21 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 		return err
 	}
 	if a.statusView == nil {
-		primary := a.selectPrimary(ctx, parts)
-		key := primary.writes[0].GetRoutingKey()
-		if !primary.view.Keys.ContainsKey(key) {
-			return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
+		if err := a.choosePrimary(ctx, parts); err != nil {
+			return err
 		}
-		a.setPrimary(key, primary.view)
 	}
 	a.call.previous = newFootprint(all, a.owner.PrimaryKey, parts)
-	if !a.call.isLocking {
+	if !a.call.isLocking && !a.turn.isGranted() {
 		parts, a.owner.UnlockedReads = takeUnlockedReads(parts)
 	}
 	a.owner.SetFences(a.call.fences)
 	if a.canRepair(t, all, parts) {
 		a.repair = &repair{fences: a.call.fences}
 	}
-	a.plan = a.assignParts(parts)
+	if a.plan = a.assignParts(parts); slices.ContainsFunc(a.plan.prewrites, (*part).hasChainedRead) {
+		return &retryError{cause: telemetry.RetrySplit}
+	}
 	// Any count of Commits can share a PUT, so their writes need no queue, unless intents keep blocking a large one.
 	if a.call.previous.blindParts = a.plan.prewrites; len(all.reads) >= policy.LockingReadCount {
 		a.call.previous.blindParts, a.call.locksBlindWrites = append(slices.Clip(a.plan.prewrites), a.plan.commit), true
@@ -75,7 +80,7 @@ func (a *attempt) choosePlan(ctx context.Context, t *Transaction, all items) err
 func (a *attempt) assignParts(parts []*part) plan {
 	commit := &part{view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey), isCommit: true}
 	index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.statusView.Keys.Start })
-	if index < 0 || a.Settings.DedicatedStatus || a.repair != nil {
+	if index < 0 || a.repair != nil {
 		return plan{parts, commit}
 	}
 	commit.addSpan(parts[index].span)
@@ -95,7 +100,7 @@ func (c *call) getPlanFreshness() partition.Freshness {
 // planWithStatus is planParts that in parallel chooses a dedicated status object if the attempt needs one.
 func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part, err error) {
 	stepCount := 1
-	if a.statusView == nil && a.Settings.DedicatedStatus {
+	if a.statusView == nil && a.Settings.DedicatedStatus && !a.turn.isGranted() && !a.hasContendedWrite(&part{items: all}) {
 		stepCount++
 	}
 	err = background.RunParallel(ctx, stepCount, func(ctx context.Context, index int) (err error) {
@@ -116,17 +121,46 @@ func (a *attempt) loadPrimary(ctx context.Context, key string) error {
 	return err
 }
 
-// selectPrimary returns the part whose writes gain most from being in the Commit: one whose turn others wait for, then one with a contended add,
-// then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
+// choosePrimary makes the head of one of parts the status object. If the run has a turn, that is the head of the turn.
+func (a *attempt) choosePrimary(ctx context.Context, parts []*part) error {
+	var primary *part
+	var key string
+	if a.turn.isGranted() {
+		primary, key = &part{view: a.turn.View}, getUnwrittenPrimaryKey(a.turn.request.GetFirstKey(), a.turn.View)
+		if index := slices.IndexFunc(parts, func(p *part) bool { return p.view.Keys.Start == a.turn.View.Keys.Start }); index >= 0 {
+			primary = parts[index]
+		}
+	} else {
+		primary = a.selectPrimary(ctx, parts)
+	}
+	if len(primary.writes) > 0 {
+		key = primary.writes[0].GetRoutingKey()
+	}
+	if !primary.view.Keys.ContainsKey(key) {
+		return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
+	}
+	a.setPrimary(key, primary.view)
+	return nil
+}
+
+// getUnwrittenPrimaryKey returns the primary key in view for an attempt that may not write key. It has
+// no index value, because an erasure of that entry would miss a later commit record under it.
+func getUnwrittenPrimaryKey(key string, view *partition.View) string {
+	return max(head.CutIndexValue(key), view.Keys.Start)
+}
+
+// selectPrimary returns the part whose writes gain most from being in the Commit: one with a contended key, then one with a contended add,
+// then one with a busy key, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
 func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 	hasAdd := func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) }
 	for _, isPreferred := range []func(*part) bool{
 		func(p *part) bool { return len(p.writes) > 0 },
-		func(p *part) bool { return a.call.writesTurnKey(p.writes) },
+		a.hasContendedWrite,
 		func(p *part) bool {
 			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
 			return (p.view.Excerpt == nil || hasOtherAdd) && a.hasContendedAdd(ctx, p)
 		},
+		a.hasBusyWrite,
 		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
 		func(p *part) bool { return a.partitions.IsIndirect(p.view) },
 		hasAdd,
@@ -204,7 +238,7 @@ func (p *part) hasChainedRead() bool {
 // takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
 func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && !p.hasChainedRead() && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
+		if len(p.writes) == 0 && p.view.Load.IsShared() && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
 			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -36,7 +37,7 @@ func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	// Owners merge partitions, so their count says little about the size of a transaction.
 	isLarge := len(parts) >= a.Settings.RepairPartitionCount || len(parts) > 1 && parts[0].view.Excerpt != nil && len(all.reads) > policy.MaxSmallCount
 	return isLarge && len(all.reads) > 0 &&
-		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !a.call.membership.grant.IsGranted && t.runDuration < policy.MaxRepairRunDuration
+		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !t.isSpeculative && t.runDuration < policy.MaxRepairRunDuration
 }
 
 // recordPrewrite reports whether the attempt goes on although outcome is a rejection of p.
@@ -99,4 +100,43 @@ func (a *attempt) planRepair(ctx context.Context, all items) error {
 	parts, err := a.call.planParts(ctx, rest, a.call.freshness)
 	a.plan = a.assignParts(parts)
 	return err
+}
+
+// retainIntents reports whether the attempt, whose Commit has failed with err, keeps its intents and runs the closure
+// again in its next turn. Without an owner, only the Commit then races with other instances, and not the prewrites too.
+//
+// The rejected Commit has left no trace, so the next one is the attempt's only one that can apply. A member
+// of a fleet never sends a second one: callers of the second release identify a predicted version by its attempt.
+func (a *attempt) retainIntents(ctx context.Context, err error) bool {
+	c, isUnstored := a.call, a.isRejectionUnstored
+	a.isRejectionUnstored = false
+	retry, isRetry := errors.AsType[*retryError](err)
+	if !isRetry || !isUnstored || a.partitions.Peers != nil || len(a.prewritten) == 0 || c.hasVaryingPrewrites ||
+		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
+		return false
+	}
+	if a.releaseTurn(); time.Since(a.lease.renewedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
+		return false
+	}
+	if c.queue.recordStaleRead(retry.staleKey); c.selectTurnKey() == "" || !c.hasLostRace(ctx, retry.staleKey) {
+		return false
+	}
+	a.Telemetry.CountEvent(telemetry.CommitRepaired)
+	c.queue.key, a.status = c.selectTurnKey(), head.Status{}
+	a.retained = &repair{accepted: a.prewritten, rejected: []keyrange.Range{a.statusView.Keys}, fences: c.fences}
+	return true
+}
+
+// planNextCommit plans a run that follows retainIntents.
+func (a *attempt) planNextCommit(all items) error {
+	rest, isRepairable := a.retained.selectRemainingItems(all)
+	if !isRepairable || !slices.Equal(a.call.fences, a.retained.fences) {
+		a.call.hasVaryingPrewrites = true
+		return &retryError{cause: telemetry.RetryStaleRead, staleKey: a.turn.request.GetFirstKey()}
+	}
+	a.plan = plan{commit: &part{items: rest, view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey), isCommit: true}}
+	for _, keys := range rest.getRanges() {
+		a.plan.commit.addSpan(keys)
+	}
+	return nil
 }

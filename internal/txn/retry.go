@@ -9,20 +9,27 @@ import (
 	"slices"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// prepareRetry decides how the next attempt runs, and waits until it may start.
-func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration time.Duration, wasRepairable bool) error {
+// A call that has had a conflict joins the queue for its keys, in which the oldest call is first. The keys' owner keeps that
+// queue in memory, and grants turns (turn.go). Without an owner each instance keeps its own, and their first calls race.
+// A call for which that fails, or which is too large for it, stores its position in the heads as advisory locks (locks.go).
+
+// prepareRetry decides how the attempt after a runs, and waits until it may start.
+func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) error {
 	c.Telemetry.CountEvent(retry.cause)
 	switch {
 	case retry.cause == telemetry.RetrySplit:
+		return ctx.Err()
+	case retry.shouldReplan:
+		c.hasReplanned = true
+		return ctx.Err()
+	case c.queue.needsAnchoredRun:
 		return ctx.Err()
 	case retry.reason == head.ReasonAppendOrder:
 		c.ordersAppends = true
@@ -33,23 +40,14 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	case retry.cause == telemetry.RetryAborted:
 		c.expiry = min(2*c.expiry, max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	}
-	isRewrite := c.previous.isRewritten[retry.staleKey]
-	if isRewrite && c.joinChain(ctx, retry.staleKey) {
-		return ctx.Err()
+	c.failureCount++
+	if c.queue.recordStaleRead(retry.staleKey); c.planTurn(ctx, a, retry) {
+		return cmp.Or(c.resolver.WaitForBlockers(ctx, &head.Owner{Priority: c.priority}, retry.blockers), ctx.Err())
 	}
-	// A racing Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
-	isLateRacer := retry.cause == telemetry.RetryAborted && c.raceCount > 0 && !c.isLocking
-	if runDuration < policy.MaxRaceDuration && c.raceCount < policy.MaxRaceCount && (isLateRacer || isRewrite && c.isRacing(ctx, retry.staleKey)) {
-		return c.backOffFromRace(ctx)
-	}
-	maxFailureCount := 2
-	switch {
-	case isRewrite && runDuration < policy.MaxRaceDuration && c.hasLostToRewrite(ctx, retry.staleKey):
-		maxFailureCount = policy.RewriteFailureCount
-	case c.previous.readCount >= policy.LockingReadCount:
+	maxFailureCount, wasRepairable := 2, a.repair != nil
+	if c.previous.readCount >= policy.LockingReadCount {
 		maxFailureCount = 1
 	}
-	c.failureCount++
 	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)
 	canLock := len(c.previous.getLocks(c.locksBlindWrites)) > 0
 	needsLocks := c.failureCount >= maxFailureCount || c.isContended.Load() || c.resolver.HasQueue(retry.blockers)
@@ -66,40 +64,52 @@ func (c *call) prepareRetry(ctx context.Context, retry *retryError, runDuration 
 	return cmp.Or(err, ctx.Err())
 }
 
-// isRacing reports whether the transaction has lost key to another closure like
-// itself. Handing a lock from one process to the next takes three round trips,
-// and winning a race takes less than one.
-func (c *call) isRacing(ctx context.Context, key string) bool {
-	entry, view := c.findWinningRewrite(ctx, key)
-	return view != nil && view.Excerpt == nil && c.previous.isOnePart && !c.Settings.DedicatedStatus && (view.Load.Group == 0 || entry.Timestamp == view.MaxCommitTimestamp)
+func (q *queuePosition) recordStaleRead(key string) {
+	if q.staleCounts == nil {
+		q.staleCounts = map[string]int{}
+	}
+	if key != "" {
+		q.staleCounts[key]++
+	}
 }
 
-// hasLostToRewrite reports whether a small transaction has lost key to one that read it too, on
-// equal terms. One that reaches the head through an inbox never wins against the owner's turns.
-func (c *call) hasLostToRewrite(ctx context.Context, key string) bool {
-	_, view := c.findWinningRewrite(ctx, key)
-	return view != nil
-}
-
-// findWinningRewrite returns the version and the head that show hasLostToRewrite, or a nil view.
-func (c *call) findWinningRewrite(ctx context.Context, key string) (tree.Entry, *partition.View) {
-	if c.previous.readCount <= policy.MaxSmallCount {
-		if entry, view := c.partitions.PreviewVersion(ctx, key); entry.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0) {
-			return entry, view
+// planTurn reports whether the attempt after a waits for a turn.
+func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool {
+	q, key := &c.queue, c.selectTurnKey()
+	if key == "" {
+		return false
+	}
+	maxLossCount := policy.MaxTurnLossCount
+	if c.partitions.Peers == nil || a.turn.isGranted() && !a.turn.isFromOwner() {
+		// A Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
+		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
+		if !isLate && !c.hasLostRace(ctx, cmp.Or(retry.staleKey, key)) {
+			return false
+		}
+		if q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey)) {
+			maxLossCount = policy.MaxRaceCount
+		}
+		if q.lossCount > 0 {
+			backoff := policy.GetRaceBackoff(q.lossCount-1, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
+			q.backoffEnd = time.Now().Add(c.Settings.AddJitter(backoff))
 		}
 	}
-	return tree.Entry{}, nil
+	// A prediction fails through no fault of its reader, and the oldest call reads none after that.
+	if a.turn.isFromOwner() && slices.ContainsFunc(a.turn.Versions, func(version turn.Version) bool { return version.IsPredicted }) {
+		maxLossCount = policy.MaxRaceCount
+	}
+	if q.lossCount >= maxLossCount {
+		return false
+	}
+	q.key, q.lossCount = key, q.lossCount+1
+	return true
 }
 
-func (c *call) backOffFromRace(ctx context.Context) error {
-	c.isLocking = false
-	if c.raceCount++; c.raceCount == 1 {
-		return ctx.Err()
-	}
-	backoff := policy.GetRaceBackoff(c.raceCount-2, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
-	err := background.SleepBeforeRetry(ctx, c.Settings.AddJitter(backoff))
-	c.freshness = c.partitions.RequireFresh()
-	return err
+// hasLostRace reports whether the call has lost key to a closure like itself, on equal terms. Handing a lock from one process to the next takes
+// three round trips, and winning a race takes less than one. An instance that reaches the head through an inbox never wins against the owner's turns.
+func (c *call) hasLostRace(ctx context.Context, key string) bool {
+	winner, view := c.partitions.PreviewVersion(ctx, key)
+	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0)
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

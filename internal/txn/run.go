@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,7 +38,8 @@ type dependencies struct {
 	maxAcknowledged atomicmax.Uint64
 	// sharedReadTimes has the time of the last unlocked read, by the head's start key.
 	sharedReadTimes *lru.Cache[string, time.Time]
-	hotKeys         *lru.Cache[string, hotKey]
+	// contendedKeys has the time at which an intent on a key last blocked a write to it.
+	contendedKeys *lru.Cache[string, time.Time]
 }
 
 // Runner is one instance's write path.
@@ -50,7 +52,7 @@ type Runner struct {
 func NewRunner(resolver *conflict.Resolver) *Runner {
 	layers := &dependencies{Services: resolver.Services, store: resolver.Store, partitions: resolver.Partitions, resolver: resolver, reader: read.NewReader(resolver)}
 	layers.sharedReadTimes, _ = lru.New[string, time.Time](sharedReadCacheSize) // Fails only for a size below 1.
-	layers.hotKeys, _ = lru.New[string, hotKey](maxHotKeyCount)
+	layers.contendedKeys, _ = lru.New[string, time.Time](maxContendedKeyCount)
 	return &Runner{dependencies: layers}
 }
 
@@ -71,14 +73,18 @@ type call struct {
 	priority    uint64
 	expiry      time.Duration
 	// freshness accepts the heads that were read during the call.
-	freshness  partition.Freshness
-	fences     []head.Fence
-	membership membership
+	freshness partition.Freshness
+	fences    []head.Fence
+	queue     queuePosition
 
 	uploads heldUploads
 
-	previous                footprint
-	failureCount, raceCount int
+	previous     footprint
+	failureCount int
+	// hasReplanned means that an attempt has ended in favor of one with a contended key in its Commit.
+	hasReplanned bool
+	// hasVaryingPrewrites means that two runs have differed outside the status object.
+	hasVaryingPrewrites bool
 	// isContended means that the call does not expect to find all its keys free at once.
 	isContended atomic.Bool
 	// isLocking makes each attempt queue for its keys first. queueCount counts those attempts.
@@ -113,7 +119,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 	defer c.releaseUploads()
 	for {
 		a := c.newAttempt()
-		commit, runDuration, err := c.runAttempt(ctx, a, run)
+		commit, err := c.runAttempt(ctx, a, run)
 		if err == nil {
 			return a.acknowledgeCommit(ctx, commit)
 		}
@@ -124,7 +130,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 			}
 			return commit, err
 		}
-		if err := c.prepareRetry(ctx, retry, runDuration, a.repair != nil); err != nil {
+		if err := c.prepareRetry(ctx, a, retry); err != nil {
 			return Commit{}, classifyError(err)
 		}
 	}
@@ -141,69 +147,101 @@ func (r *Runner) newCall(idempotency *Idempotency) *call {
 	return c
 }
 
-// runAttempt also returns the time that run spent outside reads.
-func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
+func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, err error) {
 	defer func() { // Also after a panic in run.
-		c.releaseTurn(a)
 		if _, isCrash := errors.AsType[crashError](err); !isCrash {
 			a.resolveAttempt()
 		}
+		a.releaseTurn()
 	}()
-	c.beginAttempt(ctx, a.owner.ID)
 	if c.isLocking {
 		c.fences = nil
 		if err := a.acquireLocks(ctx); err != nil {
-			return commit, 0, classifyError(err)
+			return commit, classifyError(err)
 		}
 	}
 	for {
-		if commit, runDuration, err = c.runClosure(ctx, a, run); !errors.Is(err, errNeedsRepair) {
-			return commit, runDuration, err
+		commit, err = c.runClosure(ctx, a, run)
+		if !errors.Is(err, errNeedsRepair) && !errors.Is(err, errNeedsTurn) && !a.retainIntents(ctx, err) {
+			return commit, err
 		}
 	}
 }
 
+// newTransaction waits for the turn of the next run, if that needs one.
+func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
+	c := a.call
+	known, err := a.acquireTurn(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transaction{
+		session: c.reader.NewSession(c.freshness, a.owner.ID), call: c, attemptID: a.owner.ID, writes: map[string][]head.Write{},
+		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), maySpeculate: c.partitions.Peers != nil && c.queue.lastRun == nil,
+		hasIntents: c.isLocking || a.repair != nil,
+	}
+	if a.turn.isGranted() {
+		t.keysWithTurns = c.queue.lastRun.keysWithTurns
+	}
+	if a.turn.isFromOwner() {
+		t.startSpeculation()
+	}
+	c.queue.lastRun = t
+	return t, nil
+}
+
 // runClosure calls run once and tries to commit its writes as part of a.
-func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction) error) (commit Commit, runDuration time.Duration, err error) {
-	t := &Transaction{session: c.reader.NewSession(c.freshness, a.owner.ID), call: c, writes: map[string][]head.Write{}}
-	t.holdsIntents = c.isLocking || a.repair != nil
+func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction) error) (Commit, error) {
+	t, err := a.newTransaction(ctx)
+	if err != nil {
+		return Commit{}, classifyError(err)
+	}
 	startedAt := time.Now()
 	err = run(t)
-	runDuration = time.Since(startedAt) - t.readDuration
-	t.runDuration = runDuration
+	t.runDuration = time.Since(startedAt) - t.readDuration
 	if readErr := t.session.GetFailure(); readErr != nil {
 		if !errors.Is(err, readErr) {
 			err = readErr
 		}
-		return commit, 0, classifyError(err)
+		return Commit{}, classifyError(err)
 	}
 	if err == nil && c.idempotency != nil {
 		if err := c.addRecordWrites(ctx, t); err != nil {
-			return commit, 0, classifyError(err)
+			return Commit{}, classifyError(err)
 		}
 	}
-	if err == nil {
-		err = t.err
+	if c.fences = t.session.Fences; err == nil && t.err == nil {
+		err = a.checkKnownCondition(t)
 	}
-	if err != nil || len(t.writes)+len(t.appends)+len(t.deletedRanges) == 0 {
-		commit, err = c.confirmOutcome(ctx, t, err, false)
-		return commit, runDuration, err
+	if err = cmp.Or(err, t.err); err != nil || len(t.writes)+len(t.appends)+len(t.deletedRanges) == 0 {
+		if t.isSpeculative {
+			return Commit{}, c.retryOutcome(t)
+		}
+		return c.confirmOutcome(ctx, t, err, false)
 	}
+	if !a.turn.isGranted() && !t.hasIntents {
+		if c.queue.key = c.selectTurnKey(); c.queue.key != "" {
+			return Commit{}, errNeedsTurn
+		}
+	}
+	return c.commitRun(ctx, a, t)
+}
 
-	c.fences, c.membership.isSuspended = t.session.Fences, false
-	err = a.commitTransaction(ctx, t)
+// commitRun tries to commit the writes of t as part of a.
+func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commit, error) {
+	err := a.commitItems(ctx, t, items{reads: t.getReads(), writes: t.getWrites()})
 	var condition *ConditionError
 	switch {
 	case err == nil:
-		return Commit{Timestamp: a.status.Timestamp, Transaction: a.owner.ID, Result: t.result}, 0, nil
+		return Commit{Timestamp: a.status.Timestamp, Transaction: a.owner.ID, Result: t.result}, nil
 	case a.isInDoubt || errors.Is(err, config.ErrNoCommitReply):
-		return commit, 0, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
+		return Commit{}, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
 	case errors.As(err, &condition):
+		a.releaseTurn()
 		t.wasValidated = a.status.Rejection.IsCondition() && len(a.owner.UnlockedReads) == 0
-		commit, err = c.confirmOutcome(ctx, t, err, true)
-		return commit, runDuration, err
+		return c.confirmOutcome(ctx, t, err, true)
 	}
-	return commit, runDuration, classifyError(err)
+	return Commit{}, classifyError(err)
 }
 
 // confirmOutcome returns the outcome of a run that commits nothing: the first
@@ -218,23 +256,27 @@ func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error
 	var isValid bool
 	var err error
 	switch {
-	case t.wasValidated && t.chainedRead != nil:
+	case t.isSpeculative && t.wasValidated:
 		isValid = true
-	case t.chainedRead != nil:
-		c.membership.isSuspended = true
+	case t.isSpeculative:
 	case isCondition:
 		isValid, err = t.session.AreReadsCurrent(ctx, c.partitions.RequireFresh())
 	default:
 		isValid, err = t.session.ValidateReads(ctx)
 	}
+	if isValid && !t.isSpeculative {
+		isValid, err = c.reader.AreReadsCurrent(ctx, t.reusedReads, c.fences)
+	}
 	if err != nil {
 		return Commit{}, classifyError(err)
 	}
 	if !isValid {
-		if !isCondition {
+		if condition, found := errors.AsType[*ConditionError](outcome); found && isCondition {
+			c.queue.conditionKey = condition.Key
+		} else {
 			c.previous = newReadFootprint(t.session.GetReads())
 		}
-		return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
+		return Commit{}, c.retryOutcome(t)
 	}
 	if c.idempotency != nil {
 		c.idempotency.hasFailed = true

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -45,17 +46,28 @@ type Transaction struct {
 	// minTimestamp is the lowest commit timestamp that RequireCommitAfter allows.
 	minTimestamp uint64
 	// err is the first invalid write. It fails the transaction.
-	err error
-	// chainedRead is set if a value came with a turn, and not from the session.
-	chainedRead  *head.Read
-	chainedEntry tree.Entry
-	readDuration time.Duration
+	err       error
+	attemptID tree.TransactionID
+	turn      activeTurn
+	// isSpeculative, knownReads and reusedReads, which are those of knownReads that the closure has made, belong to speculation.go.
+	isSpeculative bool
+	knownReads    knownReads
+	reusedReads   []head.Read
+	// maySpeculate means that the session may read earlier revisions if the first key is contended.
+	maySpeculate bool
+	// readCount counts the distinct keys and the ranges that were read. readEntries has the versions of the first keys.
+	readCount    int
+	readEntries  []tree.Entry
+	hasRangeRead bool
+	// keysWithTimestamps and keysWithTurns are those of readEntries whose timestamps the closure has seen, and on which others take turns.
+	keysWithTimestamps, keysWithTurns []string
+	readDuration                      time.Duration
 	// runDuration is the time that the closure spent outside reads.
 	runDuration time.Duration
-	// wasValidated means that a condition failed in the Commit, whose head had found all reads valid or locked.
+	// wasValidated means that the head of a rejected Commit has found all reads valid or locked.
 	wasValidated bool
-	// holdsIntents means that the attempt placed intents before this run.
-	holdsIntents bool
+	// hasIntents means that the attempt placed intents before this run.
+	hasIntents bool
 }
 
 func (t *Transaction) addReadDuration(startedAt time.Time) { t.readDuration += time.Since(startedAt) }
@@ -161,11 +173,7 @@ func sortWrites(writes []head.Write) []head.Write {
 }
 
 func (t *Transaction) getReads() []head.Read {
-	reads := t.session.GetReads()
-	if t.chainedRead != nil {
-		reads = append(reads, *t.chainedRead)
-	}
-	return reads
+	return append(t.session.GetReads(), t.reusedReads...)
 }
 
 func checkReadLimits(reads []head.Read) error {
@@ -197,13 +205,13 @@ func (t *Transaction) applyOwnWrites(entry tree.Entry) tree.Entry {
 // GetEntries returns each key's version with the transaction's own writes
 // applied. Such an entry has no timestamp. FlagTombstone means absent.
 func (t *Transaction) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
-	return t.getEntries(ctx, keys, false)
+	return t.getEntries(ctx, keys, true)
 }
 
 // GetUnversionedEntry is GetEntries for a caller that uses neither the timestamp
-// nor the transaction ID. It may read a queued commit, which has no timestamp yet.
+// nor the transaction ID. In a turn, no timestamp then has to be predicted.
 func (t *Transaction) GetUnversionedEntry(ctx context.Context, key string) (tree.Entry, error) {
-	entries, err := t.getEntries(ctx, []string{key}, true)
+	entries, err := t.getEntries(ctx, []string{key}, false)
 	if err != nil {
 		return tree.Entry{}, err
 	}
@@ -213,53 +221,93 @@ func (t *Transaction) GetUnversionedEntry(ctx context.Context, key string) (tree
 // GetStoredEntries returns each key's committed version, whatever the transaction has written to it.
 func (t *Transaction) GetStoredEntries(ctx context.Context, keys ...string) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
-	return t.readKeys(ctx, keys, false)
+	return t.readKeys(ctx, keys, true)
 }
 
-// readKeys first waits for the transactions that are writing keys, since a read of the old values would fail validation.
-func (t *Transaction) readKeys(ctx context.Context, keys []string, areFree bool) ([]tree.Entry, error) {
-	ctx = t.call.partitions.AnnounceReads(ctx, len(keys))
-	if c := t.call; !t.holdsIntents && !areFree {
-		// The read meets the same error.
-		if c.waitForWriters(ctx, keys) == nil {
-			t.session.RaiseFreshness(c.freshness)
+// readKeys returns the versions of keys, from knownReads or else from the session.
+func (t *Transaction) readKeys(ctx context.Context, keys []string, needsTimestamps bool) ([]tree.Entry, error) {
+	entries, err := fillEntries(keys, func(key string) (tree.Entry, bool) { return t.findKnownRead(key, needsTimestamps) },
+		func(keys []string) ([]tree.Entry, error) { return t.loadKeys(ctx, keys) })
+	for _, entry := range entries {
+		if t.readCount > policy.MaxTurnKeyCount {
+			break
 		}
+		if !slices.ContainsFunc(t.readEntries, func(earlier tree.Entry) bool { return earlier.Key == entry.Key }) {
+			t.readCount, t.readEntries = t.readCount+1, append(t.readEntries, entry)
+		}
+		if needsTimestamps && !slices.Contains(t.keysWithTimestamps, entry.Key) {
+			t.keysWithTimestamps = append(t.keysWithTimestamps, entry.Key)
+		}
+	}
+	return entries, err
+}
+
+// fillEntries returns an entry for each of keys: that of find, or else from one call of load.
+func fillEntries(keys []string, find func(string) (tree.Entry, bool), load func([]string) ([]tree.Entry, error)) ([]tree.Entry, error) {
+	entries := make([]tree.Entry, len(keys))
+	var missingKeys []string
+	var missingIndexes []int
+	for index, key := range keys {
+		var found bool
+		if entries[index], found = find(key); !found {
+			missingKeys, missingIndexes = append(missingKeys, key), append(missingIndexes, index)
+		}
+	}
+	if len(missingKeys) == 0 {
+		return entries, nil
+	}
+	loaded, err := load(missingKeys)
+	if err != nil {
+		return nil, err
+	}
+	for position, index := range missingIndexes {
+		entries[index] = loaded[position]
+	}
+	return entries, nil
+}
+
+// loadKeys first waits for the transactions that are writing keys, since a read of the old values would fail validation.
+func (t *Transaction) loadKeys(ctx context.Context, keys []string) ([]tree.Entry, error) {
+	c := t.call
+	if ctx = c.partitions.AnnounceReads(ctx, len(keys)); t.hasIntents || t.turn.isGranted() {
+		return t.session.GetEntries(ctx, keys...)
+	}
+	keysWithTurns, err := c.waitForWriters(ctx, keys) // The read meets the same error.
+	if t.keysWithTurns = append(t.keysWithTurns, keysWithTurns...); len(keysWithTurns) > 0 && t.maySpeculate && t.session.IsUnused() && len(keys) <= policy.MaxTurnKeyCount {
+		t.startSpeculation()
+	} else if err == nil && !t.isSpeculative {
+		t.session.RaiseFreshness(c.freshness)
 	}
 	return t.session.GetEntries(ctx, keys...)
 }
 
-func (t *Transaction) getEntries(ctx context.Context, keys []string, mayChain bool) ([]tree.Entry, error) {
+// listReadKeys returns the keys of readEntries, in order.
+func (t *Transaction) listReadKeys() (keys []string) {
+	for index := range t.readEntries {
+		keys = append(keys, t.readEntries[index].Key)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+func (t *Transaction) getEntries(ctx context.Context, keys []string, needsTimestamps bool) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
-	entries := make([]tree.Entry, len(keys))
-	var storedKeys []string
-	var storedIndexes []int
-	isFree := len(keys) == 1 && t.prepareFirstRead(ctx, keys[0], mayChain)
-	for index, key := range keys {
-		if writes := t.getEarlierWrites(key); len(writes) > 0 && writes[0].IsUnconditional() {
-			entries[index] = tree.Entry{Key: key, Flags: tree.FlagTombstone}
-		} else if t.readFromChain(key, mayChain) {
-			entries[index] = t.chainedEntry
-		} else {
-			storedKeys, storedIndexes = append(storedKeys, key), append(storedIndexes, index)
-		}
+	findOverwritten := func(key string) (tree.Entry, bool) {
+		writes := t.getEarlierWrites(key)
+		return tree.Entry{Key: key, Flags: tree.FlagTombstone}, len(writes) > 0 && writes[0].IsUnconditional()
 	}
-	stored, err := t.readKeys(ctx, storedKeys, isFree)
-	if err != nil {
-		return nil, err
-	}
-	for position, index := range storedIndexes {
-		entries[index] = stored[position]
-	}
+	entries, err := fillEntries(keys, findOverwritten, func(keys []string) ([]tree.Entry, error) { return t.readKeys(ctx, keys, needsTimestamps) })
 	for index := range entries {
 		entries[index] = t.applyOwnWrites(entries[index])
 	}
-	return entries, nil
+	return entries, err
 }
 
 // GetRange returns the entries of scan with the transaction's own writes
 // applied, except its appends, whose keys are not known yet.
 func (t *Transaction) GetRange(ctx context.Context, scan read.Scan) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
+	t.readCount, t.hasRangeRead = t.readCount+1, true
 	var writtenKeys []string
 	for key := range t.writes {
 		if scan.Keys.ContainsKey(key) {

@@ -153,12 +153,14 @@ func (r *route) recordPut(sentAt time.Time, size int, applied []*delivery.Pendin
 // applyRequests returns the next revision and the requests that changed it.
 func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending, wallTime uint64) (next *head.Head, applied []*delivery.Pending, isOverloaded bool) {
 	next = view.MakeNextRevision()
+	isTurnDelayed := false
 	for _, p := range requests {
 		state := r.getState(p)
 		if isReady, err := state.collectNodes(); err != nil {
 			p.SetError(err)
 			continue
-		} else if !isReady {
+		} else if !isReady || p.HasTurn && isTurnDelayed {
+			isTurnDelayed = isTurnDelayed || p.HasTurn
 			continue
 		}
 		source := &offlineSource{cache: r.nodes, state: state}
@@ -173,6 +175,9 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 			applied = append(applied, p)
 		case outcome.Code == head.CodeNeedsNodes:
 			r.fetchNodes(view, state, source.missing)
+			isTurnDelayed = isTurnDelayed || p.HasTurn
+		case outcome.Code == head.CodeBlocked:
+			isTurnDelayed = isTurnDelayed || p.HasTurn
 		case outcome.Code == head.CodeOverloaded:
 			isOverloaded = true
 		case outcome.Code == head.CodeUnsupported:

@@ -59,7 +59,7 @@ func (s *Service) getFreshness(q *headQuery) delivery.Freshness {
 
 // LoadExcerpt returns a partial view of the head that starts at start, or ErrNoOwner.
 func (s *Service) LoadExcerpt(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent})
+	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner})
 }
 
 // PreviewHead is LoadExcerpt for the last revision that the owner knows.

@@ -9,7 +9,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -96,7 +95,6 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	if kind := f.request.Kind; kind == head.KindPrewrite || kind == head.KindCommit {
 		s.host.RecordDemand(view, f.request.Span, 1)
 	}
-	s.turns.YieldToHolder(ctx, f.request, s.store.GetDelay(2*policy.TurnReadTime))
 	p := delivery.NewPending(f.request)
 	p.IsForwarded, p.MayApply = true, true
 	s.host.EnqueueRequest(view, p)

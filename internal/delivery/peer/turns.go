@@ -3,7 +3,6 @@ package peer
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
@@ -17,17 +16,21 @@ import (
 )
 
 const (
-	methodAcquireTurn mesh.Method = iota + 16
+	methodAcquireLegacyTurn mesh.Method = iota + 16
 	methodReleaseTurn
+	methodAcquireTurn
+	methodAnnounceWrites
 )
 
 // ServeTurns offers turns to the closures of all members. It must precede Start.
 func (s *Service) ServeTurns(turns *turn.Table) {
 	s.turns = turns
+	s.handleHeadMethod(methodAcquireLegacyTurn, "peer.acquire_turn", s.serveLegacyTurn)
 	s.handleHeadMethod(methodAcquireTurn, "peer.acquire_turn", s.serveTurn)
+	s.handleHeadMethod(methodAnnounceWrites, "peer.announce_writes", s.serveAnnouncement)
 	s.handleHeadMethod(methodReleaseTurn, "peer.release_turn", func(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
-		_, key := d.GetString(), d.GetString()
-		turns.ReleaseTurn(key, head.GetTransactionID(d))
+		_, _ = d.GetString(), d.GetString()
+		turns.ReleaseTurn(head.GetTransactionID(d))
 		e.PutBool(true)
 		return d.FinishDecoding()
 	})
@@ -35,79 +38,121 @@ func (s *Service) ServeTurns(turns *turn.Table) {
 
 // AcquireTurn asks the owner of the head that starts at start for a turn, or returns ErrNoOwner.
 func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Request) (grant turn.Grant, err error) {
+	if owner, hasOwner := s.Mesh.FindOwner(HashHead(start)); hasOwner && owner.IsLegacy() {
+		return s.acquireLegacyTurn(ctx, start, request)
+	}
 	var e codec.Encoder
 	e.PutString(start)
-	e.PutString(request.Key)
-	head.PutTransactionID(&e, request.Transaction)
-	e.PutUint(request.Priority)
-	e.PutInt(int64(request.WaitTimeout))
-	e.PutInt(int64(request.HoldTimeout))
-	e.PutBool(request.ReadsStored)
+	codec.PutList(&e, request.RewrittenKeys, (*codec.Encoder).PutString)
+	codec.PutList(&e, request.ReadKeys, (*codec.Encoder).PutString)
+	e.PutBool(request.HasLost)
+	e.PutBool(request.NeedsTimestamps)
+	e.PutBool(request.OutlastsCommit)
+	putTurnTerms(&e, &request)
 	sentAt := time.Now()
 	d, err := s.CallOwner(ctx, HashHead(start), methodAcquireTurn, e.Bytes)
 	if err != nil {
 		return grant, err
 	}
-	if grant.IsGranted, grant.IsContended = d.GetBool(), d.GetBool(); !grant.IsGranted {
+	if !d.GetBool() {
 		return grant, d.FinishDecoding()
 	}
-	if entries := tree.GetEntries(d); len(entries) > 0 {
-		grant.Entry = &entries[0]
-	}
+	grant.Versions = codec.GetList(d, getVersion)
 	grant.View, err = s.decodeView(d, start, sentAt)
 	return grant, err
-}
-
-// ReleaseTurn ends a turn in the background. If the call is lost, the turn times out.
-func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID) {
-	var e codec.Encoder
-	e.PutString(start)
-	e.PutString(key)
-	head.PutTransactionID(&e, transaction)
-	s.Tasks.StartTask(policy.MaxTurnDuration, func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }
 
 func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	request := turn.Request{
-		Key: d.GetString(), Transaction: head.GetTransactionID(d), Priority: d.GetUint(), WaitTimeout: min(time.Duration(d.GetInt()), policy.MaxTurnWait),
-		HoldTimeout: min(time.Duration(d.GetInt()), policy.MaxTurnDuration), ReadsStored: d.GetBool(),
+		RewrittenKeys: codec.GetList(d, (*codec.Decoder).GetString), ReadKeys: codec.GetList(d, (*codec.Decoder).GetString),
+		HasLost: d.GetBool(), NeedsTimestamps: d.GetBool(), OutlastsCommit: d.GetBool(),
 	}
+	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxTurnKeyCount {
+		d.RecordError("the count of a turn's keys is out of range")
+	}
+	grant, err := s.grantTurn(ctx, d, start, request)
+	if e.PutBool(grant.View != nil); grant.View == nil {
+		return err
+	}
+	codec.PutList(e, grant.Versions, putVersion)
+	return s.encodeView(ctx, e, grant.View, &head.Extent{Keys: keyrange.ForKey(request.GetFirstKey())})
+}
+
+// putTurnTerms appends the fields with which the requests of both releases end.
+func putTurnTerms(e *codec.Encoder, request *turn.Request) {
+	head.PutTransactionID(e, request.Transaction)
+	e.PutUint(request.Priority)
+	e.PutInt(int64(request.WaitTimeout))
+	e.PutInt(int64(request.TurnTimeout))
+	e.PutBool(request.ReadsStored)
+}
+
+// grantTurn completes request with what putTurnTerms wrote, and waits for the turn.
+func (s *Service) grantTurn(ctx context.Context, d *codec.Decoder, start string, request turn.Request) (turn.Grant, error) {
+	request.Transaction, request.Priority = head.GetTransactionID(d), d.GetUint()
+	request.WaitTimeout, request.TurnTimeout = min(time.Duration(d.GetInt()), policy.MaxTurnWait), s.getTurnDuration(d)
+	request.ReadsStored = d.GetBool()
+	if err := d.FinishDecoding(); err != nil {
+		return turn.Grant{}, err
+	}
+	return s.turns.AcquireTurn(ctx, request, func() (*delivery.View, error) {
+		view, err := s.host.LoadStoredView(ctx, start, delivery.Freshness{})
+		if err != nil || !view.IsActive() || !view.Keys.ContainsKey(request.GetFirstKey()) {
+			return nil, errors.Join(ErrNoOwner, err)
+		}
+		return view, nil
+	})
+}
+
+func (s *Service) getTurnDuration(d *codec.Decoder) time.Duration {
+	return min(max(time.Duration(d.GetInt()), 0), s.store.GetDelay(policy.MaxTurnDuration))
+}
+
+func putVersion(e *codec.Encoder, version turn.Version) {
+	e.PutBool(version.IsPredicted)
+	e.PutBool(version.IsUnknown)
+	tree.PutEntries(e, []tree.Entry{version.Entry})
+}
+
+func getVersion(d *codec.Decoder) turn.Version {
+	version := turn.Version{IsPredicted: d.GetBool(), IsUnknown: d.GetBool()}
+	if entries := tree.GetEntries(d); len(entries) > 0 {
+		version.Entry = entries[0]
+	}
+	return version
+}
+
+// AnnounceWrites is turn.Table.AnnounceWrites at the owner of the head that starts at start.
+func (s *Service) AnnounceWrites(ctx context.Context, start string, announcement turn.Announcement) (isAccepted bool, err error) {
+	var e codec.Encoder
+	e.PutString(start)
+	head.PutRequest(&e, announcement.Commit)
+	e.PutInt(int64(announcement.Delay))
+	d, err := s.CallOwner(ctx, HashHead(start), methodAnnounceWrites, e.Bytes)
+	if err != nil {
+		return false, err
+	}
+	return d.GetBool(), d.FinishDecoding()
+}
+
+func (s *Service) serveAnnouncement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start, announcement := d.GetString(), turn.Announcement{Commit: head.GetRequest(d), Delay: s.getTurnDuration(d)}
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	var view *delivery.View
-	var err error
-	grant := s.turns.AcquireTurn(ctx, request, s.store.GetDelay(policy.TurnReadTime), func() *tree.Entry {
-		if view, err = s.host.LoadStoredView(ctx, start, delivery.Freshness{}); err != nil {
-			return nil
-		}
-		return findSettledVersion(view, request.Key)
-	})
-	e.PutBool(grant.IsGranted)
-	if e.PutBool(grant.IsContended); !grant.IsGranted {
-		return ctx.Err()
+	view, err := s.host.LoadStoredView(ctx, start, delivery.Freshness{})
+	if err == nil {
+		e.PutBool(s.turns.AnnounceWrites(announcement, view))
 	}
-	if view == nil && err == nil {
-		view, err = s.host.LoadStoredView(ctx, start, delivery.Freshness{})
-	}
-	if err != nil || !view.IsActive() || !view.Keys.ContainsKey(request.Key) {
-		s.turns.ReleaseTurn(request.Key, request.Transaction)
-		return errors.Join(ErrNoOwner, err)
-	}
-	var entries []tree.Entry
-	if grant.Entry != nil {
-		entries = append(entries, *grant.Entry)
-	}
-	tree.PutEntries(e, entries)
-	return s.encodeView(ctx, e, view, &head.Extent{Keys: keyrange.ForKey(request.Key)})
+	return err
 }
 
-// findSettledVersion returns the buffered version of key, or nil if there is none or an intent may replace it.
-func findSettledVersion(view *delivery.View, key string) *tree.Entry {
-	entry, found := view.FindBufferedVersion(key)
-	if !found || slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(key)) }) {
-		return nil
-	}
-	return &entry
+// ReleaseTurn ends a turn in the background. If the call is lost, the turn times out. Only the second release needs key.
+func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID) {
+	var e codec.Encoder
+	e.PutString(start)
+	e.PutString(key)
+	head.PutTransactionID(&e, transaction)
+	s.Tasks.StartTask(s.store.GetDelay(policy.MaxTurnDuration), func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }

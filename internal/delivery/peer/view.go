@@ -72,7 +72,7 @@ func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view 
 	e.PutRange(part.Excerpt.IntentKeys)
 	head.PutAttempt(e, extent.Attempt)
 	e.PutBool(part.Excerpt.HasAllStatuses)
-	e.PutBool(s.turns.IsBusy(extent.Keys.Start))
+	e.PutBool(s.turns.HasRecentConflict(extent.Keys.Start))
 	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)
 	head.PutSummaries(e, view.Summaries)
 	codec.PutList(e, live, tree.PutFragment)

@@ -1,8 +1,11 @@
-// Package turn lets closures that rewrite one key share a PUT. They run one at a time, and
-// each reads the value that the Commits queued before its own will leave.
+// Package turn is the queue of the transactions that contend for a key. Their closures run one at a time, and each reads
+// the version that the transaction before it is going to commit. Their prewrites overlap, and their Commits share PUTs.
 //
-// A turn only delays others, and a queued value is a prediction. No result depends on either:
-// the head accepts a chained read only if the transaction that it names wrote the current version.
+// Invariants:
+//   - No result depends on a turn or a prediction. The head accepts a chained read only if it names the current version.
+//   - All keys order their transactions by one sequence, so no two Commits wait for each other.
+//   - Every wait has a timeout, after which the late transaction has left the queue.
+//   - A predicted timestamp is at or above a reading of the sender's wall clock during the call. The head raises it if it has to.
 package turn
 
 import (
@@ -15,195 +18,263 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// Request asks for the turn of Key.
+// Request asks for the turn of some keys in one head.
 type Request struct {
-	Key string
 	// Transaction is that of the Commit that ends the turn.
 	Transaction tree.TransactionID
 	// Priority orders the waiters, lowest first.
 	Priority uint64
-	// WaitTimeout bounds the wait for the turn. HoldTimeout bounds the turn.
-	WaitTimeout, HoldTimeout time.Duration
-	// ReadsStored delays the turn until the queued Commits have outcomes. Commits without reads wait for its end.
+	// RewrittenKeys are read and written. ReadKeys are only read, so the turn includes those that others are writing.
+	RewrittenKeys, ReadKeys []string
+	// WaitTimeout bounds the wait for the turn, and TurnTimeout the turn.
+	WaitTimeout, TurnTimeout time.Duration
+	// Backoff delays a turn that has no predicted version to read. It applies without an owner, where instances race for the head.
+	Backoff time.Duration
+	// HasLost means that the call has had a conflict, so that others should take turns too.
+	HasLost bool
+	// NeedsTimestamps means that the closure sees the timestamps of the versions.
+	NeedsTimestamps bool
+	// ReadsStored delays the turn until the earlier Commits have outcomes.
 	ReadsStored bool
+	// OutlastsCommit makes the turn last until ReleaseTurn.
+	OutlastsCommit bool
+}
+
+// GetFirstKey returns a key of the request's head.
+func (r *Request) GetFirstKey() string {
+	if len(r.RewrittenKeys) > 0 {
+		return r.RewrittenKeys[0]
+	}
+	return r.ReadKeys[0]
 }
 
 // Grant is the answer to a Request.
 type Grant struct {
-	IsGranted bool
-	// IsContended means that the key had another holder, or a queued Commit.
-	IsContended bool
-	// Entry is the version that the holder's Commit is expected to replace, or nil if that is unknown. A queued one has no timestamp.
-	Entry *tree.Entry
-	// View is a recent excerpt of the key's head if its owner has granted the turn, and otherwise nil.
+	// View is a recent view of the head, or nil if the wait has timed out.
 	View *delivery.View
+	// Versions has what the Commit is expected to find, for the keys that have been written recently.
+	Versions []Version
+	// NeedsCommit means that the owner takes no announcement, as in the second release.
+	NeedsCommit bool
 }
 
-// Table has the turns of the keys whose Commits an instance queues. The zero value is empty.
+// Version is the newest version of a key. A predicted one has a timestamp only for Request.NeedsTimestamps.
+type Version struct {
+	tree.Entry
+	IsPredicted bool
+	// IsUnknown means that only Key is set. The closure has to read the key.
+	IsUnknown bool
+}
+
+// Table has the queues of the keys whose Commits an instance delivers.
 type Table struct {
-	mutex  sync.Mutex
-	chains map[string]*chain
+	getWallMicros func() uint64
+	getDelay      func(policy.Delay) time.Duration
+
+	mutex        sync.Mutex
+	queues       map[string]*keyQueue
+	members      map[tree.TransactionID]*member
+	lastSequence uint64
+	// clockBounds has, by start key, the highest clock that a head can have after its PUT in flight.
+	clockBounds map[string]uint64
 }
 
-// chain is the state of one key. It exists until it has been without a holder for policy.ChainRetention.
-type chain struct {
-	holder  *waiter
-	waiters []*waiter
-	// queued has the writes that are expected to commit, in order.
-	queued []queuedWrite
-	// lastDone is closed when the last Commit that writes the key has an outcome. It may be nil.
-	lastDone chan struct{}
-	// timer ends the holder's turn, or removes a chain without a holder.
-	timer *time.Timer
+// keyQueue is the state of one key.
+type keyQueue struct {
+	key string
+	// waiters have not had their turn, and are in the order of compareMembers.
+	waiters []*member
+	// running has the turn, or is nil.
+	running *member
+	// members have had their turn and have no outcome yet. They are in the order of their Commits.
+	members     []*member
+	contendedAt time.Time
+	// maxDelay is the longest recent time from an announcement to its Commit, which arrived at delayedAt.
+	maxDelay  time.Duration
+	delayedAt time.Time
 }
 
-type waiter struct {
-	Request
-	granted, released chan struct{}
+// NewTable returns an empty Table.
+func NewTable(getWallMicros func() uint64, getDelay func(policy.Delay) time.Duration) *Table {
+	return &Table{
+		getWallMicros: getWallMicros, getDelay: getDelay,
+		queues: map[string]*keyQueue{}, members: map[tree.TransactionID]*member{}, clockBounds: map[string]uint64{},
+	}
 }
 
-// AcquireTurn waits for the turn. If no Commit is queued, findStored returns the current version, or nil. A holder
-// that gets no version has readTime more, to read one.
-func (t *Table) AcquireTurn(ctx context.Context, request Request, readTime time.Duration, findStored func() *tree.Entry) (grant Grant) {
-	own := &waiter{request, make(chan struct{}), make(chan struct{})}
-	c := t.addWaiter(own)
-	grant.IsContended = !background.IsClosed(own.granted)
-	isGranted := background.SleepUnless(ctx, request.WaitTimeout, own.granted) == nil && background.IsClosed(own.granted)
-	if isGranted {
-		t.mutex.Lock()
-		last, isQueued := c.findLastWrite()
-		lastDone := c.lastDone
-		t.mutex.Unlock()
-		if lastDone != nil && request.ReadsStored {
-			_ = background.SleepUnless(ctx, 2*readTime, lastDone) // ctx is checked below.
+// AcquireTurn waits for the turn. loadView returns the last complete view of the head that this instance knows.
+func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func() (*delivery.View, error)) (grant Grant, err error) {
+	m, backoffEnd := t.addWaiter(request), time.Now().Add(request.Backoff)
+	defer func() {
+		if grant.View == nil {
+			t.withdrawMember(m)
 		}
-		if grant.Entry, grant.IsContended = &last.entry, grant.IsContended || isQueued; !isQueued || request.ReadsStored {
-			grant.Entry = findStored()
-		}
-		if grant.Entry == nil || grant.Entry.Flags&tree.FlagExternal != 0 {
-			grant.Entry, request.HoldTimeout = nil, request.HoldTimeout+readTime
+	}()
+	waitContext, cancel := context.WithTimeout(ctx, request.WaitTimeout)
+	defer cancel()
+	var versions []Version
+	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m) {
+		// A cancelled request has no outcome, so only a further check notices it.
+		for isOver := false; !isOver; isOver = background.IsClosed(m.granted) {
+			if background.SleepUnless(waitContext, t.getDelay(policy.MaxTurnDuration), awaited) != nil {
+				return Grant{}, ctx.Err()
+			}
 		}
 	}
-
+	if len(versions) == 0 && request.Backoff > 0 && background.SleepFor(waitContext, time.Until(backoffEnd)) != nil {
+		return Grant{}, ctx.Err()
+	}
+	view, err := loadView()
+	if err != nil {
+		return Grant{}, err
+	}
+	versions = slices.DeleteFunc(addStoredVersions(versions, view, &request), func(version Version) bool { return !view.Keys.ContainsKey(version.Key) })
+	if slices.ContainsFunc(versions, func(version Version) bool { return version.IsUnknown }) {
+		request.TurnTimeout += t.getDelay(policy.TurnReadTime)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if grant.IsGranted = isGranted && c.holder == own && ctx.Err() == nil; !grant.IsGranted {
-		t.removeWaiterLocked(c, own)
-		return Grant{IsContended: true}
-	}
-	c.timer = time.AfterFunc(request.HoldTimeout, func() { t.ReleaseTurn(request.Key, request.Transaction) })
-	return grant
+	t.setTimeoutLocked(m, request.TurnTimeout)
+	return Grant{View: view, Versions: versions}, nil
 }
 
-func (t *Table) addWaiter(added *waiter) *chain {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	c := t.chains[added.Key]
-	if c == nil {
-		if c = new(chain); t.chains == nil {
-			t.chains = map[string]*chain{}
-		}
-		t.chains[added.Key] = c
-	}
-	if c.waiters = append(c.waiters, added); c.holder == nil {
-		t.passTurnLocked(added.Key, c)
-	}
-	return c
-}
-
-// YieldToHolder delays a Commit without reads, for at most timeout, while a holder needs the stored version of a key that it writes.
-func (t *Table) YieldToHolder(ctx context.Context, request *head.Request, timeout time.Duration) {
-	if request.Kind != head.KindCommit || len(request.Reads) > 0 {
-		return
-	}
-	var released chan struct{}
-	t.mutex.Lock()
-	for index := 0; index < len(request.Writes) && len(t.chains) > 0; index++ {
-		if c := t.chains[request.Writes[index].Key]; c != nil && c.holder != nil && c.holder.ReadsStored && c.holder.Transaction != request.Owner.ID {
-			released = c.holder.released
+func addStoredVersions(versions []Version, view *delivery.View, request *Request) []Version {
+	for _, key := range slices.Concat(request.RewrittenKeys, request.ReadKeys) {
+		entry, isBuffered := view.FindBufferedVersion(key)
+		switch {
+		case slices.ContainsFunc(versions, func(version Version) bool { return version.Key == key }):
+		case entry.Flags&tree.FlagExternal != 0 || slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(key)) }):
+			versions = append(versions, Version{Entry: tree.Entry{Key: key}, IsUnknown: true})
+		case isBuffered:
+			versions = append(versions, Version{Entry: entry})
 		}
 	}
-	t.mutex.Unlock()
-	if released != nil {
-		_ = background.SleepUnless(ctx, timeout, released) // The caller checks ctx when it sends request.
-	}
+	return versions
 }
 
-// IsBusy reports whether a closure that reads key without its turn would lose, or make a holder lose.
-func (t *Table) IsBusy(key string) bool {
+func (t *Table) addWaiter(request Request) *member {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	c := t.chains[key]
-	if c == nil {
-		return false
+	m := newMember(request)
+	for _, key := range request.RewrittenKeys {
+		m.addQueue(t.openQueueLocked(key))
 	}
-	_, isQueued := c.findLastWrite()
-	return isQueued || c.holder != nil
+	for _, key := range request.ReadKeys {
+		if q := t.queues[key]; q != nil && q.hasWriter() || request.HasLost && len(request.RewrittenKeys) == 0 {
+			m.addQueue(t.openQueueLocked(key))
+		}
+	}
+	for _, q := range m.queues {
+		if m.writesKey(q.key) && (request.HasLost || q.hasWriter()) {
+			q.contendedAt = time.Now()
+		}
+		index, _ := slices.BinarySearchFunc(q.waiters, m, compareMembers)
+		q.waiters = slices.Insert(q.waiters, index, m)
+	}
+	t.grantTurnLocked(m)
+	return m
 }
 
-// ReleaseTurn ends the turn of transaction, if it still has it.
-func (t *Table) ReleaseTurn(key string, transaction tree.TransactionID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.releaseTurnLocked(key, transaction)
+func compareMembers(first, second *member) int {
+	return cmp.Or(cmp.Compare(first.Priority, second.Priority), slices.Compare(first.Transaction[:], second.Transaction[:]))
 }
 
-func (t *Table) releaseTurnLocked(key string, transaction tree.TransactionID) {
-	if c := t.chains[key]; c != nil && c.holder != nil && c.holder.Transaction == transaction {
-		t.passTurnLocked(key, c)
+// openQueueLocked returns the queue of key, which exists until it has been idle for policy.ContentionMemory.
+func (t *Table) openQueueLocked(key string) *keyQueue {
+	if t.queues[key] == nil {
+		t.queues[key] = &keyQueue{key: key}
+		t.scheduleRemoval(t.queues[key])
 	}
+	return t.queues[key]
 }
 
-func (t *Table) removeWaiterLocked(c *chain, removed *waiter) {
-	if c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w == removed }); c.holder == removed {
-		t.passTurnLocked(removed.Key, c)
-	}
-}
-
-func (t *Table) passTurnLocked(key string, c *chain) {
-	if c.holder != nil {
-		close(c.holder.released)
-	}
-	if c.holder = nil; c.timer != nil {
-		c.timer.Stop()
-	}
-	if len(c.waiters) > 0 {
-		c.holder = slices.MinFunc(c.waiters, func(first, second *waiter) int { return cmp.Compare(first.Priority, second.Priority) })
-		c.waiters = slices.DeleteFunc(c.waiters, func(w *waiter) bool { return w == c.holder })
-		close(c.holder.granted)
-		return
-	}
-	c.timer = time.AfterFunc(policy.ChainRetention, func() {
+func (t *Table) scheduleRemoval(q *keyQueue) {
+	time.AfterFunc(t.getDelay(policy.ContentionMemory), func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		if t.chains[key] == c && c.holder == nil {
-			delete(t.chains, key)
+		t.removeEndedMembersLocked(q)
+		// Commits without a turn do not keep the queue.
+		if t.isContendedLocked(q) || q.running != nil || len(q.waiters) > 0 || slices.ContainsFunc(q.members, (*member).hasHadTurn) {
+			t.scheduleRemoval(q)
+			return
+		}
+		for _, m := range q.members {
+			t.forgetMemberLocked(m)
+		}
+		if delete(t.queues, q.key); len(t.queues) == 0 {
+			clear(t.clockBounds)
 		}
 	})
 }
 
-// NoticeRequest must see the requests to a head in the order of its queue. A Commit or Resolve ends
-// the turns of its transaction on the keys that it writes. view is a complete view of the head, or nil.
-func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
-	if p.Request.Kind == head.KindResolve {
-		t.noticeResolve(p, view)
-	}
-	if p.Request.Kind != head.KindCommit {
+// grantTurnLocked starts the turn of m if it is the first waiter of all its keys, and those are free.
+func (t *Table) grantTurnLocked(m *member) {
+	if slices.ContainsFunc(m.queues, func(q *keyQueue) bool { return q.running != nil || q.waiters[0] != m }) {
 		return
 	}
+	for _, q := range m.queues {
+		q.running, q.waiters = m, slices.Delete(q.waiters, 0, 1)
+	}
+	t.appendMemberLocked(m)
+	close(m.granted)
+}
+
+// passTurnLocked ends the wait or the turn of m.
+func (t *Table) passTurnLocked(m *member) {
+	if m.timer != nil {
+		m.timer.Stop()
+	}
+	for _, q := range m.queues {
+		if q.running == m {
+			q.running = nil
+		} else if !m.hasHadTurn() {
+			q.waiters = slices.DeleteFunc(q.waiters, func(waiter *member) bool { return waiter == m })
+		}
+	}
+	for _, q := range m.queues {
+		if len(q.waiters) > 0 {
+			t.grantTurnLocked(q.waiters[0])
+		}
+	}
+}
+
+func (t *Table) setTimeoutLocked(m *member, timeout time.Duration) {
+	m.timer = time.AfterFunc(timeout, func() { t.withdrawMember(m) })
+}
+
+// withdrawMember ends the wait or the turn of m. Unless its Commit has arrived, no other Commit waits for it any more.
+func (t *Table) withdrawMember(m *member) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for rest := p.Request.Writes; len(rest) > 0 && len(t.chains) > 0; {
-		writes := rest[:head.CountWritesToKey(rest)]
-		if c := t.chains[writes[0].Key]; c != nil && writes[0].Operation != head.OperationAppend {
-			c.lastDone = p.Done
-			c.addWrites(p, writes, view)
-			t.releaseTurnLocked(writes[0].Key, p.Request.Owner.ID)
-		}
-		rest = rest[len(writes):]
+	if !background.IsClosed(m.arrived) {
+		m.hasFailed = true
+		close(m.arrived)
 	}
+	t.passTurnLocked(m)
+}
+
+// ReleaseTurn ends the turn of transaction, and withdraws its announcement.
+func (t *Table) ReleaseTurn(transaction tree.TransactionID) {
+	t.mutex.Lock()
+	m := t.members[transaction]
+	t.mutex.Unlock()
+	if m != nil {
+		t.withdrawMember(m)
+	}
+}
+
+// HasRecentConflict reports whether a closure has recently lost key, or has followed another writer of it.
+func (t *Table) HasRecentConflict(key string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.queues[key] != nil && t.isContendedLocked(t.queues[key])
+}
+
+func (t *Table) isContendedLocked(q *keyQueue) bool {
+	return time.Since(q.contendedAt) < t.getDelay(policy.ContentionMemory)
 }

@@ -20,8 +20,7 @@ type Read struct {
 	Revision uint64
 	// Observed lists the attempts whose intents were read as committed, with all their writes in Keys.
 	Observed []tree.TransactionID
-	// IsChained marks a read of one key whose value came from the queued Commit
-	// of Observed[0]. It is valid if that attempt wrote the newest version.
+	// IsChained marks a read of one key that is valid if Observed[0] names the newest version. See NewChainedRead.
 	IsChained bool
 }
 
@@ -63,7 +62,7 @@ func (h *Head) FindVersion(ctx context.Context, source tree.Source, key string) 
 func (h *Head) HasChanged(ctx context.Context, source tree.Source, read Read) (bool, error) {
 	if read.IsChained {
 		entry, found, err := h.FindVersion(ctx, source, read.Keys.Start)
-		return err == nil && (!found || !slices.Contains(read.Observed, entry.Transaction)), err
+		return err == nil && (!found || !read.NamesVersion(&entry)), err
 	}
 	return h.HasSelectedChange(ctx, source, read, func(string) bool { return true })
 }

@@ -79,8 +79,15 @@ func (d *driver) findIncrements(ctx context.Context, key string, found *findings
 	return nil
 }
 
-// hotClosureWorkload has every writer read and rewrite one key.
-type hotClosureWorkload struct{ withoutPreparation }
+// hotClosureWorkload has every writer read and rewrite one key or, with tables, run a chargeOperation.
+type hotClosureWorkload struct{}
+
+func (*hotClosureWorkload) prepareData(ctx context.Context, d *driver) error {
+	if !d.data.UsesTables {
+		return nil
+	}
+	return d.createBillingPlan(ctx)
+}
 
 func (*hotClosureWorkload) getShape(o *Options) workloadShape {
 	return getHotShape(o,
@@ -95,11 +102,21 @@ func getHotClosureKey(d *driver) string { return d.getRunPrefix(hotOrg, "billing
 
 func (*hotClosureWorkload) startLoad(ctx context.Context, d *driver) {
 	d.startWriters(ctx, func(ctx context.Context, a arrival) {
+		if d.data.UsesTables {
+			id := d.newID(a, hotOrg, 0)
+			c := a.newWrite(commitOperation, chargeOperation{id, getAccountKey(d)})
+			c.timeout = closureTimeout
+			d.executeAttempt(ctx, attempt{ID: id, PartCount: 2}, c)
+			return
+		}
 		d.runIncrement(ctx, a, commitOperation, incrementOperation{d.newID(a, 0, 0), []string{getHotClosureKey(d)}})
 	})
 }
 
 func (*hotClosureWorkload) inspectGroup(ctx context.Context, d *driver, _ int, _ []*attempt, found *findings) error {
+	if d.data.UsesTables {
+		return d.findCharges(ctx, found)
+	}
 	return d.findIncrements(ctx, getHotClosureKey(d), found)
 }
 

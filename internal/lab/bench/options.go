@@ -105,7 +105,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.OrgPartitionCount, "org-partitions", o.OrgPartitionCount, "number of loaded org partitions, of similar load, or -1 for the layout of store-only mode (default: one per org, or 70 times the scale with --peers)")
 	flags.IntVar(&o.InstanceCount, "instances", o.InstanceCount, "number of instances on all machines (default: depends on the workload)")
 	flags.IntVar(&o.TopOrgCount, "top-orgs", o.TopOrgCount, "keep only this many of the busiest orgs of a fleet workload, at unchanged rates (default: all)")
-	flags.StringVar(&o.API, "api", o.API, "`API` of fleet and publish-checked: raw keys, or table with unique indexes and idempotency keys")
+	flags.StringVar(&o.API, "api", o.API, "`API` of fleet, publish-checked and hot-closure: raw keys, or table with unique indexes and idempotency keys")
 	flags.BoolVar(&o.IsEmpty, "empty", o.IsEmpty, "load nothing and start with one partition")
 	flags.StringVar(&o.DatasetName, "dataset", o.DatasetName, "use the dataset of this `NAME` in --store, and load it only if it is missing")
 
@@ -153,7 +153,7 @@ func (o *Options) validateFields() error {
 		{isInRange(o.ReadFactor, 0, 100), "--read-factor must be from 0 to 100"},
 		{isInRange(o.Zipf, 0, 2), "--zipf must be from 0 to 2"},
 		{o.API == apiRaw || o.API == apiTable, "--api must be raw or table"},
-		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked", "--api table requires the workload fleet or publish-checked"},
+		{o.API != apiTable || o.Workload == "fleet" || o.Workload == "publish-checked" || o.Workload == "hot-closure", "--api table requires the workload fleet, publish-checked or hot-closure"},
 		{o.API != apiTable || o.StatusPlacement != statusDedicated, "--api table requires --status colocated"},
 		{o.StoreOnlyPercent == 0 || o.UsesPeers && isInRange(float64(o.StoreOnlyPercent), 0, 100), "--store-only must be from 0 to 100, and requires --peers"},
 		{o.FeedConsumerCount > 0 || o.FeedConsumerCount == 0 && !o.IsFeedOrdered, "--feed-consumers must be at least 1"},

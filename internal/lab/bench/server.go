@@ -51,7 +51,7 @@ func registerOperations() {
 	for index, value := range []operation{
 		statusOperation{}, firstReadOperation{}, publishOperation{}, pollOperation{}, lookupOperation{},
 		eventPageOperation{}, memberPageOperation{}, historyOperation{}, putOperation{},
-		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{},
+		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{}, chargeOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
 		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, linkFaultOperation{}, watchOperation{},
 		feedOperation{},

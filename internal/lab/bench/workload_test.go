@@ -54,6 +54,14 @@ func TestEveryWorkloadRunsWithoutViolations(t *testing.T) {
 	}
 }
 
+func TestHotClosureThroughTablesHasNoViolations(t *testing.T) {
+	for _, usesPeers := range []bool{false, true} {
+		options := newTestOptions("hot-closure")
+		options.API, options.UsesPeers = apiTable, usesPeers
+		checkNoViolations(t, runVirtual(t, options, silentReporter{}, nil))
+	}
+}
+
 func TestFleetSurvivesFaultsOnSeveralMachines(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions("fleet")

@@ -33,11 +33,10 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/versions.go", `if read.IsChained {`, `if read.IsChained { return false, nil`},
 	}},
 	{"chained-read-returns-closure-error", scenarios, "TestClosureErrorIsNotBasedOnChainedValue", []Edit{
-		{"internal/txn/run.go", `c.membership.isSuspended = true`, `isValid = true`},
+		{"internal/txn/run.go", `if t.isSpeculative {`, `if t.wasValidated = true; false {`},
 	}},
 	{"chained-read-answers-version-read", scenarios, "TestVersionReadInChainHasItsTimestamp", []Edit{
-		{"internal/txn/transaction.go", `t.readFromChain(key, mayChain)`, `t.readFromChain(key, true)`},
-		{"internal/txn/transaction.go", `keys[0], mayChain)`, `keys[0], true)`},
+		{"internal/txn/transaction.go", `t.getEntries(ctx, keys, true)`, `t.getEntries(ctx, keys, false)`},
 	}},
 	{"skip-deferred-insert-check", scenarios, "TestInsertFindsKeyInTree", []Edit{
 		{"internal/txn/prewrite.go", `checkAbsence(ctx, result.View, inserted,`, `checkAbsence(ctx, result.View, nil,`},

@@ -21,7 +21,7 @@ var modelMutations = []Mutation{
 		{"internal/txn/append.go", `RunParallel(ctx, len(appends),`, `RunParallel(ctx, 0,`},
 	}},
 	{"prewrite-ignores-committed-appends", scenarios, "TestAppendSortsAfterAcknowledgedAppend", []Edit{
-		{"internal/txn/append.go", `a.raiseMinTimestamp(status.Timestamp + 1)`, `_ = status`},
+		{"internal/txn/append.go", `a.raiseMinTimestamp(bound + 1)`, `_ = bound`},
 	}},
 	{"skip-push", scenarios, "TestSnapshotPushesPendingWriter", []Edit{
 		{"internal/conflict/status.go", `|| view.Clock >= timestamp {`, `|| true {`},

@@ -3,16 +3,32 @@ package mutation
 // turnMutations break the turns of hot closures, and the inboxes and subscriptions of owned heads.
 var turnMutations = []Mutation{
 	{"stalled-holder-skips-validation", scenarios, "TestStalledHolderLosesItsTurnWithinMilliseconds", []Edit{
-		{"internal/txn/transaction.go", `reads = append(reads, *t.chainedRead)`, `_ = reads`},
+		{"internal/txn/transaction.go", `append(t.session.GetReads(), t.reusedReads...)`, `t.session.GetReads()`},
 	}},
 	{"condition-precedes-chained-read", scenarios, "TestConditionIsEvaluatedAfterChainedReadIsStored", []Edit{
-		{"internal/txn/commit.go", `a.conditionFreshness = a.partitions.RequireFresh()`, ``},
+		{"internal/txn/run.go", `t.isSpeculative && t.wasValidated`, `t.isSpeculative && isCondition`},
 	}},
 	{"final-refusal-is-replaced", scenarios, "TestFinalFailureRefusesDelayedFirstRequest", []Edit{
 		{"internal/txn/record.go", ` && r.result != finalRefusalResult`, ``},
 	}},
 	{"queued-add-is-predicted", scenarios, "TestClosureNeverReadsPredictedSum", []Edit{
-		{"internal/delivery/turn/queued.go", `!isReplacement || `, `!isReplacement && false || `},
+		{"internal/delivery/turn/prediction.go", ` && write.Operation != head.OperationDelete`, ` && false`},
+		{"internal/format/head/chained.go", `if isPredicted {`, `if false {`},
+	}},
+	{"digest-omits-value", heads, "TestChainedReadNamesEveryPredictedField", []Edit{
+		{"internal/format/head/chained.go", `e.PutString(version.Value)`, ``},
+	}},
+	{"digest-omits-timestamp", scenarios, "TestClosureRerunsIfPredictedTimestampIsWrong", []Edit{
+		{"internal/format/head/chained.go", `e.PutUint(timestamp)`, ``},
+	}},
+	{"retained-intent-differs-from-last-run", scenarios, "TestRewriteDropsIntentThatDependsOnLostRead", []Edit{
+		{"internal/txn/repair.go", `!isRepairable || !slices.Equal(a.call.fences, a.retained.fences)`, `!isRepairable && false`},
+	}},
+	{"anchored-run-trusts-reused-reads", scenarios, "TestAnchoredRunRechecksReusedReads", []Edit{
+		{"internal/txn/run.go", `if isValid && !t.isSpeculative {`, `if false {`},
+	}},
+	{"append-ignores-status-clock", scenarios, "TestPrewrittenAppendReadsEachStatusObjectOnce", []Edit{
+		{"internal/conflict/bound.go", `bound.RaiseValue(view.Clock)`, ``},
 	}},
 	{"renewal-omits-notifications", scenarios, "TestSubscribedWaitEndsAfterBoundedDelay", []Edit{
 		{peerPackage + "/notify.go", `time.Since(member.firedAt) >= policy.NotificationTimeout`, `false`},

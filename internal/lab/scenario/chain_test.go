@@ -50,7 +50,8 @@ func TestChainedClosuresCommitInOrder(t *testing.T) {
 		put.ReleaseRequests()
 		first.requireCommit()
 		second.requireCommit()
-		requireEqual(c.t, "runCount", second.runCount, 1)
+		requireEqual(c.t, "runCount", second.runCount, 2) // The first run finds the keys of the turn.
+		requireEqual(c.t, "retries:stale_read", writer.getCounter("retries:stale_read"), 1)
 		c.requireHistory("a", "0", "0x", "0x1", "0x12")
 	})
 }
@@ -103,7 +104,7 @@ func TestVersionReadInChainHasItsTimestamp(t *testing.T) {
 	})
 }
 
-// The condition is false only before a=0x1 commits, and the closure writes only if it reads a=0x1.
+// The condition is false only before a=0x1 commits, and the closure has it only if it reads a=0x1.
 func TestConditionIsEvaluatedAfterChainedReadIsStored(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
@@ -111,7 +112,7 @@ func TestConditionIsEvaluatedAfterChainedReadIsStored(t *testing.T) {
 		first, put := startChain(c, writer)
 		second := writer.startTransaction(func(tx *ledger.Tx) error {
 			value, err := tx.GetValue("a")
-			if string(value) == "0x1" {
+			if tx.PutValue("a", value); string(value) == "0x1" {
 				tx.CompareAndSetValue("b", []byte("new"), []byte("last"))
 			}
 			return err

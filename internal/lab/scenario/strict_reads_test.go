@@ -1,6 +1,7 @@
 package scenario_test
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -313,7 +314,7 @@ func (c *cluster) startBusyWriters(keys ...string) (stopWriters func() (maxLaten
 	}
 }
 
-func requireAtMost(t *testing.T, name string, actual, limit time.Duration) {
+func requireAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
 	t.Helper()
 	if actual > limit {
 		t.Fatalf("%s=%v, expected at most %v", name, actual, limit)

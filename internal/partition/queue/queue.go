@@ -66,6 +66,8 @@ type Queue struct {
 	answeredAt time.Time
 	// sufficientDelay is the limit of the wait at answeredAt if all callers returned within it, and otherwise 0.
 	sufficientDelay time.Duration
+	// blockedUntil is when the wait of the last blocked Commit ends, or nil.
+	blockedUntil atomic.Pointer[time.Time]
 }
 
 // NewTable returns a Table without queues.

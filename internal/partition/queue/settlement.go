@@ -42,7 +42,7 @@ func (q *Queue) settleRequests(view *delivery.View, requests []*delivery.Pending
 	for _, p := range requests {
 		outcome := view.FindOutcome(p.Request)
 		switch {
-		case outcome.Code == head.CodeBlocked && (p.IsUnattended || isResolving(outcome.Blocker.ID)):
+		case outcome.Code == head.CodeBlocked && (p.IsUnattended || isResolving(outcome.Blocker.ID) || q.keepBlockedCommit(p, &outcome.Blocker)):
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
 			p.SetOutcome(outcome, view)

@@ -376,6 +376,14 @@ func (g *generator) generateHotClosure() checker.Request {
 	return g.buildTransaction(g.appendWriteSteps(steps, DrawElement(g.random, 0, 0, 0, 1)))
 }
 
+// generateContendedRewrite reads and rewrites one key, among other reads and writes in any order.
+func (g *generator) generateContendedRewrite() checker.Request {
+	r, key := g.random, g.registers[0]
+	steps := append(g.appendReadSteps(nil, r.IntN(2)), checker.Step{Action: checker.ActionGet, Keys: []string{key}, IsValueOnly: r.DrawBool(0.3)})
+	steps = append(g.appendReadSteps(steps, r.IntN(2)), checker.Step{Action: checker.ActionPut, Key: key})
+	return g.buildTransaction(g.appendWriteSteps(steps, r.IntN(3)))
+}
+
 // buildRead adds the options that any read can have.
 func (g *generator) buildRead(kind checker.Kind, steps ...checker.Step) checker.Request {
 	request := checker.Request{Kind: kind, Steps: steps}

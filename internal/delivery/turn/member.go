@@ -1,0 +1,111 @@
+package turn
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+// member is a transaction in the queues of its keys. One whose Commit came without a turn has only Request.Transaction.
+type member struct {
+	Request
+	queues   []*keyQueue
+	sequence uint64
+	// granted is closed when the turn starts. arrived is closed when commit is set, or no Commit is expected any more.
+	granted, arrived chan struct{}
+	// timer withdraws a member whose announcement or Commit is late.
+	timer  *time.Timer
+	commit *delivery.Pending
+	// announcedAt is zero if the Commit itself has ended the turn.
+	announcedAt time.Time
+	// versions has what it writes to the keys of queues. It is nil until its closure has ended.
+	versions map[string]Version
+	// sources has the members whose versions it has read.
+	sources []*member
+	// hasFailed means that it is not expected to commit.
+	hasFailed bool
+
+	// timestamp is predicted for a Commit that applies at dueAt. isPinned means that a closure relies on it.
+	timestamp uint64
+	dueAt     time.Time
+	isPinned  bool
+}
+
+func newMember(request Request) *member {
+	return &member{Request: request, granted: make(chan struct{}), arrived: make(chan struct{})}
+}
+
+func (m *member) addQueue(q *keyQueue) {
+	if !slices.Contains(m.queues, q) {
+		m.queues = append(m.queues, q)
+	}
+}
+
+func (m *member) hasHadTurn() bool { return background.IsClosed(m.granted) }
+
+func (m *member) writesKey(key string) bool {
+	if m.versions == nil {
+		return slices.Contains(m.RewrittenKeys, key)
+	}
+	_, found := m.versions[key]
+	return found
+}
+
+func (m *member) isCommitOver() bool {
+	return m.commit != nil && (background.IsClosed(m.commit.Done) || background.IsClosed(m.commit.Cancelled))
+}
+
+// hasEnded reports whether m has committed, or is not expected to. It updates hasFailed, so callers visit sources first.
+func (m *member) hasEnded() bool {
+	if m.isCommitOver() {
+		m.hasFailed = !background.IsClosed(m.commit.Done) || m.commit.Result.Status.State != head.StateCommitted
+		m.sources = nil
+		return true
+	}
+	m.hasFailed = m.hasFailed || slices.ContainsFunc(m.sources, func(source *member) bool { return source.hasFailed })
+	return m.hasFailed
+}
+
+// findLastMember returns the last member of q that precedes end and is expected to commit, and writes the key if isWriter is set. end may be nil.
+func (q *keyQueue) findLastMember(end *member, isWriter bool) (last *member) {
+	for _, m := range q.members {
+		if m == end {
+			break
+		}
+		if !m.hasEnded() && (!isWriter || m.writesKey(q.key)) {
+			last = m
+		}
+	}
+	return last
+}
+
+func (q *keyQueue) hasWriter() bool { return q.findLastMember(nil, true) != nil }
+
+func (t *Table) appendMemberLocked(m *member) {
+	t.lastSequence++
+	m.sequence, t.members[m.Transaction] = t.lastSequence, m
+	for _, q := range m.queues {
+		t.removeEndedMembersLocked(q)
+		q.members = append(q.members, m)
+	}
+}
+
+// removeEndedMembersLocked keeps a failed member whose Commit is still queued, so that it overtakes no other.
+func (t *Table) removeEndedMembersLocked(q *keyQueue) {
+	q.members = slices.DeleteFunc(q.members, func(m *member) bool {
+		isRemoved := m.hasEnded() && (m.commit == nil || m.isCommitOver()) && q.running != m
+		if isRemoved {
+			t.forgetMemberLocked(m)
+		}
+		return isRemoved
+	})
+}
+
+func (t *Table) forgetMemberLocked(m *member) {
+	if t.members[m.Transaction] == m {
+		delete(t.members, m.Transaction)
+	}
+}

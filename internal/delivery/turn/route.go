@@ -1,0 +1,104 @@
+package turn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// route precedes the routes that write a head. It delays a member's Commit until those before it have arrived, and declines all other requests.
+type route struct {
+	table *Table
+	wake  chan struct{}
+}
+
+// NewRoute returns the route of a head whose queue waits on wake.
+func (t *Table) NewRoute(wake chan struct{}) delivery.Route { return route{t, wake} }
+
+func (route) ReleaseRequest(*delivery.Pending) {}
+
+func (r route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
+	if requests = r.table.orderRequests(view, requests); len(requests) > 0 {
+		return requests, nil
+	}
+	return nil, background.SleepUnless(ctx, r.table.getDelay(policy.TurnRecheckInterval), r.wake)
+}
+
+// orderRequests returns the requests for the next PUT. The members' Commits come first, so that no other request raises the clock above their timestamps.
+func (t *Table) orderRequests(view *delivery.View, requests []*delivery.Pending) []*delivery.Pending {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.queues) == 0 {
+		return requests
+	}
+	var commits, resolves, others []*delivery.Pending
+	var maxOtherTimestamp uint64
+	for _, p := range requests {
+		switch request := p.Request; {
+		case request.Kind == head.KindCommit && t.members[request.Owner.ID] != nil:
+			commits = append(commits, p)
+		case request.Kind == head.KindResolve && t.blocksMembersLocked(view.FindIntent(request.Status.ID)):
+			resolves = append(resolves, p)
+		default:
+			others = append(others, p)
+			if request.Kind != head.KindHold && request.Kind != head.KindAbort { // Their times come from another clock.
+				maxOtherTimestamp = max(maxOtherTimestamp, request.Timestamp, request.MinTimestamp, request.Status.Timestamp)
+			}
+		}
+	}
+	commits, clock := t.selectDueCommitsLocked(commits, view.Clock, maxOtherTimestamp)
+	t.clockBounds[view.Keys.Start] = max(clock, maxOtherTimestamp) + uint64(len(others))
+	return slices.Concat(resolves, commits, others)
+}
+
+// blocksMembersLocked reports whether an intent, which may be nil, has locks or writes a key that has a queue.
+func (t *Table) blocksMembersLocked(in *head.Intent) bool {
+	return in != nil && (len(in.Locks) > 0 || slices.ContainsFunc(in.Writes, func(write head.TentativeWrite) bool { return t.queues[write.Key] != nil }))
+}
+
+// selectDueCommitsLocked returns those of commits that may apply now, in order, and the clock after them. A pinned
+// timestamp waits until the wall clock or another request reaches it, since all later commits of the head would wait for it.
+func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOtherTimestamp uint64) (due []*delivery.Pending, _ uint64) {
+	slices.SortStableFunc(commits, func(first, second *delivery.Pending) int {
+		return cmp.Compare(t.members[first.Request.Owner.ID].sequence, t.members[second.Request.Owner.ID].sequence)
+	})
+	isSelected, cursors := map[*member]bool{}, map[*keyQueue]int{}
+	hasPredecessor := func(m *member) bool {
+		return slices.ContainsFunc(m.queues, func(q *keyQueue) bool {
+			for cursors[q] < len(q.members) && (q.members[cursors[q]].hasEnded() || isSelected[q.members[cursors[q]]]) {
+				cursors[q]++
+			}
+			return cursors[q] < len(q.members) && q.members[cursors[q]].sequence < m.sequence
+		})
+	}
+	for _, p := range commits {
+		m := t.members[p.Request.Owner.ID]
+		isEarly := hasPredecessor(m) || !m.hasEnded() && time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp
+		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxTurnDuration) {
+			continue
+		}
+		if !m.hasEnded() && m.commit != nil {
+			clock = m.applyTimestamp(p, clock)
+		}
+		isSelected[m], due = true, append(due, p)
+	}
+	return due, clock
+}
+
+// applyTimestamp makes the Commit p ask for the timestamp of m, and returns the clock after it.
+func (m *member) applyTimestamp(p *delivery.Pending, clock uint64) uint64 {
+	commit := *p.Request
+	if m.isPinned && m.timestamp <= commit.MaxTimestamp {
+		// Timestamp never rises, because heads take it for a reading of a wall clock.
+		commit.Timestamp, commit.MinTimestamp = min(commit.Timestamp, m.timestamp), max(commit.MinTimestamp, m.timestamp)
+	}
+	timestamp := max(min(commit.Timestamp, commit.MaxTimestamp), commit.MinTimestamp, clock+1)
+	p.Request, p.HasTurn, m.timestamp, m.isPinned = &commit, m.hasHadTurn(), timestamp, true
+	return timestamp
+}

@@ -1,0 +1,82 @@
+package turn
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+const announcedDelay = 100 * time.Millisecond
+
+type fixture struct {
+	*Table
+	t    *testing.T
+	view *delivery.View
+}
+
+func runWithTable(t *testing.T, run func(fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		table := NewTable(func() uint64 { return uint64(time.Now().UnixMicro()) },
+			func(delay policy.Delay) time.Duration { return delay.GetDuration(policy.ReferenceRoundTrip) })
+		run(fixture{table, t, &delivery.View{Head: &head.Head{Live: []tree.Entry{{Key: "key", Value: "stored", Timestamp: 1}}}}})
+	})
+}
+
+// announceValue takes a turn and announces a put of value. It returns the version that came with the turn, and the Commit.
+func (f fixture) announceValue(value string) (Version, *delivery.Pending) {
+	commit := &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Key: "key", Value: value}}, MaxTimestamp: head.MaxTimestamp}
+	copy(commit.Owner.ID[:], value)
+	request := Request{Transaction: commit.Owner.ID, RewrittenKeys: []string{"key"}, WaitTimeout: time.Hour, TurnTimeout: time.Hour, NeedsTimestamps: true}
+	grant, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil })
+	if err != nil || !f.AnnounceWrites(Announcement{commit, announcedDelay}, f.view) {
+		f.t.Fatalf("value %q: the announcement failed, err=%v", value, err)
+	}
+	return grant.Versions[0], delivery.NewPending(commit)
+}
+
+func TestCommitsApplyInTurnOrderAtPredictedTimestamps(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		_, first := f.announceValue("first")
+		predicted, second := f.announceValue("second")
+		if f.NoticeRequest(second, f.view); len(f.orderRequests(f.view, []*delivery.Pending{second})) > 0 {
+			t.Error("the second Commit has overtaken the first")
+		}
+		if f.NoticeRequest(first, f.view); len(f.orderRequests(f.view, []*delivery.Pending{second, first})) > 0 {
+			t.Error("a Commit is due before its timestamp")
+		}
+		time.Sleep(announcedDelay)
+		other := delivery.NewPending(&head.Request{Kind: head.KindCommit})
+		due := f.orderRequests(f.view, []*delivery.Pending{other, second, first})
+		if !slices.Equal(due, []*delivery.Pending{first, second, other}) || predicted.Value != "first" || first.Request.MinTimestamp != predicted.Timestamp {
+			t.Errorf("due=%v predicted=%+v MinTimestamp=%d", due, predicted, first.Request.MinTimestamp)
+		}
+	})
+}
+
+func TestTurnReadsStoredVersionAfterPredecessorFails(t *testing.T) {
+	for name, fail := range map[string]func(fixture, *delivery.Pending){
+		"release": func(f fixture, p *delivery.Pending) { f.ReleaseTurn(p.Request.Owner.ID) },
+		"timeout": func(fixture, *delivery.Pending) { time.Sleep(3 * announcedDelay) },
+		"rejection": func(f fixture, p *delivery.Pending) {
+			f.NoticeRequest(p, f.view)
+			p.SetOutcome(head.Outcome{Code: head.CodeDone, Status: head.Status{State: head.StateAborted}}, f.view)
+		},
+	} {
+		runWithTable(t, func(f fixture) {
+			_, first := f.announceValue("first")
+			_, second := f.announceValue("second")
+			f.NoticeRequest(second, f.view)
+			fail(f, first)
+			if version, _ := f.announceValue("third"); version.Value != "stored" {
+				t.Errorf("%s: value=%q, expected the stored one", name, version.Value)
+			}
+		})
+	}
+}

@@ -1,0 +1,66 @@
+package txn
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/conflict"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// Any count of Commits can write one key in one PUT, whereas an intent blocks the key for two round trips.
+// An instance therefore remembers the keys on which intents have blocked it, and makes their head its status object.
+
+const maxContendedKeyCount = 1024
+
+func (d *dependencies) isKeyContended(key string) bool {
+	blockedAt, found := d.contendedKeys.Peek(key)
+	return found && time.Since(blockedAt) < policy.ContendedKeyMemory
+}
+
+func (d *dependencies) hasContendedWrite(p *part) bool {
+	return slices.ContainsFunc(p.writes, func(write head.Write) bool { return d.isKeyContended(write.Key) })
+}
+
+// recordContendedKeys remembers the keys that both parts and running blockers write. It reports whether another
+// attempt should start at once, because that has a contended key in its Commit and this one has none.
+func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*part) (shouldReplan bool) {
+	isPrewriteContended := false
+	for _, p := range parts {
+		for _, write := range p.writes[:min(len(p.writes), policy.MaxTurnKeyCount)] {
+			writesKey := func(b conflict.Blocker) bool {
+				in := p.view.FindIntent(b.ID)
+				return a.resolver.MayBeRunning(b) && in != nil && in.HasWriteIn(keyrange.ForKey(write.Key))
+			}
+			if !write.IsAbsenceCheck() && !isAppend(write) && slices.ContainsFunc(blockers, writesKey) {
+				a.contendedKeys.Add(strings.Clone(write.Key), time.Now())
+				isPrewriteContended = isPrewriteContended || !p.isCommit
+			}
+		}
+	}
+	c := a.call
+	return isPrewriteContended && !c.hasReplanned && !c.isLocking && a.repair == nil && !a.owner.IsWide() && !a.turn.isGranted() && !a.hasContendedWrite(a.plan.commit)
+}
+
+// hasBusyWrite reports whether p writes a key that has just had two versions, or rewrites one that a closure has just rewritten.
+func (a *attempt) hasBusyWrite(p *part) bool {
+	minTimestamp := a.maxWallTime - uint64(a.store.GetDelay(policy.BusyKeyAge).Microseconds())
+	isOverwritten := func(write head.Write) bool {
+		return write.IsUnconditional() && len(p.view.History) > 0 && slices.ContainsFunc(
+			tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),
+			func(superseded tree.Entry) bool { return superseded.Timestamp > minTimestamp && superseded.EndTimestamp != 0 })
+	}
+	t := a.call.queue.lastRun
+	return slices.ContainsFunc(p.writes, isOverwritten) || t != nil && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
+		return a.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0 && p.span.ContainsKey(entry.Key)
+	})
+}
+
+func (d *dependencies) isRecentRewrite(version *tree.Entry) bool {
+	return version.Flags&head.FlagReadModifyWrite != 0 &&
+		version.Timestamp+uint64(d.store.GetDelay(policy.ContentionMemory).Microseconds()) > d.partitions.GetMaxWallMicros()
+}

@@ -1,0 +1,122 @@
+package txn
+
+import (
+	"context"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// A run on a contended key is speculative: it reads predicted versions, the results of an earlier run, and revisions
+// that may precede the call.
+//
+// Invariants:
+//   - The outcome of a speculative run is returned only if its Commit has found all reads valid or locked.
+//     Any other outcome, such as the closure's error, is repeated in an anchored run.
+//   - An anchored run reads the contended keys from current revisions, and reuses the other reads of the run before it. Its
+//     outcome is returned only if those are still current afterwards. They were then valid at the instant of its own reads.
+
+// knownRead is the result of a read of one key, and what validates it.
+type knownRead struct {
+	entry tree.Entry
+	reads []head.Read
+}
+
+// knownReads has, by key, the reads that a run answers without a request.
+type knownReads map[string]knownRead
+
+func (known knownReads) addVersions(versions []turn.Version) {
+	for _, version := range versions {
+		if delete(known, version.Key); !version.IsUnknown {
+			known[version.Key] = knownRead{version.Entry, []head.Read{head.NewChainedRead(&version.Entry, version.IsPredicted)}}
+		}
+	}
+}
+
+// addEntry adds entry, which one of reads has returned, unless that was chained.
+func (known knownReads) addEntry(entry tree.Entry, reads []head.Read) {
+	added := knownRead{entry: entry}
+	for _, read := range reads {
+		if read.Keys.ContainsKey(entry.Key) {
+			if read.Keys = keyrange.ForKey(entry.Key); read.IsChained {
+				return
+			}
+			added.reads = append(added.reads, read)
+		}
+	}
+	if len(added.reads) > 0 {
+		known[entry.Key] = added
+	}
+}
+
+// collectKnownReads returns the reads of the last run that are probably still valid, and a read of queue.conditionKey.
+func (c *call) collectKnownReads(ctx context.Context) (knownReads, error) {
+	known, reads := knownReads{}, c.queue.lastRun.getReads()
+	for _, entry := range c.queue.lastRun.readEntries {
+		if !c.mayChangeSoon(entry) {
+			known.addEntry(entry, reads)
+		}
+	}
+	if c.queue.conditionKey == "" {
+		return known, nil
+	}
+	session := c.reader.NewSession(c.partitions.RequireFresh(), tree.TransactionID{})
+	entries, err := session.GetEntries(ctx, c.queue.conditionKey)
+	if err == nil {
+		known.addEntry(entries[0], session.GetReads())
+	}
+	return known, err
+}
+
+// startSpeculation lets the session, which has read nothing, use the last revisions that the heads' owners know.
+func (t *Transaction) startSpeculation() {
+	c, fences := t.call, t.session.Fences
+	t.session = c.reader.NewSession(partition.Freshness{MaxAge: c.store.GetDelay(policy.ContentionMemory), NeedsOwner: true}, t.attemptID)
+	t.session.Fences, t.isSpeculative = fences, true
+}
+
+// findKnownRead returns the entry of key if it takes no request, and records the read.
+func (t *Transaction) findKnownRead(key string, needsTimestamp bool) (tree.Entry, bool) {
+	known, found := t.knownReads[key]
+	if !found || needsTimestamp && known.entry.Timestamp == 0 && !known.entry.IsTombstone() {
+		return tree.Entry{}, false
+	}
+	if !slices.ContainsFunc(t.reusedReads, func(read head.Read) bool { return read.Keys.Start == key }) {
+		t.reusedReads = append(t.reusedReads, known.reads...)
+	}
+	return known.entry, true
+}
+
+// checkKnownCondition evaluates the condition that has failed in an earlier attempt. If it fails again, its key counts as read.
+func (a *attempt) checkKnownCondition(t *Transaction) error {
+	key := a.call.queue.conditionKey
+	known, found := t.knownReads[key]
+	value := head.Value{Bytes: known.entry.Value, Flags: known.entry.Flags}
+	for index := 0; found && index < len(t.writes[key]); index++ {
+		var rejection head.Rejection
+		if value, rejection = head.EvaluateWrite(&t.writes[key][index], value, a.Settings.MergeFunctions); rejection.IsCondition() {
+			t.findKnownRead(key, false)
+			return a.explainOutcome(head.Outcome{Code: head.CodeDone, Rejection: rejection})
+		}
+	}
+	return nil
+}
+
+// mayChangeSoon reports whether other transactions are probably writing the key of entry, which the last run has read.
+func (c *call) mayChangeSoon(entry tree.Entry) bool {
+	return c.queue.staleCounts[entry.Key] > 0 || c.isKeyContended(entry.Key) || c.isRecentRewrite(&entry) || slices.Contains(c.queue.lastRun.keysWithTurns, entry.Key)
+}
+
+// retryOutcome returns the retry of a run without a commit whose outcome cannot be confirmed.
+func (c *call) retryOutcome(t *Transaction) error {
+	q := &c.queue
+	mayAnchor := t.readCount <= policy.MaxTurnKeyCount && slices.ContainsFunc(t.readEntries, c.mayChangeSoon) && !c.isLocking
+	q.needsAnchoredRun = t.isSpeculative || mayAnchor && t.knownReads == nil
+	return &retryError{cause: telemetry.RetryStaleRead}
+}

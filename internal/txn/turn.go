@@ -1,0 +1,215 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// A small transaction on a contended key runs its closure once to learn its keys. It then waits for its turn (see package
+// turn) and runs the closure again, with the versions that come with the turn and with the other reads of the first run.
+// The head of the turn is its status object.
+
+// errNeedsTurn asks for another run of the closure in the same attempt, after a wait for the turn.
+var errNeedsTurn = errors.New("the run has rewritten a contended key without its turn")
+
+// queuePosition is what a call knows of the queue for its keys, across its attempts.
+type queuePosition struct {
+	// lastRun is the last run of the closure, or nil.
+	lastRun *Transaction
+	// key is the contended key whose turn the next run waits for, or "".
+	key string
+	// priority is that of the call at its first request for a turn.
+	priority uint64
+	// staleCounts counts, by key, the reads that failed validation.
+	staleCounts map[string]int
+	// lossCount counts the failures after which the call has asked for a turn.
+	lossCount int
+	// backoffEnd is when a turn without an owner may start.
+	backoffEnd time.Time
+	// turnDuration and prewriteDuration are those of the last turn.
+	turnDuration, prewriteDuration time.Duration
+	// callDuration is that of the last preview of a key, which estimates a round trip to its owner.
+	callDuration time.Duration
+	// needsAnchoredRun applies to the next run. See speculation.go.
+	needsAnchoredRun bool
+	// conditionKey is that of a condition that has failed in a Prewrite, or "".
+	conditionKey string
+}
+
+// activeTurn is the turn of one run. Its View is nil if the run has none.
+type activeTurn struct {
+	turn.Grant
+	request turn.Request
+	// endedAt is when the announcement or the Commit was sent.
+	startedAt, endedAt time.Time
+	// needsRelease means that others may still wait for the run or for its Commit.
+	needsRelease bool
+}
+
+func (t *activeTurn) isGranted() bool { return t.View != nil }
+
+func (t *activeTurn) isFromOwner() bool { return t.isGranted() && t.View.Excerpt != nil }
+
+func (t *activeTurn) includesKey(key string) bool {
+	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key))
+}
+
+// selectTurnKey returns the lowest contended key that the last run has rewritten, or "". A key that is only
+// read counts from the second failure on: a record that all transactions read must not put them all in one queue.
+func (c *call) selectTurnKey() string {
+	t, staleCounts := c.queue.lastRun, c.queue.staleCounts
+	if t == nil || c.isLocking || t.readCount > policy.MaxTurnKeyCount || t.runDuration >= time.Duration(policy.MaxTurnDuration) {
+		return ""
+	}
+	var rewrittenKey, readKey string
+	for _, key := range t.listReadKeys() {
+		hasTurns := slices.Contains(t.keysWithTurns, key)
+		isBusy := c.failureCount > 0 && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool { return entry.Key == key && c.isRecentRewrite(&entry) })
+		if len(t.writes[key]) > 0 && (hasTurns || isBusy || t.turn.includesKey(key) || staleCounts[key] > 0 || c.isKeyContended(key)) {
+			rewrittenKey = cmp.Or(rewrittenKey, key)
+		} else if hasTurns && c.failureCount > 1 || staleCounts[key] > 1 {
+			readKey = cmp.Or(readKey, key)
+		}
+	}
+	return cmp.Or(rewrittenKey, readKey)
+}
+
+// newTurnRequest returns the request for the keys that the last run has read in the head of c.queue.key.
+func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
+	c, q := a.call, &a.call.queue
+	q.priority = cmp.Or(q.priority, c.priority)
+	request := turn.Request{Transaction: a.owner.ID, Priority: q.priority, HasLost: q.lossCount > 0}
+	keys, err := a.partitions.SelectKeysInHead(ctx, q.key, q.lastRun.listReadKeys())
+	for _, key := range keys {
+		if len(q.lastRun.writes[key]) > 0 {
+			request.RewrittenKeys = append(request.RewrittenKeys, key)
+		} else {
+			request.ReadKeys = append(request.ReadKeys, key)
+		}
+		request.NeedsTimestamps = request.NeedsTimestamps || slices.Contains(q.lastRun.keysWithTimestamps, key)
+	}
+	// Transactions that also conflict outside the turn's keys cannot overlap.
+	for key, count := range q.staleCounts {
+		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || q.lastRun.hasRangeRead)
+	}
+	for key := range q.lastRun.writes {
+		if c.isKeyContended(key) && err == nil {
+			keys, err = a.partitions.SelectKeysInHead(ctx, q.key, []string{key})
+			request.ReadsStored = request.ReadsStored || len(keys) == 0
+		}
+	}
+	duration := max(q.turnDuration, q.lastRun.runDuration)
+	if request.OutlastsCommit = request.ReadsStored; request.OutlastsCommit {
+		duration = max(duration, a.store.GetDelay(policy.PrewriteDuration))
+	}
+	request.TurnTimeout = policy.GetTurnTimeout(duration+min(q.callDuration, a.store.GetRoundTrip()), q.lossCount)
+	return request, err
+}
+
+// acquireTurn waits for the turn of the next run, if that needs one. It returns the reads that the run need not repeat.
+func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
+	q := &a.call.queue
+	if a.turn = (activeTurn{}); q.needsAnchoredRun {
+		defer func() { q.needsAnchoredRun, a.call.freshness = false, a.partitions.RequireFresh() }()
+		return a.call.collectKnownReads(ctx)
+	} else if q.key == "" {
+		return nil, nil
+	}
+	request, err := a.newTurnRequest(ctx)
+	if q.key = ""; err != nil {
+		return nil, err
+	}
+	known, err := a.call.collectKnownReads(ctx)
+	for err == nil && !a.turn.isGranted() {
+		request.Backoff = time.Until(q.backoffEnd)
+		if request.WaitTimeout = getRemainingTime(ctx) - a.call.getContendedCommitTime(ctx); request.WaitTimeout <= 0 {
+			a.Telemetry.CountEvent(telemetry.CommitOverloaded)
+			return nil, fmt.Errorf("%w: the wait for a contended key leaves too little time for the commit", failure.ErrRetryable)
+		}
+		a.turn.Grant, err = a.partitions.AcquireTurn(ctx, request)
+	}
+	if err != nil {
+		return nil, err
+	}
+	a.turn.request, a.turn.startedAt, a.turn.needsRelease = request, time.Now(), true
+	a.Telemetry.CountEvent(telemetry.CommitChained)
+	known.addVersions(a.turn.Versions)
+	return known, nil
+}
+
+// announceWrites passes the turn on if the Commit of all has to wait for other requests.
+func (a *attempt) announceWrites(ctx context.Context, all items) error {
+	t := &a.turn
+	if !t.isGranted() || t.NeedsCommit || t.request.OutlastsCommit || a.retained != nil {
+		return nil
+	}
+	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })
+	if !hasOtherHead && (!a.partitions.MayLackNodes(t.View) || len(selectAbsenceChecks(all.writes)) == 0 || !t.isFromOwner()) {
+		return nil
+	}
+	commit := &head.Request{Kind: head.KindCommit, Owner: a.owner, Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp}
+	for _, write := range all.writes {
+		if len(write.Value) > a.Settings.MaxInlineValueSize {
+			write.Value, write.IsExternal = "", true
+		}
+		if t.includesKey(write.Key) {
+			commit.Writes = append(commit.Writes, write)
+		}
+	}
+	t.endedAt = time.Now()
+	delay := a.store.GetDelay(policy.PrewriteDuration)
+	if !hasOtherHead {
+		delay /= 2 // It only searches for its inserted keys.
+	}
+	delay = max(delay, a.call.queue.prewriteDuration)
+	if !a.partitions.AnnounceWrites(ctx, t.View, turn.Announcement{Commit: commit, Delay: delay}) {
+		return &retryError{cause: telemetry.RetryStaleRead, staleKey: t.request.GetFirstKey()}
+	}
+	return nil
+}
+
+// passTurn records that the Commit has been sent. That ends the turn when it arrives.
+func (a *attempt) passTurn() {
+	t := &a.turn
+	if t.needsRelease = t.needsRelease && (t.request.OutlastsCommit || !t.isFromOwner()); t.request.OutlastsCommit {
+		return
+	}
+	if t.endedAt.IsZero() {
+		t.endedAt = time.Now()
+	}
+	a.call.queue.prewriteDuration = time.Since(t.endedAt)
+}
+
+// releaseTurn ends the turn, unless a Commit has.
+func (a *attempt) releaseTurn() {
+	t := &a.turn
+	if !t.isGranted() {
+		return
+	}
+	t.endedAt = cmp.Or(t.endedAt, time.Now())
+	if a.call.queue.turnDuration = t.endedAt.Sub(t.startedAt); t.needsRelease {
+		t.needsRelease = false
+		a.partitions.ReleaseTurn(t.View, &t.request)
+	}
+}
+
+// loadHeadForWrite uses the view that came with the turn, if it can: all waiters pay for each call during a turn.
+func (c *call) loadHeadForWrite(ctx context.Context, key string, freshness partition.Freshness) (*partition.View, error) {
+	if t := c.queue.lastRun; t != nil && t.turn.isGranted() && t.turn.View.Keys.ContainsKey(key) && time.Since(t.turn.startedAt) < freshness.MaxAge {
+		return t.turn.View, nil
+	}
+	return c.partitions.LoadHeadForWrite(ctx, key, freshness)
+}
