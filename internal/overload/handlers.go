@@ -4,18 +4,20 @@ const (
 	// MaxHandlerMemory bounds the calls that an instance serves for its peers. Each counts as its request plus handlerSize, for its stack and its reply.
 	MaxHandlerMemory = 64 << 20
 	handlerSize      = 32 << 10
-	// minHandlerShare keeps an instance serving while other code in its process uses the CPU.
-	minHandlerShare = 1.0 / 16
+	// minServedShare keeps an instance serving while other code in its process uses the CPU.
+	minServedShare = 1.0 / 16
 )
 
-// getHandlerLimit returns the memory of running handlers up to which a call of priority is accepted. From a
-// cpuPressure of 1, handlers mostly wait for each other, so fewer start and running commits keep their latency.
+// getServedShare returns the part of its usual work of priority that an instance takes on. Above a cpuPressure of 1, further
+// work would mostly wait for the CPU. The lower priorities give way first, so the lag stays a small multiple of its limit.
+func getServedShare(priority Priority, cpuPressure float64) float64 {
+	excess := max(cpuPressure/float64(priority), 1)
+	return max(1/(excess*excess), minServedShare)
+}
+
+// getHandlerLimit returns the memory of running handlers up to which a call of priority is accepted.
 func getHandlerLimit(priority Priority, cpuPressure float64) int64 {
-	share := priority.getShare()
-	if priority < PriorityRunningCommit && cpuPressure > 1 {
-		share *= max(1/(cpuPressure*cpuPressure), minHandlerShare)
-	}
-	return int64(share * MaxHandlerMemory)
+	return int64(priority.getShare() * getServedShare(priority, cpuPressure) * MaxHandlerMemory)
 }
 
 // ReserveHandler reports whether the instance serves a peer's request of size bytes. If so, ReleaseHandler must follow. It neither blocks nor allocates.

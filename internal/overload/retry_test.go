@@ -55,8 +55,8 @@ func TestShortageOfCPURefusesReadsBeforeRunningCommits(t *testing.T) {
 	if idle, busy := getHandlerLimit(PriorityRead, 0.5), getHandlerLimit(PriorityRead, 100); busy <= handlerSize || busy > idle/10 {
 		t.Errorf("limit of reads: %d when idle and %d when busy, expected a positive tenth at most", idle, busy)
 	}
-	if idle, busy := getHandlerLimit(PriorityRunningCommit, 0.5), getHandlerLimit(PriorityRunningCommit, 100); busy != idle {
-		t.Errorf("limit of running commits: %d when idle and %d when busy, expected the same", idle, busy)
+	if reads, commits := getServedShare(PriorityRead, 4), getServedShare(PriorityRunningCommit, 4); reads > 0.5 || commits != 1 {
+		t.Errorf("served share: %g of reads and %g of running commits, expected at most half and all", reads, commits)
 	}
 }
 

@@ -122,7 +122,7 @@ func (s *State) startSamplingLocked() {
 // applySample reports whether another sample is needed.
 func (s *State) applySample(lag time.Duration) bool {
 	// One long pause is over by now, and says little about the next second.
-	s.lag.Add(int64(min(lag, 2*lagSampleCount*s.environment.MaxLag)-s.GetLag()) / lagSampleCount)
+	s.lag.Add(int64(min(lag, lagSampleCount*max(s.GetLag(), s.environment.MaxLag))-s.GetLag()) / lagSampleCount)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	now := time.Now()

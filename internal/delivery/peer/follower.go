@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -182,6 +183,7 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 		query.hasSlices = true
 	}
 	sentAt := time.Now()
+	ctx = overload.WithPriority(ctx, overload.PriorityMaintenance) // All reads of the slice share this call, and it relieves the owner of them.
 	d, err := decompressReply(s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query)))
 	if err != nil {
 		return nil, err
