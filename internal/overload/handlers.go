@@ -1,5 +1,10 @@
 package overload
 
+import (
+	"context"
+	"time"
+)
+
 const (
 	// MaxHandlerMemory bounds the calls that an instance serves for its peers. Each counts as its request plus handlerSize, for its stack and its reply.
 	MaxHandlerMemory = 64 << 20
@@ -33,3 +38,16 @@ func (s *State) ReserveHandler(priority Priority, size int) bool {
 
 // ReleaseHandler ends a successful ReserveHandler of size.
 func (s *State) ReleaseHandler(size int) { s.handlerMemory.Add(-int64(size + handlerSize)) }
+
+// GetLagTime returns how long one request waits for CPUs in all, on its way through an instance with lag.
+func GetLagTime(lag time.Duration) time.Duration {
+	const handOverCount = 10
+	return handOverCount * lag
+}
+
+// IsTooLate reports whether a shortage of CPU would keep the instance from answering a peer's call by the deadline of ctx.
+// A refusal then saves the work, and a Commit that is refused is not in doubt.
+func (s *State) IsTooLate(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && s.IsShortOfCPU() && GetPriority(ctx) < PriorityMaintenance && time.Until(deadline) < GetLagTime(s.GetLag())
+}

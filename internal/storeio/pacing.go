@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -20,7 +21,8 @@ func (c *Client) maySpeculate(name string) bool {
 func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
 	roundTrip := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
-	return policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.IsOverloaded())
+	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.IsOverloaded())
+	return max(estimate, overload.GetLagTime(c.Overload.GetLag()))
 }
 
 // WaitUntilGetIsDue returns at once unless name is congested. GetObject calls it too. A

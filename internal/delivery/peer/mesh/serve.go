@@ -55,6 +55,9 @@ func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
 func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []byte) []byte {
 	m := (*Mesh)(s)
+	if m.Overload.IsTooLate(ctx) {
+		return nil
+	}
 	request, err := m.receiveMessage(encoded)
 	reply := message{kind: kindRefused}
 	switch {
