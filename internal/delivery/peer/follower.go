@@ -134,13 +134,14 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		return s.revisions.retainStoredView(stored), nil
 	}
 	callOwner := func(ctx context.Context) (*servedView, error) {
-		view, err := f.callOwner(ctx, sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
+		view, err := f.callOwner(overload.WithPriority(ctx, overload.PriorityRead), sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
 		if errors.Is(err, ErrNoOwner) {
 			return bypassOwner(ctx)
 		}
 		return view, err
 	}
-	view, err := runHedged(ctx, s, policy.OwnerReplyTimeout, callOwner, bypassOwner)
+	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, policy.OwnerReplyTimeout, callOwner, bypassOwner)
 	if err != nil {
 		return nil, err
 	}
@@ -183,7 +184,6 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 		query.hasSlices = true
 	}
 	sentAt := time.Now()
-	ctx = overload.WithPriority(ctx, overload.PriorityMaintenance) // All reads of the slice share this call, and it relieves the owner of them.
 	d, err := decompressReply(s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query)))
 	if err != nil {
 		return nil, err
