@@ -82,3 +82,16 @@ values took 2.8 s. It now computes them once per page.
 
 The backfill reaches 2,000-3,000 records per second, because listing, indexing and the checkpoint of a page run in sequence.
 Overlapping them was not tried. At that rate it already raises the p99 of concurrent writers from 578 ms to 1,022 ms.
+
+## A build that starts before the deployment ends
+
+One canary that called `BuildIndex` at startup made every write of the older release fail, also after the canary was gone.
+
+| Option | Verdict |
+| --- | --- |
+| An older writer invalidates the index and proceeds | Not built. One forgotten job would stop the whole fleet's index reads |
+| Announce the index through a fence, and wait for objections | Not built. It costs nothing between builds, but every build waits, and a table that is seldom written draws no objection |
+| One presence object per instance | Not built. 600 instances would write constantly, and names cannot be deleted |
+| **One shared entry per declaration, renewed beside calls** | Chosen. Each instance sends one GET in 5 s, and each release about one PUT: by calculation $130 a month at 600 instances |
+
+The build waits instead of failing, so a call at startup completes by itself when the deployment does.

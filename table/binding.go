@@ -96,7 +96,7 @@ func (c *catalog) bindTable(d *tableDeclaration) (*boundTable, error) {
 	for _, stored := range table.Indexes {
 		ordinal := slices.IndexFunc(declared, func(index *indexDeclaration) bool { return index.name == stored.Name })
 		if ordinal < 0 {
-			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it or drop it", ErrSchemaMismatch, d.name, stored.Name)
+			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it, or run: ledger table drop-index %[2]s %[3]s", ErrSchemaMismatch, d.name, stored.Name)
 		}
 		index, err := c.bindStoredIndex(declared[ordinal], stored)
 		if err != nil {

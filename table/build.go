@@ -19,14 +19,17 @@ type BuildOptions struct {
 	// RebuildDropped builds the index even if DropIndex has removed one with its name and
 	// definition. Do not set it in a call that runs at every start of a program.
 	RebuildDropped bool
+	// RefuseOlderWriters starts the build without waiting for the instances that do not declare the index.
+	RefuseOlderWriters bool
 }
 
 // BuildIndex adds the index to a table that is in use, and returns when it is
 // ready. It only reads the schema if the index is ready already. It returns
 // ErrIndexDropped, and changes nothing, if the index has been dropped.
 //
-// From its start, a write to the table by a program that does not declare the
-// index fails with ErrSchemaMismatch, so deploy the declaration first. If
+// It first waits, and changes nothing, while instances that write the table
+// without declaring the index are running. So call it in a goroutine, or after the
+// deployment. Once the build has begun, such writes fail with ErrSchemaMismatch. If
 // existing records violate a unique index, it returns a *DuplicatesError. After
 // any error, or a crash, call it again on any instance to resume, or call
 // Table.DropIndex. Concurrent calls are safe.
@@ -40,6 +43,9 @@ func (x *Index[I, K, V]) BuildIndex(ctx context.Context, db *ledger.DB, options 
 // one state apart. A writer that adds entries thus never runs beside one that
 // would leave them behind.
 func buildIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, options BuildOptions) error {
+	if err := waitForRollout(ctx, e, d, options); err != nil {
+		return err
+	}
 	c, err := editTable(ctx, e, d.table, func(c *catalog, table *storedTable) (bool, error) {
 		if _, err := c.getTable(d.table); err != nil || table.findIndex(d.name) != nil {
 			return false, err
@@ -107,8 +113,12 @@ func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next 
 //
 // It removes all versions of the entries, with a few requests for each node that holds them.
 func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
+	return runDropIndex(ctx, db, t.declaration, name)
+}
+
+func runDropIndex(ctx context.Context, db *ledger.DB, d *tableDeclaration, name string) error {
 	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "drop_index", func(ctx context.Context) error { return dropIndex(ctx, e, t.declaration, name) })
+	return e.RunUnboundedOperation(ctx, "drop_index", func(ctx context.Context) error { return dropIndex(ctx, e, d, name) })
 }
 
 // dropIndex fences the index's readers out before any writer stops maintaining it.

@@ -52,6 +52,7 @@ func (s *runState) bindTable(d *tableDeclaration) (*boundTable, error) {
 	if err != nil {
 		return nil, err
 	}
+	getWriterPresence(s.Engine).recordWrite(d)
 	s.requireFence(d.prefix, d.name, table.catalog.Version)
 	s.Transaction.RequireCommitAfter(table.catalog.timestamp)
 	s.tables = append(s.tables, table)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -41,6 +42,7 @@ type Engine struct {
 	newWaitSlots, wokenWaitSlots *semaphore.Weighted
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
+	callObserver    atomic.Pointer[func()]
 }
 
 // OpenEngine opens the database in store.
@@ -128,8 +130,8 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		callContext, obligations := partition.TrackObligations(ctx)
 		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
 		e.meetObligations(ctx, obligations)
-		if err == nil && name == "transaction" {
-			e.sweeps.NoticeCommit()
+		if err == nil {
+			e.startPeriodicWork(name)
 		}
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, overload.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.

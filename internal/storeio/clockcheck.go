@@ -95,25 +95,19 @@ func (c *Client) exchangeClockReports(ctx context.Context, names Names) error {
 		return nil
 	}
 	clockID := cmp.Or(c.Settings.ClockID, getMachineClockID())
-	stored, err := c.LoadClockReports(ctx, names)
-	for err == nil {
-		if reading := c.readClocks(); stored.supportsWallClock(reading.clockSample, clockID) {
+	var reading clockReading
+	_, err := c.getClockReportsObject(names).UpdateItems(ctx, func(reports []clockReport) []clockReport {
+		stored := ClockReports{reports: reports}
+		if reading = c.readClocks(); stored.supportsWallClock(reading.clockSample, clockID) {
 			c.decideClock(reading, sourceWall)
 		}
-		reading := c.readClocks()
-		if !c.needsClockReport(reading) {
-			return nil
+		if reading = c.readClocks(); !c.needsClockReport(reading) {
+			return reports
 		}
-		reports, isChanged := stored.addReport(reading, clockID)
-		if !isChanged {
-			c.recordClockReport(reading)
-			return nil
-		}
-		object, _, swapErr := c.SwapObject(ctx, Swap{Name: names.GetClockReportsName(), Body: encodeClockReports(reports), ExpectedETag: stored.eTag})
-		if swapErr != nil {
-			return swapErr
-		}
-		stored, err = c.decodeClockReports(object)
+		return stored.addReport(reading, clockID)
+	})
+	if err == nil {
+		c.recordClockReport(reading)
 	}
 	return err
 }

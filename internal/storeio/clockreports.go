@@ -2,7 +2,6 @@ package storeio
 
 import (
 	"context"
-	"errors"
 	"hash/crc64"
 	"os"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
@@ -39,7 +37,6 @@ func (r clockReport) matchesSample(sample clockSample) bool {
 // ClockReports is the content of the object that Names.GetClockReportsName names.
 type ClockReports struct {
 	reports []clockReport
-	eTag    objectstore.ETag
 	// laterTime is the later of the reader's two clocks.
 	laterTime time.Time
 }
@@ -68,8 +65,8 @@ func (r ClockReports) supportsWallClock(sample clockSample, clockID uint64) bool
 	})
 }
 
-// addReport returns the reports with one for reading. isChanged is false if one already lasts for half of clockReportLifetime.
-func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports []clockReport, isChanged bool) {
+// addReport returns the reports with one for reading, unless one already lasts for half of clockReportLifetime.
+func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports []clockReport) {
 	now := reading.getEarlierTime()
 	added := clockReport{clockID, reading.getWallOffset(), now.Add(-clockTolerance), now.Add(clockReportLifetime), reading.isDecided}
 	for _, report := range r.reports {
@@ -77,49 +74,36 @@ func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports [
 		case !report.matchesSample(reading.clockSample) || report.isWallClockCorrect != added.isWallClockCorrect:
 			reports = append(reports, report)
 		case report.end.Sub(now) > clockReportLifetime/2:
-			return nil, false
+			return r.reports
 		default:
 			added.start = report.start
 		}
 	}
-	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added), true
+	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added)
 }
 
 // LoadClockReports reads the reports of the database that has names.
 func (c *Client) LoadClockReports(ctx context.Context, names Names) (ClockReports, error) {
-	object, err := c.GetObject(ctx, names.GetClockReportsName(), objectstore.NoETag)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return ClockReports{}, nil
-	}
-	if err != nil {
-		return ClockReports{}, err
-	}
-	return c.decodeClockReports(object)
-}
-
-func (c *Client) decodeClockReports(object objectstore.Object) (ClockReports, error) {
-	d, err := codec.OpenEnvelope(codec.KindClockReports, object.Body)
-	if err != nil {
-		return ClockReports{}, err
-	}
-	reports := codec.GetList(d, func(d *codec.Decoder) clockReport {
-		return clockReport{d.GetUint(), time.Duration(d.GetInt()), time.UnixMicro(d.GetInt()), time.UnixMicro(d.GetInt()), d.GetBool()}
-	})
+	reports, err := c.getClockReportsObject(names).ReadItems(ctx)
 	sample, _ := c.sampleClocks()
 	_, later := sample.sortSources()
-	return ClockReports{reports, object.ETag, sample.getTime(later)}, d.FinishDecoding()
+	return ClockReports{reports, sample.getTime(later)}, err
 }
 
-func encodeClockReports(reports []clockReport) []byte {
-	var e codec.Encoder
-	codec.PutList(&e, reports, func(e *codec.Encoder, report clockReport) {
-		e.PutUint(report.clockID)
-		e.PutInt(int64(report.offset))
-		e.PutInt(report.start.UnixMicro())
-		e.PutInt(report.end.UnixMicro())
-		e.PutBool(report.isWallClockCorrect)
-	})
-	return codec.SealEnvelope(codec.KindClockReports, e.Bytes)
+func (c *Client) getClockReportsObject(names Names) ListObject[clockReport] {
+	return ListObject[clockReport]{
+		Client: c, Name: names.GetClockReportsName(), Kind: codec.KindClockReports,
+		PutItem: func(e *codec.Encoder, report clockReport) {
+			e.PutUint(report.clockID)
+			e.PutInt(int64(report.offset))
+			e.PutInt(report.start.UnixMicro())
+			e.PutInt(report.end.UnixMicro())
+			e.PutBool(report.isWallClockCorrect)
+		},
+		GetItem: func(d *codec.Decoder) clockReport {
+			return clockReport{d.GetUint(), time.Duration(d.GetInt()), time.UnixMicro(d.GetInt()), time.UnixMicro(d.GetInt()), d.GetBool()}
+		},
+	}
 }
 
 // getMachineClockID is equal in the processes that share a wall clock. Containers have their own host names, but one boot ID.

@@ -30,6 +30,7 @@ const (
 	KindRegistry      Kind = 'E'
 	KindClockReports  Kind = 'K'
 	KindSweepSchedule Kind = 'G'
+	KindTableWriters  Kind = 'R'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindTask          Kind = 'A'

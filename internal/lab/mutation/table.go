@@ -2,6 +2,9 @@ package mutation
 
 // tableMutations break the checks of package table.
 var tableMutations = []Mutation{
+	{"build-ignores-older-writers", "table", "TestBuildWaitsUntilOlderReleaseHasStopped", []Edit{
+		{"table/maintain.go", `getWriterPresence(s.Engine).recordWrite(d)`, ``},
+	}},
 	{"table-fence-spares-whole-group", heads, "TestFenceSparesOnlyOtherSubjects", []Edit{
 		{"internal/format/head/fence.go", `candidate.Subject == "" || `, ``},
 	}},

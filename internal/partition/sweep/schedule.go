@@ -3,7 +3,6 @@ package sweep
 import (
 	"bytes"
 	"context"
-	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -11,14 +10,11 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 const (
@@ -170,58 +166,18 @@ func completeSweeps(sweeps, completed []scheduledSweep, startTime time.Time) []s
 
 // updateSchedule calls edit with the stored sweeps, in order of head ID, until its result is stored.
 func (s *Scheduler) updateSchedule(ctx context.Context, edit func([]scheduledSweep) []scheduledSweep) (isEmpty bool, err error) {
-	name := s.manager.Directory.Names.GetSweepScheduleName()
-	for lossCount := 1; ; lossCount++ {
-		startedAt := time.Now()
-		sweeps, eTag, err := s.readSchedule(ctx, name)
-		if err != nil {
-			return false, err
-		}
-		original := encodeSchedule(sweeps, 0)
-		if sweeps = edit(sweeps); bytes.Equal(encodeSchedule(sweeps, 0), original) {
-			return len(sweeps) == 0, nil
-		}
-		body := codec.SealEnvelope(codec.KindSweepSchedule, encodeSchedule(sweeps, s.manager.Settings.GetRandom()))
-		if _, isOwn, err := s.manager.Store.SwapObject(ctx, storeio.Swap{Name: name, Body: body, ExpectedETag: eTag}); isOwn || err != nil {
-			return isOwn && len(sweeps) == 0, err
-		}
-		if err := background.SleepFor(ctx, s.manager.Settings.AddJitter(policy.GetRegistryBackoff(time.Since(startedAt), lossCount))); err != nil {
-			return false, err
-		}
-	}
-}
-
-func (s *Scheduler) readSchedule(ctx context.Context, name string) (sweeps []scheduledSweep, eTag objectstore.ETag, err error) {
-	object, err := s.manager.Store.GetObject(ctx, name, objectstore.NoETag)
-	if errors.Is(err, objectstore.ErrNotFound) {
-		return nil, objectstore.NoETag, nil
-	}
-	if err != nil {
-		return nil, objectstore.NoETag, err
-	}
-	d, err := codec.OpenEnvelope(codec.KindSweepSchedule, object.Body)
-	if err == nil {
-		sweeps = codec.GetList(d, func(d *codec.Decoder) (sweep scheduledSweep) {
+	sweeps, err := storeio.ListObject[scheduledSweep]{
+		Client: s.manager.Store, Name: s.manager.Directory.Names.GetSweepScheduleName(), Kind: codec.KindSweepSchedule,
+		PutItem: func(e *codec.Encoder, sweep scheduledSweep) {
+			e.PutFixed(sweep.headID[:])
+			e.PutInt(sweep.erasureTime.Unix())
+			e.PutInt(sweep.dueTime.Unix())
+		},
+		GetItem: func(d *codec.Decoder) (sweep scheduledSweep) {
 			d.GetFixed(sweep.headID[:])
 			sweep.erasureTime, sweep.dueTime = time.Unix(d.GetInt(), 0), time.Unix(d.GetInt(), 0)
 			return sweep
-		})
-		d.GetUint() // The nonce.
-		err = d.FinishDecoding()
-	}
-	if err != nil {
-		err = &failure.ObjectError{Name: name, Err: err}
-	}
-	return sweeps, object.ETag, err
-}
-
-func encodeSchedule(sweeps []scheduledSweep, nonce uint64) []byte {
-	var e codec.Encoder
-	codec.PutList(&e, sweeps, func(e *codec.Encoder, sweep scheduledSweep) {
-		e.PutFixed(sweep.headID[:])
-		e.PutInt(sweep.erasureTime.Unix())
-		e.PutInt(sweep.dueTime.Unix())
-	})
-	e.PutUint(nonce)
-	return e.Bytes
+		},
+	}.UpdateItems(ctx, edit)
+	return err == nil && len(sweeps) == 0, err
 }
