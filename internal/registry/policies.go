@@ -45,8 +45,9 @@ func (a Ages) String() string {
 		return "none"
 	case UnlimitedAge:
 		return "values without limit, " + history
+	default:
+		return fmt.Sprintf("values %v, %s", a.ValueAge, history)
 	}
-	return fmt.Sprintf("values %v, %s", a.ValueAge, history)
 }
 
 type storedPolicy struct {
@@ -81,7 +82,7 @@ func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (pre
 // ReplacePolicy stores ages for scope, even if they are shorter. Other policies keep their ages for the keys outside scope.
 func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) error {
 	return r.updateState(ctx, func(s *state) error {
-		var kept []storedPolicy
+		kept := []storedPolicy{{scope, ages}}
 		for _, stored := range s.policies {
 			if !stored.OverlapsScope(scope) {
 				kept = append(kept, stored)
@@ -93,7 +94,7 @@ func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) err
 				}
 			}
 		}
-		s.policies = append(kept, storedPolicy{scope, ages})
+		s.policies = kept
 		return nil
 	})
 }

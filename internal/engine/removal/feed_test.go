@@ -124,7 +124,8 @@ func TestFailingConsumerDelaysRetentionForBoundedTime(t *testing.T) {
 		d.putValue("a/1", "second")
 		for _, expected := range []error{nil, ledger.ErrHistoryUnavailable} {
 			time.Sleep(policy.MaxFeedTrimDelay * 3 / 5)
-			for range d.db.FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{}) {
+			for _, err := range d.db.FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{}) {
+				d.requireError(err, nil)
 				break
 			}
 			d.applyRetention("a/", shortHistory)

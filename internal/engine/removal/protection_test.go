@@ -42,7 +42,7 @@ func TestProtectionKeepsOnlyItsKeysUntilRelease(t *testing.T) {
 
 func TestProtectionOfUnreachableInstanceExpiresAtAnyClockOffset(t *testing.T) {
 	for _, offset := range []time.Duration{0, -1000 * time.Hour, 1000 * time.Hour} {
-		runInDatabase(t, func(t *testing.T, d *database) {
+		runInDatabase(t, func(_ *testing.T, d *database) {
 			first, holder := d.putValue("a/1", "first"), d.openInstance()
 			d.putValue("a/1", "second")
 			holder.SetClockOffset(offset)

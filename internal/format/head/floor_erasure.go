@@ -70,6 +70,20 @@ func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 	return !found || !keyrange.ForPrefix(prefix).ContainsRange(keys) || computeFingerprint(prefix)&^fingerprint == 0
 }
 
+// markTrimmedAsErased gives an erasure a floor for the versions of its keys that were trimmed before it. An
+// earlier export may have those, and the next increment passes the floor on. No further state becomes unreadable.
+func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
+	marked := floors
+	for _, floor := range floors {
+		if purge.Removal == RemovalErased && floor.Removal == RemovalTrimmed && !floor.IsErasure() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
+			marked = marked.AddFloors(HistoryFloor{
+				Keys: floor.Keys.IntersectRange(purge.Scope), Pattern: floor.Pattern, Timestamp: min(floor.Timestamp, purge.MaxEndTimestamp), Removal: RemovalErased,
+			})
+		}
+	}
+	return marked.limitFloors()
+}
+
 // limitFloors joins neighbors until the limits on their count hold.
 func (floors HistoryFloors) limitFloors() HistoryFloors {
 	for {

@@ -61,6 +61,7 @@ func (h *Head) HasPurge(id uint64) bool {
 func (h *Head) applyPurge(r *Request) {
 	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
 	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
+	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)
 	if r.Edit.Purge.Removal == RemovalErased && slices.ContainsFunc(h.Load.Samples, r.Edit.Purge.Ranges.OverlapsRange) {
 		h.Load.Sampling = Sampling{}
 	}

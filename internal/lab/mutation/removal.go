@@ -22,6 +22,9 @@ var removalMutations = []Mutation{
 	{"erasure-floor-accepts-absent-key", removalTests, "TestErasureKeepsEarlierStatesOfOtherIndexValues", []Edit{
 		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
 	}},
+	{"erasure-ignores-trimmed-versions", removalTests, "TestIncrementCarriesErasureOfTrimmedVersions", []Edit{
+		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)`, ``},
+	}},
 	{"feed-delivers-erased-value", removalTests, "TestFeedDropsHeldChangesThatWereErased", []Edit{
 		{"internal/feed/removals.go", `slices.ContainsFunc(f.heldReads,`, `slices.ContainsFunc(f.heldReads[:0],`},
 	}},

@@ -268,13 +268,14 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 	if *isTracing {
 		traceWriter = &trace
 	}
-	runSeed := RunSeed
-	if seed >= baseTenantSeed && seed < baseTenantSeed+baseRemovalSeed {
+	runSeed := RunRemovalSeed
+	switch seed - seed%baseRemovalSeed {
+	case 0:
+		runSeed = RunSeed
+	case baseTenantSeed:
 		runSeed = RunTenantSeed
-	} else if seed >= baseLifecycleSeed && seed < baseLifecycleSeed+baseRemovalSeed {
+	case baseLifecycleSeed:
 		runSeed = RunLifecycleSeed
-	} else if seed >= baseRemovalSeed {
-		runSeed = RunRemovalSeed
 	}
 	result := runSeed(t, seed, workload.Fleet(*fleetName), traceWriter)
 	if err := checker.WriteHistory(&history, result.History); err != nil {
