@@ -53,3 +53,20 @@ A value that is equal already is not rewritten. Otherwise it would become the im
 A read-only pass finds conflicts before the first write, and each transaction checks again. For 100,000 records of 200 bytes into an empty live database (standard
 profile, virtual time, one run) the two checks together cost 15.7 s and 340 GETs, against 13.2 s and 235 GETs with `Overwrite`. Virtual time hides CPU: the same
 runs took 5.4 s and 2.4 s of real time.
+
+## Durations in one process at commit ab1da0b
+
+Standard store profile (20-80 ms per request, with faults) in memory, 4 cores of a busy AMD EPYC, records of 200 bytes in
+partitions of 2,500. One run of `go test ./admin -run '^$' -bench Operations -benchtime 1x -cpu 4`:
+
+| Operation | 100,000 records | 1,000,000 records | Requests for 1,000,000 |
+| --- | --- | --- | --- |
+| `LoadPlan` | 1.0 s | 4.0 s | 18,625 PUT |
+| `import`, new database | 2.7 s | 17.9 s | 7,304 PUT |
+| `import`, existing database | 24.6 s | 221 s | 11,346 PUT, 3,107 GET |
+| `export` | 1.1 s | 13.0 s | 8,476 GET, 424 PUT |
+| `export --history` | 1.1 s | 8.2 s | 7,996 GET |
+| `verify` | 0.4 s | 1.8 s | 7,724 GET |
+| `gc` | 0.3 s | 0.6 s | 424 GET, 440 LIST |
+| `gc --full` | 0.3 s | 0.6 s | 424 GET, 437 LIST |
+| `inspect` | 0.2 s | 0.4 s | 449 GET |
