@@ -3,9 +3,12 @@ package admin_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -206,6 +209,41 @@ func TestIncrementOfRestoredDatabaseIsRefused(t *testing.T) {
 			if !report.LacksPredecessor || !errors.Is(err, ledger.ErrInvalidArgument) || !strings.Contains(err.Error(), expected) {
 				t.Errorf("report=%+v err=%v, expected no predecessor and ErrInvalidArgument with %q", report, err, expected)
 			}
+		}
+	})
+}
+
+var eraserCount = flag.Int("admin.erasers", 1, "count of concurrent series of erasures in TestSlowExportEndsBesideContinuousErasures")
+
+// slowOutput takes longer for each write than an erasure does.
+type slowOutput struct{ content strings.Builder }
+
+func (o *slowOutput) Write(lines []byte) (int, error) {
+	time.Sleep(10 * time.Second)
+	return o.content.Write(lines)
+}
+
+func TestSlowExportEndsBesideContinuousErasures(t *testing.T) {
+	runWithAndWithoutHistory(t, func(t *testing.T, chain *exportChain) {
+		store := newSlowStore(t, rand.Uint64())
+		db, output := openDatabase(t, store), &slowOutput{}
+		mustSucceed(t, putAccount(t.Context(), db, accountKey{"acme", "ada"}, "ada@test"))
+		ctx, cancel := context.WithCancel(t.Context())
+		var erasers sync.WaitGroup
+		defer erasers.Wait()
+		defer cancel()
+		for index := range *eraserCount {
+			erasers.Go(func() {
+				for key, number := (accountKey{"globex", fmt.Sprint(index)}), 0; ctx.Err() == nil; number++ {
+					_ = errors.Join(putAccount(ctx, db, key, fmt.Sprintf("%d.%d@test", index, number)), accounts.EraseHistory(ctx, db, key)) // The last is canceled.
+				}
+			})
+		}
+		mustSucceed(t, getError(admin.ExportRecords(ctx, openDatabase(t, store), output, chain.options)))
+		passCount := strings.Count(output.content.String(), "ledger_export_end")
+		report, err := accounts.VerifyIndexes(ctx, restoreDatabase(t, output.content.String()))
+		if t.Logf("passCount=%d", passCount); err != nil || report.FaultCount > 0 || report.RecordCount != uint64(1+*eraserCount) || passCount < 2 {
+			t.Errorf("report=%+v err=%v, expected %d records without a fault, from several passes", report, err, 1+*eraserCount)
 		}
 	})
 }

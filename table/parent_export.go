@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -105,10 +106,12 @@ func (s *parentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, e
 	if err != nil {
 		return nil, err
 	}
-	var dropped []string
+	var dropped, unreadable []string
 	for _, info := range trimmed {
-		if search.found[collectionID{info.Name, info.Kind}] = info; info.Kind == KindTable && s.finder.catalog.Tables[info.Name] == nil {
+		if search.found[collectionID{info.Name, info.Kind}] = info.CollectionInfo; info.Kind == KindTable && s.finder.catalog.Tables[info.Name] == nil {
 			dropped = append(dropped, info.Name)
+		} else if info.floorTimestamp > s.scanOptions.AsOf.Timestamp && !slices.Contains(excluded, info.Name) {
+			unreadable = append(unreadable, info.Name)
 		}
 	}
 	for _, name := range excluded {
@@ -120,18 +123,27 @@ func (s *parentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, e
 			return nil, err
 		}
 	}
+	if slices.Sort(unreadable); len(unreadable) > 0 {
+		return nil, fmt.Errorf("%w: the history of %q starts after timestamp %d; choose a later time, or exclude these collections",
+			ledger.ErrHistoryUnavailable, slices.Compact(unreadable), s.scanOptions.AsOf.Timestamp)
+	}
 	return s.parent.selectKeys(excluded, dropped, includesIdempotency), nil
 }
 
+type trimmedCollection struct {
+	CollectionInfo
+	floorTimestamp uint64
+}
+
 // listTrimmedCollections returns the collections that have a history floor. They may have no key any more.
-func (s *parentSnapshot) listTrimmedCollections(ctx context.Context) (collections []CollectionInfo, err error) {
+func (s *parentSnapshot) listTrimmedCollections(ctx context.Context) (collections []trimmedCollection, err error) {
 	partitions := s.engine.GetReader().Partitions
 	segments, err := partitions.LoadRange(ctx, s.keys, partitions.RequireFresh())
 	for _, segment := range segments {
 		for _, floor := range segment.View.HistoryFloors {
-			if floor.Pattern.Infix != "" && floor.OverlapsRange(s.keys) {
+			if floor.Pattern.Infix != "" && floor.Pattern.Infix != idempotencyTag && floor.OverlapsRange(s.keys) {
 				info, _ := parseCollectionKey(s.parent.prefix + floor.Pattern.Infix)
-				collections = append(collections, info)
+				collections = append(collections, trimmedCollection{info, floor.Timestamp})
 			}
 		}
 	}

@@ -56,7 +56,7 @@ func TestProcessesShareTasksEvenly(t *testing.T) {
 		}
 		processes.Wait()
 		duration, idealDuration := time.Since(startedAt), taskDuration*time.Duration(*taskCount / *processCount / parallelism)
-		if t.Logf("duration=%v idealDuration=%v", duration, idealDuration); duration >= idealDuration+taskDuration {
+		if t.Logf("duration=%v idealDuration=%v", duration, idealDuration); duration > idealDuration+idealDuration/5 {
 			t.Errorf("expected that no process runs more tasks than another")
 		}
 	})

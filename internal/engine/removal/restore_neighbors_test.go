@@ -130,6 +130,7 @@ func TestRestorePassesCollectionsThatOtherParentsHaveLost(t *testing.T) {
 		d.requireError(drafts.DropTable(t.Context(), d.db), nil)
 		d.expectReport(1, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{DryRun: true}))
 		time.Sleep(3 * time.Hour)
+		d.expectRefusal(ledger.ErrHistoryUnavailable, `["orgs/events"]`)(d.restoreParent("acme", target, table.RestoreOptions{}))
 		d.expectReport(1, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{Exclude: []string{"orgs/drafts", "orgs/events"}}))
 	})
 }
