@@ -109,7 +109,7 @@ func TestRestoreOfDeletedParentRestoresIdempotencyRecords(t *testing.T) {
 }
 
 func TestRestoreLeavesExpiredEventsDeleted(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		d.requireError(events.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour, HistoryAge: 24 * time.Hour}), nil)
 		target := d.inviteMember("acme", 1, "ada@test")
 		time.Sleep(2 * time.Hour)
