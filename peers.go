@@ -24,3 +24,7 @@ func WithPeers(listener net.Listener, advertisedAddress string) Option {
 		}
 	}
 }
+
+// WithoutPeerWork makes an instance in peer mode a client of the others: it sends them its reads and writes, but never owns
+// a partition or holds a replica. It suits jobs and processes with little CPU time. Without [WithPeers] it has no effect.
+func WithoutPeerWork() Option { return func(c *config.Config) { c.IsPeerClient = true } }

@@ -25,6 +25,8 @@ type UnitLoad struct {
 	Load float64
 }
 
+func compareUnitLoads(first, second UnitLoad) int { return cmp.Compare(first.Unit, second.Unit) }
+
 // Meter measures the load of the units that a member serves. It is safe for concurrent use.
 type Meter struct {
 	mutex sync.Mutex
@@ -71,6 +73,6 @@ func (m *Meter) UpdateLoads(elapsed time.Duration) (loads []UnitLoad) {
 			metered.cost, loads = 0, append(loads, metered.UnitLoad)
 		}
 	}
-	slices.SortFunc(loads, func(first, second UnitLoad) int { return cmp.Compare(first.Unit, second.Unit) })
+	slices.SortFunc(loads, compareUnitLoads)
 	return loads
 }

@@ -11,17 +11,34 @@ const (
 	// RosterCheckInterval is the mean time between checks for members to suspect or evict.
 	RosterCheckInterval = 500 * time.Millisecond
 	MaxRosterBackoff    = time.Minute
-	// Ownership is given up for at least a hold time, which grows by ResignationTimeFactor while the cause recurs.
-	MinResignationTime, MaxResignationTime = time.Second, 32 * time.Second
-	ResignationTimeFactor                  = 8
-	// The lag is the moving average of LagSampleCount samples, about LagSampleInterval apart. So many samples are one round.
-	LagSampleInterval = 50 * time.Millisecond
-	LagSampleCount    = 6
-	// An instance is short of CPU if its lag is CPULimitLagRatio times the median of ComparedPeerCount peers.
-	CPULimitLagRatio  = 4
+)
+
+// The fitness of a member for work. Package placement has the rules.
+const (
+	FitnessCheckInterval = 100 * time.Millisecond
+	// MinUnfitTime is how long a member stays without work after its first fault has ended.
+	MinUnfitTime = time.Second
+	// A lag is compared with that of ComparedPeerCount peers once it has lasted for LagWindow.
+	LagWindow         = time.Second
 	ComparedPeerCount = 7
-	// CPULimitRoundCount consecutive rounds exclude a single pause, and give the peers time to measure a common load.
-	CPULimitRoundCount = 3
+	// LagPingInterval bounds the pings for that comparison.
+	LagPingInterval = 5 * time.Second
+	// An instance whose work is late probes the store at most every MinProbeInterval. If that is slow, ProbedPeerCount peers do too.
+	MinProbeInterval = 2 * time.Second
+	ProbedPeerCount  = 3
+	// PeerDelayMemory is for how long a store that is slow for the peers too causes no further probe.
+	PeerDelayMemory = time.Minute
+)
+
+// The coordinator.
+const (
+	// PlanInterval is between its checks for unfit members, and BalanceInterval the least time between other changes.
+	PlanInterval    = 250 * time.Millisecond
+	BalanceInterval = time.Second
+	// ReassignmentDelay is how long a member must be unreachable to lose its units. Callers fail over sooner.
+	ReassignmentDelay = 250 * time.Millisecond
+	// AssignmentPollInterval bounds the time until it notices an operator's change.
+	AssignmentPollInterval = 2 * time.Second
 )
 
 // Pings.
@@ -31,7 +48,7 @@ const (
 	// ResignedPingInterval is the mean time between pings of a resigned or CPU-limited member, in case its announcement is lost.
 	ResignedPingInterval = 8 * time.Second
 	// IdlePingInterval is the mean time between the pings of an idle instance.
-	IdlePingInterval = 500 * time.Millisecond
+	IdlePingInterval = time.Second
 	// MinPingTimeout exceeds two time slices of the Go scheduler.
 	MinPingTimeout = 25 * time.Millisecond
 	MaxPingTimeout = time.Second

@@ -20,6 +20,8 @@ const (
 	// An instance stops calling members once IsolationPeerCount have become unreachable over PeerSilenceTimeout, with no reply of any.
 	IsolationPeerCount = 3
 	PeerSilenceTimeout = Timeout(300 * time.Millisecond)
+	// After a second isolation within FlapMemory, it calls members again only once they have been reachable for as long.
+	FlapMemory = 3 * time.Second
 	// A new instance uses the store for MaxUnjoinedCallCount calls. Later ones wait until it has joined, or is JoinWaitTimeout old.
 	MaxUnjoinedCallCount = 32
 	JoinWaitTimeout      = Timeout(3 * time.Second)
@@ -28,8 +30,6 @@ const (
 )
 
 const (
-	// StoreSilenceTimeout is how long the store may leave all requests unanswered, and then one for the roster, before an owner resigns.
-	StoreSilenceTimeout = Timeout(170 * time.Millisecond)
 	// PeerCallTimeout bounds a call to a member that still answers pings.
 	PeerCallTimeout = Timeout(5 * time.Second)
 	// PeerConnectTimeout bounds a ping that may include a handshake.
@@ -47,10 +47,5 @@ const (
 	EvictionStagger = Timeout(time.Second)
 )
 
-// A fleet that is short of CPU as a whole.
-const (
-	// CommonLagMemory is how long an instance sends no pings to compare its lag, after its peers were as slow.
-	CommonLagMemory = 5 * time.Second
-	// ConnectLagFactor times the lag separates two handshakes that no call needs, so that they use only idle CPU time.
-	ConnectLagFactor = 16
-)
+// ConnectLagFactor times the lag separates two handshakes that no call needs, so that they use only idle CPU time.
+const ConnectLagFactor = 16

@@ -17,3 +17,6 @@ func (n Names) GetJoinRecordName(slot int) string {
 func (n Names) GetProofName(slot uint64) string {
 	return fmt.Sprintf("%smembers/proofs/%04d", n.prefix, slot)
 }
+
+// GetAssignmentName returns the name of the map from busy heads and replicas to members.
+func (n Names) GetAssignmentName() string { return n.prefix + "members/assignment" }

@@ -53,6 +53,8 @@ type Config struct {
 	MergeFunctions map[MergeID]MergeFunction
 	// Peers is the transport to other instances, or nil in store-only mode.
 	Peers transport.Transport
+	// IsPeerClient means that the instance calls its peers, but serves no head and no replica.
+	IsPeerClient bool
 	// OptionError is set by an option whose arguments are invalid.
 	OptionError error
 

@@ -97,6 +97,8 @@ const (
 	PeerUnreachable
 	PeerResigned
 	PeerCPULimited
+	PeerProbed
+	PeerUnitMoved
 	PeerBytesSent
 	PeerBytesReceived
 	BackgroundFailed
@@ -132,6 +134,7 @@ var counterNames = [counterCount]string{
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",
 	PeerPinged: "peer.health:pinged", PeerUnreachable: "peer.health:unreachable", PeerResigned: "peer.health:resigned", PeerCPULimited: "peer.health:starved",
+	PeerProbed: "peer.health:probed", PeerUnitMoved: "peer.health:moved",
 	PeerBytesSent: "peer.io:sent", PeerBytesReceived: "peer.io:received",
 	BackgroundFailed: "background:failed",
 }
@@ -153,7 +156,7 @@ var metricMetadata = map[string]struct{ unit, description string }{
 	"owner":          {"{event}", "Work done for peers, and reads that no owner answered."},
 	"replica":        {"{event}", "Work of read replicas, hedged reads, and changes of slices."},
 	"peer.calls":     {"{call}", "Calls to owners, by outcome."},
-	"peer.health":    {"{event}", "Pings, peers found unreachable, and ownership given up."},
+	"peer.health":    {"{event}", "Pings, probes of the store, peers found unreachable, and work given up or moved."},
 	"peer.io":        {"By", "Size of the messages exchanged with other instances."},
 	"background":     {"{task}", "Background tasks that failed."},
 }

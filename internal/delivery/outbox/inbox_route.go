@@ -49,7 +49,11 @@ func (s *Service) NewInboxRoute(start string, wake chan struct{}) delivery.Route
 func (r *inboxRoute) ReleaseRequest(p *delivery.Pending) { delete(r.postings, p) }
 
 func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
-	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && (r.hasBecomeIdle(view) || r.isWinningOwner(requests)) {
+	if r.isWinningOwner(requests) {
+		clear(r.postings) // One posting from before it became the owner would otherwise divert all later requests.
+		return requests, nil
+	}
+	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
 	if r.shouldBypass(view, requests, policy.InboxBypassTimeout) {

@@ -59,7 +59,7 @@ func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Ha
 	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
 		if owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString())); found && owner != s.Mesh.GetSelf() {
 			s.Telemetry.CountEvent(telemetry.OwnerRelayed)
-			s.Mesh.CheckMember(owner) // The caller may have been the first to notice a failure.
+			s.Mesh.CheckSilentMember(owner, policy.MinPingTimeout) // The caller may have been the first to notice a failure.
 			if reply, err := s.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload); !errors.Is(err, mesh.ErrUnavailable) {
 				return reply, err
 			}
@@ -120,7 +120,8 @@ func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) e
 // waitUntilJoined reports whether it has waited for the instance to join. The first calls of a new instance
 // do not wait. If all used the store, a fleet that restarts under load would overload that, and so join late.
 func (s *Service) waitUntilJoined(ctx context.Context) bool {
-	isJoining := s.Mesh.GetMemberCount() == 0 && s.store.GetUptime() < s.store.GetDelay(policy.JoinWaitTimeout)
+	elapsed, isOutside := s.Mesh.GetTimeOutsideRoster()
+	isJoining := isOutside && elapsed < s.store.GetDelay(policy.JoinWaitTimeout)
 	return isJoining && s.unjoinedCallCount.Add(1) > policy.MaxUnjoinedCallCount && background.SleepFor(ctx, s.store.GetRoundTrip()) == nil
 }
 

@@ -20,6 +20,8 @@ type route struct {
 	start   string
 	wake    chan struct{}
 	calls   map[*delivery.Pending]*call
+	// writes has the requests that this instance has begun to write as the owner.
+	writes map[*delivery.Pending]struct{}
 }
 
 // call is a forwarded request. result and err are set before done is closed.
@@ -34,7 +36,7 @@ type call struct {
 
 // NewRoute returns the route to the head at start, whose queue waits on wake. It needs no view.
 func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
-	return &route{s, start, wake, map[*delivery.Pending]*call{}}
+	return &route{s, start, wake, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
 }
 
 func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
@@ -43,8 +45,10 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
 	isWriting := owner == s.Mesh.GetSelf() && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return !p.IsDeferrable || p.IsForwarded })
 	// A former owner that kept writing would race with the new one.
-	isFormerOwner := hasOwner && owner != s.Mesh.GetSelf() && !s.Mesh.IsHealthy()
+	hasOtherOwner := hasOwner && owner != s.Mesh.GetSelf()
+	isFormerOwner := hasOtherOwner && (len(r.writes) > 0 || !s.Mesh.IsHealthy())
 	for _, p := range requests {
+		r.setWriting(p, isWriting)
 		switch c := r.calls[p]; {
 		case p.IsUnattended:
 			// The owner would post it to this instance again. A combiner also receives each
@@ -52,7 +56,7 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 			declined = append(declined, p)
 		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
-		case c == nil && (p.IsForwarded && !isFormerOwner || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+		case c == nil && (p.IsForwarded && !(p.IsDeferrable && hasOtherOwner) || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true
@@ -79,7 +83,19 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 	return declined, err
 }
 
+// setWriting reports the begin or the end of this instance's work on p to the mesh.
+func (r *route) setWriting(p *delivery.Pending, isWriting bool) {
+	if _, wasWriting := r.writes[p]; isWriting && !wasWriting {
+		r.writes[p] = struct{}{}
+		r.service.Mesh.BeginWrite(HashHead(r.start))
+	} else if wasWriting && !isWriting {
+		delete(r.writes, p)
+		r.service.Mesh.EndWrite(p.IsFinished && p.Err == nil)
+	}
+}
+
 func (r *route) ReleaseRequest(p *delivery.Pending) {
+	r.setWriting(p, false)
 	if c := r.calls[p]; c != nil {
 		c.cancel()
 		delete(r.calls, p)

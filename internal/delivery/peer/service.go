@@ -16,7 +16,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
@@ -24,7 +23,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -132,7 +130,6 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 // Start joins the other members in the background.
 func (s *Service) Start() {
 	s.Mesh.Start()
-	s.Tasks.StartGoroutine(s.watchStore)
 }
 
 // HashHead returns the hash that selects the owner of the head that starts at start.
@@ -144,18 +141,4 @@ func (s *Service) IsActingOwner(start string) bool {
 	owner, found := s.Mesh.FindOwner(HashHead(start))
 	forwardedAt := time.Duration(s.forwardedAt.Load())
 	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && s.store.GetUptime()-forwardedAt < idleTimeout
-}
-
-// watchStore resigns while the store does not answer. Peers cannot tell that from a slow store. If only the
-// objects of a head are slow, they are as slow for the next owner, so a GET of the roster has to fail too.
-func (s *Service) watchStore(ctx context.Context) {
-	for background.SleepFor(ctx, time.Duration(policy.StoreSilenceTimeout)/2) == nil {
-		if timeout := s.store.GetDelay(policy.StoreSilenceTimeout); s.store.GetSilence() > timeout {
-			refreshContext, cancel := context.WithTimeout(ctx, timeout)
-			s.Mesh.RefreshRoster(refreshContext)
-			if cancel(); s.store.GetSilence() > timeout {
-				s.Mesh.Resign()
-			}
-		}
-	}
 }

@@ -26,6 +26,7 @@ const (
 	KindContention    Kind = 'W'
 	KindRoster        Kind = 'M'
 	KindJoinRecord    Kind = 'J'
+	KindAssignment    Kind = 'A'
 	KindSchedule      Kind = 'S'
 	KindRegistry      Kind = 'E'
 	KindClockReports  Kind = 'K'

@@ -59,7 +59,7 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 	}
 	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
-	call := &pendingCall{startedAt: time.Now(), pingDelay: m.getPingDelay(request.method), cancel: cancel}
+	call := &pendingCall{startedAt: time.Now(), pingDelay: m.getPingDelay(request), cancel: cancel, isControl: request.kind == kindControl}
 	p := m.beginCall(id, call)
 	if p == nil {
 		return message{}, ErrUnavailable
@@ -69,7 +69,7 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 	defer step.EndStep()
 	step.SetMember(p.endpoint.Address)
 	reply, err := m.exchangeMessages(ctx, p, request)
-	if reply.kind == kindSuccess {
+	if reply.kind == kindSuccess && !call.isControl {
 		m.callTimes[request.method].addSample(time.Since(call.startedAt))
 	}
 	return reply, err
@@ -84,6 +84,7 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 	}
 	if err == nil {
 		m.recordReply(p, reply, sentAt)
+		m.observeAssignment(p.id, reply.assignmentVersion)
 	} else if ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
 		m.markUnreachable(p, err)
 	}
@@ -92,11 +93,11 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (m *Mesh) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion, outgoing.lag = m.view.Load().version, time.Duration(m.service.lag.Load())
+	outgoing.rosterVersion, outgoing.lag, outgoing.flags = m.view.Load().version, m.getLag(), flagFollowsAssignment
 	if !m.isServing() {
 		outgoing.flags |= flagResigned
 	}
-	if m.service.isCPULimited.Load() {
+	if table := m.getTable(); m.service.isCPULimited.Load() || table.HasLegacyMembers() && (m.self.ID.IsClient() || table.IsDrained(m.self.ID)) {
 		outgoing.flags |= flagCPULimited
 	}
 	if m.Tasks.IsDraining() {

@@ -3,15 +3,17 @@ package mesh
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// maxEagerMemberCount is the fleet size above which a connection is opened by its first call.
+// maxEagerMemberCount is the fleet size above which an instance connects in advance only to the members of the assignment.
 const maxEagerMemberCount = 1024
 
 // CheckMember pings the member id in the background.
@@ -36,9 +38,11 @@ func (m *Mesh) requestCheckLocked(p *peer) {
 // checkPeer pings p until it is healthy or has left the roster.
 func (m *Mesh) checkPeer(ctx context.Context, p *peer, requested chan struct{}) {
 	for interval := m.getPingTimeout(); ; interval = min(2*interval, policy.MaxPingBackoff) {
-		m.pingPeer(ctx, p)
+		if m.view.Load().hasJoined { // p would refuse the connection, after a handshake and a GET.
+			m.pingPeer(ctx, p)
+		}
 		m.mutex.Lock()
-		isFinished := len(requested) == 0 && (!p.isDown() && !p.isCPULimited || m.peers[p.id] != p)
+		isFinished := len(requested) == 0 && (p.getHealth() == placement.Healthy || m.peers[p.id] != p)
 		if isFinished {
 			p.checkRequested = nil
 		} else if p.unreachableAt.IsZero() {
@@ -56,7 +60,8 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.PeerConnectTimeout))
 	defer cancel()
 	m.mutex.Lock()
-	repliedAt, wasReachable := p.repliedAt, p.unreachableAt.IsZero()
+	// A ping of an unreachable member waits for the end of its outage, unless it follows a late reply.
+	repliedAt, isMeasurement := p.repliedAt, p.unreachableAt.IsZero() || time.Since(p.repliedAt) < policy.MinPingTimeout
 	m.mutex.Unlock()
 	sentAt, timeout := time.Now(), m.getPingTimeout()
 	if repliedAt.IsZero() {
@@ -79,69 +84,99 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	})
 	defer timer.Stop()
 	m.Telemetry.CountEvent(telemetry.PeerPinged)
-	if _, err := m.exchangeMessages(ctx, p, message{kind: kindPing}); err == nil && wasReachable && !repliedAt.IsZero() {
-		m.pingTime.addSample(min(time.Since(sentAt), timeout))
+	if _, err := m.exchangeMessages(ctx, p, message{kind: kindPing}); err == nil && isMeasurement {
+		m.recordRoundTrip(p.id, time.Since(sentAt))
 	}
 }
 
-// monitorMembers pings the next healthy member in order of ID,
-// which finds failures in an idle fleet, and a random one, which spreads the roster version.
+// CheckSilentMember is CheckMember, unless the member has replied within maxSilence or is being checked.
+func (m *Mesh) CheckSilentMember(id MemberID, maxSilence time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if p := m.getPeerLocked(id); p != nil && p.checkRequested == nil && time.Since(p.repliedAt) >= maxSilence {
+		m.requestCheckLocked(p)
+	}
+}
+
+// monitorMembers pings the next healthy member in order of ID, which finds failures in
+// an idle fleet. After a change of the roster it also pings a random one, which spreads the version.
 func (m *Mesh) monitorMembers(ctx context.Context) {
 	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(policy.IdlePingInterval), current.replaced) == nil; {
+		previous, maxSilence := current, policy.IdlePingInterval/2
 		if current = m.view.Load(); !current.hasJoined {
 			continue
 		}
+		if current != previous {
+			maxSilence = 0
+			m.checkRandomPeers(1)
+		}
 		selfIndex, _ := current.findMember(m.self.ID)
-		m.checkPeersAfter(current, selfIndex, 1)
-		m.checkRandomPeers(1)
+		for id := range m.iteratePeers(current, selfIndex) {
+			m.CheckSilentMember(id, maxSilence)
+			break
+		}
 	}
 }
 
-// checkPeersAfter pings the first count peers after startIndex that are not down.
-func (m *Mesh) checkPeersAfter(current *view, startIndex, count int) {
-	for offset := 1; offset <= len(current.ids) && count > 0; offset++ {
-		if index := (startIndex + offset) % len(current.ids); !current.isDown[index].Load() && current.ids[index] != m.self.ID {
-			m.CheckMember(current.ids[index])
-			count--
+// iteratePeers yields the other members that are not down, in order of ID from the one after startIndex.
+func (m *Mesh) iteratePeers(current *view, startIndex int) iter.Seq[MemberID] {
+	return func(yield func(MemberID) bool) {
+		for offset := range current.ids {
+			index := (startIndex + 1 + offset) % len(current.ids)
+			if current.getHealth(index) != placement.Down && current.ids[index] != m.self.ID && !yield(current.ids[index]) {
+				return
+			}
 		}
 	}
+}
+
+func (m *Mesh) iterateRandomPeers() iter.Seq[MemberID] {
+	current := m.view.Load()
+	return m.iteratePeers(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))))
 }
 
 func (m *Mesh) checkRandomPeers(count int) {
-	current := m.view.Load()
-	m.checkPeersAfter(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))), count)
-}
-
-// connectNewMembers keeps handshakes out of the latency of calls.
-func (m *Mesh) connectNewMembers(ctx context.Context) {
-	for {
-		current := m.view.Load()
-		if current.hasJoined && len(current.ids) <= maxEagerMemberCount {
-			m.connectMembers(ctx, current)
-		}
-		select {
-		case <-current.replaced:
-		case <-ctx.Done():
+	for id := range m.iterateRandomPeers() {
+		m.CheckMember(id)
+		if count--; count == 0 {
 			return
 		}
 	}
 }
 
-// connectMembers pings the members that this instance has not contacted. Each instance begins with a different
-// one. It pauses for as long as each handshake took, so that a fleet that is short of CPU connects more slowly.
-func (m *Mesh) connectMembers(ctx context.Context, current *view) {
-	selfIndex, _ := current.findMember(m.self.ID)
-	for _, id := range slices.Concat(current.ids[selfIndex+1:], current.ids[:selfIndex]) {
+// connectNewMembers keeps handshakes out of the latency of calls.
+func (m *Mesh) connectNewMembers(ctx context.Context) {
+	for {
+		select {
+		case <-m.tableChanged:
+		case <-ctx.Done():
+			return
+		}
+		if current := m.view.Load(); current.hasJoined {
+			if m.connectMembers(ctx, current.table.Load().ListMembers()); len(current.ids) <= maxEagerMemberCount {
+				m.connectMembers(ctx, current.ids)
+			}
+		}
+	}
+}
+
+// connectMembers pings those of ids, which is sorted, that this instance has not contacted. Each instance begins with a
+// different one. It pauses for as long as each handshake took, so that a fleet that is short of CPU connects more slowly.
+func (m *Mesh) connectMembers(ctx context.Context, ids []MemberID) {
+	startIndex, _ := slices.BinarySearch(ids, m.self.ID)
+	for _, id := range slices.Concat(ids[startIndex:], ids[:startIndex]) {
+		var p *peer
 		m.mutex.Lock()
-		isNew := m.peers[id] == nil
-		p := m.getPeerLocked(id)
+		if m.peers[id] == nil && !id.IsClient() && m.getHealth(id) != placement.Down {
+			p = m.getPeerLocked(id)
+		}
 		m.mutex.Unlock()
-		if !isNew || p == nil {
+		if p == nil {
 			continue
 		}
 		startedAt := time.Now()
 		m.pingPeer(ctx, p)
-		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*time.Duration(m.service.lag.Load()), policy.MaxPingTimeout)) != nil {
+		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*m.getLag(), policy.MaxPingTimeout)) != nil {
 			return
 		}
 	}

@@ -6,25 +6,24 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 )
 
 // The methods of kindControl, which the mesh serves itself, also in a member that takes no work.
 const (
 	controlProveAccess Method = iota + 1
+	controlProbeStore
+	controlReport
+	controlFetchAssignment
+	controlInstallAssignment
 )
 
 // callControl returns the reply of another member, which must not be a legacy one.
-func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) (*codec.Decoder, error) {
-	m.mutex.Lock()
-	p := m.getPeerLocked(id)
-	m.mutex.Unlock()
-	if p == nil {
-		return nil, ErrUnavailable
-	}
-	reply, err := m.exchangeMessages(ctx, p, message{kind: kindControl, method: method, payload: payload})
+func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
+	reply, err := m.sendCall(ctx, id, message{kind: kindControl, method: method, payload: payload})
 	switch reply.kind {
 	case kindSuccess:
-		return codec.TakeBytes(reply.payload), nil
+		return reply.payload, nil
 	case kindFailure:
 		return nil, RemoteError(reply.payload)
 	default:
@@ -40,6 +39,14 @@ func (m *Mesh) serveControl(ctx context.Context, request message) message {
 	switch d := codec.TakeBytes(request.payload); request.method {
 	case controlProveAccess:
 		err = m.serveProof(ctx, d)
+	case controlProbeStore:
+		err = m.serveProbe(ctx, d)
+	case controlReport:
+		err = m.serveReport(d)
+	case controlFetchAssignment:
+		e.Bytes = placement.EncodeAssignment(m.getTable().Assignment)
+	case controlInstallAssignment:
+		err = m.receiveAssignment(request.payload)
 	default:
 		err = fmt.Errorf("control method %d is unknown", request.method)
 	}

@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -36,7 +37,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 			if overdue = now.Sub(seen[key]) - m.store.GetDelay(policy.EvictionDelay); overdue > 0 {
 				expired = append(expired, member.ID)
 			}
-		case current.isDown[index].Load():
+		case current.getHealth(index) == placement.Down:
 			if overdue = m.getSuspicionOverdue(member.ID); overdue > 0 {
 				unreachable = append(unreachable, member.ID)
 			}

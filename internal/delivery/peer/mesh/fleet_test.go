@@ -45,8 +45,9 @@ type testInstance struct {
 	node                              *memnet.Node
 	isStoreCut, isReadOnly, isRevoked atomic.Bool
 	// discardsPuts makes PUTs succeed without any effect, so that the instance claims an access that it lacks.
-	discardsPuts    atomic.Bool
-	schedulingDelay atomic.Int64
+	discardsPuts atomic.Bool
+	// storeDelay is added to each store request.
+	schedulingDelay, storeDelay, cpuPercentage atomic.Int64
 }
 
 func runFleet(t *testing.T, instanceCount int, test func(*testing.T, *testFleet)) {
@@ -81,9 +82,8 @@ func (f *testFleet) createInstanceOn(peers transport.Transport, database storeio
 		f.t.Fatal(err)
 	}
 	member.Mesh = NewMesh(client, storeio.NewNames(database))
-	member.measureDelay = func(ctx context.Context, duration time.Duration) time.Duration {
-		return background.MeasureSchedulingDelay(ctx, duration) + time.Duration(member.schedulingDelay.Load())
-	}
+	member.getLag = func() time.Duration { return time.Duration(member.schedulingDelay.Load()) }
+	member.getCPUTime = func() time.Duration { return client.GetUptime() * time.Duration(member.cpuPercentage.Load()) / 100 }
 	member.HandleMethod(methodEcho, func(_ context.Context, payload []byte) ([]byte, error) { return payload, nil })
 	member.HandleMethod(methodSleep, func(ctx context.Context, payload []byte) ([]byte, error) {
 		duration, err := time.ParseDuration(string(payload))
@@ -142,7 +142,7 @@ func (i *testInstance) killInstance() {
 }
 
 func sendDelayed[T any](ctx context.Context, i *testInstance, counter *atomic.Int64, send func() (T, error)) (result T, err error) {
-	halfLatency := 10*time.Millisecond + rand.N(30*time.Millisecond)
+	halfLatency := 10*time.Millisecond + rand.N(30*time.Millisecond) + time.Duration(i.storeDelay.Load()/2)
 	if err := background.SleepFor(ctx, halfLatency); err != nil || i.isStoreCut.Load() {
 		return result, cmp.Or(err, errors.New("store is unreachable"))
 	}

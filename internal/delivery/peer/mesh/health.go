@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -31,10 +32,14 @@ type peer struct {
 	flaggedAt                time.Time
 	lag                      time.Duration
 	isLeaving                bool
+	// roundTrip is that of the last ping or report, which ended at measuredAt.
+	roundTrip  time.Duration
+	measuredAt time.Time
 
 	calls map[*pendingCall]struct{}
-	// watchdog runs checkCalls while there are calls.
-	watchdog *time.Timer
+	// watchdog runs checkCalls at watchdogAt while there are calls.
+	watchdog   *time.Timer
+	watchdogAt time.Time
 	// checkRequested is not nil while checkPeer runs.
 	checkRequested chan struct{}
 }
@@ -43,9 +48,22 @@ type pendingCall struct {
 	startedAt time.Time
 	pingDelay time.Duration
 	cancel    context.CancelFunc
+	// isControl means that a member serves the call even after it has resigned.
+	isControl bool
 }
 
 func (p *peer) isDown() bool { return p.isResigned || !p.unreachableAt.IsZero() }
+
+func (p *peer) getHealth() placement.Health {
+	switch {
+	case p.isDown():
+		return placement.Down
+	case p.isCPULimited:
+		return placement.Degraded
+	default:
+		return placement.Healthy
+	}
+}
 
 // getPeerLocked returns nil unless id is another member of the roster.
 func (m *Mesh) getPeerLocked(id MemberID) *peer {
@@ -80,14 +98,15 @@ func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	p := m.getPeerLocked(id)
-	if p == nil || p.isDown() {
+	if p == nil || !p.unreachableAt.IsZero() || p.isResigned && !call.isControl {
 		return nil
 	}
 	if p.watchdog == nil {
 		p.calls = map[*pendingCall]struct{}{}
 		p.watchdog = time.AfterFunc(call.pingDelay, func() { m.checkCalls(p) })
-	} else if len(p.calls) == 0 {
-		p.watchdog.Reset(call.pingDelay)
+	}
+	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
+		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
 	p.calls[call] = struct{}{}
 	return p
@@ -119,18 +138,20 @@ func (m *Mesh) checkCalls(p *peer) {
 	if isLate {
 		m.requestCheckLocked(p)
 	}
+	p.resetWatchdog(time.Now(), delay)
+}
+
+func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
+	p.watchdogAt = now.Add(delay)
 	p.watchdog.Reset(delay)
 }
 
 func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	wasDown, wasCPULimited := p.isDown(), p.isCPULimited
+	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
 	p.repliedAt, p.lag, p.isLeaving = time.Now(), reply.lag, p.isLeaving || reply.flags&flagLeaving != 0
-	if m.lostCount > 0 {
-		m.lostCount = 0
-		m.isolatedAt.Store(nil)
-	}
+	m.endIsolationLocked()
 	if sentAt.Before(p.unreachableAt) {
 		m.requestCheckLocked(p) // The reply may have been sent before the failure.
 	} else {
@@ -142,7 +163,7 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	} else if !sentAt.Before(p.flaggedAt) {
 		p.isResigned, p.isCPULimited = isResigned, isCPULimited
 	}
-	if p.isDown() != wasDown || p.isCPULimited != wasCPULimited {
+	if p.getHealth() != previousHealth || isFirstReply {
 		m.publishHealthLocked(p)
 	}
 }
@@ -158,14 +179,11 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 			call.cancel()
 		}
 	}
-	if wasReachable && errors.Is(cause, errPingTimeout) { // Any other failure costs a caller no time.
-		if m.lostCount++; m.lostCount == 1 {
-			m.firstLostAt = p.unreachableAt
-		} else if m.lostCount == policy.IsolationPeerCount {
-			m.isolatedAt.Store(new(m.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))))
-		}
-	}
+	isFirstTimeout := wasReachable && errors.Is(cause, errPingTimeout) && m.recordTimeoutLocked() // Any other failure costs a caller no time.
 	m.mutex.Unlock()
+	if isFirstTimeout {
+		m.checkRandomPeers(policy.IsolationPeerCount - 1)
+	}
 	if wasReachable {
 		m.Telemetry.CountEvent(telemetry.PeerUnreachable)
 		m.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
@@ -176,9 +194,9 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 func (m *Mesh) publishHealthLocked(p *peer) {
 	current := m.view.Load()
 	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
-		current.setHealth(index, p)
+		current.setHealth(index, p.getHealth())
 	}
-	if (p.isDown() || p.isCPULimited) && p.checkRequested == nil {
+	if p.getHealth() != placement.Healthy && p.checkRequested == nil {
 		m.requestCheckLocked(p)
 	}
 }

@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"time"
 
@@ -101,25 +100,6 @@ func TestEquallyCPULimitedMembersKeepOwnership(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if count := f.sumCounter("peer.health:starved"); count != 0 {
 			t.Fatalf("members gave up ownership %d times, expected 0", count)
-		}
-	})
-}
-
-func TestHashKeepsOwnerWhenAllCandidatesAreCPULimited(t *testing.T) {
-	runFleet(t, 10, func(t *testing.T, f *testFleet) {
-		ids := f.instances[0].view.Load().ids
-		ranks := rankMembers(ids, 0)
-		for _, member := range f.instances {
-			if slices.Contains(ranks[:], slices.Index(ids, member.GetSelf())) {
-				member.schedulingDelay.Store(int64(30 * time.Millisecond))
-			}
-		}
-		f.waitUntil("three members are limited", 2*time.Second, func() bool { return f.sumCounter("peer.health:starved") == 3 })
-		time.Sleep(time.Second)
-		for _, member := range f.instances {
-			if owner, _ := member.FindOwner(0); owner != ids[ranks[0]] {
-				t.Fatalf("owner=%d, expected %d", owner, ids[ranks[0]])
-			}
 		}
 	})
 }

@@ -1,14 +1,13 @@
 // Package mesh lets the instances of a database find and call each other. It knows nothing of heads.
 //
-// The roster, one object in the store, lists the members and their keys. Each instance decides
-// alone which members are healthy, so two instances can disagree about an owner. A call that fails
-// may have been handled, or may be later.
+// The roster, one object in the store, lists the members and their keys. The assignment, another one, lists the members
+// of the busy units. Each instance decides alone which members are healthy, so two instances can disagree about
+// an owner. A call that fails may have been handled, or may be later.
 package mesh
 
 import (
 	"context"
 	"errors"
-	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
+
+// MemberID is the non-zero ID of one open instance.
+type MemberID = placement.MemberID
 
 // Method selects a Handler.
 type Method byte
@@ -52,35 +54,40 @@ type Mesh struct {
 	self     Member
 	handlers [256]Handler
 
-	view         atomic.Pointer[view]
-	refresher    refresher
-	service      service
-	meter        placement.Meter
-	measureDelay func(context.Context, time.Duration) time.Duration
+	view        atomic.Pointer[view]
+	refresher   refresher
+	service     service
+	work        work
+	coordinator coordinator
+	// isFetching is set during a fetch of the assignment from a peer. tableChanged has a value after a new roster or assignment.
+	isFetching   atomic.Bool
+	tableChanged chan struct{}
+	// Tests replace getLag and getCPUTime.
+	getLag, getCPUTime func() time.Duration
 	// pingTime and callTimes, which is indexed by Method, are measured over all members.
 	pingTime  durationEstimator
 	callTimes [256]durationEstimator
 
 	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
 	isRejected atomic.Bool
-	// isolatedAt is set once several members have become unreachable since the last reply of any. It may be in the future.
-	isolatedAt atomic.Pointer[time.Time]
+	isolation  isolation
 
 	// mutex guards these fields, those of the peers, and changes to view.
 	mutex sync.Mutex
 	peers map[MemberID]*peer
-	// lostCount members have become unreachable since the last reply, the first at firstLostAt.
-	lostCount   int
-	firstLostAt time.Time
 }
 
 // NewMesh returns a Mesh on the transport Settings.Peers. If that is nil, it never joins.
 func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
-	m := &Mesh{Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, measureDelay: background.MeasureSchedulingDelay}
+	m := &Mesh{
+		Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, tableChanged: make(chan struct{}, 1),
+		getLag: store.Overload.GetLag, getCPUTime: background.GetCPUTime,
+	}
 	m.view.Store(&view{replaced: make(chan struct{})})
+	m.view.Load().table.Store(placement.NewTable(nil, &placement.Assignment{}))
 	m.refresher.requested, m.refresher.finished = make(chan struct{}, 1), make(chan struct{})
 	if m.Settings.Peers != nil {
-		m.self = Member{ID: makeMemberID(m.Settings.GetRandom(), roleWorker), Endpoint: m.Settings.Peers.GetEndpoint()}
+		m.self = Member{ID: placement.MakeMemberID(m.Settings.GetRandom(), !m.Settings.IsPeerClient), Endpoint: m.Settings.Peers.GetEndpoint()}
 		m.service.beginTerm()
 	}
 	return m
@@ -98,7 +105,10 @@ func (m *Mesh) Start() {
 	m.Tasks.StartGoroutine(m.followRoster)
 	m.Tasks.StartGoroutine(m.connectNewMembers)
 	m.Tasks.StartGoroutine(m.monitorMembers)
-	m.Tasks.StartGoroutine(m.monitorLag)
+	if m.self.ID.IsWorker() {
+		m.Tasks.StartGoroutine(m.monitorFitness)
+		m.Tasks.StartGoroutine(m.sendReports)
+	}
 	m.Tasks.StartGoroutine(m.verifySuccessors)
 	m.Tasks.BeginTask()
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
@@ -106,9 +116,6 @@ func (m *Mesh) Start() {
 		m.runMembership(ctx)
 	})
 }
-
-// RefreshRoster waits for a GET of the roster, or until ctx ends.
-func (m *Mesh) RefreshRoster(ctx context.Context) { m.refreshView(ctx) }
 
 // GetSelf returns the ID of this instance, or 0 in store-only mode.
 func (m *Mesh) GetSelf() MemberID { return m.self.ID }
@@ -121,77 +128,8 @@ func (m *Mesh) GetMemberCount() int {
 	return 0
 }
 
-// FindOwner returns the best healthy member, or else the best CPU-limited one, among the three that rank highest for
-// hash. If those are down, it returns the best member that is not, unless this instance seems to reach none.
-func (m *Mesh) FindOwner(hash uint64) (MemberID, bool) {
+// GetTimeOutsideRoster returns for how long this instance has been waiting to join, at its start or after an eviction.
+func (m *Mesh) GetTimeOutsideRoster() (elapsed time.Duration, isOutside bool) {
 	current := m.view.Load()
-	if !current.hasJoined || m.isRejected.Load() {
-		return 0, false
-	}
-	var limitedOwner MemberID
-	for _, index := range rankMembers(current.ids, hash) {
-		if index < 0 {
-			break
-		}
-		if isDown, isCPULimited := m.getHealth(current, index); !isDown && !isCPULimited {
-			return current.ids[index], true
-		} else if !isDown && limitedOwner == 0 {
-			limitedOwner = current.ids[index]
-		}
-	}
-	if limitedOwner != 0 || m.isIsolated() {
-		return limitedOwner, limitedOwner != 0
-	}
-	var available []MemberID
-	for index, id := range current.ids {
-		if isDown, _ := m.getHealth(current, index); !isDown {
-			available = append(available, id)
-		}
-	}
-	if len(available) == 0 {
-		return 0, false
-	}
-	return FindOwnerAmong(available, hash), true
-}
-
-// IsHealthy reports whether this instance is neither resigned, closing nor short of CPU.
-func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimited.Load() }
-
-func (m *Mesh) isIsolated() bool {
-	isolatedAt := m.isolatedAt.Load()
-	return isolatedAt != nil && time.Now().After(*isolatedAt)
-}
-
-func (m *Mesh) getHealth(current *view, index int) (isDown, isCPULimited bool) {
-	if current.ids[index] == m.self.ID {
-		return !m.isServing(), m.service.isCPULimited.Load()
-	}
-	return current.isDown[index].Load() || m.isIsolated(), current.isCPULimited[index].Load()
-}
-
-// rankMembers returns the indexes of the ids with the highest scores, padded with -1.
-func rankMembers(ids []MemberID, hash uint64) [3]int {
-	hash = mixBits(hash)
-	indexes := [3]int{-1, -1, -1}
-	var first, second, third uint64
-	for index, id := range ids {
-		switch score := mixBits(uint64(id)^hash) * mixMultiplier; {
-		case score < third:
-		case score < second:
-			third, indexes[2] = score, index
-		case score < first:
-			second, third, indexes = score, second, [3]int{indexes[0], index, indexes[1]}
-		default:
-			first, second, third, indexes = score, first, second, [3]int{index, indexes[0], indexes[1]}
-		}
-	}
-	return indexes
-}
-
-// mixMultiplier is 2^64 divided by the golden ratio.
-const mixMultiplier = 0x9e3779b97f4a7c15
-
-func mixBits(value uint64) uint64 {
-	high, low := bits.Mul64(value, mixMultiplier)
-	return high ^ low
+	return m.store.GetUptime() - current.evictedAt, !current.hasJoined
 }

@@ -3,9 +3,6 @@ package mesh
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
-	"slices"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -91,39 +88,4 @@ func TestHandlerReceivesSpanContext(t *testing.T) {
 			t.Fatalf("received=%v err=%v, expected %v", received, err, span.SpanContext())
 		}
 	})
-}
-
-func generateIDs(count int) (ids []MemberID) {
-	for random := rand.New(rand.NewPCG(1, 2)); len(ids) < count; {
-		ids = append(ids, MemberID(random.Uint64()))
-	}
-	return ids
-}
-
-func TestOwnershipIsUniformAndFallsToTheSecondRank(t *testing.T) {
-	const meanCount = 1000
-	ids := generateIDs(100)
-	ownedCounts, successors := make([]int, len(ids)), map[int]bool{}
-	for hash := range uint64(meanCount * len(ids)) {
-		ranks := rankMembers(ids, hash)
-		expectedIndex := ranks[0]
-		if ownedCounts[ranks[0]]++; ranks[0] == 0 {
-			expectedIndex, successors[ranks[1]] = ranks[1], true
-		}
-		if owner := FindOwnerAmong(ids[1:], hash); owner != ids[expectedIndex] {
-			t.Fatalf("hash %d: owner=%d without the first member, expected %d", hash, owner, ids[expectedIndex])
-		}
-	}
-	if low, high := slices.Min(ownedCounts), slices.Max(ownedCounts); low < 0.85*meanCount || high > 1.15*meanCount || len(successors) < 95 {
-		t.Fatalf("members own %d to %d hashes, and one member has %d successors", low, high, len(successors))
-	}
-}
-
-func BenchmarkFindOwner(b *testing.B) {
-	var m Mesh
-	m.view.Store(&view{hasJoined: true, ids: generateIDs(600), isDown: make([]atomic.Bool, 600), isCPULimited: make([]atomic.Bool, 600)})
-	b.ReportAllocs()
-	for hash := uint64(0); b.Loop(); hash++ {
-		m.FindOwner(hash)
-	}
 }

@@ -30,17 +30,22 @@ const (
 type messageFlags byte
 
 const (
-	// flagResigned and flagCPULimited describe the sender.
+	// flagResigned and flagCPULimited describe the sender. The latter also keeps legacy members from sending work to one that takes none.
 	flagResigned messageFlags = 1 << iota
 	flagCPULimited
 	// flagSpan means that a span context follows the header. It exists only in the encoding.
 	flagSpan
 	// flagLeaving means that the sender is closing, so that any member may remove it from the roster.
 	flagLeaving
+	// flagFollowsAssignment means that the sender accepts an assignmentVersion. Legacy members do not.
+	flagFollowsAssignment
+	// flagAssignmentVersion means that an assignmentVersion follows the header. It exists only in the encoding.
+	flagAssignmentVersion
 )
 
 const (
 	headerSize      = 13
+	versionSize     = 4
 	spanContextSize = 25
 	// lagUnit is the resolution of message.lag.
 	lagUnit = 100 * time.Microsecond
@@ -55,20 +60,26 @@ type message struct {
 	// rosterVersion and lag are the sender's. lag is how long its goroutines wait for a CPU.
 	rosterVersion uint64
 	lag           time.Duration
-	span          trace.SpanContext
-	payload       []byte
+	// assignmentVersion is the sender's, or 0.
+	assignmentVersion uint32
+	span              trace.SpanContext
+	payload           []byte
 }
 
 func encodeMessage(m message) []byte {
-	encoded := append(make([]byte, 0, headerSize+spanContextSize+len(m.payload)), byte(m.kind), byte(m.method))
+	encoded := append(make([]byte, 0, headerSize+versionSize+spanContextSize+len(m.payload)), byte(m.kind), byte(m.method))
 	encoded = binary.BigEndian.AppendUint64(encoded, m.rosterVersion)
 	encoded = binary.BigEndian.AppendUint16(encoded, uint16(min(m.lag/lagUnit, math.MaxUint16)))
-	if !m.span.IsValid() {
-		return append(append(encoded, byte(m.flags)), m.payload...)
+	if encoded = append(encoded, byte(m.flags)); m.assignmentVersion != 0 {
+		encoded[headerSize-1] |= byte(flagAssignmentVersion)
+		encoded = binary.BigEndian.AppendUint32(encoded, m.assignmentVersion)
 	}
-	traceID, spanID := m.span.TraceID(), m.span.SpanID()
-	encoded = append(append(append(encoded, byte(m.flags|flagSpan)), traceID[:]...), spanID[:]...)
-	return append(append(encoded, byte(m.span.TraceFlags())), m.payload...)
+	if m.span.IsValid() {
+		traceID, spanID := m.span.TraceID(), m.span.SpanID()
+		encoded[headerSize-1] |= byte(flagSpan)
+		encoded = append(append(append(encoded, traceID[:]...), spanID[:]...), byte(m.span.TraceFlags()))
+	}
+	return append(encoded, m.payload...)
 }
 
 // decodeMessage returns a message whose payload shares the memory of encoded.
@@ -81,7 +92,13 @@ func decodeMessage(encoded []byte) (message, error) {
 		lag: time.Duration(binary.BigEndian.Uint16(encoded[10:])) * lagUnit,
 	}
 	spanSize, rest := 0, encoded[headerSize:]
-	if m.flags = messageFlags(encoded[12]); m.flags&flagSpan != 0 {
+	if m.flags = messageFlags(encoded[headerSize-1]); m.flags&flagAssignmentVersion != 0 {
+		if len(rest) < versionSize || binary.BigEndian.Uint32(rest) == 0 {
+			return message{}, errMalformedMessage
+		}
+		m.assignmentVersion, rest, m.flags = binary.BigEndian.Uint32(rest), rest[versionSize:], m.flags&^flagAssignmentVersion
+	}
+	if m.flags&flagSpan != 0 {
 		spanSize, m.flags = spanContextSize, m.flags&^flagSpan
 	}
 	if m.kind < kindCall || m.kind > kindControl || len(rest) < spanSize || len(rest)-spanSize > MaxPayloadSize {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -48,8 +49,8 @@ func ListMembers(ctx context.Context, store *storeio.Client, names storeio.Names
 	return decoded.members, nil
 }
 
-// FindOwnerAmong returns the owner of hash if all of ids, which is not empty, are healthy.
-func FindOwnerAmong(ids []MemberID, hash uint64) MemberID { return ids[rankMembers(ids, hash)[0]] }
+// FindOwnerAmong returns the owner of an unassigned unit if all of ids are healthy workers.
+func FindOwnerAmong(ids []MemberID, unit uint64) MemberID { return placement.RankMembers(ids, unit)[0] }
 
 func (r *roster) findMember(id MemberID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(r.members, id, func(member Member, id MemberID) int { return cmp.Compare(member.ID, id) })

@@ -16,10 +16,7 @@ import (
 // service is the state of the instance as a callee.
 type service struct {
 	term         atomic.Pointer[term]
-	lag          atomic.Int64
 	isCPULimited atomic.Bool
-	// resignationHold belongs to the goroutine that begins the next term.
-	resignationHold holdTimer
 }
 
 // term lasts until the instance resigns.
@@ -71,6 +68,9 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 	case request.kind == kindStateChange && len(request.payload) == 8:
 		m.CheckMember(MemberID(binary.BigEndian.Uint64(request.payload)))
 		reply.kind = kindSuccess
+	}
+	if request.flags&flagFollowsAssignment != 0 {
+		reply.assignmentVersion = m.getTable().Version
 	}
 	return m.prepareMessage(reply)
 }

@@ -24,13 +24,35 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 	return time.Duration(e.mean.Load() + deviationCount*e.deviation.Load())
 }
 
-// getPingDelay returns how long a call of method waits without any reply before a ping. Nearly all end sooner:
+// getPingDelay returns how long request waits without any reply before a ping. Nearly all end sooner:
 // in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
-func (m *Mesh) getPingDelay(method Method) time.Duration {
-	return max(min(m.callTimes[method].getBound(3), 2*m.store.GetSlowRoundTrip()+2*m.pingTime.getBound(4)), policy.MinPingTimeout)
+func (m *Mesh) getPingDelay(request message) time.Duration {
+	delay := 2*m.store.GetSlowRoundTrip() + 2*m.pingTime.getBound(4)
+	if request.kind == kindCall {
+		delay = min(delay, m.callTimes[request.method].getBound(3))
+	}
+	return max(delay, policy.MinPingTimeout)
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.
 func (m *Mesh) getPingTimeout() time.Duration {
 	return min(policy.MinPingTimeout+2*m.pingTime.getBound(4), policy.MaxPingTimeout)
+}
+
+// recordRoundTrip adapts the ping timeout to a message that the member id has answered without any wait. A sudden rise
+// counts only if another ping confirms it. A reply that an outage has held back would otherwise hide the next outage.
+func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.peers[id]
+	if p == nil || roundTrip > time.Since(p.measuredAt) { // Concurrent messages share one delay.
+		return
+	}
+	confirmed := min(roundTrip, p.roundTrip+policy.MinPingTimeout)
+	if !p.measuredAt.IsZero() { // The first message may have included a handshake.
+		m.pingTime.addSample(min(confirmed, policy.MaxPingTimeout))
+	}
+	if p.roundTrip, p.measuredAt = roundTrip, time.Now(); roundTrip > confirmed {
+		m.requestCheckLocked(p)
+	}
 }

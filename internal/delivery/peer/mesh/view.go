@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -21,19 +22,29 @@ type view struct {
 	roster
 	etag      objectstore.ETag
 	hasJoined bool
-	// ids, isDown and isCPULimited have the order of members.
-	ids                  []MemberID
-	isDown, isCPULimited []atomic.Bool
+	// evictedAt is the uptime at which this instance last found itself removed, or 0.
+	evictedAt time.Duration
+	// ids and health have the order of members.
+	ids    []MemberID
+	health []atomic.Uint32
+	table  atomic.Pointer[placement.Table]
 	// knownKeys caches the successes of hasKey.
 	knownKeys sync.Map
 	// replaced is closed when there is a later view.
 	replaced chan struct{}
 }
 
-func (v *view) setHealth(index int, p *peer) {
-	v.isDown[index].Store(p.isDown())
-	v.isCPULimited[index].Store(p.isCPULimited)
+func (v *view) getHealth(index int) placement.Health { return placement.Health(v.health[index].Load()) }
+
+// assumeHealthy is the placement.HealthFunc of an instance without an opinion.
+func (v *view) assumeHealthy(id MemberID) placement.Health {
+	if _, isFound := slices.BinarySearch(v.ids, id); isFound {
+		return placement.Healthy
+	}
+	return placement.Down
 }
+
+func (v *view) setHealth(index int, health placement.Health) { v.health[index].Store(uint32(health)) }
 
 func (v *view) hasKey(key transport.Key) bool {
 	if _, isKnown := v.knownKeys.Load(key); isKnown {
@@ -62,10 +73,12 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 	}
 	next := &view{
 		roster: *decoded, etag: object.ETag, replaced: make(chan struct{}),
-		ids: make([]MemberID, len(decoded.members)), isDown: make([]atomic.Bool, len(decoded.members)), isCPULimited: make([]atomic.Bool, len(decoded.members)),
+		ids: make([]MemberID, len(decoded.members)), health: make([]atomic.Uint32, len(decoded.members)),
 	}
 	for index := range next.members {
-		next.ids[index] = next.members[index].ID
+		if next.ids[index] = next.members[index].ID; next.members[index].SuspectedVersion != 0 {
+			next.setHealth(index, placement.Down) // Until this instance has an opinion of its own.
+		}
 	}
 	_, next.hasJoined = next.findMember(m.self.ID)
 
@@ -77,7 +90,7 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 	}
 	for id, p := range m.peers {
 		if index, isFound := slices.BinarySearch(next.ids, id); isFound {
-			next.setHealth(index, p)
+			next.setHealth(index, p.getHealth())
 			if next.hasJoined && !previous.hasJoined && !p.unreachableAt.IsZero() {
 				p.unreachableAt = time.Now() // p was right to refuse this instance until now.
 				m.requestCheckLocked(p)
@@ -89,6 +102,10 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 			delete(m.peers, id)
 		}
 	}
+	if next.evictedAt = previous.evictedAt; previous.hasJoined && !next.hasJoined {
+		next.evictedAt = m.store.GetUptime()
+	}
+	m.setAssignmentLocked(next, previous.table.Load().Assignment)
 	m.view.Store(next)
 	close(previous.replaced)
 	return nil

@@ -1,0 +1,15 @@
+//go:build unix
+
+package background
+
+import (
+	"syscall"
+	"time"
+)
+
+// GetCPUTime returns the user and system time that the process has used.
+func GetCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}

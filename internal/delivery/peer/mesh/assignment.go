@@ -1,0 +1,119 @@
+package mesh
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// The store orders the versions of the assignment, and the members spread them: each reply
+// has the version of its sender, and a caller with an earlier one fetches it from there.
+
+// StoredAssignment is a state of the assignment object.
+type StoredAssignment struct {
+	// Assignment is empty if the object is absent or damaged. The next write replaces it.
+	*placement.Assignment
+
+	store *storeio.Client
+	name  string
+	etag  objectstore.ETag
+}
+
+// NewStoredAssignment returns an empty StoredAssignment. It sends no request.
+func NewStoredAssignment(store *storeio.Client, names storeio.Names) *StoredAssignment {
+	return &StoredAssignment{Assignment: &placement.Assignment{}, store: store, name: names.GetAssignmentName()}
+}
+
+// LoadAssignment makes s the current state.
+func (s *StoredAssignment) LoadAssignment(ctx context.Context) error {
+	object, err := s.store.GetObject(ctx, s.name, s.etag)
+	if errors.Is(err, objectstore.ErrNotModified) {
+		return nil
+	} else if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return err
+	}
+	return s.setObject(object)
+}
+
+// ReplaceAssignment makes one attempt to store next in place of s, which becomes the state that follows.
+func (s *StoredAssignment) ReplaceAssignment(ctx context.Context, next *placement.Assignment) (isOwn bool, err error) {
+	object, isOwn, err := s.store.SwapObject(ctx, storeio.Swap{Name: s.name, Body: placement.EncodeAssignment(next), ExpectedETag: s.etag})
+	if err != nil {
+		return false, err
+	}
+	return isOwn, s.setObject(object)
+}
+
+func (s *StoredAssignment) setObject(object objectstore.Object) error {
+	decoded, err := placement.DecodeAssignment(object.Body)
+	if errors.Is(err, failure.ErrNewerFormat) {
+		return &failure.ObjectError{Name: s.name, Err: err}
+	} else if err != nil {
+		decoded = &placement.Assignment{}
+	}
+	s.Assignment, s.etag = decoded, object.ETag
+	return nil
+}
+
+func (m *Mesh) setAssignmentLocked(current *view, assignment *placement.Assignment) {
+	current.table.Store(placement.NewTable(current.ids, assignment))
+	background.NotifyChannel(m.tableChanged)
+}
+
+// installAssignment ignores a version that is not later than the current one.
+func (m *Mesh) installAssignment(assignment *placement.Assignment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if assignment.Version > m.getTable().Version {
+		m.setAssignmentLocked(m.view.Load(), assignment)
+	}
+}
+
+func (m *Mesh) receiveAssignment(encoded []byte) error {
+	assignment, err := placement.DecodeAssignment(encoded)
+	if err == nil {
+		m.installAssignment(assignment)
+	}
+	return err
+}
+
+// observeAssignment fetches the assignment of the member id in the background, if version is later than this instance's.
+func (m *Mesh) observeAssignment(id MemberID, version uint32) {
+	if version <= m.getTable().Version || m.isFetching.Swap(true) {
+		return
+	}
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer m.isFetching.Store(false)
+		ctx, cancel := context.WithTimeout(ctx, policy.MaxPingTimeout)
+		defer cancel()
+		if encoded, err := m.callControl(ctx, id, controlFetchAssignment, nil); err == nil { // The next reply starts another fetch.
+			m.reportFailure(ctx, m.receiveAssignment(encoded))
+		}
+	})
+}
+
+// publishAssignment installs next after the members that gain units have it. A former owner relays to the new one, which
+// would otherwise relay back. Then it sends next to the former owners, whose replies tell all callers.
+func (m *Mesh) publishAssignment(ctx context.Context, next *placement.Assignment) {
+	sources, destinations := m.getTable().ListMoves(next)
+	encoded := placement.EncodeAssignment(next)
+	sendAssignment := func(ids []MemberID) {
+		ctx, cancel := context.WithTimeout(ctx, m.getPingTimeout())
+		defer cancel()
+		_ = background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
+			if !m.isUnreachable(ids[index]) {
+				_, _ = m.callControl(ctx, ids[index], controlInstallAssignment, encoded) // A member that misses it fetches it.
+			}
+			return nil
+		})
+	}
+	sendAssignment(destinations)
+	m.installAssignment(next)
+	sendAssignment(sources)
+}

@@ -1,0 +1,186 @@
+package mesh
+
+import (
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// Each worker reports its load to the coordinator, an ordinary worker that writes the next assignment. The role has no lease.
+// Two coordinators only race for one conditional PUT, and calls fail over without any.
+
+// coordinator has the reports that this instance has received.
+type coordinator struct {
+	isRunning atomic.Bool
+
+	mutex   sync.Mutex
+	tracker placement.Tracker
+	// heardAt is the time of the last report of another member.
+	heardAt time.Time
+}
+
+func (m *Mesh) findCoordinator() MemberID {
+	if !m.view.Load().hasJoined || m.Tasks.IsDraining() {
+		return 0
+	}
+	return m.getTable().FindCoordinator(m.getHealth)
+}
+
+func (m *Mesh) sendReports(ctx context.Context) {
+	for measuredAt := time.Now(); background.SleepFor(ctx, m.Settings.AddJitter(placement.GetReportInterval(m.GetWorkerCount()))) == nil; {
+		report := &placement.Report{
+			Member: m.self.ID, Uptime: m.store.GetUptime(), Lag: m.getLag(),
+			Units: m.work.meter.UpdateLoads(time.Since(measuredAt)), Unreachable: m.listUnreachable(),
+		}
+		measuredAt = time.Now()
+		m.work.hasUnits.Store(len(report.Units) > 0)
+		if id := m.findCoordinator(); id != m.self.ID {
+			if _, err := m.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
+				m.recordRoundTrip(id, time.Since(measuredAt))
+			}
+		} else if m.recordReport(report); !m.coordinator.isRunning.Swap(true) {
+			m.Tasks.StartGoroutine(m.runCoordinator)
+		}
+	}
+}
+
+// listUnreachable returns the workers that this instance has failed to reach most recently.
+func (m *Mesh) listUnreachable() (ids []MemberID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	current := m.view.Load()
+	for index, id := range current.ids {
+		if current.getHealth(index) == placement.Down && id.IsWorker() && m.peers[id] != nil && !m.peers[id].unreachableAt.IsZero() {
+			ids = append(ids, id)
+		}
+	}
+	slices.SortStableFunc(ids, func(first, second MemberID) int {
+		return m.peers[second].unreachableAt.Compare(m.peers[first].unreachableAt)
+	})
+	return ids[:min(len(ids), placement.MaxUnreachableCount)]
+}
+
+func (m *Mesh) serveReport(d *codec.Decoder) error {
+	report, err := placement.DecodeReport(d)
+	if err == nil {
+		m.recordReport(report)
+	}
+	return err
+}
+
+func (m *Mesh) recordReport(report *placement.Report) {
+	for _, id := range report.Unreachable {
+		m.CheckSilentMember(id, policy.ReassignmentDelay)
+	}
+	if m.isUnreachable(report.Member) {
+		m.CheckMember(report.Member)
+	}
+	m.coordinator.mutex.Lock()
+	defer m.coordinator.mutex.Unlock()
+	if m.coordinator.tracker.RecordReport(report, time.Now()); report.Member != m.self.ID {
+		m.coordinator.heardAt = time.Now()
+	}
+}
+
+// runCoordinator runs for as long as this instance considers itself the coordinator.
+func (m *Mesh) runCoordinator(ctx context.Context) {
+	defer m.coordinator.isRunning.Store(false)
+	run := coordinatorRun{Mesh: m, stored: NewStoredAssignment(m.store, m.names)}
+	for delay := policy.PlanInterval; background.SleepFor(ctx, delay) == nil && m.findCoordinator() == m.self.ID; {
+		if snapshot := m.takeSnapshot(); snapshot.HasQuorum() && !m.isIsolated() {
+			err := run.updateAssignment(ctx, snapshot)
+			if delay = min(2*delay, policy.RosterPollInterval); err == nil {
+				delay = policy.PlanInterval
+			}
+			m.reportFailure(ctx, err)
+		}
+	}
+}
+
+// takeSnapshot also pings the members of the assignment whose reports are overdue.
+func (m *Mesh) takeSnapshot() *placement.Snapshot {
+	m.coordinator.mutex.Lock()
+	snapshot := m.coordinator.tracker.TakeSnapshot(m.observeWorkers(m.coordinator.heardAt), m.Settings.MaxSchedulingDelay, time.Now())
+	m.coordinator.mutex.Unlock()
+	assignedIDs, hasQuorum := m.getTable().ListMembers(), snapshot.HasQuorum()
+	for _, member := range snapshot.Members {
+		if _, isAssigned := slices.BinarySearch(assignedIDs, member.ID); isAssigned && !member.IsReporting && hasQuorum {
+			m.CheckSilentMember(member.ID, policy.IdlePingInterval)
+		}
+	}
+	return snapshot
+}
+
+// observeWorkers counts the time for which a member is unreachable only until heardAt. After that, this instance may be the one that is cut off.
+func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Observation) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, member := range m.view.Load().members {
+		if !member.ID.IsWorker() {
+			continue
+		}
+		observation := placement.Observation{ID: member.ID, Health: m.getHealth(member.ID), IsSuspected: member.SuspectedVersion != 0}
+		observation.Host, _, _ = net.SplitHostPort(member.Address) // Addresses of another form count as one machine.
+		if p := m.peers[member.ID]; p == nil && member.ID != m.self.ID ||
+			p != nil && !p.isResigned && !p.isCPULimited && heardAt.Sub(p.unreachableAt) < policy.ReassignmentDelay {
+			observation.Health = placement.Healthy
+		}
+		observations = append(observations, observation)
+	}
+	return observations
+}
+
+// coordinatorRun is the state of runCoordinator.
+type coordinatorRun struct {
+	*Mesh
+	stored               *StoredAssignment
+	loadedAt, balancedAt time.Time
+}
+
+func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placement.Snapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, r.getCallTimeout())
+	defer cancel()
+	if time.Since(r.loadedAt) >= policy.AssignmentPollInterval {
+		err := r.stored.LoadAssignment(ctx)
+		if err == nil {
+			r.loadedAt = time.Now()
+		}
+		return err // The snapshot may be outdated by now.
+	}
+	mayBalance := time.Since(r.balancedAt) >= policy.BalanceInterval
+	if mayBalance {
+		r.balancedAt = time.Now()
+	}
+	table := r.getTable()
+	if r.stored.Version >= table.Version {
+		table = placement.NewTable(r.view.Load().ids, r.stored.Assignment)
+	}
+	next := placement.PlanAssignment(table, r.getHealth, snapshot, mayBalance)
+	// The stored version is the earlier one if the object has been deleted, or another coordinator has just written it.
+	if next == nil && (r.stored.Version < table.Version || table.Version != 0 && table.Coordinator != r.self.ID) {
+		next = new(*table.Assignment)
+		next.Version++
+	}
+	if next != nil {
+		next.Coordinator = r.self.ID
+		isOwn, err := r.stored.ReplaceAssignment(ctx, next)
+		if !isOwn {
+			return err
+		}
+		sources, _ := table.ListMoves(next)
+		r.Telemetry.AddCount(telemetry.PeerUnitMoved, len(sources))
+	}
+	if r.stored.Version > r.getTable().Version {
+		r.publishAssignment(ctx, r.stored.Assignment)
+	}
+	return nil
+}

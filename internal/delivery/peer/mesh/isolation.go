@@ -1,0 +1,58 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// isolation detects that this instance reaches no member, so that its calls need not try them one by one.
+type isolation struct {
+	period atomic.Pointer[isolatedPeriod]
+
+	// The mutex of the Mesh guards the other fields. lostCount members have timed out since the last reply of any, the first at firstLostAt.
+	lostCount   int
+	firstLostAt time.Time
+	// reconnectedAt is the time of the reply that ended the last isolation.
+	reconnectedAt time.Time
+}
+
+// isolatedPeriod may start in the future. endsAt is zero until a member replies.
+type isolatedPeriod struct{ startsAt, endsAt time.Time }
+
+func (m *Mesh) isIsolated() bool {
+	period := m.isolation.period.Load()
+	return period != nil && time.Since(period.startsAt) >= 0 && (period.endsAt.IsZero() || time.Since(period.endsAt) < 0)
+}
+
+// recordTimeoutLocked reports whether a member is the first to time out since the last reply of any.
+func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
+	i := &m.isolation
+	if i.lostCount++; i.lostCount == 1 {
+		i.firstLostAt = time.Now()
+	} else if i.lostCount == policy.IsolationPeerCount && m.isIsolated() {
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
+	} else if i.lostCount == policy.IsolationPeerCount {
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
+	}
+	return i.lostCount == 1
+}
+
+// endIsolationLocked follows each reply. If the network flaps, the instance stays on the store for a
+// while, as each further cut would delay its calls by the time that it takes to notice it.
+func (m *Mesh) endIsolationLocked() {
+	i := &m.isolation
+	i.lostCount = 0
+	switch period, now := i.period.Load(), time.Now(); {
+	case period == nil:
+	case !m.isIsolated():
+		i.period.Store(nil)
+	case period.endsAt.IsZero() && period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory:
+		i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})
+		i.reconnectedAt = now
+	case period.endsAt.IsZero():
+		i.period.Store(nil)
+		i.reconnectedAt = now
+	}
+}

@@ -1,0 +1,102 @@
+package mesh
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// A probe is a conditional PUT of one small object. An instance and its peers probe the same object at the same time,
+// so a difference lies in their connections, and not in the size of a head or in the storage node that holds it.
+
+// probeCopyCount concurrent PUTs keep one lost request from failing a probe.
+const probeCopyCount = 2
+
+type probeResult struct {
+	// isTimely means that this instance's probe has succeeded, and not much later than those of its peers.
+	isTimely bool
+	// hasPeerDelay means that peers were asked, and that most of their probes succeeded within peerDelay.
+	hasPeerDelay bool
+	peerDelay    time.Duration
+}
+
+// compareProbes asks the peers only if this instance's own probe is slow.
+func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.PeerConnectTimeout))
+	defer cancel()
+	m.Telemetry.CountEvent(telemetry.PeerProbed)
+	slot, _ := m.view.Load().findMember(m.self.ID)
+	startedAt, succeeded := time.Now(), make(chan struct{})
+	m.Tasks.StartGoroutine(func(context.Context) {
+		if m.probeStore(ctx, uint64(slot)) == nil {
+			close(succeeded)
+		}
+	})
+	_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(0, m.getLag())/2, succeeded) // The probes end with ctx.
+	if !background.IsClosed(succeeded) {
+		askedAt := time.Now()
+		result.hasPeerDelay = m.requestProbes(ctx, uint64(slot)) == nil
+		result.peerDelay = time.Since(askedAt)
+		_ = background.SleepUnless(ctx, placement.GetMaxStoreDelay(result.peerDelay, m.getLag())-time.Since(startedAt), succeeded)
+		// A pause of this process shows in the lag only afterwards.
+		_ = background.SleepUnless(ctx, policy.MinPingTimeout+placement.GetMaxStoreDelay(0, m.getLag())-placement.GetMaxStoreDelay(0, 0), succeeded)
+	}
+	result.isTimely, result.hasPeerDelay = background.IsClosed(succeeded), result.hasPeerDelay && ctx.Err() == nil
+	return result
+}
+
+// requestProbes returns when the probes of most of a few random peers have succeeded.
+func (m *Mesh) requestProbes(ctx context.Context, slot uint64) error {
+	var ids []MemberID
+	for id := range m.iterateRandomPeers() {
+		if !id.IsLegacy() && len(ids) < policy.ProbedPeerCount {
+			ids = append(ids, id)
+		}
+	}
+	if len(ids) == 0 && m.HasLegacyMembers() && m.store.GetSilence() > 0 {
+		// Legacy members cannot probe. They count as connected, as they resign when the store is silent for them.
+		return background.SleepFor(ctx, 2*m.store.GetSlowRoundTrip())
+	}
+	var e codec.Encoder
+	e.PutUint(slot)
+	return m.waitForSuccesses(len(ids), max((len(ids)+1)/2, 1), func(index int) error {
+		_, err := m.callControl(ctx, ids[index], controlProbeStore, e.Bytes)
+		return err
+	})
+}
+
+func (m *Mesh) serveProbe(ctx context.Context, d *codec.Decoder) error {
+	slot := d.GetUint()
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	return m.probeStore(ctx, slot)
+}
+
+// probeStore never replaces a proof. A failed condition shows as much as a success.
+func (m *Mesh) probeStore(ctx context.Context, slot uint64) error {
+	return m.waitForSuccesses(probeCopyCount, 1, func(int) error {
+		return m.store.CreateObject(ctx, m.names.GetProofName(slot%proofSlotCount), encodeProof(0, ""))
+	})
+}
+
+// waitForSuccesses starts callCount calls. It returns nil once requiredCount have succeeded, or else an error after the last.
+func (m *Mesh) waitForSuccesses(callCount, requiredCount int, call func(index int) error) error {
+	results, lastErr := make(chan error, callCount), ErrUnavailable
+	for index := range callCount {
+		m.Tasks.StartGoroutine(func(context.Context) { results <- call(index) })
+	}
+	for range callCount {
+		if err := <-results; err != nil {
+			lastErr = err
+		} else if requiredCount--; requiredCount == 0 {
+			return nil
+		}
+	}
+	return lastErr
+}

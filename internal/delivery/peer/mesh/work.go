@@ -1,0 +1,49 @@
+package mesh
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/placement"
+)
+
+// work measures what this instance does as an owner or a replica.
+type work struct {
+	meter placement.Meter
+	// hasUnits means that the last report listed any.
+	hasUnits          atomic.Bool
+	pendingWriteCount atomic.Int64
+	// awaitedSince is the uptime from which writes have waited without any success, or 0.
+	awaitedSince atomic.Int64
+}
+
+// RecordRead counts a read that this instance has served as unit, for the head whose unit is head.
+func (m *Mesh) RecordRead(unit, head uint64) { m.work.meter.RecordRead(unit, head) }
+
+// BeginWrite counts a request that this instance writes as the owner of head. EndWrite must follow.
+func (m *Mesh) BeginWrite(head uint64) {
+	m.work.meter.RecordWrite(head)
+	m.work.pendingWriteCount.Add(1)
+	m.work.awaitedSince.CompareAndSwap(0, int64(m.store.GetUptime()))
+}
+
+// EndWrite ends a BeginWrite. isCompleted means that the request has an outcome.
+func (m *Mesh) EndWrite(isCompleted bool) {
+	if remainingCount := m.work.pendingWriteCount.Add(-1); isCompleted && remainingCount == 0 {
+		m.work.awaitedSince.Store(0)
+	} else if isCompleted {
+		m.work.awaitedSince.Store(int64(m.store.GetUptime()))
+	}
+}
+
+// getStoreDelay returns how long this instance waits for the store: for any reply, for a usual GET, or for its next completed write.
+func (m *Mesh) getStoreDelay() time.Duration {
+	delay := m.store.GetSilence()
+	if m.work.hasUnits.Load() {
+		delay = max(delay, m.store.GetRoundTrip())
+	}
+	if since := time.Duration(m.work.awaitedSince.Load()); since != 0 && m.work.pendingWriteCount.Load() > 0 {
+		delay = max(delay, m.store.GetUptime()-since)
+	}
+	return delay
+}

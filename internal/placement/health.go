@@ -1,0 +1,68 @@
+package placement
+
+import (
+	"slices"
+	"time"
+)
+
+// A member is unfit only in comparison with its peers. A fault that all share, such as an overload or
+// a slow store, would follow the work to the next member, so it moves nothing.
+
+const (
+	// A member lags if it waits for a CPU lagRatio times as long as the median of its peers.
+	lagRatio = 4
+	// maxDeniedCoreCount is the CPU use below which a process cannot be the cause of its own lag.
+	maxDeniedCoreCount = 0.4
+	// A member's store connection is faulty if a PUT takes storeDelayRatio times as long as those of its peers, and minStoreDelay.
+	// That leaves time for a hedge.
+	storeDelayRatio = 3
+	minStoreDelay   = 250 * time.Millisecond
+	// lagsPerRequest bounds how often one store request waits for a CPU.
+	lagsPerRequest = 8
+	// A Hold grows by holdFactor with each recurrence, up to maxHoldTime.
+	holdFactor  = 4
+	maxHoldTime = time.Minute
+)
+
+// GetMedian sorts durations, and returns the upper median or 0.
+func GetMedian(durations []time.Duration) time.Duration {
+	if slices.Sort(durations); len(durations) == 0 {
+		return 0
+	}
+	return durations[len(durations)/2]
+}
+
+func isLagging(lag, peerLag, minLag time.Duration) bool {
+	return lag >= max(minLag, lagRatio*peerLag, 1)
+}
+
+// IsDeniedCPU reports whether a member that uses coreCount cores lags because of a quota or of other processes.
+// It then gives up all its units. A member that lags with more CPU time is only busy, and PlanAssignment takes a part of them.
+func IsDeniedCPU(lag, peerLag, minLag time.Duration, coreCount float64) bool {
+	return isLagging(lag, peerLag, minLag) && coreCount < maxDeniedCoreCount
+}
+
+// GetMaxStoreDelay returns how long the store may keep a member with lag waiting, if a PUT takes its peers peerDelay.
+func GetMaxStoreDelay(peerDelay, lag time.Duration) time.Duration {
+	return max(minStoreDelay, storeDelayRatio*peerDelay) + lagsPerRequest*lag
+}
+
+// Hold extends a fault, for longer each time that it recurs, so that work does not return to a member that flaps.
+type Hold struct {
+	duration  time.Duration
+	faultyAt  time.Time
+	wasFaulty bool
+}
+
+// UpdateHold reports whether the fault is present at now, or has ended less than the hold time ago.
+func (h *Hold) UpdateHold(isFaulty bool, minDuration time.Duration, now time.Time) bool {
+	if isFaulty && !h.wasFaulty {
+		if h.duration = min(holdFactor*h.duration, maxHoldTime); now.Sub(h.faultyAt) > 2*maxHoldTime {
+			h.duration = minDuration
+		}
+	}
+	if h.wasFaulty = isFaulty; isFaulty {
+		h.faultyAt = now
+	}
+	return now.Sub(h.faultyAt) < h.duration
+}

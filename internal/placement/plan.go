@@ -1,0 +1,261 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// minAssignedLoad is the load from which a unit is assigned. A lighter one follows the hash, as a move costs it little.
+	minAssignedLoad = 2
+	// busyLoad is the load from which a unit is worth a move.
+	busyLoad = 5
+	// maxUnitCount bounds the size of an Assignment, and maxAbsentDrainCount its drained members that have left the roster.
+	maxUnitCount        = 8192
+	maxAbsentDrainCount = 256
+	// A move must leave its destination below gainRatio times the load that its source had. Noise then moves nothing back.
+	gainRatio = 0.8
+	// busyLoadFactor weights the load of a member that is short of CPU.
+	busyLoadFactor = 2
+	// hostLoadShare is how much the load of a whole machine counts in the choice between its members and others.
+	hostLoadShare = 0.125
+	// One round balances at most one unit per membersPerMove members, which bounds the share of cold caches.
+	membersPerMove = 32
+	// There is a spare for every headsPerSpare heads, which covers the loss of one zone in three, and at least minSpareCount.
+	headsPerSpare = 3
+	minSpareCount = 3
+)
+
+// planner is one run of PlanAssignment.
+type planner struct {
+	table *Table
+	// workers has the order of Snapshot.Members.
+	workers     []*worker
+	workersByID map[MemberID]*worker
+	units       []*plannedUnit
+}
+
+type worker struct {
+	MemberState
+	isDrained bool
+	// hasMoved means that it has gained or lost a unit in this round.
+	hasMoved                 bool
+	units                    []*plannedUnit
+	load                     float64
+	hostLoad                 *float64
+	headCount, busyHeadCount int
+}
+
+type plannedUnit struct {
+	Unit
+	load float64
+}
+
+func (u *plannedUnit) isBusyHead() bool { return u.isHead() && u.load >= busyLoad }
+
+// PlanAssignment returns the version that follows that of table, or nil if nothing needs to change.
+// getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit members move.
+//
+// A unit stays with its member unless that is unfit or drained, or the move evens out the load by a clear margin.
+// A member gains or loses at most one busy unit per round, except from a failure.
+func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
+	p := newPlanner(table, snapshot)
+	p.reassignUnits(p.addUnits(snapshot.Loads, getHealth, mayBalance), getHealth)
+	if mayBalance {
+		p.balanceLoad()
+	}
+	next := &Assignment{Version: table.Version + 1, Spares: p.selectSpares(), Drained: table.Drained}
+	if len(next.Drained) > len(p.workers)+maxAbsentDrainCount {
+		next.Drained = slices.DeleteFunc(slices.Clone(next.Drained), func(id MemberID) bool { return p.workersByID[id] == nil })
+	}
+	// The removal of idle units, and the spares of an idle database, wait for another change.
+	isChanged, hasLoad := false, false
+	for _, unit := range p.units {
+		previous, _ := table.FindUnit(unit.ID)
+		next.Units, isChanged, hasLoad = append(next.Units, unit.Unit), isChanged || previous != unit.Unit, hasLoad || unit.load >= minAssignedLoad
+	}
+	if !isChanged && !slices.ContainsFunc(table.Spares, table.IsDrained) && (!mayBalance || !hasLoad || slices.Equal(next.Spares, table.Spares)) {
+		return nil
+	}
+	slices.SortFunc(next.Units, compareUnits)
+	return next
+}
+
+func newPlanner(table *Table, snapshot *Snapshot) *planner {
+	p, hostLoads := &planner{table: table, workersByID: make(map[MemberID]*worker, len(snapshot.Members))}, map[string]*float64{}
+	for _, state := range snapshot.Members {
+		if hostLoads[state.Host] == nil {
+			hostLoads[state.Host] = new(float64)
+		}
+		w := &worker{MemberState: state, isDrained: table.IsDrained(state.ID), hostLoad: hostLoads[state.Host]}
+		w.IsReady = w.IsReady && !w.isDrained
+		p.workers, p.workersByID[state.ID] = append(p.workers, w), w
+	}
+	return p
+}
+
+func (w *worker) addUnit(unit *plannedUnit) {
+	unit.Member, w.units = w.ID, append(w.units, unit)
+	w.countUnit(unit, 1)
+}
+
+func (w *worker) countUnit(unit *plannedUnit, sign int) {
+	w.load += float64(sign) * unit.load
+	*w.hostLoad += float64(sign) * unit.load
+	if unit.isHead() {
+		w.headCount += sign
+	}
+	if unit.isBusyHead() {
+		w.busyHeadCount += sign
+	}
+}
+
+// findServer returns the worker that callers use for unit now, if it is known to be fit.
+func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
+	if w := p.workersByID[p.table.FindOwner(unit, getHealth)]; w != nil && w.IsReporting && w.Health == Healthy {
+		return w
+	}
+	return nil
+}
+
+// addUnits gives the workers their assigned units, and with addsNewUnits those that they serve by the hash.
+// It returns the units of unfit members.
+func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits bool) (orphans []*plannedUnit) {
+	for _, assigned := range p.table.Units {
+		unit, w := &plannedUnit{Unit: assigned}, p.workersByID[assigned.Member]
+		index, hasLoad := slices.BinarySearchFunc(loads, UnitLoad{Unit: unit.ID}, compareUnitLoads)
+		if hasLoad {
+			unit.load = loads[index].Load
+		}
+		switch {
+		case w == nil || w.Health != Healthy:
+			orphans = append(orphans, unit)
+		case !hasLoad && w.IsReporting && !w.isDrained:
+			continue
+		default:
+			w.addUnit(unit)
+		}
+		p.units = append(p.units, unit)
+	}
+	for _, load := range loads {
+		if _, isAssigned := p.table.FindUnit(load.Unit); isAssigned || !addsNewUnits || load.Load < minAssignedLoad || len(p.units) >= maxUnitCount {
+			continue
+		}
+		if w := p.findServer(load.Unit, getHealth); w != nil {
+			unit := &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
+			w.addUnit(unit)
+			p.units = append(p.units, unit)
+		}
+	}
+	return orphans
+}
+
+// reassignUnits leaves each of orphans where its callers have failed over to, unless it would soon move from there.
+func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
+	slices.SortStableFunc(orphans, func(first, second *plannedUnit) int { return cmp.Compare(second.load, first.load) })
+	var displaced []*plannedUnit
+	for _, unit := range orphans {
+		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, true)
+		// The replicas of a member move more cheaply than its only head.
+		if server != nil && (best == nil || unit.isHead() && server.busyHeadCount == 0 ||
+			(!unit.isBusyHead() || best.busyHeadCount > 0) && !isGain(server.load+unit.load, best.load+unit.load)) {
+			server.addUnit(unit)
+			server.hasMoved = true
+		} else {
+			displaced = append(displaced, unit)
+		}
+	}
+	for _, unit := range displaced {
+		if best := p.findDestination(unit, true); best != nil {
+			best.addUnit(unit)
+			best.hasMoved = true
+		}
+	}
+}
+
+// isGain compares the load of a move's source before it with that of its destination after it.
+func isGain(sourceLoad, destinationLoad float64) bool {
+	return destinationLoad < gainRatio*sourceLoad-busyLoad
+}
+
+// findDestination returns the ready worker with the most spare capacity for unit, or nil.
+func (p *planner) findDestination(unit *plannedUnit, isUrgent bool) (best *worker) {
+	var bestCost float64
+	var bestConflictCount int
+	for _, w := range p.workers {
+		cost, conflictCount := w.load+hostLoadShare**w.hostLoad, 0
+		if unit.isBusyHead() {
+			conflictCount = min(w.busyHeadCount, 1)
+		}
+		if w.IsReady && w.ID != unit.Member && (isUrgent || !w.hasMoved) &&
+			(best == nil || cmp.Or(cmp.Compare(conflictCount, bestConflictCount), cmp.Compare(cost, bestCost), best.StartedAt.Compare(w.StartedAt)) < 0) {
+			best, bestCost, bestConflictCount = w, cost, conflictCount
+		}
+	}
+	return best
+}
+
+// balanceLoad moves one unit from each of the most loaded workers for which that is a gain.
+func (p *planner) balanceLoad() {
+	remainingCount := 1 + len(p.workers)/membersPerMove
+	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
+		for !source.hasMoved && (source.isDrained || len(source.units) > 1 && remainingCount > 0) {
+			unit, destination := p.selectMove(source)
+			if unit == nil {
+				break
+			}
+			source.units = slices.DeleteFunc(source.units, func(other *plannedUnit) bool { return other == unit })
+			source.countUnit(unit, -1)
+			if destination.addUnit(unit); unit.load >= busyLoad {
+				source.hasMoved, destination.hasMoved = true, true
+				remainingCount--
+			}
+		}
+	}
+}
+
+// selectMove returns the unit of source whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
+func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination *worker) {
+	var bestPeak float64
+	sourceLoad := source.load
+	if source.IsBusy {
+		sourceLoad *= busyLoadFactor
+	}
+	for _, unit := range source.units {
+		if !source.isDrained && (unit.load < busyLoad || source.load-unit.load < busyLoad) {
+			continue
+		}
+		destination := p.findDestination(unit, false)
+		if destination == nil {
+			continue
+		}
+		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
+		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
+		if !source.isDrained && !separatesHeads && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
+			continue
+		}
+		// The second term breaks ties, which rounding would otherwise decide.
+		if peak := max(source.load-unit.load, destination.load+unit.load) + unit.load/1000; best == nil || peak < bestPeak {
+			best, bestDestination, bestPeak = unit, destination, peak
+		}
+	}
+	return best, bestDestination
+}
+
+// selectSpares prefers the workers that started last. In a rolling deployment those have been replaced already, so a head
+// moves once. It does not look at loads, whose noise would change the result in every round.
+func (p *planner) selectSpares() (spares []MemberID) {
+	headCount := 0
+	for _, w := range p.workers {
+		headCount += w.headCount
+	}
+	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool { return !w.IsReady })
+	slices.SortStableFunc(candidates, func(first, second *worker) int {
+		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))
+	})
+	for _, w := range candidates[:min(len(candidates), max(min(headCount, len(candidates))/headsPerSpare, minSpareCount))] {
+		spares = append(spares, w.ID)
+	}
+	slices.Sort(spares)
+	return spares
+}

@@ -1,0 +1,58 @@
+package placement
+
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+)
+
+const (
+	// minReportInterval applies to small fleets. In larger ones, the coordinator receives a report every reportSpacing.
+	minReportInterval = 500 * time.Millisecond
+	reportSpacing     = 2500 * time.Microsecond
+	// MaxUnreachableCount bounds Report.Unreachable.
+	MaxUnreachableCount = 8
+	// loadResolution is that of an encoded load.
+	loadResolution = 0.01
+)
+
+// GetReportInterval returns the mean time between two reports of one member.
+func GetReportInterval(memberCount int) time.Duration {
+	return max(minReportInterval, time.Duration(memberCount)*reportSpacing)
+}
+
+// Report is what a worker tells the coordinator.
+type Report struct {
+	Member MemberID
+	// Lag is how long the member's goroutines wait for a CPU.
+	Uptime, Lag time.Duration
+	Units       []UnitLoad
+	// Unreachable has members that the coordinator should check.
+	Unreachable []MemberID
+}
+
+// EncodeReport returns the payload of a message.
+func EncodeReport(r *Report) []byte {
+	var e codec.Encoder
+	putMemberID(&e, r.Member)
+	e.PutInt(int64(r.Uptime))
+	e.PutInt(int64(r.Lag))
+	codec.PutList(&e, r.Units, func(e *codec.Encoder, unit UnitLoad) {
+		e.PutUint(unit.Unit)
+		e.PutDelta(unit.Head, unit.Unit)
+		e.PutUint(uint64(unit.Load / loadResolution))
+	})
+	codec.PutList(&e, r.Unreachable, putMemberID)
+	return e.Bytes
+}
+
+// DecodeReport is the inverse of EncodeReport.
+func DecodeReport(d *codec.Decoder) (*Report, error) {
+	r := &Report{Member: getMemberID(d), Uptime: time.Duration(d.GetInt()), Lag: time.Duration(d.GetInt())}
+	r.Units = codec.GetList(d, func(d *codec.Decoder) UnitLoad {
+		unit := d.GetUint()
+		return UnitLoad{Unit: unit, Head: d.GetDelta(unit), Load: float64(d.GetUint()) * loadResolution}
+	})
+	r.Unreachable = codec.GetList(d, getMemberID)
+	return r, d.FinishDecoding()
+}
