@@ -19,8 +19,10 @@ func TestGarbageCollectionIsSafeBesidePausedFlush(t *testing.T) {
 		result := make(chan error, 1)
 		go func() { result <- flusher.flushView(view) }()
 		c.waitForMatch(install)
+		polls := flusher.HoldRequests(c.matchHead(scenario.MethodGet, "a")) // They would make the flusher reclaim its node itself.
 		requireEqual(c.t, "reclaimedCount", c.collectGarbage().ReclaimedCount, 1)
 		install.ReleaseRequests()
+		polls.ReleaseRequests()
 		requireNoError(c.t, waitForChannel(c.t, "flush result", result))
 		c.requireValues("a=1")
 		c.requireIntact()
