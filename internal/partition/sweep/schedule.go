@@ -21,7 +21,9 @@ const (
 	// The heads of an erasure are swept again after firstSweepDelay and after lastSweepDelay.
 	firstSweepDelay = 15 * time.Minute
 	lastSweepDelay  = 24 * time.Hour
-	// scheduleCheckInterval is the time between two reads of the schedule by one instance.
+	// erasureTimeResolution lets a series of erasures share one PUT of the schedule.
+	erasureTimeResolution = time.Minute
+	// scheduleCheckInterval is the time between two reads of the schedule by an instance that commits.
 	scheduleCheckInterval = 5 * time.Minute
 	// maxClaimedHeadCount bounds the heads that an instance sweeps at once.
 	maxClaimedHeadCount = 16
@@ -30,7 +32,7 @@ const (
 // scheduledSweep names its head by ID, because a start key is application data.
 type scheduledSweep struct {
 	headID tree.HeadID
-	// erasureTime is that of the last erasure, rounded up so that a series of erasures shares one PUT.
+	// erasureTime is that of the last erasure, rounded up.
 	erasureTime, dueTime time.Time
 }
 
@@ -50,7 +52,7 @@ func NewScheduler(sweeper *Sweeper) *Scheduler {
 
 // ScheduleSweeps schedules the heads at starts, which an erasure has just swept.
 func (s *Scheduler) ScheduleSweeps(ctx context.Context, starts []string) error {
-	erasureTime := s.manager.Settings.GetWallTime().Truncate(time.Minute).Add(time.Minute)
+	erasureTime := s.manager.Settings.GetWallTime().Truncate(erasureTimeResolution).Add(erasureTimeResolution)
 	_, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
 		for _, start := range starts {
 			added := scheduledSweep{head.GetID(start), erasureTime, erasureTime.Add(firstSweepDelay)}
@@ -82,7 +84,7 @@ func (s *Scheduler) pollSchedule(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for isEmpty := false; !isEmpty && background.SleepFor(ctx, scheduleCheckInterval) == nil; {
+		for isEmpty := false; !isEmpty && background.SleepFor(ctx, erasureTimeResolution+firstSweepDelay) == nil; {
 			isEmpty = s.checkSchedule(ctx)
 		}
 	}
