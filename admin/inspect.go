@@ -47,6 +47,15 @@ func splitKey(internalKey string) (Namespace, string) {
 	return NamespaceReserved, internalKey
 }
 
+// splitRange returns an empty end if keys reach the end of the namespace of their start.
+func splitRange(keys keyrange.Range) (namespace Namespace, start, end string) {
+	namespace, start = splitKey(strings.Clone(keys.Start))
+	if endNamespace, end := splitKey(strings.Clone(keys.End)); endNamespace == namespace {
+		return namespace, start, end
+	}
+	return namespace, start, ""
+}
+
 // An Inspection is the result of [InspectDatabase].
 type Inspection struct {
 	// Partitions is in key order.
@@ -177,10 +186,7 @@ func describePartition(h storedHead, wallTime uint64) PartitionInfo {
 		WriteRate:  min(h.Load.GetRate(), idleIntervalCount/getAge(wallTime, h.Load.UpdatedAt).Seconds()),
 		IsCombined: h.Load.Group != 0, IntentCount: len(h.Intents),
 	}
-	info.Namespace, info.Start = splitKey(strings.Clone(h.Keys.Start))
-	if namespace, end := splitKey(strings.Clone(h.Keys.End)); namespace == info.Namespace {
-		info.End = end
-	}
+	info.Namespace, info.Start, info.End = splitRange(h.Keys)
 	return info
 }
 

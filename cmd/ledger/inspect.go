@@ -117,9 +117,9 @@ func writeMembers(output io.Writer, membership admin.Membership) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "%s in peer mode; the directory lists %s.\n", formatCount(len(membership.Members), "instance"), formatCount(membership.PartitionCount, "partition"))
 	if len(membership.Members) > 0 {
-		fmt.Fprintln(table, "\nADDRESS\tMEMBER\tSUSPECTED\tPARTITIONS")
+		fmt.Fprintln(table, "\nADDRESS\tMEMBER\tSUSPECTED\tPARTITIONS\tREPLICAS\tROLE")
 		for _, member := range membership.Members {
-			fmt.Fprintf(table, "%s\t%s\t%t\t%d\n", escapeControlCharacters(member.Address), member.ID, member.IsSuspected, member.PartitionCount)
+			fmt.Fprintf(table, "%s\t%s\t%t\t%d\t%d\t%s\n", escapeControlCharacters(member.Address), member.ID, member.IsSuspected, member.PartitionCount, member.ReplicaCount, member.Role)
 		}
 		fmt.Fprintln(table)
 	}

@@ -57,14 +57,14 @@ func (a *Assignment) WithDrain(id MemberID, isDrained bool) *Assignment {
 	return &next
 }
 
-// ListMoves returns the members that lose and that gain a unit from a to next, with one entry for each unit that moves.
-func (a *Assignment) ListMoves(next *Assignment) (sources, destinations []MemberID) {
+// ListMoves returns the entries in a and in next of the units whose members differ.
+func (a *Assignment) ListMoves(next *Assignment) (before, after []Unit) {
 	for _, unit := range next.Units {
 		if previous, isFound := a.FindUnit(unit.ID); isFound && previous.Member != unit.Member {
-			sources, destinations = append(sources, previous.Member), append(destinations, unit.Member)
+			before, after = append(before, previous), append(after, unit)
 		}
 	}
-	return sources, destinations
+	return before, after
 }
 
 // ListMembers returns the spares and the members that have units, in order of ID.

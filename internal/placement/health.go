@@ -64,5 +64,9 @@ func (h *Hold) UpdateHold(isFaulty bool, minDuration time.Duration, now time.Tim
 	if h.wasFaulty = isFaulty; isFaulty {
 		h.faultyAt = now
 	}
-	return now.Sub(h.faultyAt) < h.duration
+	return h.getRemainingTime(now) > 0
+}
+
+func (h *Hold) getRemainingTime(now time.Time) time.Duration {
+	return max(h.faultyAt.Add(h.duration).Sub(now), 0)
 }

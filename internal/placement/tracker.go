@@ -61,6 +61,8 @@ func (s *Snapshot) HasQuorum() bool {
 // Tracker keeps the reports that a coordinator receives. It is not safe for concurrent use.
 type Tracker struct {
 	members map[MemberID]*trackedMember
+	// movedAt has the units that have moved lately. They are not idle only because their new members have yet to report them.
+	movedAt map[UnitLoad]time.Time
 }
 
 type trackedMember struct {
@@ -84,20 +86,39 @@ func (t *Tracker) RecordReport(report *Report, now time.Time) {
 	member.lag, member.report, member.reportedAt = min(member.report.Lag, report.Lag), report, now
 }
 
+// RecordMoves keeps units in Snapshot.Loads until their new members can have reported them.
+func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
+	if t.movedAt == nil {
+		t.movedAt = map[UnitLoad]time.Time{}
+	}
+	for _, unit := range units {
+		t.movedAt[UnitLoad{Unit: unit.ID, Head: unit.Head}] = now
+	}
+}
+
 // TakeSnapshot combines the reports with observations, which lists all workers. No lag below minLag makes a member busy.
 func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration, now time.Time) *Snapshot {
 	expiredAt := now.Add(-reportLifetimeRatio * GetReportInterval(len(observations)))
 	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxHoldTime })
+	maps.DeleteFunc(t.movedAt, func(_ UnitLoad, movedAt time.Time) bool { return expiredAt.Sub(movedAt) > loadWindow })
 	snapshot, medianLag := t.sumReports(expiredAt)
-	for _, observation := range observations {
+	holdTimes := make([]time.Duration, len(observations))
+	for index, observation := range observations {
 		state := MemberState{Observation: observation}
 		if member := t.members[state.ID]; member != nil {
 			state.IsReporting, state.StartedAt = member.reportedAt.After(expiredAt), member.startedAt
 			state.IsBusy = state.IsReporting && isLagging(member.lag, medianLag, minLag)
-			isHeld := member.hold.UpdateHold(state.Health != Healthy || state.IsBusy, minReadyDelay, now)
-			state.IsReady = state.IsReporting && !isHeld && now.Sub(member.startedAt) >= minReadyDelay
+			isFit := state.Health == Healthy && !state.IsBusy
+			member.hold.UpdateHold(!isFit, minReadyDelay, now)
+			holdTimes[index] = member.hold.getRemainingTime(now)
+			state.IsReady = state.IsReporting && isFit && now.Sub(member.startedAt) >= minReadyDelay
 		}
 		snapshot.Members = append(snapshot.Members, state)
+	}
+	// If most members pause now and then, the better half must still take work.
+	medianHoldTime := GetMedian(append([]time.Duration{0}, holdTimes...))
+	for index := range snapshot.Members {
+		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && holdTimes[index] <= medianHoldTime
 	}
 	return snapshot
 }
@@ -106,6 +127,9 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 func (t *Tracker) sumReports(expiredAt time.Time) (_ *Snapshot, medianLag time.Duration) {
 	var lags []time.Duration
 	loads := map[uint64]UnitLoad{}
+	for unit := range t.movedAt {
+		loads[unit.Unit] = unit
+	}
 	for _, id := range slices.Sorted(maps.Keys(t.members)) {
 		if member := t.members[id]; member.reportedAt.After(expiredAt) {
 			lags = append(lags, member.report.Lag)

@@ -103,12 +103,12 @@ func (m *Mesh) observeAssignment(id MemberID, version uint32) {
 func (m *Mesh) publishAssignment(ctx context.Context, next *placement.Assignment) {
 	sources, destinations := m.getTable().ListMoves(next)
 	encoded := placement.EncodeAssignment(next)
-	sendAssignment := func(ids []MemberID) {
+	sendAssignment := func(units []placement.Unit) {
 		ctx, cancel := context.WithTimeout(ctx, m.getPingTimeout())
 		defer cancel()
-		_ = background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
-			if !m.isUnreachable(ids[index]) {
-				_, _ = m.callControl(ctx, ids[index], controlInstallAssignment, encoded) // A member that misses it fetches it.
+		_ = background.RunParallel(ctx, len(units), func(ctx context.Context, index int) error {
+			if !m.isUnreachable(units[index].Member) {
+				_, _ = m.callControl(ctx, units[index].Member, controlInstallAssignment, encoded) // A member that misses it fetches it.
 			}
 			return nil
 		})

@@ -124,6 +124,9 @@ func (m *Mesh) takeSnapshot() *placement.Snapshot {
 func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Observation) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	if time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
+		heardAt = time.Time{} // Its opinions date from its own outage.
+	}
 	for _, member := range m.view.Load().members {
 		if !member.ID.IsWorker() {
 			continue
@@ -176,8 +179,11 @@ func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placeme
 		if !isOwn {
 			return err
 		}
-		sources, _ := table.ListMoves(next)
-		r.Telemetry.AddCount(telemetry.PeerUnitMoved, len(sources))
+		moved, _ := table.ListMoves(next)
+		r.Telemetry.AddCount(telemetry.PeerUnitMoved, len(moved))
+		r.coordinator.mutex.Lock()
+		r.coordinator.tracker.RecordMoves(moved, time.Now())
+		r.coordinator.mutex.Unlock()
 	}
 	if r.stored.Version > r.getTable().Version {
 		r.publishAssignment(ctx, r.stored.Assignment)

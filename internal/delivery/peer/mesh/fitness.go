@@ -22,11 +22,11 @@ type fitnessMonitor struct {
 	comparedAt, probedAt time.Time
 	// hasStoreFault is the result of the last probe. isResigned also covers the hold after it.
 	hasStoreFault, isResigned bool
-	// windowStart is the last time at which the lag was low or was judged. The process had used windowCPUTime by then.
-	windowStart   time.Time
-	windowCPUTime time.Duration
-	isDeniedCPU   bool
-	pingedAt      time.Time
+	// windowStart is when the lag began or was last judged. The process had used windowCPUTime by then.
+	windowStart            time.Time
+	windowCPUTime          time.Duration
+	isLagging, isDeniedCPU bool
+	pingedAt               time.Time
 }
 
 func (m *Mesh) monitorFitness(ctx context.Context) {
@@ -72,11 +72,12 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 // checkCPU judges a lag that has lasted for a whole window. That excludes a single pause, and gives the peers time to measure a common load.
 func (f *fitnessMonitor) checkCPU() {
 	lag, minLag, elapsed := f.getLag(), f.Settings.MaxSchedulingDelay, time.Since(f.windowStart)
-	if lag >= minLag && elapsed < policy.LagWindow {
+	wasLagging := f.isLagging
+	if f.isLagging = lag >= minLag; f.isLagging && wasLagging && elapsed < policy.LagWindow {
 		return
 	}
 	cpuTime := f.getCPUTime()
-	if coreCount := float64(cpuTime-f.windowCPUTime) / float64(elapsed); !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
+	if coreCount := float64(cpuTime-f.windowCPUTime) / float64(elapsed); !wasLagging || !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
 		f.isDeniedCPU = false
 	} else if peerLag, isKnown := f.sampleMedianLag(); isKnown {
 		f.isDeniedCPU = placement.IsDeniedCPU(lag, peerLag, minLag, coreCount)

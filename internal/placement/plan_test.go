@@ -1,0 +1,162 @@
+package placement
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+// runOnFleets runs test on fleets with more members than heads, about as many, and fewer.
+func runOnFleets(t *testing.T, test func(*testing.T, *fleetModel)) {
+	for _, counts := range [][3]int{{150, 35, 110}, {40, 12, 0}, {24, 22, 20}, {8, 30, 8}} {
+		for seed := range uint64(5) {
+			t.Run(fmt.Sprint(counts, seed), func(t *testing.T) { test(t, newFleetModel(seed, counts[0], counts[1], counts[2])) })
+		}
+	}
+}
+
+func (f *fleetModel) requireSeparateHeads(t *testing.T) {
+	t.Helper()
+	headCounts, _ := f.countUnits(slices.DeleteFunc(slices.Clone(f.ids), func(id MemberID) bool { return f.getHealth(id) != Healthy })...)
+	if slices.Max(headCounts) > 1 && slices.Min(headCounts) == 0 {
+		t.Errorf("headCounts=%v: one member has several busy heads while another has none", headCounts)
+	}
+}
+
+func (f *fleetModel) requireNoMove(t *testing.T) {
+	t.Helper()
+	if f.headMoveCount+f.replicaMoveCount != 0 {
+		t.Errorf("headMoveCount=%d replicaMoveCount=%d, expected 0", f.headMoveCount, f.replicaMoveCount)
+	}
+}
+
+func TestSteadyFleetSeparatesHeadsAndWritesNothing(t *testing.T) {
+	runOnFleets(t, func(t *testing.T, f *fleetModel) {
+		f.requireSeparateHeads(t)
+		if f.runRounds(100); f.writeCount > 2 {
+			t.Errorf("writeCount=%d in 100 rounds, expected at most 2", f.writeCount)
+		}
+	})
+}
+
+func TestJoinSplitAndRecoveryMoveNothing(t *testing.T) {
+	f := newFleetModel(1, 100, 20, 30)
+	failed := f.members[f.owners[f.loads[0].Unit]]
+	failed.health = Down
+	f.runRounds(10)
+	expected := f.table.Assignment
+	failed.health = Healthy
+	for range 20 {
+		f.addMember()
+	}
+	f.addHead(10)
+	f.runRounds(100)
+	if moved, _ := expected.ListMoves(f.table.Assignment); len(moved) != 0 {
+		t.Errorf("%d units have moved, expected 0", len(moved))
+	}
+}
+
+func TestLossOfZoneMovesOnlyItsHeads(t *testing.T) {
+	runOnFleets(t, func(t *testing.T, f *fleetModel) {
+		zone, lostCount := f.ids[:len(f.ids)/3], 0
+		headCounts, _ := f.countUnits(zone...)
+		for index, id := range zone {
+			f.members[id].health, lostCount = Down, lostCount+headCounts[index]
+		}
+		f.runRounds(1)
+		if f.headMoveCount > 2*lostCount+1 || slices.ContainsFunc(f.table.ListMembers(), func(id MemberID) bool { return slices.Contains(zone, id) }) {
+			t.Errorf("headMoveCount=%d for %d lost heads, or the assignment still names the zone", f.headMoveCount, lostCount)
+		}
+		f.runRounds(25)
+		f.requireSeparateHeads(t)
+		for _, id := range zone {
+			f.members[id].health = Healthy
+		}
+		for round := range 30 {
+			_, before := f.countUnits(zone...)
+			f.runRounds(1)
+			_, after := f.countUnits(zone...)
+			for index := range zone {
+				if gainedCount := after[index] - before[index]; gainedCount > 1 || gainedCount > 0 && round < 2 {
+					t.Fatalf("round %d after the return: a member has gained %d units", round, gainedCount)
+				}
+			}
+		}
+		f.requireSeparateHeads(t)
+	})
+}
+
+func TestRollingDeploymentMovesEachHeadAboutOnce(t *testing.T) {
+	const headCount = 70
+	f := newFleetModel(1, 300, headCount, 220)
+	f.replaceMembers(60, func() {})
+	if f.requireSeparateHeads(t); f.headMoveCount > headCount*5/4 {
+		t.Errorf("headMoveCount=%d for %d heads", f.headMoveCount, headCount)
+	}
+}
+
+func TestCommonOverloadMovesNothing(t *testing.T) {
+	f := newFleetModel(1, 150, 35, 110)
+	for index := range f.loads {
+		f.loads[index].Load *= 4
+	}
+	for range 30 {
+		for _, id := range f.ids {
+			f.members[id].lag = time.Duration(20+f.random.IntN(200)) * time.Millisecond
+		}
+		f.runRounds(1)
+	}
+	f.requireNoMove(t)
+}
+
+func TestBusyMemberShedsPartOfItsUnits(t *testing.T) {
+	f := newFleetModel(1, 8, 16, 48)
+	_, before := f.countUnits(f.ids[0])
+	f.members[f.ids[0]].lag = 10 * modelMinLag
+	f.runRounds(60)
+	if _, after := f.countUnits(f.ids[0]); after[0] == 0 || after[0] >= before[0] {
+		t.Errorf("unitCount=%d, expected 1 to %d", after[0], before[0]-1)
+	}
+}
+
+func TestFlappingMemberStopsGettingUnits(t *testing.T) {
+	f := newFleetModel(1, 6, 12, 0)
+	for cycle := range 10 {
+		if cycle == 3 {
+			f.resetCounts()
+		}
+		f.members[f.ids[0]].health = Down
+		f.runRounds(1)
+		f.members[f.ids[0]].health = Healthy
+		f.runRounds(20)
+	}
+	f.requireNoMove(t)
+}
+
+func TestDrainedMemberLosesOneUnitPerRound(t *testing.T) {
+	f := newFleetModel(1, 8, 16, 16)
+	f.routeLoads(f.table.WithDrain(f.ids[0], true))
+	f.requireNoMove(t)
+	_, initial := f.countUnits(f.ids[0])
+	for round := range initial[0] + 10 {
+		f.runRounds(1)
+		if _, counts := f.countUnits(f.ids[0]); counts[0] != max(initial[0]-round-1, 0) || slices.Contains(f.table.Spares, f.ids[0]) {
+			t.Fatalf("round %d: unitCount=%d of %d, spares=%v", round, counts[0], initial[0], f.table.Spares)
+		}
+	}
+}
+
+func TestQuorum(t *testing.T) {
+	for _, test := range []struct {
+		reporterCount, silentCount, suspectCount int
+		expected                                 bool
+	}{{1, 0, 0, true}, {4, 2, 0, true}, {3, 3, 0, false}, {3, 0, 3, true}, {2, 0, 4, false}, {1, 5, 0, false}} {
+		snapshot := Snapshot{Members: slices.Concat(
+			slices.Repeat([]MemberState{{IsReporting: true}}, test.reporterCount), make([]MemberState, test.silentCount),
+			slices.Repeat([]MemberState{{Observation: Observation{IsSuspected: true}}}, test.suspectCount))}
+		if snapshot.HasQuorum() != test.expected {
+			t.Errorf("%+v: HasQuorum=%t", test, !test.expected)
+		}
+	}
+}
