@@ -50,16 +50,21 @@ func TestReadOnlyDatabaseRefusesWritesUntilItIsWritable(t *testing.T) {
 			backUpDatabase(t, db, backup, false)
 			mustPutValue(t, restoreBackup(t, memstore.NewStore(), backup, restoreOptions), "key", nil)
 			mustSucceed(t, admin.SetReadOnly(ctx, operator, false))
-			mustSucceed(t, errors.Join(writeAll()...))
+			for index, err := range writeAll() {
+				if err != nil {
+					t.Errorf("usesPeers=%t write %d: err=%v, expected a writable database", usesPeers, index, err)
+				}
+			}
 		})
 	}
 }
 
+// An owner applies its own requests to the head that it has cached.
 func TestCachedReadOnlyHeadRefusesNoLaterWrite(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := memstore.NewStore()
-		db := openDatabase(t, store)
-		mustSucceed(t, errors.Join(admin.SetReadOnly(t.Context(), db, true), admin.SetReadOnly(t.Context(), openDatabase(t, store), false)))
+		database := ledgertest.NewDatabase(t)
+		db := database.OpenPeers(1)[0].DB
+		mustSucceed(t, errors.Join(admin.SetReadOnly(t.Context(), db, true), admin.SetReadOnly(t.Context(), database.OpenInstance().DB, false)))
 		mustPutValue(t, db, "key", nil)
 	})
 }
