@@ -66,8 +66,10 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
 	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
+	runner := txn.NewRunner(resolver)
+	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
-		resolver: resolver, runner: txn.NewRunner(resolver), sweeps: sweep.NewScheduler(sweeper),
+		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper),
 		newWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount), wokenWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount),
 	}, nil
 }

@@ -36,6 +36,26 @@ func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads 
 	return background.SleepFor(ctx, first.uptime+uncertainty-c.GetUptime())
 }
 
+// PrepareReadClock is the part of PrepareCommitClock that neither writes nor waits.
+func (c *Client) PrepareReadClock(ctx context.Context, names Names, readHeads func(context.Context) error) error {
+	if c.readClocks().isDecided {
+		return nil
+	}
+	stored, err := c.LoadClockReports(ctx, names)
+	if c.adoptVerdict(stored); err != nil || c.readClocks().isDecided {
+		return err
+	}
+	return readHeads(ctx)
+}
+
+func (c *Client) getClockID() uint64 { return cmp.Or(c.Settings.ClockID, getMachineClockID()) }
+
+func (c *Client) adoptVerdict(stored ClockReports) {
+	if reading := c.readClocks(); stored.supportsWallClock(reading.clockSample, c.getClockID()) {
+		c.decideClock(reading, sourceWall)
+	}
+}
+
 // searchStoredTimes lets the arbiter decide for the later clock if a head has passed the earlier one.
 // It decides for the earlier clock if that is the time of a running writer that is not undecided too.
 func (c *Client) searchStoredTimes(ctx context.Context, names Names, readHeads func(context.Context) error) error {

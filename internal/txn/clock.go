@@ -19,6 +19,11 @@ func (r *Runner) prepareStore(ctx context.Context) error {
 	return r.store.PrepareCommitClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }
 
+// PrepareClock selects the clock of a new instance if the store's disagrees, because GetTimestamp cannot send a request.
+func (r *Runner) PrepareClock(ctx context.Context) error {
+	return r.store.PrepareReadClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
+}
+
 // sampleHeads fetches heads that are spread evenly over the directory.
 func (r *Runner) sampleHeads(ctx context.Context) error {
 	starts, err := r.partitions.Directory.ListStarts(ctx, keyrange.Range{})
