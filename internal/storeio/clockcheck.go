@@ -9,8 +9,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 )
 
-// clockSearchInterval is the time between the searches of an undecided instance for another clock's reading.
-const clockSearchInterval = time.Minute
+// clockCheckInterval is the time between the background checks of an instance whose clocks disagree.
+const clockCheckInterval = time.Minute
 
 // PrepareCommitClock must precede each transaction. While the wall clock and the store's clock agree, it does nothing.
 // Otherwise it looks for a third source, and stores what other instances and retention need to know.
@@ -20,9 +20,11 @@ func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads 
 	if !first.hasDisagreement() {
 		return nil
 	}
-	if !first.isDecided {
-		if err := c.searchStoredTimes(ctx, names, readHeads); err != nil {
-			return err
+	if c.startClockCheck(names, readHeads); !first.isDecided {
+		select {
+		case <-c.wallClock.firstSearchDone:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
 	if err := c.exchangeClockReports(ctx, names); err != nil {
@@ -56,25 +58,45 @@ func (c *Client) adoptVerdict(stored ClockReports) {
 	}
 }
 
+// startClockCheck runs at most once per clockCheckInterval. Its work outlives the call, so that calls with short deadlines make progress.
+func (c *Client) startClockCheck(names Names, readHeads func(context.Context) error) {
+	due, uptime := c.wallClock.nextCheckUptime.Load(), c.GetUptime()
+	if int64(uptime) < due || !c.wallClock.nextCheckUptime.CompareAndSwap(due, int64(uptime+clockCheckInterval)) {
+		return
+	}
+	c.Tasks.StartGoroutine(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, clockCheckInterval)
+		defer cancel()
+		if !c.readClocks().isDecided {
+			c.Telemetry.ReportFailure(ctx, "select clock", c.searchStoredTimes(ctx, names, readHeads))
+		}
+		if due == 0 {
+			close(c.wallClock.firstSearchDone)
+		}
+		c.narrowTimeBounds(ctx, names)
+	})
+}
+
+// narrowTimeBounds shortens the wait of an instance that uses the store's time. A reply reports whole
+// seconds, so a request that arrives when the middle of the bounds is at a whole second halves them.
+func (c *Client) narrowTimeBounds(ctx context.Context, names Names) {
+	const maxRequestCount = 8
+	for range maxRequestCount {
+		reading := c.readClocks()
+		width := reading.bounds.Latest.Sub(reading.bounds.Earliest)
+		arrival := reading.bounds.Earliest.Add((width + c.GetRoundTrip()) / 2)
+		if reading.source != sourceStore || width <= 2*c.GetRoundTrip() || background.SleepFor(ctx, time.Second-time.Duration(arrival.Nanosecond())) != nil {
+			return
+		}
+		_, _ = c.LoadClockReports(ctx, names) // Only the time of the reply matters.
+	}
+}
+
 // searchStoredTimes lets the arbiter decide for the later clock if a head has passed the earlier one.
 // It decides for the earlier clock if that is the time of a running writer that is not undecided too.
 func (c *Client) searchStoredTimes(ctx context.Context, names Names, readHeads func(context.Context) error) error {
-	clock := &c.wallClock
-	select {
-	case clock.searchLock <- struct{}{}:
-		defer func() { <-clock.searchLock }()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	if c.GetUptime() < clock.nextSearchUptime {
-		return nil
-	}
-	hasWriter, err := c.findWriterAtEarlierTime(ctx, readHeads)
-	if err != nil {
+	if hasWriter, err := c.findWriterAtEarlierTime(ctx, readHeads); err != nil || !hasWriter {
 		return err
-	}
-	if clock.nextSearchUptime = c.GetUptime() + clockSearchInterval; !hasWriter {
-		return nil
 	}
 	stored, err := c.LoadClockReports(ctx, names)
 	reading := c.readClocks()
@@ -114,17 +136,14 @@ func (c *Client) exchangeClockReports(ctx context.Context, names Names) error {
 	if !c.needsClockReport(c.readClocks()) {
 		return nil
 	}
-	clockID := cmp.Or(c.Settings.ClockID, getMachineClockID())
 	var reading clockReading
 	_, err := c.getClockReportsObject(names).UpdateItems(ctx, func(reports []clockReport) []clockReport {
 		stored := ClockReports{reports: reports}
-		if reading = c.readClocks(); stored.supportsWallClock(reading.clockSample, clockID) {
-			c.decideClock(reading, sourceWall)
-		}
+		c.adoptVerdict(stored)
 		if reading = c.readClocks(); !c.needsClockReport(reading) {
 			return reports
 		}
-		return stored.addReport(reading, clockID)
+		return stored.addReport(reading, c.getClockID())
 	})
 	if err == nil {
 		c.recordClockReport(reading)

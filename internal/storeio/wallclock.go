@@ -2,6 +2,7 @@ package storeio
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
@@ -14,9 +15,9 @@ type wallClock struct {
 	getLocalTime func() time.Time
 	// storedMicros is the highest reading of any instance's clock that a head has shown.
 	storedMicros atomicmax.Uint64
-	// searchLock has capacity 1, and guards nextSearchUptime.
-	searchLock       chan struct{}
-	nextSearchUptime time.Duration
+	// firstSearchDone is closed after the first search for the readings of other clocks.
+	firstSearchDone chan struct{}
+	nextCheckUptime atomic.Int64
 
 	mutex   sync.Mutex // Guards the fields below.
 	arbiter clockArbiter
@@ -35,7 +36,7 @@ type clockReading struct {
 
 // installClockCorrection makes Settings.GetWallTime return the time of the clock that the arbiter selects.
 func (c *Client) installClockCorrection() {
-	c.wallClock.getLocalTime, c.wallClock.searchLock = c.Settings.GetWallTime, make(chan struct{}, 1)
+	c.wallClock.getLocalTime, c.wallClock.firstSearchDone = c.Settings.GetWallTime, make(chan struct{})
 	c.Settings.GetWallTime = func() time.Time {
 		reading := c.readClocks()
 		return reading.getTime(reading.source)

@@ -52,7 +52,9 @@ func (a *attempt) hasBusyWrite(p *part) bool {
 	isOverwritten := func(write head.Write) bool {
 		return write.IsUnconditional() && len(p.view.History) > 0 && slices.ContainsFunc(
 			tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),
-			func(superseded tree.Entry) bool { return superseded.Timestamp > minTimestamp && superseded.EndTimestamp != 0 })
+			func(superseded tree.Entry) bool {
+				return superseded.Timestamp > minTimestamp && superseded.EndTimestamp != 0
+			})
 	}
 	t := a.call.queue.lastRun
 	return slices.ContainsFunc(p.writes, isOverwritten) || t != nil && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {

@@ -165,3 +165,35 @@ func TestUndecidedClockExpiresNothingEarly(t *testing.T) {
 		})
 	}
 }
+
+// dateHeaderConnection reports the store's time in whole seconds, with each GET.
+type dateHeaderConnection struct {
+	*scenario.Connection
+	objectstore.ClockEstimator
+}
+
+func (c *dateHeaderConnection) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	sentAt := time.Now()
+	object, err := c.Connection.GetObject(ctx, name, cachedETag)
+	if ctx.Err() == nil {
+		c.RecordReply(sentAt, sentAt.Add(scenario.RoundTrip/2).Truncate(time.Second), time.Second)
+	}
+	return object, err
+}
+
+// The calls start at whole seconds, so their own replies never narrow the bounds.
+func TestShortCallsCommitAtStoreTime(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		db, err := ledger.OpenDatabase(c.t.Context(), &dateHeaderConnection{Connection: scenario.NewConnection(c.store)},
+			withClockOffset(time.Hour), ledger.WithLogger(slog.New(slog.DiscardHandler)))
+		requireNoError(c.t, err)
+		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
+		for range 10 {
+			time.Sleep(time.Second - time.Duration(time.Now().Nanosecond()))
+			ctx, cancel := context.WithTimeout(c.t.Context(), 5*scenario.RoundTrip)
+			_, err = db.RunTransaction(ctx, putValues("a=1"))
+			cancel()
+		}
+		requireNoError(c.t, err)
+	})
+}
