@@ -5,11 +5,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/layout"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Reads leave no trace in a head, so the instance whose GETs the store refuses decides
-// about a split by its own reads. It needs policy.ReadSampleCount of them within policy.ReadSampleWindow,
+// about a split by its own reads. It needs layout.ReadSampleCount of them within layout.ReadSampleWindow,
 // which also ends the splitting if the store refuses requests for another reason.
 
 // readSample is the keys that an instance has lately read from one congested head.
@@ -24,13 +25,13 @@ type readSample struct {
 func (s *readSample) addKey(start, key string) (keys []string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.keys) == 0 || time.Since(s.startedAt) > policy.ReadSampleWindow {
+	if len(s.keys) == 0 || time.Since(s.startedAt) > layout.ReadSampleWindow {
 		s.start, s.startedAt, s.keys = start, time.Now(), nil
 	}
 	if s.start == start {
 		s.keys = append(s.keys, key)
 	}
-	if len(s.keys) == policy.ReadSampleCount {
+	if len(s.keys) == layout.ReadSampleCount {
 		keys, s.keys = s.keys, nil
 	}
 	return keys
@@ -45,7 +46,7 @@ func (m *Manager) sampleCongestedRead(view *View, key string) {
 	if keys == nil || m.Settings.GetRandomFraction() >= policy.ReadSplitProbability {
 		return
 	}
-	if separators := view.PlanReadSplit(keys, m.Store.GetConvergentMicros()); len(separators) > 0 {
+	if separators := m.getLayoutConditions().PlanReadSplit(view.Head, keys); len(separators) > 0 {
 		m.startLoggedTask("split", view, func(ctx context.Context) error { return m.SplitHead(ctx, view, separators) })
 	}
 }

@@ -4,32 +4,112 @@ import (
 	"context"
 	"errors"
 	"math"
+	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/layout"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // maxAlignedRevision leaves half of the revisions that fit in an object name.
 const maxAlignedRevision = 1 << 47
 
-// mergeOwnedHead merges view's head into its lower neighbor, if the owner of that agrees.
-func (m *Manager) mergeOwnedHead(ctx context.Context, view *View, demand float64) error {
-	start := view.Keys.Start
-	lower, err := m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.Range{End: start}, Reverse: true}, Freshness{MaxAge: m.Settings.LayoutWindow})
-	if err != nil || !lower.IsActive() || lower.Keys.End != start || !view.CanFreeze() {
+// scheduleMergeCheck checks the lower boundary of the head at start after a delay, and again for as long as this instance is its owner.
+func (m *Manager) scheduleMergeCheck(start string, demand float64) {
+	if m.Settings.MergeDelay == 0 {
+		return
+	}
+	m.layout.mutex.Lock()
+	defer m.layout.mutex.Unlock()
+	_, isScheduled := m.layout.demands[start]
+	start = strings.Clone(start)
+	if m.layout.demands[start] = demand; isScheduled {
+		return
+	}
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		for isRepeated := true; isRepeated && background.SleepFor(ctx, m.Settings.AddJitter(policy.MergeWindowCount*m.Settings.LayoutWindow)) == nil; {
+			isRepeated = m.runMergeCheck(ctx, start)
+		}
+		m.layout.mutex.Lock()
+		defer m.layout.mutex.Unlock()
+		delete(m.layout.demands, start)
+	})
+}
+
+// runMergeCheck reports whether the head at start needs another check.
+func (m *Manager) runMergeCheck(ctx context.Context, start string) bool {
+	defer m.Tasks.EndTask()
+	conditions := m.getLayoutConditions()
+	if !m.Tasks.BeginTask() || conditions.HasOwners && !m.isOwner(start) {
+		return false
+	}
+	if cached := m.heads.GetView(start); cached == nil || !cached.IsActive() || conditions.IsIdle(cached.Head) {
+		return false
+	}
+	if len(start) > len(keyrange.UserNamespace) && !conditions.IsOverloaded && (!conditions.HasOwners || conditions.PaysToMerge(m.estimateTotalDemand())) {
+		ctx, cancel := context.WithTimeout(ctx, policy.MaintenanceTimeout)
+		defer cancel()
+		m.Telemetry.ReportFailure(ctx, "merge", m.checkBoundary(ctx, start))
+	}
+	return conditions.HasOwners
+}
+
+// estimateTotalDemand returns the requests per second of the database, if all members are as busy as this one.
+func (m *Manager) estimateTotalDemand() (total float64) {
+	memberCount := float64(m.Peers.Mesh.GetMemberCount())
+	m.layout.mutex.Lock()
+	defer m.layout.mutex.Unlock()
+	for _, demand := range m.layout.demands {
+		total += demand * memberCount
+	}
+	return total
+}
+
+// checkBoundary merges the head at start into its lower neighbor, if package layout decides so.
+func (m *Manager) checkBoundary(ctx context.Context, start string) error {
+	upper, err := m.LoadHeadByStart(ctx, start)
+	if err != nil || !upper.CanFreeze() || upper.IsCongested {
 		return err
 	}
-	revision, deadline := max(lower.Revision, view.Revision), time.Now().Add(m.Store.GetDelay(policy.MergePreparationTimeout))
+	lower, err := m.LoadHeadAt(ctx, directory.Position{Key: start, IsBefore: true}, m.RequireFresh())
+	if err != nil || !lower.IsActive() || lower.Keys.End != start {
+		return err
+	}
+	conditions := m.getLayoutConditions()
+	demand := conditions.GetPeakDemand(upper.Head)
+	m.scheduleMergeCheck(start, demand)
+	switch reason := conditions.DecideMerge(lower.Head, upper.Head); {
+	case reason == layout.NoMerge:
+		return nil
+	case !conditions.HasOwners: // Nobody can pause the flushes, so the trees are joined after the Freeze.
+		return m.freezeBusyHead(ctx, upper)
+	case reason == layout.MergeForLatency:
+		demand = math.Inf(-1)
+	}
+	return m.mergeOwnedHead(ctx, lower, upper, demand)
+}
+
+// mergeOwnedHead merges view's head into lower, if the owner of that has room for demand.
+func (m *Manager) mergeOwnedHead(ctx context.Context, lower, view *View, demand float64) error {
+	start, revision, deadline := view.Keys.Start, max(lower.Revision, view.Revision), time.Now().Add(m.Store.GetDelay(policy.MergePreparationTimeout))
+	resumeFlushes := m.pauseFlushes(view, revision)
+	if resumeFlushes == nil {
+		return nil
+	}
+	defer resumeFlushes()
 	if !m.reserveNeighbor(ctx, lower, demand, revision) {
 		return nil
 	}
-	if view, err = m.pauseFlushes(ctx, view, revision); view == nil {
+	view, err := m.waitForLastFlush(ctx, view)
+	if view == nil {
 		return err
 	}
 	if lower, err = m.LoadHeadByStart(ctx, lower.Keys.Start); err != nil || !lower.IsActive() || lower.Keys.End != start {
@@ -66,16 +146,9 @@ func (m *Manager) serveReservation(ctx context.Context, d *codec.Decoder, e *cod
 	if err != nil {
 		return err
 	}
-	isAccepted := false
-	m.updateLayout(func() {
-		owned := m.getOwnedHeadLocked(view.Head)
-		isMeasured := owned.weight == 0 || owned.seconds >= m.Settings.LayoutWindow.Seconds()/4
-		if isAccepted = owned.keys == keys && isMeasured && time.Now().After(owned.busyUntil) && owned.getPeakDemand()+demand < m.Settings.TargetDemand; isAccepted {
-			owned.busyUntil = time.Now().Add(m.Store.GetDelay(policy.FlushPauseTimeout))
-		}
-	})
+	isAccepted := view.Keys == keys && m.getLayoutConditions().GetPeakDemand(view.Head)+demand < m.Settings.TargetDemand && m.pauseFlushes(view, minRevision) != nil
 	if isAccepted {
-		view, err = m.pauseFlushes(ctx, view, minRevision)
+		view, err = m.waitForLastFlush(ctx, view)
 	}
 	e.PutBool(isAccepted && view != nil)
 	return err

@@ -17,7 +17,10 @@ import (
 
 // splitOwnedHead is SplitHead for a head that this instance flushes constantly.
 func (m *Manager) splitOwnedHead(ctx context.Context, view *View, separators []string) error {
-	view, err := m.pauseFlushes(ctx, view, 0)
+	if resumeFlushes := m.pauseFlushes(view, 0); resumeFlushes != nil {
+		defer resumeFlushes()
+	}
+	view, err := m.waitForLastFlush(ctx, view)
 	if view == nil {
 		return err
 	}

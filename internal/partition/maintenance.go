@@ -24,9 +24,13 @@ func (m *Manager) startMaintenance(view *View) {
 		if view.HasFrozenNeighbor {
 			return m.absorbFrozenNeighbor(ctx, view)
 		}
-		if separators := view.PlanSplit(m.Settings, view.Load.ClaimedAt); len(separators) > 0 {
+		if separators := view.GetDueSeparators(); len(separators) > 0 {
+			if view.Load.OwnerScore > 0 {
+				m.Telemetry.CountEvent(telemetry.OwnerSplit)
+			}
 			return m.SplitHead(ctx, view, separators)
 		}
+		m.getLayoutConditions().RecordFlush(view.Head)
 		if view.NeedsCompaction() {
 			return m.compactHead(ctx, view)
 		}

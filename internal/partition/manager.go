@@ -61,7 +61,7 @@ type Manager struct {
 
 	observed  observedClocks
 	deferred  deferredResolves
-	layout    *layout
+	layout    *layoutState
 	locations background.SharedCalls[string, *View]
 	excerpts  sharedExcerpts
 
@@ -81,7 +81,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
 	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
-	m.merges, m.layout = newMerges(), newLayout()
+	m.merges, m.layout = newMerges(), newLayoutState()
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
 	return m
 }
@@ -94,7 +94,6 @@ func (m *Manager) JoinPeers() {
 		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
 		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
 		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
-		m.Tasks.StartGoroutine(m.adjustLayout)
 		m.Peers.ServeTurns(m.turns)
 		m.Peers.Start()
 	}

@@ -118,14 +118,20 @@ func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadlin
 		m.merges.mutex.Lock()
 		m.merges.prepared[start] = prepared
 		m.merges.mutex.Unlock()
-		freeze := upper.NewFreeze(m.Settings.GetWallMicros())
-		freeze.MaxTimestamp = head.MaxTimestamp
-		_, err = m.SubmitRequest(ctx, upper, freeze)
+		err = m.freezeBusyHead(ctx, upper)
 		if prepared = m.merges.takePrepared(start); prepared == nil {
 			return err
 		}
 	}
 	m.discardNodes(ctx, lower, prepared.nodeIDs)
+	return err
+}
+
+// freezeBusyHead is MergeHead for a head that may have intents and later commits.
+func (m *Manager) freezeBusyHead(ctx context.Context, view *View) error {
+	freeze := view.NewFreeze(m.Settings.GetWallMicros())
+	freeze.MaxTimestamp = head.MaxTimestamp
+	_, err := m.SubmitRequest(ctx, view, freeze)
 	return err
 }
 

@@ -80,7 +80,7 @@ func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.G
 func (h routeHost) PrepareRevision(next *head.Head) {
 	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
-	h.protectLayout(next)
+	h.applyLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {
 		next.Load.RecordOwnerPut(h.outboxes.SelectInboxCount(next))
 		next.UpdateShape(h.Settings)

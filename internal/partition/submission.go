@@ -82,7 +82,7 @@ func (s *Submission) SendRequest(view *View) {
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
 	s.pending.Deadline, s.pending.Priority = s.deadline, s.priority
-	s.manager.recordOwnDemand(view, s.request)
+	s.manager.layout.calls.AddWrite(s.request, view.Keys.Start, s.manager.Store.GetConvergentMicros())
 	s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
 }
 

@@ -22,8 +22,6 @@ const (
 
 // Splits by reads, merges of emptied heads, and the directory.
 const (
-	ReadSampleCount  = 32
-	ReadSampleWindow = 4 * time.Second
 	// Many instances complete a sample at about the same time, and one split is enough.
 	ReadSplitProbability = 0.125
 	MaintenanceTimeout   = 2 * time.Minute

@@ -56,7 +56,16 @@ func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Ent
 			return err
 		}
 	}
+	s.reader.Partitions.RecordRangeRead(scan.getPassedKeys(walk.rest))
 	return nil
+}
+
+// getPassedKeys returns the keys of scan that precede rest in scan order.
+func (scan Scan) getPassedKeys(rest Scan) keyrange.Range {
+	if scan.Reverse {
+		return keyrange.Range{Start: rest.Keys.End, End: scan.Keys.End}
+	}
+	return keyrange.Range{Start: scan.Keys.Start, End: rest.Keys.Start}
 }
 
 // rangeWalk is the progress of visitRange. It survives the replacement of a pin.

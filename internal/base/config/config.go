@@ -170,7 +170,7 @@ func NewConfig() *Config {
 		MinReplicaReadRate: 40,
 		SlicePlanInterval:  2 * time.Second,
 		CoarseLeafCount:    2048,
-		TargetDemand:       250,
+		TargetDemand:       200,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,

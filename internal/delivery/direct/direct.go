@@ -96,9 +96,6 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	if len(applied) == 0 && !isOverloaded {
 		return r.waitForProgress(ctx, requests)
 	}
-	if r.store.IsCongested(r.host.GetHeadName(r.start)) {
-		next.Load.RecordCongestion()
-	}
 	if !r.store.IsLongLived() {
 		conflictCount = 0 // Only an instance that would become the combiner starts combining.
 	}

@@ -21,7 +21,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -70,8 +69,6 @@ type Host interface {
 	DeferResolve(view *delivery.View, request *head.Request)
 	// HastenResolves returns the statuses in the deferred Resolves of intents, and queues those.
 	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
-	// RecordDemand counts an operation on span.
-	RecordDemand(view *delivery.View, span keyrange.Range, demand float64)
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
 }

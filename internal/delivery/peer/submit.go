@@ -92,9 +92,6 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	}
 	s.Telemetry.CountEvent(telemetry.OwnerRequest)
 	s.forwardedAt.Store(int64(s.store.GetUptime()))
-	if kind := f.request.Kind; kind == head.KindPrewrite || kind == head.KindCommit {
-		s.host.RecordDemand(view, f.request.Span, 1)
-	}
 	p := delivery.NewPending(f.request)
 	p.IsForwarded, p.MayApply = true, true
 	s.host.EnqueueRequest(view, p)

@@ -53,7 +53,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			}
 		}
 		hasRejection := erasesKeys && hasRejectionOf(view, keys) || hasAbortedStatusIn(view, scopes) ||
-			view.MayHaveLegacySamples(r.partitions.Store.GetConvergentMicros()) && slices.ContainsFunc(view.Load.Samples, scopes.OverlapsRange)
+			slices.ContainsFunc(view.Load.LegacySamples, scopes.OverlapsRange)
 		if len(intents) == 0 && !hasRejection {
 			unaffectedNames.Store(r.partitions.GetHeadName(view.Keys.Start), true)
 		}

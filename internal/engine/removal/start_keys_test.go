@@ -25,6 +25,9 @@ func withEarlySplits(settings *config.Config) {
 func TestSplitsLeaveNoIndexValueInStartKeys(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		const writerCount, commitCount = 8, 60
+		emailEntries := keyrange.ForPrefix(head.CutIndexValue(makeEmailEntryRange("").Start))
+		d.splitHead(emailEntries.Start)
+		d.splitHead(emailEntries.End)
 		var writers sync.WaitGroup
 		for writerIndex := range writerCount {
 			db := d.openInstance().DB
@@ -43,9 +46,9 @@ func TestSplitsLeaveNoIndexValueInStartKeys(t *testing.T) {
 		writers.Wait()
 		time.Sleep(time.Minute)
 		eraser := d.openInstance().DB
-		starts, err := engine.UnwrapHandle(eraser).GetResolver().Partitions.Directory.ListStarts(t.Context(), keyrange.ForPrefix(head.IndexEntryPrefix))
+		starts, err := engine.UnwrapHandle(eraser).GetResolver().Partitions.Directory.ListStarts(t.Context(), emailEntries)
 		if err != nil || len(starts) < 2 {
-			t.Fatalf("starts=%q err=%v, expected at least 2 partitions of index entries", starts, err)
+			t.Fatalf("starts=%q err=%v, expected at least 2 partitions of email entries", starts, err)
 		}
 		d.requireError(orgs.EraseParent(t.Context(), eraser, "acme"), nil)
 		d.requireSecretCount(0)

@@ -59,15 +59,16 @@ func (h *Head) splitOffPieces(pieces []Piece, environment *Environment) {
 	for _, piece := range slices.Backward(pieces[1:]) {
 		child := *h
 		child.restrictKeys(keyrange.Range{Start: piece.Start, End: end})
-		child.Load = h.Load.getShare(child.Keys, len(pieces), environment)
+		child.Load = h.getLoadShare(child.Keys, len(pieces), environment)
 		child.OriginalEnd, child.Parent, child.IsCopied = end, h.Keys.Start, false
 		child.LiveRoot, child.HistoryRoot = piece.LiveRoot, piece.HistoryRoot
 		child.Links, child.Garbage, child.SweptRevision, child.LegacyRevision = nil, nil, h.Revision, 0
 		h.Links = slices.Insert(h.Links, 0, Link{piece.Start, string(EncodeHead(&child))})
 		end = piece.Start
 	}
-	h.restrictKeys(keyrange.Range{Start: h.Keys.Start, End: end})
-	h.Load = h.Load.getShare(h.Keys, len(pieces), environment)
+	kept := keyrange.Range{Start: h.Keys.Start, End: end}
+	h.Load = h.getLoadShare(kept, len(pieces), environment)
+	h.restrictKeys(kept)
 }
 
 // restrictKeys drops the state outside keys, without modifying any slice in place.

@@ -6,12 +6,12 @@ import (
 )
 
 // getNumbers lists the numeric fields of h in stored order.
-func (h *Head) getNumbers() [22]*uint64 {
+func (h *Head) getNumbers(window *storedWindow) [22]*uint64 {
 	load := &h.Load
 	return [...]*uint64{
 		&h.Revision, &h.LowWatermark, &h.Clock, &h.MaxCommitTimestamp, &h.TreeVersion, &h.FlushedStatusBound, &h.SweptRevision,
 		&load.MeanInterval, &load.UpdatedAt, &load.ConflictScore, &load.SharedScore, &load.Group, &load.LastGroup,
-		&load.SampledAt, &load.RequestCount, &load.InsertCount, &load.Countdown, &load.Generation, &load.ParentRate,
+		&load.StartedAt, &load.RequestCount, &window.counts, &window.credit, &load.Generation, &load.SampleRevision,
 		&load.ClaimedAt, &load.ClaimRevision, &load.ClaimCount,
 	}
 }
@@ -35,7 +35,8 @@ func PutHead(e *codec.Encoder, h *Head) {
 	e.PutString(h.Absorber)
 	e.PutBool(h.HasAbsorbed)
 	e.PutBool(h.HasFrozenNeighbor)
-	for _, number := range h.getNumbers() {
+	window := h.Load.packFields()
+	for _, number := range h.getNumbers(&window) {
 		e.PutUint(*number)
 	}
 	e.PutDelta(h.MaxWallTime, h.Clock)
@@ -70,7 +71,7 @@ func PutHead(e *codec.Encoder, h *Head) {
 		tree.PutNodeID(e, garbage.ID)
 		e.PutDelta(garbage.WallTime, h.Load.UpdatedAt)
 	})
-	codec.PutList(e, h.Load.Samples, (*codec.Encoder).PutRange)
+	h.Load.putKeys(e)
 	tree.PutRoot(e, h.LiveRoot)
 	tree.PutRoot(e, h.HistoryRoot)
 	tree.PutEntries(e, h.Live)
@@ -98,9 +99,11 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 func GetHead(d *codec.Decoder, start string) *Head {
 	h := &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
 	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
-	for _, number := range h.getNumbers() {
+	var window storedWindow
+	for _, number := range h.getNumbers(&window) {
 		*number = d.GetUint()
 	}
+	h.Load.unpackFields(window)
 	if h.MaxWallTime, h.LegacyRevision = h.MaxCommitTimestamp, h.Revision; d.GetVersion() >= 2 {
 		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
 		h.Load.OwnerScore, h.Load.InboxCount, h.LegacyRevision = d.GetUint(), d.GetUint(), d.GetUint()
@@ -120,7 +123,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Garbage = codec.GetList(d, func(d *codec.Decoder) Garbage {
 		return Garbage{tree.GetNodeID(d), d.GetDelta(h.Load.UpdatedAt)}
 	})
-	h.Load.Samples = codec.GetList(d, (*codec.Decoder).GetRange)
+	h.Load.getKeys(d, h.Keys)
 	h.LiveRoot, h.HistoryRoot = tree.GetRoot(d), tree.GetRoot(d)
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if d.GetVersion() >= 2 {

@@ -99,7 +99,7 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 	part := *h
 	part.Excerpt = &Excerpt{Attempt: extent.Attempt, HasAllStatuses: extent.Keys == keyrange.Range{}}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
-	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Samples = nil, nil, nil, nil, nil, nil
+	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Separators, part.Load.LegacySamples = nil, nil, nil, nil, nil, nil, nil
 	part.Purges = nil
 	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.
 	if part.Links = nil; !h.Keys.ContainsRange(extent.Keys) {

@@ -136,10 +136,7 @@ func (h *Head) MakeNextRevision() *Head {
 	next.Live = slices.Clone(h.Live)
 	next.History = slices.Clone(h.History)
 	next.Garbage = slices.Clone(h.Garbage)
-	next.Load.Samples = slices.Clone(h.Load.Samples)
-	if h.IsStoredInLegacyFormat() {
-		next.Load.Sampling = Sampling{} // See MayHaveLegacySamples.
-	}
+	next.Load.LegacySamples = nil
 	return &next
 }
 

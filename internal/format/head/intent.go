@@ -316,7 +316,7 @@ func (h *Head) resolveIntent(status Status) {
 	if status.State == StateCommitted {
 		h.addVersions(in.Writes, status)
 	} else {
-		h.Load.dropEntrySamples(in)
+		h.Load.discountRequest(in)
 	}
 	h.Intents = slices.DeleteFunc(h.Intents, func(other Intent) bool { return other.ID == status.ID })
 }

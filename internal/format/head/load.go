@@ -1,12 +1,12 @@
 package head
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // Load holds hints about a head's traffic. They decide when to combine, split
@@ -28,10 +28,10 @@ type Load struct {
 
 	// IsCoarse selects the Shape. The pieces of a split are fine until an owner writes them.
 	IsCoarse bool
-	// PeakDemand is the highest recent demand that an owner has measured. See package policy.
+	// PeakDemand is the highest recent rate of requests, as of Window.StartedAt. See package layout.
 	PeakDemand uint64
 
-	Sampling
+	Window
 
 	// ClaimedAt is when an instance took on the next flush or split, which it
 	// plans from ClaimRevision. ClaimCount counts claims since the last success.
@@ -47,6 +47,7 @@ const (
 	combineConflicts   = 3
 	claimTimeout       = uint64(2 * microsPerSecond)
 	maxClaimDoublings  = 4
+	maxSplitClaimCount = 3
 	sharedThreshold    = 16
 	maxSharedScore     = 48
 	sharedWritePenalty = 4
@@ -97,7 +98,9 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 	load.MeanInterval = max((load.MeanInterval*(intervalSmoothing-1)+interval)/intervalSmoothing, 1)
 	load.UpdatedAt = environment.WallTime
-	load.sampleRequest(r, environment)
+	if len(r.Writes) > 0 || r.Kind == KindCommit && !h.HasWritesOf(r.Owner.ID) {
+		load.countRequest(r)
+	}
 }
 
 // isSerialUpdate reports whether r reads and rewrites the head's newest version.
@@ -134,17 +137,17 @@ func (l *Load) RecordPut(settings *config.Config, combineRate float64, wallTime 
 	}
 }
 
-// getShare returns the hints of the piece of a split that owns keys.
-func (l *Load) getShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
-	share := *l
-	share.IsCoarse, share.PeakDemand = false, l.PeakDemand/uint64(pieceCount)
-	rate := l.getSampledRate(environment.WallTime)
-	if rate == 0 {
-		share.MeanInterval = min(l.MeanInterval*uint64(pieceCount), maxInterval)
-	} else {
-		share.MeanInterval = max(uint64(min(microsPerSecond/(rate*l.getSampledShare(keys)), float64(maxInterval))), 1)
+// getLoadShare returns the hints of the piece of a split of h that owns keys.
+func (h *Head) getLoadShare(keys keyrange.Range, pieceCount int, environment *Environment) Load {
+	// One more entry per piece stands for those that are flushed.
+	fraction := float64(len(tree.SelectEntries(h.Live, keys))+1) / float64(len(h.Live)+pieceCount)
+	share := h.Load
+	share.IsCoarse, share.PeakDemand = false, uint64(fraction*float64(h.Load.PeakDemand))
+	if h.Load.PeakDemand > 0 { // The moving average is of few requests, which may all be from one PUT.
+		share.MeanInterval = uint64(microsPerSecond) / h.Load.PeakDemand
 	}
-	share.Sampling = Sampling{Generation: l.getGeneration(environment.WallTime) + 1, ParentRate: uint64(math.Ceil(rate))}
+	share.MeanInterval = min(uint64(float64(share.MeanInterval)/fraction), maxInterval)
+	share.Window = Window{StartedAt: environment.WallTime, SampleRevision: h.Revision, Generation: h.Load.Generation + 1}
 	if share.GetRate() < environment.Settings.CombineRate/2 {
 		share.Group = 0
 	}
@@ -160,26 +163,29 @@ func (l *Load) releaseClaim() { l.ClaimedAt, l.ClaimRevision, l.ClaimCount = 0, 
 // ClaimMaintenance reports whether the writer of this revision has to flush,
 // split, or finish a split or a merge, and if so records that, so that others do not.
 func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
-	if !h.IsActive() {
+	if !h.IsActive() || h.Load.isClaimed(wallTime) {
 		return false
 	}
-	if len(h.Purges) > 0 {
-		h.Load.Samples = nil // They may name keys outside the ranges of the purge.
-	}
-	needsSplit := len(h.PlanSplit(settings, wallTime)) > 0
-	if !needsSplit && h.Load.hasSampled(settings.SplitRequestCount, settings, wallTime) {
-		h.Load.restartSampling(settings, wallTime)
-	}
-	if h.Load.isClaimed(wallTime) {
-		return false
-	}
-	if !needsSplit && !h.HasFrozenNeighbor && !h.NeedsCompaction() && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
+	if len(h.GetDueSeparators()) == 0 && !h.HasFrozenNeighbor && !h.NeedsCompaction() && len(h.GetUncreatedLinks()) == 0 && h.PlanFlush(settings).IsEmpty() {
 		h.Load.releaseClaim()
 		return false
 	}
 	h.Load.ClaimedAt, h.Load.ClaimRevision = wallTime, h.Revision
 	h.Load.ClaimCount++
 	return true
+}
+
+// CanChangeMaintenance reports whether a new decision about a split would interfere with no running work.
+// A due split stays due for maxSplitClaimCount claims, because a flush would make a slow one fail.
+func (h *Head) CanChangeMaintenance(wallTime uint64) bool {
+	return h.IsActive() && !h.Load.isClaimed(wallTime) && (len(h.GetDueSeparators()) == 0 || h.Load.ClaimCount >= maxSplitClaimCount)
+}
+
+// PostponeMaintenance claims h for a split or a merge that is already running.
+func (h *Head) PostponeMaintenance(wallTime uint64) {
+	if !h.HasFrozenNeighbor && !h.Load.isClaimed(wallTime) {
+		h.Load.ClaimedAt, h.Load.ClaimRevision, h.Load.ClaimCount = wallTime, h.LowWatermark, 1
+	}
 }
 
 // GetUncreatedLinks returns the links that still hold an initial state.

@@ -79,7 +79,8 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
-	h.Load.Sampling, h.Load.IsCoarse, h.Load.PeakDemand = Sampling{}, h.Load.IsCoarse || upper.Load.IsCoarse, h.Load.PeakDemand+upper.Load.PeakDemand
+	h.Load.Window = Window{StartedAt: wallTime, SampleRevision: h.Revision, Credit: max(h.Load.Credit, upper.Load.Credit)}
+	h.Load.IsCoarse, h.Load.PeakDemand = h.Load.IsCoarse || upper.Load.IsCoarse, h.Load.PeakDemand+upper.Load.PeakDemand
 
 	h.Live = append(h.Live, upper.Live...)
 	h.History = append(h.History, upper.History...)

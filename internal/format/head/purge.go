@@ -62,8 +62,8 @@ func (h *Head) applyPurge(r *Request) {
 	h.Results = append(h.Results, Result{RequestID: r.ID, BaseRevision: r.BaseRevision})
 	h.Purges = slices.Concat(h.Purges, restrictPurges([]Purge{r.Edit.Purge}, h.Keys))
 	h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)
-	if r.Edit.Purge.Removal == RemovalErased && slices.ContainsFunc(h.Load.Samples, r.Edit.Purge.Ranges.OverlapsRange) {
-		h.Load.Sampling = Sampling{}
+	if r.Edit.Purge.Removal == RemovalErased {
+		h.Load.Separators = nil
 	}
 }
 
@@ -71,9 +71,6 @@ func (h *Head) applyPurge(r *Request) {
 func (h *Head) forgetRequests(r *Request, wallTime uint64) {
 	h.LowWatermark = min(r.BaseRevision+1, h.Revision)
 	h.pruneRecords(wallTime)
-	if h.MayHaveLegacySamples(wallTime) {
-		h.Load.Sampling = Sampling{}
-	}
 }
 
 // recordCompaction applies c. Between two tree versions both lists only grow at their ends, so its indexes are valid.

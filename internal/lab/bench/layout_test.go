@@ -8,8 +8,8 @@ import (
 func TestOwnersKeepLoadedLayout(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions("fleet")
-	options.UsesPeers, options.Scale, options.InstanceCount, options.ReadFactor, options.LoadFactor = true, 0.015, 4, 1, 1
-	options.RecordCount, options.Duration, options.Overrides = 1, 4*time.Second, []string{"LayoutWindow=1s"}
+	options.UsesPeers, options.Scale, options.InstanceCount, options.ReadFactor, options.LoadFactor = true, 0.015, 4, 0.1, 1
+	options.RecordCount, options.Duration, options.Overrides = 1, 8*time.Second, []string{"LayoutWindow=1s", "TargetDemand=39"}
 	result := runVirtual(t, options, silentReporter{}, nil)
 	checkNoViolations(t, result)
 	if mergeCount, splitCount := result.Counters["maintenance:merge"], result.Counters["maintenance:split"]; mergeCount+splitCount > 0 || result.Counters["owner:request"] == 0 {

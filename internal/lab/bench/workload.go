@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/layout"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -89,9 +90,6 @@ func selectWorkload(options *Options) (workload, error) {
 	return selected, options.validateFields()
 }
 
-// The owners of the full fleet merge to about these counts of partitions, times the target demand. See journal/layout-by-cost.md.
-const ownedOrgCapacity, ownedSlugCapacity = 110 * 250, 30 * 250
-
 // getOrgDataset returns the dataset with orgs, slugs and the index. Without
 // --records it has recordsPerOrg records per org, or the minimum if that is 0.
 func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
@@ -101,11 +99,9 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
 		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
 	}
-	if target := o.getSettings().TargetDemand; o.UsesPeers && o.OrgPartitionCount == 0 && target >= 1 {
-		parameters.OrgPartitionCount = o.scaleCount(int(ownedOrgCapacity / target))
-		if o.SlugPartitionCount == 0 {
-			parameters.SlugPartitionCount, parameters.TargetDemand = o.scaleCount(int(ownedSlugCapacity/target)), target
-		}
+	if o.UsesPeers && o.OrgPartitionCount == 0 { // Each publish sends one request to an org and one to a slug.
+		headCount := layout.CountOwnedHeads(fullPublishRate*o.Scale*o.getLoadShare(), o.getSettings())
+		parameters.HasOwners, parameters.OrgPartitionCount, parameters.SlugPartitionCount = true, headCount, cmp.Or(o.SlugPartitionCount, headCount)
 	}
 	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {
 		parameters = parameters.SelectTopOrgs(o.TopOrgCount)

@@ -43,9 +43,6 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-unrelated-initial-state", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
 		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
 	}},
-	{"abort-keeps-sampled-entry", removalTests, "TestAbortedWriteLeavesNoIndexValue", []Edit{
-		{"internal/format/head/intent.go", `h.Load.dropEntrySamples(in)`, ``},
-	}},
 	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesEntriesThatRetentionHasTrimmed", []Edit{
 		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},

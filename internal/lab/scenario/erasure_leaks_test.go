@@ -122,7 +122,7 @@ func TestErasureDropsLegacySamplesInItsScope(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				c.operator.commitValues("a=1")
 				c.editHead("b", func(h *head.Head) {
-					h.LegacyRevision, h.Load.Samples = h.Revision-convertedRevisionCount, []keyrange.Range{keyrange.ForKey(makeInternalKey("b/secret"))}
+					h.LegacyRevision, h.Load.LegacySamples = h.Revision-convertedRevisionCount, []keyrange.Range{keyrange.ForKey(makeInternalKey("b/secret"))}
 				})
 				if name == "converted now" {
 					c.openInstance().commitValues("b=1")

@@ -71,8 +71,8 @@ type Parameters struct {
 	StatusPartitionCount int
 	// OrgPartitionCount, if set, groups neighboring orgs into about this many partitions of similar load.
 	OrgPartitionCount int
-	// TargetDemand, if set, joins the partitions that owners with that setting merge under the load of fleet.
-	TargetDemand float64
+	// HasOwners selects the layout of peer mode for the indexes.
+	HasOwners bool
 	// UsesTables stores the orgs, slugs and the index with package table.
 	UsesTables bool
 	// IsEmpty means that nothing is loaded.
@@ -83,7 +83,6 @@ type Parameters struct {
 
 // SelectTopOrgs returns p with only the orgCount busiest orgs, which keep their sizes.
 func (p Parameters) SelectTopOrgs(orgCount int) Parameters {
-	p.TargetDemand = 0
 	full := NewDataset(p)
 	extraPublishCount := int(full.popularity.GetTopShare(orgCount) * float64(full.extraPublishCount))
 	p.OrgCount, p.RecordCount = orgCount, orgCount*(minOrgRecordCount+(full.pointerDepth-1)*ChannelCount)+extraPublishCount*recordsPerPublish

@@ -6,48 +6,42 @@ import (
 	"slices"
 )
 
-// The demands of fleet per org, in writes per second: for the orgs' own keys, the slugs and the unique indexes. See package policy.
-const orgDemand, slugDemand, indexDemand = 0.55, 0.15, 0.04
-
 // Partition is one key range of the loaded database.
 type Partition[Record any] struct {
 	// Start is the lowest key of the range.
 	Start   string
 	Records iter.Seq[Record]
-	// demand is divided by the count of orgs.
-	demand float64
 }
 
-// arrangePartitions sorts partitions, and joins the neighbors whose demands are together below d.TargetDemand.
-func arrangePartitions[Record any](d *Dataset, partitions []Partition[Record]) (arranged []Partition[Record]) {
+func sortPartitions[Record any](partitions []Partition[Record]) []Partition[Record] {
 	slices.SortFunc(partitions, func(a, b Partition[Record]) int { return cmp.Compare(a.Start, b.Start) })
-	for _, upper := range partitions {
-		last := len(arranged) - 1
-		if last < 0 || (arranged[last].demand+upper.demand)*float64(d.OrgCount) >= d.TargetDemand {
-			arranged = append(arranged, upper)
-			continue
-		}
-		arranged[last].Records = concatenateRecords(arranged[last].Records, upper.Records)
-		arranged[last].demand += upper.demand
-	}
-	return arranged
+	return partitions
 }
 
-func concatenateRecords[Record any](sequences ...iter.Seq[Record]) iter.Seq[Record] {
-	return func(yield func(Record) bool) {
-		for _, records := range sequences {
-			for record := range records {
-				if !yield(record) {
-					return
-				}
-			}
-		}
+// countIndexPartitions returns the partitions of an index with entryCount entries. Only its reads can split it, and those do not in peer mode.
+func (d *Dataset) countIndexPartitions(entryCount int) int {
+	if d.HasOwners {
+		return 1
 	}
+	return (entryCount + maxIndexPartitionSize - 1) / maxIndexPartitionSize
 }
 
-func (d *Dataset) getGroupDemand(group []int) (demand float64) {
-	for _, org := range group {
-		demand += orgDemand * float64(d.popularity.getPortion(org, totalWeight)) / totalWeight
+const totalWeight = 1 << 30
+
+// groupOrgs returns the orgs of each partition, in key order. Each has about an equal share of the publishes that the earlier ones leave.
+func (d *Dataset) groupOrgs() (groups [][]int) {
+	orgs := make([]int, d.OrgCount)
+	for org := range orgs {
+		orgs[org] = org
 	}
-	return demand
+	slices.SortFunc(orgs, func(a, b int) int { return cmp.Compare(GetOrgPrefix(a), GetOrgPrefix(b)) })
+	getWeight := func(index int) int { return d.popularity.getPortion(orgs[index], totalWeight) }
+	for remainingWeight := totalWeight; len(orgs) > 0; {
+		count, weight := 1, getWeight(0)
+		for d.OrgPartitionCount > 0 && count < len(orgs) && (weight+getWeight(count)*3/4)*(d.OrgPartitionCount-len(groups)) <= remainingWeight {
+			count, weight = count+1, weight+getWeight(count)
+		}
+		orgs, groups, remainingWeight = orgs[count:], append(groups, orgs[:count]), remainingWeight-weight
+	}
+	return groups
 }

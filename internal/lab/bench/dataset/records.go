@@ -1,7 +1,6 @@
 package dataset
 
 import (
-	"cmp"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -20,34 +19,14 @@ func (d *Dataset) GetPartitions() []Partition[admin.Record] {
 		{Start: StateIndexPrefix, Records: noRecords},
 	}
 	partitions = append(partitions, d.getOrgPartitions()...)
-	indexPartitionCount := (d.getIndexSize() + maxIndexPartitionSize - 1) / maxIndexPartitionSize
-	partitions = append(partitions, divideRecords(indexPrefix, d.getIndexSize(), indexPartitionCount, indexDemand, d.getIndexRecord)...)
-	partitions = append(partitions, divideRecords(slugPrefix, d.GetSlugCount(), d.SlugPartitionCount, slugDemand, d.getSlugRecord)...)
-	return arrangePartitions(d, partitions)
-}
-
-const totalWeight = 1 << 30
-
-// groupOrgs returns the orgs of each partition, in key order.
-func (d *Dataset) groupOrgs() (groups [][]int) {
-	orgs := make([]int, d.OrgCount)
-	for org := range orgs {
-		orgs[org] = org
-	}
-	slices.SortFunc(orgs, func(a, b int) int { return cmp.Compare(GetOrgPrefix(a), GetOrgPrefix(b)) })
-	for weight := 0; len(orgs) > 0; {
-		count := 1
-		for weight += d.popularity.getPortion(orgs[0], totalWeight); d.OrgPartitionCount > 0 && count < len(orgs) && weight*d.OrgPartitionCount < totalWeight*(len(groups)+1); count++ {
-			weight += d.popularity.getPortion(orgs[count], totalWeight)
-		}
-		orgs, groups = orgs[count:], append(groups, orgs[:count])
-	}
-	return groups
+	partitions = append(partitions, divideRecords(indexPrefix, d.getIndexSize(), d.countIndexPartitions(d.getIndexSize()), d.getIndexRecord)...)
+	partitions = append(partitions, divideRecords(slugPrefix, d.GetSlugCount(), d.SlugPartitionCount, d.getSlugRecord)...)
+	return sortPartitions(partitions)
 }
 
 func (d *Dataset) getOrgPartitions() (partitions []Partition[admin.Record]) {
 	for _, group := range d.groupOrgs() {
-		partitions = append(partitions, Partition[admin.Record]{Start: GetOrgPrefix(group[0]), demand: d.getGroupDemand(group), Records: func(yield func(admin.Record) bool) {
+		partitions = append(partitions, Partition[admin.Record]{Start: GetOrgPrefix(group[0]), Records: func(yield func(admin.Record) bool) {
 			for _, org := range group {
 				for record := range d.generateOrgRecords(org) {
 					if !yield(record) {
@@ -61,11 +40,11 @@ func (d *Dataset) getOrgPartitions() (partitions []Partition[admin.Record]) {
 }
 
 // divideRecords spreads the records 0..recordCount-1 evenly over partitions.
-func divideRecords(prefix string, recordCount, partitionCount int, demand float64, getRecord func(position int) admin.Record) []Partition[admin.Record] {
+func divideRecords(prefix string, recordCount, partitionCount int, getRecord func(position int) admin.Record) []Partition[admin.Record] {
 	partitions := make([]Partition[admin.Record], min(partitionCount, recordCount))
 	for index := range partitions {
 		first, end := index*recordCount/len(partitions), (index+1)*recordCount/len(partitions)
-		partitions[index].Start, partitions[index].demand = prefix, demand/float64(len(partitions))
+		partitions[index].Start = prefix
 		if index > 0 {
 			partitions[index].Start = getRecord(first).Key
 		}

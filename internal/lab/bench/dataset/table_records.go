@@ -32,13 +32,13 @@ func (d *Dataset) GetTablePartitions(ctx context.Context) ([]TablePartition, err
 		partitions = append(partitions, l.getOrgPartition(group))
 	}
 	partitions = slices.Concat(partitions,
-		divideVersions(d.GetSlugCount(), d.SlugPartitionCount, slugDemand, l.getSlugVersion),
+		divideVersions(d.GetSlugCount(), d.SlugPartitionCount, l.getSlugVersion),
 		l.getIndexPartitions("member", MemberCount), l.getIndexPartitions("agent", AgentCount))
-	return arrangePartitions(d, partitions), nil
+	return sortPartitions(partitions), nil
 }
 
 // divideVersions spreads the positions 0..count-1 evenly over partitions. getVersion omits a position by returning false.
-func divideVersions(count, partitionCount int, demand float64, getVersion func(position int) (tree.Entry, bool)) []TablePartition {
+func divideVersions(count, partitionCount int, getVersion func(position int) (tree.Entry, bool)) []TablePartition {
 	partitions := make([]TablePartition, min(partitionCount, count))
 	for index := range partitions {
 		first, end := index*count/len(partitions), (index+1)*count/len(partitions)
@@ -46,7 +46,7 @@ func divideVersions(count, partitionCount int, demand float64, getVersion func(p
 		if last, _ := getVersion(count - 1); index == 0 {
 			start.Key = start.Key[:len(keyrange.FindSeparator(start.Key, last.Key))-1] // The prefix of all keys.
 		}
-		partitions[index] = TablePartition{Start: start.Key, demand: demand / float64(len(partitions)), Records: func(yield func(tree.Entry) bool) {
+		partitions[index] = TablePartition{Start: start.Key, Records: func(yield func(tree.Entry) bool) {
 			for position := first; position < end; position++ {
 				if version, exists := getVersion(position); exists && !yield(version) {
 					return
@@ -78,8 +78,7 @@ const manifestIndex, indexEntryIndex = 1, 2
 
 // getIndexPartitions returns the unique index of the table that has countPerOrg of each org's identities.
 func (l tableLoader) getIndexPartitions(tableName string, countPerOrg int) []TablePartition {
-	partitionCount := (l.OrgCount*countPerOrg + maxIndexPartitionSize - 1) / maxIndexPartitionSize
-	return divideVersions(l.getIndexSize(), partitionCount, indexDemand*float64(countPerOrg)/IdentityCount, func(position int) (tree.Entry, bool) {
+	return divideVersions(l.getIndexSize(), l.countIndexPartitions(l.OrgCount*countPerOrg), func(position int) (tree.Entry, bool) {
 		entry := l.getIndexRecord(position)
 		email, recordKey := getOrgKey(entry.Key).Name, string(entry.Versions[0].Value)
 		if owner, _ := parseKey(recordKey); owner != tableName {
@@ -93,7 +92,7 @@ func (l tableLoader) getOrgPartition(group []int) TablePartition {
 	names := sortByKey(l.templates, "agent", "audit", "channel", "config", "member", "setting", requestTemplate)
 	values := fields{fieldOrg: getOrgKey(GetOrgPrefix(group[0])).Org}
 	first, last := l.templates[names[0]].fillEntry(0, values).Key, l.templates[names[len(names)-1]].fillEntry(0, values).Key
-	return TablePartition{Start: first[:len(keyrange.FindSeparator(first, last))-1], demand: l.getGroupDemand(group), Records: func(yield func(tree.Entry) bool) {
+	return TablePartition{Start: first[:len(keyrange.FindSeparator(first, last))-1], Records: func(yield func(tree.Entry) bool) {
 		for _, org := range group {
 			for _, name := range names {
 				if !l.yieldTable(org, name, yield) {

@@ -1,0 +1,114 @@
+package layout
+
+import (
+	"math"
+	"slices"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+const (
+	// minEvidenceCount divided transactions or crossing range reads must be in the sample of a boundary that counts as a loss.
+	minEvidenceCount = 8
+	// maxMergedRatio times TargetDemand is about what one process can apply to a head.
+	maxMergedRatio = 4
+	// A boundary is removed if it loses minLoss round trips per transaction, beyond the sampling error. That is maxLossError for a sample of one.
+	minLoss, maxLossError = 0.4, 2.5
+	// minSavedPutShare is the part of a busy head's PUTs that its merge must save.
+	minSavedPutShare = 0.05
+)
+
+// MergeReason says why two neighbors should be one head.
+type MergeReason int
+
+// Reasons for a merge.
+const (
+	NoMerge MergeReason = iota
+	// MergeForCost means that the requests of both would share PUTs, and stay below the target.
+	MergeForCost
+	// MergeForLatency means that their boundary loses more than it gains.
+	MergeForLatency
+)
+
+// PaysToMerge reports whether a database with totalDemand would share store requests if it had one head.
+func (c *Conditions) PaysToMerge(totalDemand float64) bool {
+	return totalDemand*c.SlowRoundTrip.Seconds() >= 0.5
+}
+
+// IsIdle reports whether h has had no write for so long that its boundary needs no further check.
+func (c *Conditions) IsIdle(h *head.Head) bool {
+	return c.getTimeSince(h.GetLatestWriteTime()) > 2*c.getMaxCredit()
+}
+
+// DecideMerge judges the boundary between two complete, adjacent heads.
+func (c *Conditions) DecideMerge(lower, upper *head.Head) MergeReason {
+	switch {
+	case c.hasFlushBacklog(lower) || c.hasFlushBacklog(upper):
+		return NoMerge
+	case c.isBoundaryLoss(lower, upper):
+		return MergeForLatency
+	case c.HasOwners && c.isSteady(lower) && c.isSteady(upper) && c.savesPuts(c.GetPeakDemand(lower), c.GetPeakDemand(upper)):
+		return MergeForCost
+	}
+	return NoMerge
+}
+
+// savesPuts reports whether two heads with these demands fit in one that is cheaper, or closer to sharing
+// its PUTs. A merge of a busy head with an idle one would only interrupt the former.
+func (c *Conditions) savesPuts(lowerDemand, upperDemand float64) bool {
+	roundTrip := c.SlowRoundTrip.Seconds()
+	return lowerDemand+upperDemand < c.Settings.TargetDemand &&
+		(min(lowerDemand, upperDemand)*roundTrip >= minSavedPutShare || max(lowerDemand, upperDemand)*roundTrip < 1)
+}
+
+// isSteady reports whether h has been measured for long enough to earn all credit. The load of a new head may still be rising.
+func (c *Conditions) isSteady(h *head.Head) bool {
+	return h.Load.Credit+c.getTimeSince(h.Load.StartedAt) >= c.getMaxCredit()
+}
+
+func (c *Conditions) isBoundaryLoss(lower, upper *head.Head) bool {
+	rate := c.getWindowRate(lower, c.Settings.SplitWindow) + c.getWindowRate(upper, c.Settings.SplitWindow)
+	operations, evidenceCount := sampleNeighbors(lower, upper, rate)
+	sample := workload{operations, c.listRangeReads(lower.Keys.ExtendRange(upper.Keys), rate)}
+	for _, read := range sample.rangeReads {
+		if read.crossesBoundary(upper.Keys.Start) {
+			evidenceCount++
+		}
+	}
+	if evidenceCount < minEvidenceCount || len(operations) < minEvidenceCount || rate > maxMergedRatio*c.Settings.TargetDemand {
+		return false
+	}
+	limits := c.getCapacity(upper)
+	limits.delayRate = min(limits.delayRate, c.getCapacity(lower).delayRate)
+	p := newPlan(sample, limits, []string{upper.Keys.Start})
+	count := float64(len(operations))
+	return -p.getGain(p.newJoin(1))/(count*operations[0].Rate) > minLoss+maxLossError/math.Sqrt(count)
+}
+
+// sampleNeighbors returns the transactions from the time that the buffers of both heads cover, and how
+// many of them are in both. rate is the sum of the heads' requests per second.
+func sampleNeighbors(lower, upper *head.Head, rate float64) (operations []Operation, dividedCount int) {
+	var parts []*transaction
+	minTimestamp := uint64(0)
+	for _, h := range []*head.Head{lower, upper} {
+		sampled := sampleTransactions(h)
+		if minTimestamp = max(minTimestamp, h.LiveRoot.GetSummary().MaxTimestamp, h.HistoryRoot.GetSummary().MaxTimestamp); len(sampled) == maxSampleCount {
+			minTimestamp = max(minTimestamp, sampled[len(sampled)-1].timestamp)
+		}
+		parts = append(parts, sampled...)
+	}
+	parts = slices.DeleteFunc(parts, func(part *transaction) bool {
+		return part.timestamp <= minTimestamp || lower.HasWritesOf(part.id) || upper.HasWritesOf(part.id) // Its other part is flushed or unresolved.
+	})
+	var transactions []*transaction
+	byID := map[tree.TransactionID]*transaction{}
+	for _, part := range parts {
+		if whole := byID[part.id]; whole != nil {
+			whole.Keys, whole.MayConflict = slices.Concat(whole.Keys, part.Keys), whole.MayConflict || part.MayConflict
+		} else {
+			byID[part.id], transactions = part, append(transactions, part)
+		}
+	}
+	return listOperations(transactions, rate*float64(len(transactions))/float64(max(len(parts), 1))), len(parts) - len(transactions)
+}

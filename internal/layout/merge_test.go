@@ -1,0 +1,66 @@
+package layout
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+)
+
+func (d *database) requireMergeReason(expected MergeReason) {
+	d.t.Helper()
+	for index := 1; index < len(d.heads); index++ {
+		if reason := d.DecideMerge(d.heads[index-1], d.heads[index]); reason != expected {
+			d.t.Fatalf("start=%q: reason=%d, expected %d", d.heads[index].Keys.Start, reason, expected)
+		}
+	}
+}
+
+func TestBoundaryThroughEveryTransactionIsRemoved(t *testing.T) {
+	runInBothModes(t, func(d *database) {
+		d.splitHead("kb")
+		d.commitAtRate(50, time.Second, func() []string { return []string{"ka" + d.drawID(), "kb" + d.drawID()} })
+		d.requireMergeReason(MergeForLatency)
+	})
+}
+
+func TestBoundaryIsRemovedOnceMostOperationsAreRangeReadsAcrossIt(t *testing.T) {
+	runInBothModes(t, func(d *database) {
+		d.splitHead("k8")
+		d.commitAtRate(60, time.Second, d.drawKey)
+		d.requireMergeReason(NoMerge)
+		for range minEvidenceCount {
+			d.Calls.AddRangeRead(keyrange.Range{Start: "k7", End: "k9"}, d.WallTime)
+		}
+		d.requireMergeReason(MergeForLatency)
+	})
+}
+
+func TestNoSplitOfConstantLoadCountsAsLoss(t *testing.T) {
+	runInBothModes(t, func(d *database) {
+		d.commitAtRate(400, 8*time.Second, func() []string { return d.drawPublish(500) })
+		d.requireHeadCount(20, 2000)
+		d.requireMergeReason(NoMerge)
+	})
+}
+
+func TestOwnedHeadsMergeMinutesAfterTheirLoadHasFallen(t *testing.T) {
+	d := newDatabase(t, true)
+	d.splitHead("k8")
+	d.commitAtRate(10, 20*time.Second, d.drawKey)
+	d.requireMergeReason(NoMerge) // The load may still be rising.
+	d.commitAtRate(80, 20*time.Second, d.drawKey)
+	d.commitAtRate(10, time.Minute, d.drawKey)
+	d.requireMergeReason(NoMerge)
+	d.commitAtRate(10, 2*time.Minute, d.drawKey)
+	d.requireMergeReason(MergeForCost)
+	d.HasOwners = false
+	d.requireMergeReason(NoMerge)
+}
+
+func TestBusyHeadDoesNotMergeWithIdleOne(t *testing.T) {
+	d := newDatabase(t, true)
+	d.splitHead("k0")
+	d.commitAtRate(25, 40*time.Second, d.drawKey)
+	d.requireMergeReason(NoMerge)
+}

@@ -1,0 +1,135 @@
+package layout
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// The sample of a head's work is the versions in its buffers. Those are committed, so they include no
+// retry, refusal or status lookup, and the head needs no copy of a key that an erasure would have to find.
+const (
+	maxSampleCount     = 256
+	maxSampledKeyCount = 8
+)
+
+// transaction is the Operation of a committed transaction in one head.
+type transaction struct {
+	Operation
+	id                  tree.TransactionID
+	timestamp, revision uint64
+}
+
+// sampleTransactions returns the latest transactions whose versions in h are all still in its buffers, newest first. Their rates are 0.
+func sampleTransactions(h *head.Head) []*transaction {
+	minRevision, flushedTimestamp := h.LiveRoot.GetSummary().MaxRevision, h.HistoryRoot.GetSummary().MaxTimestamp
+	byID, minTimestamp := map[tree.TransactionID]*transaction{}, uint64(math.MaxUint64)
+	addVersion := func(key string, version *tree.Entry) {
+		sampled := byID[version.Transaction]
+		if sampled == nil {
+			sampled = &transaction{id: version.Transaction, timestamp: version.Timestamp, revision: version.Revision}
+			byID[sampled.id] = sampled
+		}
+		sampled.Keys, sampled.MayConflict = append(sampled.Keys, key), sampled.MayConflict || version.Flags&head.FlagReadModifyWrite != 0
+	}
+	for index := range h.Live {
+		if version := &h.Live[index]; version.Revision > minRevision && version.Timestamp >= flushedTimestamp {
+			addVersion(version.Key, version)
+			minTimestamp = min(minTimestamp, version.Timestamp)
+		}
+	}
+	for index := range h.History { // A superseded version has no revision.
+		if version := &h.History[index]; version.Timestamp >= minTimestamp {
+			if key, isVersion := head.ParseHistoryKey(version.Key); isVersion {
+				addVersion(key, version)
+			}
+		}
+	}
+	for index := range h.Statuses {
+		if status := &h.Statuses[index]; holdsStatuses(h) && status.State == head.StateCommitted {
+			addVersion(status.PrimaryKey, &tree.Entry{Transaction: status.ID, Timestamp: status.Timestamp, Revision: status.BaseRevision + 1})
+		}
+	}
+	transactions := selectNewest(slices.Collect(maps.Values(byID)))
+	revision := h.Revision
+	for _, sampled := range transactions {
+		revision = cmp.Or(sampled.revision, revision) // One whose versions are all superseded is close to the next.
+		sampled.Keys, sampled.revision = sampleKeys(sampled.Keys), revision
+	}
+	return transactions
+}
+
+// selectNewest returns up to maxSampleCount distinct transactions, newest first.
+func selectNewest(transactions []*transaction) []*transaction {
+	slices.SortStableFunc(transactions, func(first, second *transaction) int {
+		return cmp.Or(cmp.Compare(second.timestamp, first.timestamp), bytes.Compare(first.id[:], second.id[:]))
+	})
+	transactions = slices.CompactFunc(transactions, func(first, second *transaction) bool { return first.id == second.id })
+	return transactions[:min(len(transactions), maxSampleCount)]
+}
+
+// sampleKeys sorts keys, and keeps at most maxSampledKeyCount at even distances, with the first and the last.
+func sampleKeys(keys []string) []string {
+	slices.Sort(keys)
+	count := min(len(keys), maxSampledKeyCount)
+	for index := 1; index < count; index++ {
+		keys[index] = keys[index*(len(keys)-1)/(count-1)]
+	}
+	return keys[:count]
+}
+
+// listOperations divides rate evenly among transactions.
+func listOperations(transactions []*transaction, rate float64) []Operation {
+	operations := make([]Operation, len(transactions))
+	for index, sampled := range transactions {
+		operations[index] = sampled.Operation
+		operations[index].Rate = rate / float64(len(transactions))
+	}
+	return operations
+}
+
+// addReadKeys gives operations the share of reads that window has counted. Reads leave
+// no version, so each is assumed to be at the start of the prefix that it shares with the writes.
+func addReadKeys(operations []Operation, window *head.Window) {
+	for index := range min(uint64(len(operations)), uint64(len(operations))*window.ReaderCount/max(window.RequestCount, 1)) {
+		key := operations[index].Keys[0]
+		operations[index].ReadKey = key[:min(max(window.ReadPrefixSize, 1), uint64(len(key)))]
+	}
+}
+
+func holdsStatuses(h *head.Head) bool {
+	return strings.HasPrefix(h.Keys.Start, keyrange.StatusNamespace)
+}
+
+// estimateEntryCounts returns the keys that each piece of h holds or, in a dedicated status object, its commit records.
+func estimateEntryCounts(h *head.Head, separators []string) []float64 {
+	counts := make([]float64, len(separators)+1)
+	spreadCount := func(counts []float64, count uint64) {
+		for index := range counts {
+			counts[index] += float64(count) / float64(len(counts))
+		}
+	}
+	if holdsStatuses(h) {
+		spreadCount(counts, h.HistoryRoot.GetEntryCount()+uint64(len(h.History)))
+	}
+	for index := range h.Live {
+		if !h.Live[index].IsTombstone() {
+			counts[findPieceIndex(separators, h.Live[index].Key)]++
+		}
+	}
+	for _, pointer := range h.LiveRoot {
+		end := len(counts)
+		if pointer.Keys.End != "" {
+			end = findPieceIndex(separators, pointer.Keys.End) + 1
+		}
+		spreadCount(counts[findPieceIndex(separators, pointer.Keys.Start):end], pointer.EntryCount)
+	}
+	return counts
+}

@@ -1,0 +1,206 @@
+package layout
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+)
+
+const (
+	// MaxPieceCount bounds the pieces of a split.
+	MaxPieceCount = 64
+	// Every piece inherits all results, and the PUT of a split holds all pieces.
+	maxInheritedResultCount = 32768
+	// A piece holds at least SplitEntryCount divided by one of these ratios. The second applies where inserts
+	// will soon fill it, or owners will merge it again.
+	pieceEntryRatio, growingEntryRatio = 4, 32
+)
+
+// AdvanceWindow returns the Window and the PeakDemand for h, a revision that is about to be stored and has no maintenance running.
+//
+// A head earns credit for the time that its rate is below the threshold of a split, and spends it while the rate is above.
+// A burst or the backlog of an outage therefore splits nothing, and a new head splits at once. Once the credit is spent,
+// the transactions of one window propose separators. Those of a later window select the ones that still
+// gain, which none does if the load moves through the key space.
+func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
+	window, settings := h.Load.Window, c.Settings
+	next := head.Window{StartedAt: c.WallTime, SampleRevision: h.Revision}
+	if window.StartedAt == 0 {
+		return next, h.Load.PeakDemand
+	}
+	elapsed, rate, minRequestCount := c.getTimeSince(window.StartedAt), c.getWindowRate(h, 0), c.getMinRequestCount(h)
+	threshold, isSaturated := c.getThreshold(h), c.isSaturated(h, rate)
+	if rate <= threshold && !isSaturated {
+		if elapsed < min(max(window.Credit, 2*settings.SplitWindow, head.CreditUnit), settings.LayoutWindow) || elapsed.Seconds()*threshold < float64(minRequestCount) {
+			return window, h.Load.PeakDemand
+		}
+		next.Credit = min(window.Credit+elapsed, c.getMaxCredit())
+		return next, roundDemand(c.GetPeakDemand(h), h.Revision)
+	}
+	if elapsed < settings.SplitWindow || window.RequestCount < minRequestCount {
+		return window, h.Load.PeakDemand
+	}
+	spent := max(elapsed, head.CreditUnit)
+	switch {
+	case isSaturated && len(window.Separators) > 0:
+		spent *= 2
+	case isSaturated && c.getBufferShare(h) >= urgentBufferShare:
+		spent *= 2 * creditWindowCount
+	}
+	// The idle time of a database that has hardly been written says nothing about its load.
+	credit := min(window.Credit, c.getMaxCredit(), time.Duration(min(h.Revision, math.MaxUint16))*c.SlowRoundTrip)
+	if len(window.Separators) > 0 {
+		credit = window.Credit
+	}
+	if next.Generation = window.Generation; credit-spent >= head.CreditUnit {
+		next.Credit, next.Separators = credit-spent, window.Separators
+		return next, h.Load.PeakDemand
+	}
+	transactions := c.addFlushedTransactions(h, sampleTransactions(h))
+	fresh := slices.DeleteFunc(slices.Clone(transactions), func(sampled *transaction) bool { return sampled.revision <= window.SampleRevision })
+	if uint64(len(fresh)) < min(window.RequestCount, maxSampleCount)/2 && elapsed < settings.LayoutWindow && h.PlanFlush(settings).IsEmpty() {
+		return window, h.Load.PeakDemand // A flush has just taken most of the sample.
+	}
+	c.decideSplit(&next, splitter{c, h, transactions, fresh, c.listRangeReads(h.Keys, rate), rate, isSaturated})
+	return next, uint64(max(c.GetPeakDemand(h), rate))
+}
+
+// CountOwnedHeads returns the count of heads into which owners split a range that takes rate requests per second.
+func CountOwnedHeads(rate float64, settings *config.Config) int {
+	return max(int(rate/settings.TargetDemand/pieceRatio), 1)
+}
+
+// roundDemand rounds up or down by revision, so that a slow decay neither stalls nor accelerates.
+func roundDemand(demand float64, revision uint64) uint64 {
+	_, offset := math.Modf(float64(revision) * math.Phi)
+	return uint64(demand + offset)
+}
+
+// decideSplit sets the separators of next, and the credit that delays the following step. Without credit, the split is due.
+func (c *Conditions) decideSplit(next *head.Window, s splitter) {
+	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
+		if next.Separators = s.confirmSeparators(proposed); len(next.Separators) > 0 {
+			return
+		}
+		next.Generation++
+	} else {
+		next.Separators = s.proposeSeparators()
+	}
+	// The delay grows until it exceeds the time by which ascending keys arrive out of order.
+	windowCount := 2.0
+	if len(next.Separators) > 0 {
+		windowCount += math.Pow(float64(min(next.Generation, MaxPieceCount)), 2) / 2
+	}
+	next.Credit = max(min(time.Duration(windowCount*float64(c.Settings.SplitWindow)), c.getMaxCredit()), head.CreditUnit)
+}
+
+// getMinRequestCount returns the requests that one window of h needs. A split takes two windows.
+func (c *Conditions) getMinRequestCount(h *head.Head) uint64 {
+	divisor := uint64(2)
+	switch {
+	case h.HasWideLocks() && h.Load.Generation == 0: // Each lost race delays all partitions of such an attempt.
+		divisor = 8
+	case isGrowing(h):
+		divisor = 4
+	}
+	return max(c.Settings.SplitRequestCount/divisor, 2)
+}
+
+// isGrowing reports whether h results from a split, and mostly takes new keys.
+func isGrowing(h *head.Head) bool {
+	return (h.Parent != h.Keys.Start || len(h.Links) > 0) && 3*h.Load.InsertCount >= 2*h.Load.RequestCount
+}
+
+// splitter plans the split of a head that takes rate requests per second.
+type splitter struct {
+	*Conditions
+	head *head.Head
+	// fresh has those of transactions that are from the last window.
+	transactions, fresh []*transaction
+	rangeReads          []RangeRead
+	rate                float64
+	isSaturated         bool
+}
+
+// listCapacities returns the capacities at which to look for a gain, in order. That of
+// a saturated head is unknown, but below its rate, so it is halved until a plan gains.
+func (s splitter) listCapacities() []capacity {
+	current := s.getCapacity(s.head)
+	switch {
+	case s.isSaturated:
+	case s.hasSharedParticipant(s.head.Keys):
+		return nil // The transactions would wait for that head as before, and its readers for more status objects.
+	default:
+		return []capacity{current}
+	}
+	var capacities []capacity
+	for limit := min(current.target, s.rate/2); len(capacities) == 0 || limit*MaxPieceCount >= s.rate; limit /= 2 {
+		capacities = append(capacities, capacity{limit, min(current.delayRate, limit)})
+	}
+	return capacities
+}
+
+// proposeSeparators returns candidates of which some gain on the sample that they come from. It
+// includes spare ones, because that sample misjudges the load of each piece.
+func (s splitter) proposeSeparators() []string {
+	const spareRatio = 3
+	operations := s.listOperations(s.transactions)
+	maxCount := min(MaxPieceCount, 2+maxInheritedResultCount/(len(s.head.Results)+1), len(operations))
+	for _, assumed := range s.listCapacities() {
+		candidates := findCandidates(operations, int(min(spareRatio*s.rate/assumed.target/pieceRatio, float64(maxCount))))
+		if len(s.selectSeparators(operations, assumed, candidates)) > 0 {
+			return candidates
+		}
+	}
+	return nil
+}
+
+// confirmSeparators returns the proposed separators that gain on the fresh transactions. If many do, the load
+// is stationary, and the whole sample gives the more accurate selection.
+func (s splitter) confirmSeparators(proposed []string) []string {
+	const minConfirmedRatio = 3
+	for _, assumed := range s.listCapacities() {
+		if confirmed := s.selectSeparators(s.listOperations(s.fresh), assumed, proposed); len(confirmed) > 0 {
+			if selected := s.selectSeparators(s.listOperations(s.transactions), assumed, proposed); len(selected) <= minConfirmedRatio*len(confirmed) {
+				return selected
+			}
+			return confirmed
+		}
+	}
+	return nil
+}
+
+// listOperations treats the keys of wide attempts as independent. Those span many heads in any layout, and wait for the slowest.
+func (s splitter) listOperations(transactions []*transaction) (independent []Operation) {
+	operations := listOperations(transactions, s.rate)
+	if !s.head.HasWideLocks() {
+		addReadKeys(operations, &s.head.Load.Window)
+		return operations
+	}
+	for _, operation := range operations {
+		for _, key := range operation.Keys {
+			independent = append(independent, Operation{Keys: []string{key}, Rate: operation.Rate / float64(len(operation.Keys))})
+		}
+	}
+	return independent
+}
+
+func (s splitter) selectSeparators(operations []Operation, assumed capacity, candidates []string) []string {
+	p, totalCount := newPlan(workload{operations, s.rangeReads}, assumed, candidates), 0.0
+	for index, count := range estimateEntryCounts(s.head, candidates) {
+		p.pieces[index].entryCount, totalCount = count, totalCount+count
+	}
+	splitEntryCount := float64(s.Settings.SplitEntryCount)
+	switch {
+	case isGrowing(s.head) || s.isSaturated || s.HasOwners:
+		return p.selectSeparators(splitEntryCount / growingEntryRatio)
+	case totalCount < splitEntryCount:
+		return nil
+	case s.head.HasWideLocks():
+		return p.selectSeparators(1)
+	}
+	return p.selectSeparators(splitEntryCount / pieceEntryRatio)
+}
