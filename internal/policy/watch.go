@@ -20,7 +20,7 @@ const (
 	// NotificationInterval is the shortest time between two comparisons of a slice with its subscriptions.
 	NotificationInterval = 50 * time.Millisecond
 	// NotificationReplyDelay is how long an instance holds the reply to a notification. The next one from that slice waits for it.
-	NotificationReplyDelay = 100 * time.Millisecond
+	NotificationReplyDelay = 40 * time.Millisecond
 	// NotificationTimeout is the time after which a failed notification is repeated, also in the reply to a renewal.
 	NotificationTimeout = 500 * time.Millisecond
 )

@@ -98,8 +98,14 @@ func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
 		if view != nil && view.sequence > member.localSequence {
 			member.confirmedSequence = member.memberSequence
 		}
-		if len(member.fired) > 0 && !member.isNotifying {
-			member.isNotifying, due = true, append(due, member)
+		switch {
+		case len(member.fired) == 0 || member.isNotifying:
+		case view != nil && member.confirmedSequence != member.memberSequence && !member.isDeferred:
+			// With this view, the callers that the last notification has woken would each have to read.
+			member.isDeferred, h.neededSequence = true, max(h.neededSequence, member.localSequence)
+			background.NotifyChannel(h.wake)
+		default:
+			member.isNotifying, member.isDeferred, due = true, false, append(due, member)
 		}
 	}
 	slices.SortFunc(due, func(first, second *memberWatches) int { return cmp.Compare(first.id, second.id) })

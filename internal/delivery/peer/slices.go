@@ -117,7 +117,7 @@ func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
 	if sampled.keys = owned.Keys.CloneBounds(); elapsed >= s.Settings.SlicePlanInterval {
 		startedCount := s.sliceMaps.startedCount.Load()
 		next = sampled.planner.PlanSlices(next, owned.Keys, elapsed, slicing.Limits{
-			MinRate: s.Settings.MinReplicaReadRate, MemberRate: float64(startedCount-sampled.startedCount) / elapsed.Seconds(), MemberCount: s.Mesh.GetMemberCount(),
+			MinRate: s.Settings.MinReplicaReadRate, MemberRate: float64(startedCount-sampled.startedCount) / elapsed.Seconds(), MemberCount: s.Mesh.GetWorkerCount(),
 			CacheCount: float64(owned.Summaries[tree.SectionLive].ByteCount) / float64(max(s.Settings.CacheSize/2, 1)),
 		}, s.Mesh.GenerateUnitID)
 		sampled.plannedAt, sampled.startedCount = time.Now(), startedCount

@@ -35,6 +35,8 @@ type watchedSlice struct {
 	added []*watch
 	// The watches that were added before comparedSequence have been compared with comparedRevision.
 	comparedSequence, comparedRevision uint64
+	// The next view has to follow neededSequence.
+	neededSequence uint64
 	// wake has a value after an addition, after a revision has been cached, and when a notification is due.
 	wake chan struct{}
 }
@@ -50,8 +52,8 @@ type memberWatches struct {
 	firedAt time.Time
 	// addedSequence is that of its newest watch.
 	addedSequence uint64
-	// isNotifying means that a notification is outstanding.
-	isNotifying bool
+	// isNotifying means that a notification is outstanding, and isDeferred that the next waits for one more view.
+	isNotifying, isDeferred bool
 	// The member's last message had its own sequence memberSequence, and arrived at localSequence of this
 	// instance. Every view from now on was current after the member's confirmedSequence.
 	memberSequence, localSequence, confirmedSequence uint64
@@ -172,7 +174,7 @@ func (s *Service) watchSlice(ctx context.Context, h *watchedSlice) {
 			continue
 		}
 		stepContext, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PeerCallTimeout))
-		view, err := s.loadWatchedView(stepContext, h.sliceID, freshness, maxAge)
+		view, err := s.loadWatchedView(stepContext, h, freshness.Sequence, maxAge)
 		switch freshness = nextFreshness; {
 		case errors.Is(err, overload.ErrShed):
 			s.notifier.mutex.Lock()
@@ -194,12 +196,12 @@ func (s *Service) watchSlice(ctx context.Context, h *watchedSlice) {
 	}
 }
 
-// loadWatchedView returns a view that replicaFreshness accepts or, for an owned head, one that is younger than maxAge.
-func (s *Service) loadWatchedView(ctx context.Context, id sliceID, replicaFreshness delivery.Freshness, maxAge time.Duration) (*servedView, error) {
-	if id.bounds != (keyrange.Range{}) {
-		return s.getFollower(id).loadView(ctx, replicaFreshness, func(*servedView) {})
+// loadWatchedView returns a view that follows the last round's sequence or, for an owned head, one that is younger than maxAge.
+func (s *Service) loadWatchedView(ctx context.Context, h *watchedSlice, sequence uint64, maxAge time.Duration) (*servedView, error) {
+	if h.bounds != (keyrange.Range{}) {
+		return s.getFollower(h.sliceID).loadView(ctx, delivery.Freshness{Sequence: max(sequence, h.neededSequence)}, func(*servedView) {})
 	}
-	stored, err := s.host.LoadStoredView(ctx, id.start, delivery.Freshness{MaxAge: maxAge})
+	stored, err := s.host.LoadStoredView(ctx, h.start, delivery.Freshness{Sequence: h.neededSequence, MaxAge: maxAge})
 	if err != nil {
 		return nil, err
 	}

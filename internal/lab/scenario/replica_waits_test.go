@@ -138,3 +138,18 @@ func TestSplitAndMergeRunNoClosureOfWaitAgain(t *testing.T) {
 		c.requireWakeUps(results, 1, time.Second)
 	})
 }
+
+func TestWaitsOnKeyThatKeepsChangingTakeNoReads(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		values := f.caller.followKey("a1")
+		time.Sleep(time.Second / 2)
+		readCount := f.sumCounters("replica:read")
+		for index := range 20 {
+			f.owner.commitValues(fmt.Sprint("a1=", index))
+		}
+		if requireEqual(c.t, "reads", f.sumCounters("replica:read"), readCount); len(values) < 3 {
+			c.t.Errorf("%d wake-ups in one second, expected at least 3", len(values))
+		}
+	})
+}
