@@ -142,7 +142,7 @@ func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id gr
 
 func (s *Service) sendNotification(ctx context.Context, h *watchedSlice, member *memberWatches, changes notification, payload []byte) {
 	s.Telemetry.CountEvent(telemetry.ReplicaNotified)
-	d, err := s.CallMember(ctx, member.id, methodNotify, payload)
+	d, err := s.CallMember(ctx, member.id, methodNotify, codec.CompressMessage(payload))
 	if err != nil {
 		_ = background.SleepFor(ctx, s.Settings.AddJitter(policy.NotificationTimeout)) // The goroutine of h ends with ctx too.
 	}

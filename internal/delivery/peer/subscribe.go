@@ -170,6 +170,9 @@ func (s *Service) FindNotifiedView(start string, extent *head.Extent) *delivery.
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
 // again first: the reply's sequence then follows their calls, so the next view ends those without a read.
 func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *codec.Encoder) (err error) {
+	if d, err = codec.DecompressMessage(d); err != nil {
+		return err
+	}
 	start, sequence, changes := d.GetString(), d.GetUint(), getNotification(d)
 	var view *delivery.View
 	if d.GetBool() {

@@ -44,11 +44,16 @@ func appendS2Block(payload, body []byte) []byte {
 
 // appendCompressed appends the size of payload, and then payload or, if that is shorter, its compressed form.
 func appendCompressed(body, payload []byte, compress compressor) []byte {
+	if len(payload) < minCompressedSize {
+		return append(binary.AppendUvarint(body, uint64(len(payload))), payload...)
+	}
+	return appendShorterForm(body, payload, compress)
+}
+
+func appendShorterForm(body, payload []byte, compress compressor) []byte {
 	body = binary.AppendUvarint(body, uint64(len(payload)))
-	if len(payload) >= minCompressedSize {
-		if compressed := compress(payload, body); len(compressed)-len(body) < len(payload) {
-			return compressed
-		}
+	if compressed := compress(payload, body); len(compressed)-len(body) < len(payload) {
+		return compressed
 	}
 	return append(body, payload...)
 }
@@ -79,13 +84,13 @@ func decompressPayload(stored []byte) ([]byte, error) {
 
 // CompressMessage returns payload in the form for DecompressMessage. It has no envelope.
 func CompressMessage(payload []byte) []byte {
-	// Each compression has a fixed cost, and most messages are smaller than this.
-	const minMessageSize = 2048
-	body := make([]byte, 0, len(payload)+binary.MaxVarintLen32)
-	if len(payload) < minMessageSize {
-		return append(binary.AppendUvarint(body, uint64(len(payload))), payload...)
+	// Zstandard has a high fixed cost. In a small message, S2 removes the repeated prefixes of keys.
+	const minZstandardSize = 2048
+	compress := appendS2Block
+	if len(payload) >= minZstandardSize {
+		compress = encoder.EncodeAll
 	}
-	return appendCompressed(body, payload, encoder.EncodeAll)
+	return appendShorterForm(make([]byte, 0, s2.MaxEncodedLen(len(payload))+binary.MaxVarintLen64), payload, compress)
 }
 
 // DecompressMessage returns a Decoder for the result of CompressMessage that remains in d.
