@@ -85,6 +85,8 @@ func (f *fitnessMonitor) checkCPU() {
 		f.pingedAt = time.Now()
 		f.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
 		return
+	} else if time.Since(f.pingedAt) < policy.LagWindow {
+		return
 	}
 	f.windowStart, f.windowCPUTime = time.Now(), cpuTime
 	if isLimited := f.cpuHold.UpdateHold(f.isDeniedCPU, policy.MinUnfitTime, time.Now()); f.service.isCPULimited.Swap(isLimited) != isLimited {
