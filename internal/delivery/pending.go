@@ -69,14 +69,15 @@ func NewPending(request *head.Request) *Pending {
 
 // NewContext returns the context of the work for p alone, with its span, priority and deadline.
 func (p *Pending) NewContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx = overload.WithPriority(telemetry.WithOpenStep(trace.ContextWithSpan(ctx, p.Span), p.Step), p.getPriority())
+	ctx = overload.WithPriority(telemetry.WithOpenStep(trace.ContextWithSpan(ctx, p.Span), p.Step), p.GetPriority())
 	if p.Deadline.IsZero() {
 		return context.WithCancel(ctx)
 	}
 	return context.WithDeadline(ctx, p.Deadline)
 }
 
-func (p *Pending) getPriority() overload.Priority {
+// GetPriority ranks a request that ends a transaction above the other work of its operation.
+func (p *Pending) GetPriority() overload.Priority {
 	switch kind := p.Request.Kind; {
 	case kind == head.KindCommit && p.MayApply:
 		return overload.PriorityInDoubt

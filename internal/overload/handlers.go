@@ -51,3 +51,12 @@ func (s *State) IsTooLate(ctx context.Context) bool {
 	deadline, hasDeadline := ctx.Deadline()
 	return hasDeadline && s.IsShortOfCPU() && GetPriority(ctx) < PriorityMaintenance && time.Until(deadline) < GetLagTime(s.GetLag())
 }
+
+// ShouldShedFor makes the decisions of ReserveHandler and IsTooLate for another instance, which has
+// published its lag. deadline may be zero. drawFraction returns a random number in [0, 1).
+func (s *State) ShouldShedFor(lag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
+	if lag <= s.environment.MaxLag || deadline.IsZero() {
+		return false
+	}
+	return time.Until(deadline) < maxRequiredTime/2+GetLagTime(lag) || drawFraction() >= getServedShare(priority, float64(lag)/float64(s.environment.MaxLag+1))
+}

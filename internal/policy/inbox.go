@@ -3,10 +3,9 @@ package policy
 import "time"
 
 const (
-	// ActiveInboxInterval is between an owner's reads of a busy head's inboxes, until InboxMemory after
-	// the last request in them. Otherwise IdleInboxInterval applies, which costs 3% of the head's PUTs.
-	ActiveInboxInterval = Interval(30 * time.Millisecond)
-	IdleInboxInterval   = Interval(150 * time.Millisecond)
+	// IdleInboxInterval is between an owner's reads of a busy head's inboxes from InboxMemory after
+	// the last request in them. That costs 3% of the head's PUTs.
+	IdleInboxInterval = Interval(150 * time.Millisecond)
 	// InboxMemory is also how long a request stays in an inbox, and how long an owner reads one that the head no longer names.
 	InboxMemory = Timeout(time.Second)
 	// InboxBypassTimeout is how long a head must stay unchanged before the senders to its inboxes write it themselves.
@@ -23,4 +22,10 @@ func GetMinInboxRevisionRate(roundTrip time.Duration) float64 { return ScaleRate
 // GetInboxCount returns how many inboxes take writeRate PUTs per second with few lost races.
 func GetInboxCount(writeRate float64, roundTrip time.Duration) uint64 {
 	return min(1+uint64(writeRate/ScaleRate(2.5, roundTrip)), MaxInboxCount)
+}
+
+// GetInboxInterval returns the time between an owner's reads of each of inboxCount inboxes that are in use. A few senders
+// get a low latency. A whole fleet without peer traffic gets a bounded rate of GETs.
+func GetInboxInterval(inboxCount uint64) Interval {
+	return min(IdleInboxInterval*Interval(max(min(inboxCount, MaxInboxCount), 6))/30, IdleInboxInterval)
 }

@@ -1,6 +1,9 @@
 package outbox
 
 import (
+	"math"
+	"time"
+
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -10,9 +13,20 @@ import (
 type content struct {
 	// owner is an instance ID, or 0 if the object is free.
 	owner uint64
-	// nonce keeps a body from repeating.
+	// nonce keeps a body from repeating. It may also carry the lag of its writer: see getLag.
 	nonce, wallTime uint64
 	entries         []entry
+}
+
+// lagMarker is in the upper 16 bits of a nonce whose next 16 bits are a lag in milliseconds. The second release draws all bits at random.
+const lagMarker = 0x1a9d
+
+// getLag returns how long the goroutines of the writer were waiting for a CPU.
+func (c content) getLag() time.Duration {
+	if c.nonce>>48 != lagMarker {
+		return 0
+	}
+	return time.Duration(uint16(c.nonce>>32)) * time.Millisecond
 }
 
 // entry is a posted request. An owner's serial numbers ascend.
@@ -24,7 +38,7 @@ type entry struct {
 func encodeContent(store *storeio.Client, kind codec.Kind, owner uint64, entries []entry) []byte {
 	var e codec.Encoder
 	e.PutUint(owner)
-	e.PutUint(store.Settings.GetRandom())
+	e.PutUint(lagMarker<<48 | uint64(min(store.Overload.GetLag().Milliseconds(), math.MaxUint16))<<32 | store.Settings.GetRandom()>>32)
 	e.PutUint(store.GetConvergentMicros())
 	codec.PutList(&e, entries, func(e *codec.Encoder, posted entry) {
 		e.PutUint(posted.serial)

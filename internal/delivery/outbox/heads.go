@@ -48,10 +48,11 @@ func (s *Service) NoticeHead(view *delivery.View) {
 	s.combinedHeads.Add(keys.Start, CombinedHead{s, keys, view.Load.Group, view.Revision, view.Load.GetRate(), view.RequestedAt})
 }
 
-// FindCombinedHead reports whether another instance probably combines the head at start.
+// FindCombinedHead reports whether another instance probably combines the head at start, and has the CPU time for the polls of a conditional Commit.
 func (s *Service) FindCombinedHead(start string) (CombinedHead, bool) {
 	combined, found := s.combinedHeads.Get(start)
-	return combined, found && combined.isRecent() && s.getCombinerState(combined.group) == combinerIsRemote
+	return combined, found && combined.isRecent() && s.getCombinerState(combined.group) == combinerIsRemote &&
+		s.getCombinerLag(combined.group) <= s.Settings.MaxSchedulingDelay
 }
 
 // GetCombineRate returns the requests per second from which h is combined, or 0 if it never is.

@@ -103,22 +103,22 @@ func (r *inboxReader) pollInboxes(ctx context.Context) {
 func (r *inboxReader) startReads() (interval policy.Interval, isNamed bool) {
 	r.readers.mutex.Lock()
 	defer r.readers.mutex.Unlock()
-	memory := r.store.GetDelay(policy.InboxMemory)
+	memory, namedCount := r.store.GetDelay(policy.InboxMemory), uint64(0)
 	for index := range r.inboxes {
 		state := &r.inboxes[index]
 		if time.Since(state.namedAt) > memory {
 			break
 		}
-		if isNamed = true; !state.isReading {
+		if namedCount++; !state.isReading {
 			state.isReading = true
 			r.Tasks.StartGoroutine(func(ctx context.Context) { r.readInbox(ctx, r.getInboxName(r.start, uint64(index)), state) })
 		}
 	}
-	if !isNamed {
+	if isNamed = namedCount > 0; !isNamed {
 		delete(r.readers.byStart, r.start)
 	}
 	if time.Since(r.receivedAt) < memory {
-		return policy.ActiveInboxInterval, isNamed
+		return policy.GetInboxInterval(namedCount), isNamed
 	}
 	return policy.IdleInboxInterval, isNamed
 }

@@ -56,27 +56,35 @@ func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
-	if r.shouldBypass(view, requests, policy.InboxBypassTimeout) {
+	if r.shouldBypass(view, requests, r.store.GetDelay(policy.InboxBypassTimeout)) {
 		if r.host.IsActingOwner(r.start) {
 			clear(r.postings) // Its own revisions would count as progress of the other owner.
 		}
 		return requests, nil
 	}
+	// A poll downloads a coarse head, and finds no result sooner than the owner reads the inbox.
+	pollInterval := r.store.GetDelay(policy.GetInboxInterval(view.Load.InboxCount)) * 3 / 2
 	var unposted []*delivery.Pending
 	for _, p := range requests {
 		if p.IsUnattended { // Its sender sees the inboxes too.
 			p.SetOutcome(head.Outcome{}, view)
 		} else if posting, found := r.postings[p]; !found || view.RequestedAt.Sub(posting.postedAt) >= r.store.GetDelay(policy.GetRepostTimeout(posting.count-1)) {
 			unposted = append(unposted, p)
+		} else if p.IsDeferrable && !p.IsForwarded && !p.Request.Status.IsPresumed {
+			p.SetOutcome(head.Outcome{Code: head.CodeDone}, view)
 		}
 	}
 	if len(unposted) > 0 {
-		if r.name != "" { // Earlier requests wait for their results, or the head may have more inboxes by now.
+		if r.name != "" && time.Since(r.polledAt) >= pollInterval { // Earlier requests wait for their results, or the head may have more inboxes by now.
+			r.polledAt = time.Now()
 			r.host.StartReload(r.start)
 		}
 		return nil, r.writeInbox(ctx, min(view.Load.InboxCount, policy.MaxInboxCount), unposted)
 	}
-	return nil, r.waitForResults(ctx, requests)
+	if requests = slices.DeleteFunc(slices.Clone(requests), func(p *delivery.Pending) bool { return p.IsFinished }); len(requests) == 0 {
+		return nil, nil
+	}
+	return nil, r.waitForResults(ctx, requests, pollInterval)
 }
 
 // isWinningOwner reports whether this instance owns the head, and is not losing to a second owner. If the members
@@ -113,7 +121,7 @@ func (r *inboxRoute) writeInbox(ctx context.Context, inboxCount uint64, requests
 		if isOwn {
 			r.Telemetry.CountEvent(telemetry.CombinePosted)
 			if len(r.postings) == 0 {
-				r.progressAt = time.Now()
+				r.progressAt, r.polledAt = time.Now(), time.Now()
 			}
 			r.postings[p] = inboxPosting{time.Now(), r.postings[p].count + 1}
 		}

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -20,11 +21,13 @@ func (g *group) watchLease(ctx context.Context) {
 		stepContext, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.CombinerRequestTimeout))
 		current, err := g.store.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
+			lease := decodeContent(codec.KindLease, current.Body)
 			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
 				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
+				g.updateState(func() { g.combinerLag, g.lagReadAt = lease.getLag(), time.Now() })
 			}
-			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.store.GetDelay(policy.LeaseTimeout)
-			if err = nil; isStalled || decodeContent(codec.KindLease, current.Body).owner == 0 && !g.hasResigned() {
+			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.extendTimeout(g.number, policy.LeaseTimeout)
+			if err = nil; isStalled || lease.owner == 0 && !g.hasResigned() {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
@@ -35,6 +38,27 @@ func (g *group) watchLease(ctx context.Context) {
 		}
 		cancel()
 	}
+}
+
+// getCombinerLag returns the lag that a group's lease has lately shown.
+func (s *Service) getCombinerLag(number uint64) (lag time.Duration) {
+	s.updateState(func() {
+		if g := s.getGroupLocked(number); time.Since(g.lagReadAt) < s.store.GetDelay(policy.UnattendedRequestTimeout) {
+			lag = g.combinerLag
+		}
+	})
+	return lag
+}
+
+// extendTimeout adds the time that a group's combiner waits for its CPU. Taking over from a combiner that is only
+// late, posting again or writing beside it would all add to its load, or to that of its successor.
+func (s *Service) extendTimeout(number uint64, timeout policy.Timeout) time.Duration {
+	return s.store.GetDelay(timeout) + overload.GetLagTime(s.getCombinerLag(number))
+}
+
+// shouldShed decides for a group's combiner whether it has room for a request, because it cannot refuse one itself.
+func (s *Service) shouldShed(number uint64, priority overload.Priority, deadline time.Time) bool {
+	return s.Overload.ShouldShedFor(s.getCombinerLag(number), priority, deadline, s.Settings.GetRandomFraction)
 }
 
 func (s *Service) hasResigned() (hasResigned bool) {

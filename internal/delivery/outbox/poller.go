@@ -23,14 +23,14 @@ type headPoller struct {
 }
 
 // shouldBypass reports whether the head has been unchanged for timeout, or its writer seems to lack a merge function.
-func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pending, timeout policy.Timeout) bool {
+func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pending, timeout time.Duration) bool {
 	if view.Revision != r.revision {
 		r.revision, r.progressAt = view.Revision, time.Now()
 	}
 	isWaitingMerge := func(p *delivery.Pending) bool {
 		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.MergeFunctionTimeout)
 	}
-	if view.RequestedAt.Sub(r.progressAt) <= r.store.GetDelay(timeout) && !slices.ContainsFunc(requests, isWaitingMerge) {
+	if view.RequestedAt.Sub(r.progressAt) <= timeout && !slices.ContainsFunc(requests, isWaitingMerge) {
 		return false
 	}
 	r.Telemetry.CountEvent(telemetry.CombineBypassed)
@@ -38,11 +38,11 @@ func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pend
 }
 
 // waitForResults waits for the next poll of the head, a new revision or a new request.
-func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pending) error {
+func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pending, minInterval time.Duration) error {
 	delay := policy.RoundTimeout / 2
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt)
-		interval := policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip())
+		interval := max(policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip()), minInterval)
 		switch request := p.Request; {
 		case request.Kind == head.KindResolve || request.Kind == head.KindHold || request.Kind == head.KindAbort: // A caller seldom waits for it.
 			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))

@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -30,13 +31,13 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 		_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
 		return nil, err
 	}
-	if r.finishFailedPostings(requests) {
+	if r.finishFailedPostings(requests) || r.shedRequests(view, requests) {
 		return nil, nil
 	}
 	if r.postRequests(view, requests); r.shouldRace(view, requests) {
 		return requests, nil
 	}
-	return nil, r.waitForResults(ctx, requests)
+	return nil, r.waitForResults(ctx, requests, 0)
 }
 
 // shouldRace reports whether this instance also tries a PUT of its own, because one of requests ends the turn of a queued
@@ -70,7 +71,7 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 	if state == combinerIsAbsent {
 		r.Telemetry.CountEvent(telemetry.CombineBypassed)
 	}
-	return state == combinerIsRemote && !r.shouldBypass(view, requests, policy.GetBypassTimeout(view.IsCongested))
+	return state == combinerIsRemote && !r.shouldBypass(view, requests, r.extendTimeout(view.Load.Group, policy.GetBypassTimeout(view.IsCongested)))
 }
 
 // postRequests posts the requests that are not in the outbox of view's group.
@@ -81,7 +82,7 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 		posting, repostCount := r.postings[p], 0
 		if posting != nil && posting.ReachesHead(view) {
 			// Only a head that was read after the timeout shows a loss. A slow poll does not.
-			if view.RequestedAt.Sub(posting.PostedAt) < r.store.GetDelay(policy.GetRepostTimeout(posting.repostCount)) {
+			if view.RequestedAt.Sub(posting.PostedAt) < r.extendTimeout(view.Load.Group, policy.GetRepostTimeout(posting.repostCount)) {
 				continue
 			}
 			repostCount = posting.repostCount + 1
@@ -95,6 +96,17 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 	if len(unposted) > 0 {
 		r.postToGroup(view.Load.Group, unposted...)
 	}
+}
+
+// shedRequests ends the new writes for which the combiner has no room, and reports whether there were any.
+func (r *route) shedRequests(view *delivery.View, requests []*delivery.Pending) (hasShed bool) {
+	for _, p := range requests {
+		if !p.MayApply && !p.WasSent && len(p.Request.Writes) > 0 && r.shouldShed(view.Load.Group, p.GetPriority(), p.Deadline) {
+			p.SetError(overload.ErrShed)
+			hasShed = true
+		}
+	}
+	return hasShed
 }
 
 // finishFailedPostings ends the requests whose outbox cannot be written, and reports whether there were any.

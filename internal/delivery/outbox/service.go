@@ -66,6 +66,9 @@ type group struct {
 	// the postings, so that calls whose timeout is below policy.LeaseTimeout replace a dead combiner too.
 	leaseETag   objectstore.ETag
 	leaseSeenAt time.Time
+	// combinerLag is from the last change of the lease, which was read at lagReadAt.
+	combinerLag time.Duration
+	lagReadAt   time.Time
 	// unservedAt is when an instance that declines the role last found no combiner.
 	unservedAt time.Time
 }

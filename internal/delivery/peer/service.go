@@ -133,9 +133,10 @@ func (s *Service) Start() {
 func HashHead(start string) uint64 { return xxhash.Sum64String(start) }
 
 // IsActingOwner reports whether this instance owns the head at start, and other members reach it.
+// While it reaches none, they may be cut off from each other too, and then use its inboxes.
 func (s *Service) IsActingOwner(start string) bool {
 	const idleTimeout = 2 * time.Second
 	owner, found := s.Mesh.FindOwner(HashHead(start))
 	forwardedAt := time.Duration(s.forwardedAt.Load())
-	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && s.store.GetUptime()-forwardedAt < idleTimeout
+	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && (s.store.GetUptime()-forwardedAt < idleTimeout || s.Mesh.IsIsolated())
 }

@@ -96,7 +96,7 @@ func (m *Mesh) runCoordinator(ctx context.Context) {
 	defer m.coordinator.isRunning.Store(false)
 	run := coordinatorRun{Mesh: m, stored: NewStoredAssignment(m.store, m.names)}
 	for delay := policy.PlanInterval; background.SleepFor(ctx, delay) == nil && m.findCoordinator() == m.self.ID; {
-		if snapshot := m.takeSnapshot(); snapshot.HasQuorum() && !m.isIsolated() {
+		if snapshot := m.takeSnapshot(); snapshot.HasQuorum() && !m.IsIsolated() {
 			err := run.updateAssignment(ctx, snapshot)
 			if delay = min(2*delay, policy.RosterPollInterval); err == nil {
 				delay = policy.PlanInterval

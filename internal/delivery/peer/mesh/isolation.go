@@ -21,7 +21,8 @@ type isolation struct {
 // isolatedPeriod may start in the future. endsAt is zero until a member replies.
 type isolatedPeriod struct{ startsAt, endsAt time.Time }
 
-func (m *Mesh) isIsolated() bool {
+// IsIsolated reports whether this instance reaches no other member.
+func (m *Mesh) IsIsolated() bool {
 	period := m.isolation.period.Load()
 	return period != nil && time.Since(period.startsAt) >= 0 && (period.endsAt.IsZero() || time.Since(period.endsAt) < 0)
 }
@@ -31,7 +32,7 @@ func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 	i := &m.isolation
 	if i.lostCount++; i.lostCount == 1 {
 		i.firstLostAt = time.Now()
-	} else if i.lostCount == policy.IsolationPeerCount && m.isIsolated() {
+	} else if i.lostCount == policy.IsolationPeerCount && m.IsIsolated() {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
 	} else if i.lostCount == policy.IsolationPeerCount {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
@@ -46,7 +47,7 @@ func (m *Mesh) endIsolationLocked() {
 	i.lostCount = 0
 	switch period, now := i.period.Load(), time.Now(); {
 	case period == nil:
-	case !m.isIsolated():
+	case !m.IsIsolated():
 		i.period.Store(nil)
 	case period.endsAt.IsZero() && period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory:
 		i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})

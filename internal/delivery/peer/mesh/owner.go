@@ -24,7 +24,7 @@ func (m *Mesh) findOwnerExcept(unit uint64, excluded MemberID) (MemberID, bool) 
 	if !current.hasJoined || m.isRejected.Load() {
 		return 0, false
 	}
-	if m.isIsolated() {
+	if m.IsIsolated() {
 		if excluded != m.self.ID && m.isServing() && current.table.Load().FindOwner(unit, current.assumeHealthy) == m.self.ID {
 			return m.self.ID, true
 		}
