@@ -9,13 +9,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/fuzztest"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // Outboxes and leases have one encoding. An unreadable one is a free object, not an error.
 func FuzzDecodeContent(f *testing.F) {
 	const kind = codec.KindOutbox
-	services := instance.Services{Settings: config.NewConfig()}
+	services := instance.Services{Settings: config.NewConfig(), Overload: overload.NewState(overload.Environment{})}
 	service := &Service{Services: services, store: &storeio.Client{Services: services}}
 	f.Add(fuzztest.GetPayload(f, kind, encodeContent(service.store, kind, 7, []entry{
 		{1, &head.Request{Kind: head.KindCommit, Writes: []head.Write{{Operation: head.OperationAdd, Key: "key", Delta: 1}}}},

@@ -71,6 +71,9 @@ func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
 	if p == nil || p.unreachableAt.IsZero() {
 		return 0
 	}
+	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.MaxRosterBackoff {
+		return 0 // If all peer traffic is cut, all members would suspect each other and object.
+	}
 	if p.suspectedAt.After(p.unreachableAt) {
 		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
 	}

@@ -99,25 +99,7 @@ func (t *Transport) receiveRequests(s *session) {
 			s.sendReply(callTag, nil)
 			continue
 		}
-		call := transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}
-		t.tasks.StartGoroutine(func(context.Context) { s.serveCall(callTag, &call) })
-	}
-}
-
-// growStack gives a new goroutine the stack that a handler needs in one step, while it has few frames to copy. index is 0.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
-}
-
-func (s *session) serveCall(callTag tag, call *transport.Call) {
-	growStack(0)
-	if reply, isAuthorized := call.RunHandler(s.ctx, s.server); isAuthorized {
-		s.sendReply(callTag, reply)
-	} else {
-		s.cancel()
+		t.startHandler(receivedCall{transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}, s, callTag})
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -41,6 +42,9 @@ type Transport struct {
 	tasks       *background.Group
 	// sendBudget covers queued messages, and receiveBudget partly received replies.
 	sendBudget, receiveBudget byteBudget
+	// idleWorkers has a receiver for each of idleWorkerCount goroutines.
+	idleWorkers     chan receivedCall
+	idleWorkerCount atomic.Int64
 
 	mutex   sync.Mutex
 	clients map[transport.Endpoint]*client
@@ -67,7 +71,7 @@ func NewTransport(listener net.Listener, advertisedAddress string) (*Transport, 
 	return &Transport{
 		listener: listener, endpoint: transport.Endpoint{Address: address, Key: transport.Key(publicKey)},
 		certificate: tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey},
-		tasks:       background.NewGroup(), clients: map[transport.Endpoint]*client{}, callers: map[transport.Key]*session{},
+		tasks:       background.NewGroup(), idleWorkers: make(chan receivedCall), clients: map[transport.Endpoint]*client{}, callers: map[transport.Key]*session{},
 	}, nil
 }
 
