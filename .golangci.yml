@@ -58,6 +58,8 @@ linters:
         format:
           files: ["**/internal/format/**", "!$test"]
           deny:
+            - pkg: github.com/nuvola-fleet/ledger/internal/policy
+            - pkg: github.com/nuvola-fleet/ledger/internal/layout
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery
             - pkg: github.com/nuvola-fleet/ledger/internal/partition
@@ -69,6 +71,16 @@ linters:
           files: ["**/internal/policy/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/format
+            - pkg: github.com/nuvola-fleet/ledger/internal/storeio
+            - pkg: github.com/nuvola-fleet/ledger/internal/delivery
+            - pkg: github.com/nuvola-fleet/ledger/internal/partition
+            - pkg: github.com/nuvola-fleet/ledger/internal/conflict
+            - pkg: github.com/nuvola-fleet/ledger/internal/read
+            - pkg: github.com/nuvola-fleet/ledger/internal/txn
+            - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        layout:
+          files: ["**/internal/layout/**", "!$test"]
+          deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery
             - pkg: github.com/nuvola-fleet/ledger/internal/partition

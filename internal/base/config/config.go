@@ -100,9 +100,9 @@ type Config struct {
 	SlicePlanInterval time.Duration
 	// CoarseLeafCount is the size, in leaves, from which an owned partition is coarse at any rate.
 	CoarseLeafCount uint64
-	// TargetDemand is the demand up to which owned heads merge. See package policy.
+	// TargetDemand is the write requests per second up to which owned heads merge. See package layout.
 	TargetDemand float64
-	// LayoutWindow is the time over which an owner averages a demand, and the mean time between two merges of one head.
+	// LayoutWindow is the time over which a head averages a low rate. The delays of splits and merges are multiples of it.
 	LayoutWindow time.Duration
 	// MaxResolveDelay is how long an owner waits for a PUT that can carry a Resolve.
 	MaxResolveDelay time.Duration
@@ -111,9 +111,8 @@ type Config struct {
 	// DirectoryPageSize is the count of partitions at which a directory page splits.
 	DirectoryPageSize int
 
-	// A contended head splits if it takes SplitRate requests per second, has taken
-	// SplitRequestCount over at least SplitWindow, and holds SplitEntryCount entries.
-	// Both counts fall while the load on a range outlasts its splits.
+	// A head with racing writers can split above SplitRate requests per second, once it holds SplitEntryCount entries.
+	// A split is decided on two windows of at least SplitWindow, which together have SplitRequestCount requests.
 	SplitRate                          float64
 	SplitRequestCount, SplitEntryCount uint64
 	SplitWindow                        time.Duration

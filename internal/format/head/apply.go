@@ -34,7 +34,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 			return Outcome{Code: CodeBelowWatermark}
 		}
 	case KindPrewrite, KindInstallFlush, KindSplit, KindAbsorb, KindPurge:
-		if r.Kind == KindPurge && h.isRefusedBySeam(r) {
+		if r.Kind == KindPurge && h.isRefusedByMergeBoundary(r) {
 			return Outcome{Code: CodeBelowWatermark}
 		}
 		if result := h.FindResult(r.ID); result != nil {
@@ -49,7 +49,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		}
 	}
 	if r.Kind == KindPrewrite || r.Kind == KindCommit {
-		if !h.Keys.ContainsRange(r.Span) || h.isRefusedBySeam(r) {
+		if !h.Keys.ContainsRange(r.Span) || h.isRefusedByMergeBoundary(r) {
 			return Outcome{Code: CodeWrongRange}
 		}
 		if blockers := h.FindBlockers(r); len(blockers) > 0 {

@@ -46,9 +46,9 @@ func PutHead(e *codec.Encoder, h *Head) {
 	e.PutUint(h.LegacyRevision)
 	e.PutUint(h.Load.PeakDemand)
 	e.PutBool(h.IsCopied)
-	codec.PutList(e, h.Seams, func(e *codec.Encoder, seam Seam) {
-		e.PutString(seam.Key)
-		e.PutDelta(seam.Revision, h.Revision)
+	codec.PutList(e, h.MergeBoundaries, func(e *codec.Encoder, boundary MergeBoundary) {
+		e.PutString(boundary.Key)
+		e.PutDelta(boundary.Revision, h.Revision)
 	})
 	codec.PutList(e, h.Links, func(e *codec.Encoder, link Link) {
 		e.PutString(link.Start)
@@ -108,7 +108,7 @@ func GetHead(d *codec.Decoder, start string) *Head {
 		h.MaxWallTime, h.Load.IsCoarse = d.GetDelta(h.Clock), d.GetBool()
 		h.Load.OwnerScore, h.Load.InboxCount, h.LegacyRevision = d.GetUint(), d.GetUint(), d.GetUint()
 		h.Load.PeakDemand, h.IsCopied = d.GetUint(), d.GetBool()
-		h.Seams = codec.GetList(d, func(d *codec.Decoder) Seam { return Seam{d.GetString(), d.GetDelta(h.Revision)} })
+		h.MergeBoundaries = codec.GetList(d, func(d *codec.Decoder) MergeBoundary { return MergeBoundary{d.GetString(), d.GetDelta(h.Revision)} })
 	}
 	h.Links = codec.GetList(d, func(d *codec.Decoder) Link { return Link{d.GetString(), d.GetString()} })
 	h.Checkpoints = codec.GetList(d, func(d *codec.Decoder) Checkpoint {
@@ -269,7 +269,7 @@ func putIntent(e *codec.Encoder, in Intent) {
 		}
 	})
 	codec.PutList(e, in.Locks, putLock)
-	codec.PutList(e, in.SeamKeys, (*codec.Encoder).PutString)
+	codec.PutList(e, in.MergeBoundaryKeys, (*codec.Encoder).PutString)
 }
 
 func getIntent(d *codec.Decoder) Intent {
@@ -284,7 +284,7 @@ func getIntent(d *codec.Decoder) Intent {
 		return write
 	})
 	if in.Locks = codec.GetList(d, getLock); d.GetVersion() >= 2 {
-		in.SeamKeys = codec.GetList(d, (*codec.Decoder).GetString)
+		in.MergeBoundaryKeys = codec.GetList(d, (*codec.Decoder).GetString)
 	}
 	return in
 }

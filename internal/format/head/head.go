@@ -42,8 +42,8 @@ type Head struct {
 	HasFrozenNeighbor bool
 	// IsCopied means that nodes under the name of a lower neighbor may have entries of this head, from a merge that was prepared.
 	IsCopied bool
-	// Seams has the merges that are later than the base revision of some request that can still apply.
-	Seams []Seam
+	// MergeBoundaries has the merges that are later than the base revision of some request that can still apply.
+	MergeBoundaries []MergeBoundary
 
 	Revision, LowWatermark    uint64
 	Clock, MaxCommitTimestamp uint64
@@ -96,8 +96,8 @@ type Link struct {
 	InitialState string
 }
 
-// Seam is the start key of an absorbed head, and the revision that absorbed it.
-type Seam struct {
+// MergeBoundary is the start key of an absorbed head, and the revision that absorbed it.
+type MergeBoundary struct {
 	Key      string
 	Revision uint64
 }

@@ -63,8 +63,8 @@ type Intent struct {
 	MinTimestamp uint64
 	Writes       []TentativeWrite
 	Locks        []Lock
-	// SeamKeys has the ascending keys at which merges have united two intents of the attempt.
-	SeamKeys []string
+	// MergeBoundaryKeys has the ascending keys at which merges have united two intents of the attempt.
+	MergeBoundaryKeys []string
 }
 
 // TentativeWrite is an evaluated write that becomes a version if its attempt commits.

@@ -61,7 +61,7 @@ func (h *Head) acceptsFreeze(r *Request) bool {
 // absorbNeighbor extends h over the frozen head at its end, except for the roots, which the edit has joined.
 //
 // Every number that orders the owners of a key continues at or above those of both heads. The requests
-// and attempts that are above both watermarks continue, except those that isRefusedBySeam.
+// and attempts that are above both watermarks continue, except those that isRefusedByMergeBoundary.
 func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.MaxCommitTimestamp = max(h.getLastCommitBeside(upper), upper.getLastCommitBeside(h))
 	h.Keys.End, h.HasAbsorbed, h.HasFrozenNeighbor = upper.Keys.End, true, upper.HasFrozenNeighbor
@@ -85,7 +85,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.Live = append(h.Live, upper.Live...)
 	h.History = append(h.History, upper.History...)
 	h.absorbIntents(upper)
-	h.Seams = slices.Concat(h.Seams, []Seam{{upper.Keys.Start, h.Revision}}, upper.Seams)
+	h.MergeBoundaries = slices.Concat(h.MergeBoundaries, []MergeBoundary{{upper.Keys.Start, h.Revision}}, upper.MergeBoundaries)
 	for _, result := range upper.Results {
 		if h.FindResult(result.RequestID) == nil { // Both may have inherited it.
 			h.Results = append(h.Results, result)
@@ -120,36 +120,36 @@ func (h *Head) absorbIntents(upper *Head) {
 		}
 		in.MinTimestamp = min(in.MinTimestamp, added.MinTimestamp)
 		in.Writes, in.Locks = slices.Concat(in.Writes, added.Writes), slices.Concat(in.Locks, added.Locks)
-		in.SeamKeys = slices.Concat(in.SeamKeys, []string{upper.Keys.Start}, added.SeamKeys)
-		slices.Sort(in.SeamKeys) // A split leaves all of them in each piece.
+		in.MergeBoundaryKeys = slices.Concat(in.MergeBoundaryKeys, []string{upper.Keys.Start}, added.MergeBoundaryKeys)
+		slices.Sort(in.MergeBoundaryKeys) // A split leaves all of them in each piece.
 	}
 }
 
 // GetWriteSpans returns ranges that cover the writes of the intent, and in which its attempt has no other write.
 // The keys between two united intents may belong to a third Prewrite.
 func (in *Intent) GetWriteSpans() (spans []keyrange.Range) {
-	spans = make([]keyrange.Range, len(in.SeamKeys)+1)
+	spans = make([]keyrange.Range, len(in.MergeBoundaryKeys)+1)
 	for index := range in.Writes {
 		write := &in.Writes[index]
-		keys, span := write.getSpan(), &spans[sort.Search(len(in.SeamKeys), func(index int) bool { return in.SeamKeys[index] > write.getRoutingKey() })]
+		keys, span := write.getSpan(), &spans[sort.Search(len(in.MergeBoundaryKeys), func(index int) bool { return in.MergeBoundaryKeys[index] > write.getRoutingKey() })]
 		*span = cmp.Or(*span, keys).ExtendRange(keys)
 	}
 	return slices.DeleteFunc(spans, func(span keyrange.Range) bool { return span == keyrange.Range{} })
 }
 
-// isRefusedBySeam reports whether r precedes a merge, and its sender relies on the ranges from before that. A head has
-// perhaps refused a request that spans the seam, which is final. A Purge, whose Span is unbounded, has perhaps applied on one side only.
-func (h *Head) isRefusedBySeam(r *Request) bool {
-	return slices.ContainsFunc(h.Seams, func(seam Seam) bool {
-		return r.BaseRevision < seam.Revision && r.Span.Start < seam.Key && r.Span.EndsAfter(seam.Key)
+// isRefusedByMergeBoundary reports whether r precedes a merge, and its sender relies on the ranges from before that. A head has
+// perhaps refused a request that spans the merge boundary, which is final. A Purge, whose Span is unbounded, has perhaps applied on one side only.
+func (h *Head) isRefusedByMergeBoundary(r *Request) bool {
+	return slices.ContainsFunc(h.MergeBoundaries, func(boundary MergeBoundary) bool {
+		return r.BaseRevision < boundary.Revision && r.Span.Start < boundary.Key && r.Span.EndsAfter(boundary.Key)
 	})
 }
 
-// pruneSeams drops the seams that no applicable request precedes.
-func (h *Head) pruneSeams() {
-	if len(h.Seams) > 0 {
+// pruneMergeBoundaries drops the merge boundaries that no applicable request precedes.
+func (h *Head) pruneMergeBoundaries() {
+	if len(h.MergeBoundaries) > 0 {
 		horizon := h.GetReclaimHorizon()
-		h.Seams = slices.DeleteFunc(slices.Clone(h.Seams), func(seam Seam) bool { return seam.Revision <= horizon })
+		h.MergeBoundaries = slices.DeleteFunc(slices.Clone(h.MergeBoundaries), func(boundary MergeBoundary) bool { return boundary.Revision <= horizon })
 	}
 }
 

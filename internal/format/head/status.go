@@ -182,5 +182,5 @@ func (h *Head) pruneRecords(wallTime uint64) {
 		return true
 	})
 	h.addHistoryEntries(records)
-	h.pruneSeams()
+	h.pruneMergeBoundaries()
 }

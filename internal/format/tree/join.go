@@ -29,10 +29,10 @@ func (e *Editor) JoinTrees(ctx context.Context, section Section, lower, upper Ro
 		if err != nil {
 			return nil, err
 		}
-		return in.raiseSeam(ctx, trimmed[side], side == 0)
+		return in.raiseBoundaryNodes(ctx, trimmed[side], side == 0)
 	})
 	if err == nil {
-		root, err = in.lowerSeam(ctx, slices.Concat(sides...))
+		root, err = in.lowerBoundaryNodes(ctx, slices.Concat(sides...))
 	}
 	if err != nil {
 		return nil, nil, err
@@ -64,9 +64,9 @@ func (in *join) takeBuffers(maxHeight int, span keyrange.Range) (entries []Entry
 	return entries
 }
 
-// raiseSeam replaces the inner nodes next to separator by their children, until none there can be underfull.
+// raiseBoundaryNodes replaces the inner nodes next to separator by their children, until none there can be underfull.
 // A cut leaves one at any height. If they stayed, every few cuts and joins would add a level to the tree.
-func (in *join) raiseSeam(ctx context.Context, root Root, isLower bool) (_ Root, err error) {
+func (in *join) raiseBoundaryNodes(ctx context.Context, root Root, isLower bool) (_ Root, err error) {
 	for err == nil && len(root) > 0 {
 		index := 0
 		if isLower {
@@ -80,9 +80,9 @@ func (in *join) raiseSeam(ctx context.Context, root Root, isLower bool) (_ Root,
 	return root, err
 }
 
-// lowerSeam moves pointers into inner nodes, from the lowest height up, until root is within its limit.
+// lowerBoundaryNodes moves pointers into inner nodes, from the lowest height up, until root is within its limit.
 // Unlike lowerPointers it writes no underfull node: a short run first takes the children of its neighbor.
-func (in *join) lowerSeam(ctx context.Context, root Root) (_ Root, err error) {
+func (in *join) lowerBoundaryNodes(ctx context.Context, root Root) (_ Root, err error) {
 	for err == nil && len(root) > in.limits.MaxRootFanout {
 		run := slices.MinFunc(findPointerRuns(root, nil), func(a, b pointerRun) int { return a.height - b.height })
 		switch {

@@ -39,12 +39,12 @@ var mergeMutations = []Mutation{
 		{"internal/partition/merge.go", `IsCopied: true`, ``},
 	}},
 	{"purge-result-outlasts-merge", heads, "TestPurgeFromBeforeMergeIsSentAgain", []Edit{
-		{"internal/format/head/apply.go", `r.Kind == KindPurge && h.isRefusedBySeam(r)`, `false`},
+		{"internal/format/head/apply.go", `r.Kind == KindPurge && h.isRefusedByMergeBoundary(r)`, `false`},
 	}},
 	{"merge-keeps-lower-watermark", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
 		{"internal/format/head/merge.go", `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`, ``},
 	}},
-	{"seam-ends-before-hold", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
+	{"merge-boundary-ends-before-hold", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
 		{"internal/format/head/merge.go", `horizon := h.GetReclaimHorizon()`, `horizon := h.LowWatermark`},
 	}},
 	{"freeze-with-uncreated-links", scenarios, "TestHeadWithUncreatedLinkDoesNotFreeze", []Edit{
@@ -84,7 +84,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/merge.go", `h.History = append(h.History, upper.History...)`, ``},
 	}},
 	{"merge-admits-earlier-requests", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
-		{"internal/format/head/apply.go", ` || h.isRefusedBySeam(r)`, ``},
+		{"internal/format/head/apply.go", ` || h.isRefusedByMergeBoundary(r)`, ``},
 	}},
 	{"merge-keeps-holds", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
 		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
@@ -119,7 +119,7 @@ var mergeMutations = []Mutation{
 	}},
 	{"join-keeps-underfull-nodes", "internal/format/tree", "TestKeyShapesKeepTreeValidAndShallow", []Edit{
 		{"internal/format/tree/join.go", `root[index].Height == 0 ||`, `root[index].Height >= 0 ||`},
-		{"internal/format/tree/join.go", `in.lowerSeam(`, `in.lowerPointers(`},
+		{"internal/format/tree/join.go", `in.lowerBoundaryNodes(`, `in.lowerPointers(`},
 	}},
 	{"join-keeps-deep-underfull-nodes", "internal/format/tree", "TestRepeatedJoinsKeepDepthLogarithmic", []Edit{
 		{"internal/format/tree/join.go", `root[index].Height == 1 && `, ``},

@@ -44,7 +44,7 @@ func TestAttemptContinuesAcrossMergesOfAllItsHeads(t *testing.T) {
 		c.requireValues("a=1", "b=1", "c1=1")
 		requireEqual(c.t, "aborted attempts", writer.getCounter("retries:aborted"), 0)
 		c.advanceWatermarks()
-		requireEqual(c.t, "seam count", len(c.loadHead("a").Seams), 0)
+		requireEqual(c.t, "merge boundary count", len(c.loadHead("a").MergeBoundaries), 0)
 		c.requireIntact()
 	})
 }

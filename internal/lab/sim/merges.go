@@ -99,7 +99,7 @@ func (p *process) waitWhileHeld(ctx context.Context, name string) error {
 }
 
 func isAbsorb(h *head.Head) bool {
-	return slices.ContainsFunc(h.Seams, func(seam head.Seam) bool { return seam.Revision == h.Revision })
+	return slices.ContainsFunc(h.MergeBoundaries, func(boundary head.MergeBoundary) bool { return boundary.Revision == h.Revision })
 }
 
 // injectMergerKill may kill the process whose PUT of h has taken a step of a merge.
@@ -145,7 +145,7 @@ func (s *simulation) inspectStoredHead(h *head.Head) {
 	} else if isAbsorb(h) && len(h.Intents) > 0 {
 		s.counters[counterAbsorberWithIntents]++
 	}
-	if isAbsorb(h) && slices.ContainsFunc(h.Intents, func(in head.Intent) bool { return len(in.SeamKeys) > 0 }) {
+	if isAbsorb(h) && slices.ContainsFunc(h.Intents, func(in head.Intent) bool { return len(in.MergeBoundaryKeys) > 0 }) {
 		s.counters["merge:united_intents"]++
 	}
 	for _, root := range []tree.Root{h.LiveRoot, h.HistoryRoot} {
