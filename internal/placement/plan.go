@@ -144,7 +144,8 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		if w := p.findServer(load.Unit, getHealth); w != nil {
 			unit := &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
 			w.addUnit(unit)
-			p.units = append(p.units, unit)
+			// A move is handed over in order only if both versions list the unit.
+			p.units, w.hasMoved = append(p.units, unit), true
 		}
 	}
 	return orphans

@@ -160,3 +160,16 @@ func TestQuorum(t *testing.T) {
 		}
 	}
 }
+
+func TestNewUnitIsFirstAssignedWhereItIsServed(t *testing.T) {
+	f := newFleetModel(1, 8, 4, 0)
+	for range 8 {
+		f.addHead(100)
+	}
+	f.runRounds(1)
+	for _, load := range f.loads[4:] {
+		if unit, _ := f.table.FindUnit(load.Unit); unit.Member != RankMembers(f.ids, load.Unit)[0] {
+			t.Errorf("unit=%+v, expected the member that the hash selects", unit)
+		}
+	}
+}

@@ -17,9 +17,10 @@ import (
 type fitnessMonitor struct {
 	*Mesh
 	storeHold, cpuHold placement.Hold
-	// peerDelay is the duration of the peers' probes at comparedAt.
-	peerDelay            time.Duration
-	comparedAt, probedAt time.Time
+	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
+	// of the last two, as the few peers of one comparison may have shared the fault.
+	lastPeerDelay, peerDelay time.Duration
+	comparedAt, probedAt     time.Time
 	// hasStoreFault is the result of the last probe. isResigned also covers the hold after it.
 	hasStoreFault, isResigned bool
 	// windowStart is when the lag began or was last judged. The process had used windowCPUTime by then.
@@ -51,12 +52,12 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 		f.hasStoreFault, f.probedAt = true, time.Now()
 	}
 	if time.Since(f.comparedAt) > policy.PeerDelayMemory {
-		f.peerDelay = 0
+		f.lastPeerDelay, f.peerDelay = 0, 0
 	}
 	if time.Since(f.probedAt) >= policy.MinProbeInterval && (f.hasStoreFault || f.getStoreDelay() > placement.GetMaxStoreDelay(f.peerDelay, f.getLag())) {
 		result := f.compareProbes(ctx)
 		if f.probedAt = time.Now(); result.hasPeerDelay {
-			f.peerDelay, f.comparedAt = result.peerDelay, f.probedAt
+			f.peerDelay, f.lastPeerDelay, f.comparedAt = min(f.lastPeerDelay, result.peerDelay), result.peerDelay, f.probedAt
 		}
 		f.hasStoreFault = !result.isTimely && (f.hasStoreFault || result.hasPeerDelay)
 	}

@@ -29,7 +29,7 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 func (m *Mesh) getPingDelay(request message) time.Duration {
 	delay := 2*m.store.GetSlowRoundTrip() + 2*m.pingTime.getBound(4)
 	if request.kind == kindCall {
-		delay = min(delay, m.callTimes[request.method].getBound(3))
+		delay = min(delay, m.callTimes[request.method].getBound(4))
 	}
 	return max(delay, policy.MinPingTimeout)
 }
