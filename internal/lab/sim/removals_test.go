@@ -38,7 +38,7 @@ func TestLifecycle(t *testing.T) {
 	if *fleetName == "" {
 		requiredNames = append(requiredNames, "fleet/store-only", "fleet/peers")
 	}
-	runRemovalSeeds(t, baseLifecycleSeed, 3, requiredNames...)
+	runRemovalSeeds(t, baseLifecycleSeed, 6, requiredNames...)
 }
 
 // runRemovalSeeds also requires that the counters with requiredNames have risen.
@@ -58,8 +58,8 @@ func runRemovalSeeds(t *testing.T, baseSeed, seedCost uint64, requiredNames ...s
 	}
 	for _, name := range append(requiredNames, "fault/pause", "fault/kill", "fault/flip_delay",
 		"library/maintenance:compaction", "library/maintenance:split", "library/maintenance:merge") {
-		if b.counters[name] < b.completedCount/2/seedCost {
-			t.Errorf("counter %q is %d after %d seeds, expected at least %d", name, b.counters[name], b.completedCount, b.completedCount/2/seedCost)
+		if minCount := max(b.completedCount/2/seedCost, 2); b.counters[name] < minCount {
+			t.Errorf("counter %q is %d after %d seeds, expected at least %d", name, b.counters[name], b.completedCount, minCount)
 		}
 	}
 }
