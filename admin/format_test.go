@@ -186,7 +186,7 @@ func writeMergeStates(t *testing.T, store objectstore.Store) {
 	mustSucceed(t, db.Close(t.Context()))
 
 	_, view = loadView(t, openDatabase(t, store), "log/")
-	frozen := view.MakeNextRevision()
+	frozen := view.Head.MakeNextRevision()
 	if _, changed := frozen.ApplyRequest(t.Context(), view.NewFreeze(0), &head.Environment{}); !changed || manager.Telemetry.GetCounters()["maintenance:merge"] != 1 {
 		t.Fatalf("changed=%t, expected one merge and one frozen head", changed)
 	}

@@ -92,7 +92,7 @@ func TestRestoreWithoutHistoryRefusesEarlierReads(t *testing.T) {
 func raiseKeyFloor(t *testing.T, store objectstore.Store, key string, timestamp ledger.Timestamp) {
 	t.Helper()
 	manager, view := loadView(t, openDatabase(t, store), key)
-	next := view.MakeNextRevision()
+	next := view.Head.MakeNextRevision()
 	next.RaiseHistoryFloors(head.HistoryFloors{{Keys: keyrange.ForKey(keyrange.UserNamespace + key), Timestamp: uint64(timestamp)}})
 	mustSucceed(t, getError(store.PutObject(t.Context(), manager.GetHeadName(view.Keys.Start), head.EncodeHead(next), view.ETag)))
 }

@@ -18,10 +18,10 @@ import (
 // ResolveInBatch takes over the intent that a committed insert has in view, and reports whether it did.
 func (r *Resolver) ResolveInBatch(view *partition.View, status head.Status) bool {
 	own := view.FindIntent(status.ID)
-	if own == nil || !isBatchable(view.Head, own) || !policy.ShouldBatch(r.Settings, r.batchableCount.Add(1)) {
+	if own == nil || !isBatchable(view.Contents, own) || !policy.ShouldBatch(r.Settings, r.batchableCount.Add(1)) {
 		return false
 	}
-	batch := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return !isBatchable(view.Head, &in) })
+	batch := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return !isBatchable(view.Contents, &in) })
 	if len(batch) >= policy.GetResolveBatchSize(r.Settings) {
 		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 			r.Telemetry.ReportFailure(ctx, "resolve intents", r.resolveBatch(ctx, view, batch)) // The next writer repeats it.
@@ -32,7 +32,7 @@ func (r *Resolver) ResolveInBatch(view *partition.View, status head.Status) bool
 
 // isBatchable reports whether an intent in h may wait for a batch after its commit. It must add one
 // small key to a head without a combiner: few calls then meet it, and its Resolve would have a PUT to itself.
-func isBatchable(h *head.Head, in *head.Intent) bool {
+func isBatchable(h *head.Contents, in *head.Intent) bool {
 	if h.Load.Group != 0 || len(in.Writes) != 1 || len(in.Locks) > 1 || in.IsWide() || h.Keys.ContainsKey(in.PrimaryKey) {
 		return false
 	}
@@ -45,7 +45,7 @@ func isBatchable(h *head.Head, in *head.Intent) bool {
 
 // mayAwaitBatch reports whether the age of an intent in view is no sign that it was abandoned.
 func (r *Resolver) mayAwaitBatch(view *partition.View, in *head.Intent) bool {
-	return in != nil && isBatchable(view.Head, in)
+	return in != nil && isBatchable(view.Contents, in)
 }
 
 func (r *Resolver) resolveBatch(ctx context.Context, view *partition.View, batch []head.Intent) error {

@@ -105,7 +105,7 @@ func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner 
 		return r.ConfirmAbort(ctx, holder, status)
 	}
 	// An owner keeps a committed intent until its next PUT.
-	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && (holder.Excerpt == nil || err == nil && status.State == head.StatePending) {
+	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && (!holder.IsPartial() || err == nil && status.State == head.StatePending) {
 		r.noticeExpiredIntent(holder, *owner, false)
 	}
 	if err != nil || isValid || status.State != head.StatePending {

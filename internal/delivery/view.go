@@ -1,16 +1,22 @@
 package delivery
 
 import (
+	"context"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // View is a stored revision of a head, and when it is known to have been current.
 type View struct {
-	*head.Head
-	ETag objectstore.ETag
+	*head.Contents
+	// Contents belongs to Head or to Partial. The other one is nil.
+	Head    *head.Head
+	Partial *head.PartialView
+	ETag    objectstore.ETag
 	// The revision was current at some time after this point in the instance's
 	// sequence, which was at RequestedAt.
 	Sequence    uint64
@@ -20,6 +26,32 @@ type View struct {
 	IsCongested bool
 	// HasTurns means that closures are taking turns at the owner on the first key of an excerpt's extent.
 	HasTurns bool
+}
+
+// NewView returns a complete View that is not known to have been current.
+func NewView(h *head.Head, eTag objectstore.ETag, memorySize int) *View {
+	return &View{Contents: &h.Contents, Head: h, ETag: eTag, MemorySize: memorySize}
+}
+
+// IsPartial reports whether v has Partial instead of Head.
+func (v *View) IsPartial() bool { return v.Partial != nil }
+
+// HasIntentsIn reports whether v has every intent of its revision that writes in keys.
+func (v *View) HasIntentsIn(keys keyrange.Range) bool {
+	return !v.IsPartial() || v.Partial.HasIntentsIn(keys)
+}
+
+// HasStatusOf reports whether v has the status of attempt if its revision does.
+func (v *View) HasStatusOf(attempt head.Attempt) bool {
+	return !v.IsPartial() || v.Partial.HasStatusOf(attempt)
+}
+
+// GetStatus returns the status of attempt at this revision. v must own attempt.PrimaryKey.
+func (v *View) GetStatus(ctx context.Context, source tree.Source, attempt head.Attempt) (head.Status, error) {
+	if v.IsPartial() {
+		return v.Partial.GetStatus(ctx, source, attempt)
+	}
+	return v.Contents.GetStatus(ctx, source, attempt)
 }
 
 // GetMemorySize estimates the bytes that v retains.

@@ -167,7 +167,7 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 		timestamp, s.observed = max(timestamp, status.Timestamp), append(s.observed, status.ID)
 		resolves = append(resolves, &head.Request{Kind: head.KindResolve, RoutingKey: s.keys.Start, Status: status})
 	}
-	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && view.Excerpt == nil && !r.Partitions.Directory.Format.IsUpgradePending() {
+	if err == nil && min(timestamp, w.feed.ceiling.Load()) > view.Clock && !view.IsPartial() && !r.Partitions.Directory.Format.IsUpgradePending() {
 		// The PUT that the clock needs saves that of the resolution. An owner adds its deferred Resolves itself.
 		err = r.Partitions.SubmitBatch(ctx, view, resolves)
 	}
@@ -179,7 +179,7 @@ func (w *worker) selectTimestamp(ctx context.Context, view *partition.View, s *s
 func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segment) error {
 	f, first := w.feed, w.rest[0]
 	scan := read.ChangeScan{Keys: first.keys.IntersectRange(s.keys).IntersectRange(view.Keys), After: first.timestamp, Until: s.timestamp, ReadAheadSize: w.readAheadSize}
-	if view.Excerpt != nil {
+	if view.IsPartial() {
 		scan.ExpectedCount = excerptEntryCount
 	}
 	if scan.After < scan.Until {
@@ -191,7 +191,7 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 			if w.totalSize += getMemorySize(&change); f.selection.SelectsKey(change.Key) {
 				w.addChange(ctx, change, scan.Until)
 			}
-			if stopErr = ctx.Err(); stopErr == nil && view.Excerpt != nil && w.hasBacklog() {
+			if stopErr = ctx.Err(); stopErr == nil && view.IsPartial() && w.hasBacklog() {
 				stopErr = failure.ErrNotInExcerpt
 			}
 			return stopErr == nil

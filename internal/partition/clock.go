@@ -87,6 +87,7 @@ func (m *Manager) assumeClock(ctx context.Context, key string, timestamp uint64)
 		return nil, err
 	}
 	view.Head = new(*view.Head)
+	view.Contents = &view.Head.Contents
 	view.Clock = max(view.Clock, timestamp)
 	return &view, nil
 }

@@ -12,7 +12,7 @@ import (
 // compactHead is a flush that also does one step of the head's range deletions or purges. The
 // PUT that installs it claims the next step. A closing instance leaves that to the next writer.
 func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
-	plan := view.PlanFlush(m.Settings)
+	plan := view.Head.PlanFlush(m.Settings)
 	if m.Tasks.IsDraining() && plan.IsEmpty() {
 		return nil
 	}
@@ -36,7 +36,7 @@ func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
 		return err
 	}
 	m.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
-	if !installed.NeedsCompaction() || !plan.IsEmpty() {
+	if !installed.Head.NeedsCompaction() || !plan.IsEmpty() {
 		m.startSweep(installed)
 	}
 	return nil

@@ -50,15 +50,15 @@ func (m *Manager) LoadRangeExcerpts(ctx context.Context, keys keyrange.Range, fr
 
 // getWideExtent returns the extent of a view that can replace view, or nil if that is complete.
 func getWideExtent(view *View) *head.Extent {
-	if view.Excerpt == nil {
+	if !view.IsPartial() {
 		return nil
 	}
-	return &head.Extent{Attempt: view.Excerpt.Attempt}
+	return &head.Extent{Attempt: view.Partial.Attempt}
 }
 
 // MayRetryExcerpt reports whether a read of view that has failed with err, after retryCount retries, continues with another excerpt.
 func MayRetryExcerpt(view *View, err error, retryCount int) bool {
-	return view.Excerpt != nil && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxExcerptRetryCount
+	return view.IsPartial() && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxExcerptRetryCount
 }
 
 func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
@@ -132,12 +132,13 @@ func (h routeHost) ConfirmStoredView(ctx context.Context, start string, freshnes
 }
 
 func (h routeHost) NoticeReply(view *View, statuses []head.Status) {
-	h.observeClocks(view.Head)
+	h.observeClocks(view.Contents, view.Load.UpdatedAt)
 	h.learnStarts(view)
 	h.heads.EvictEarlierView(view)
 	h.replies.RecordReply(view)
-	if view.Phase == head.PhaseForwarding && view.Excerpt != nil {
-		view.Excerpt = nil // The record is final and has no other content.
+	if view.Phase == head.PhaseForwarding && view.IsPartial() {
+		view.Head, view.Partial = &head.Head{Contents: *view.Contents}, nil // The record is final and has no other content.
+		view.Contents = &view.Head.Contents
 		h.heads.StoreView(new(*view))
 	}
 	for _, status := range statuses {

@@ -31,10 +31,10 @@ func (m *Manager) startMaintenance(view *View) {
 			return m.SplitHead(ctx, view, separators)
 		}
 		m.getLayoutConditions().RecordFlush(view.Head)
-		if view.NeedsCompaction() {
+		if view.Head.NeedsCompaction() {
 			return m.compactHead(ctx, view)
 		}
-		return m.FlushHead(ctx, view, view.PlanFlush(m.Settings))
+		return m.FlushHead(ctx, view, view.Head.PlanFlush(m.Settings))
 	})
 }
 

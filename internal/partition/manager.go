@@ -116,13 +116,15 @@ func (m *Manager) GetHeadName(start string) string {
 	return m.Directory.Names.GetHeadName(head.GetID(start))
 }
 
-func (m *Manager) observeClocks(h *head.Head) {
-	m.Store.ObserveConvergentMicros(h.GetLatestWriteTime())
+func (m *Manager) observeClocks(h *head.Contents, latestWriteTime uint64) {
+	m.Store.ObserveConvergentMicros(latestWriteTime)
 	m.Store.ObserveStoredWallMicros(h.MaxWallTime)
 	m.observed.clock.RaiseValue(h.Clock)
 }
 
-func (h routeHost) NoticeDecodedHead(decoded *head.Head) { h.observeClocks(decoded) }
+func (h routeHost) NoticeDecodedHead(decoded *head.Head) {
+	h.observeClocks(&decoded.Contents, decoded.GetLatestWriteTime())
+}
 
 func (h routeHost) NoticeFetchedLinks(view *View) { h.learnStarts(view) }
 

@@ -186,7 +186,7 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
 	if prepared := m.merges.takePrepared(start); prepared != nil {
-		if isOwn = true; frozen.Excerpt != nil || frozen.TreeVersion != prepared.upper.TreeVersion {
+		if isOwn = true; frozen.IsPartial() || frozen.TreeVersion != prepared.upper.TreeVersion {
 			m.startLoggedTask("merge", frozen, func(ctx context.Context) error { return m.Objects.ReclaimObjects(ctx, prepared.nodeIDs) })
 		} else if err := m.installMerge(ctx, prepared, frozen); err != nil {
 			return err
@@ -200,7 +200,7 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 			return err
 		case !isOwn && time.Now().Before(takeoverAt):
 			err = background.SleepFor(ctx, policy.MergePollInterval)
-		case frozen.Excerpt != nil:
+		case frozen.IsPartial():
 			if frozen, err = m.LoadHeadByStart(ctx, start); err == nil && frozen.Phase != head.PhaseFrozen {
 				return nil
 			}

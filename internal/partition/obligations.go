@@ -66,7 +66,7 @@ func (o *Obligations) GetViews() []*View {
 func (s *Submission) recordObligation(ctx context.Context, view *View) {
 	m := s.manager
 	hasTakenOver := view.Load.ClaimCount > 1 && view.Load.ClaimRevision > s.pending.MinRevision && m.edits.findTask(view.Keys.Start) != nil
-	if view.Excerpt != nil || !hasTakenOver && m.Store.IsLongLived() {
+	if view.IsPartial() || !hasTakenOver && m.Store.IsLongLived() {
 		return
 	}
 	if o, isTracked := ctx.Value(obligationsKey{}).(*Obligations); isTracked {
@@ -91,7 +91,7 @@ func (m *Manager) WaitForMaintenance(ctx context.Context, start string) error {
 // head that refused it. A short-lived process cannot wait for another's claim to lapse, so it ignores that claim.
 func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) bool {
 	m, view := s.manager, result.View
-	if result.Code != head.CodeOverloaded || s.hasFlushed || view.Excerpt != nil || !view.IsOverloaded(s.request, m.Settings) {
+	if result.Code != head.CodeOverloaded || s.hasFlushed || view.IsPartial() || !view.Head.IsOverloaded(s.request, m.Settings) {
 		return false
 	}
 	if m.edits.findTask(view.Keys.Start) == nil {

@@ -37,7 +37,7 @@ func (o *Objects) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error
 // ReclaimGarbage reclaims the object of an entry of view.Garbage, and returns its former size if that is known.
 // isMarked is false while it holds a node that an edit may install: the entry must then stay.
 func (o *Objects) ReclaimGarbage(ctx context.Context, view *View, id tree.ObjectID) (isMarked bool, size int, err error) {
-	return o.reclaimSlot(ctx, id, view.GetReclaimHorizon())
+	return o.reclaimSlot(ctx, id, view.Head.GetReclaimHorizon())
 }
 
 // reclaimSlot puts the marker in the object of id, unless that holds another node with a base revision of at least horizon.
@@ -98,7 +98,7 @@ func (m *Manager) getGarbageLifetime(view *View) time.Duration {
 func (m *Manager) reclaimOldGarbage(ctx context.Context, view *View, spares map[tree.Slot]spare) ([]tree.ObjectID, error) {
 	var marked, old []tree.ObjectID
 	wallTime, minAge := m.Store.GetConvergentMicros(), uint64((m.getGarbageLifetime(view) * 5 / 4).Microseconds())
-	for _, garbage := range view.Garbage {
+	for _, garbage := range view.Head.Garbage {
 		if _, isSpare := spares[garbage.ID.GetSlot()]; m.Objects.marked.Contains(garbage.ID) {
 			marked = append(marked, garbage.ID)
 		} else if !isSpare && head.GetDistance(wallTime, garbage.WallTime) > minAge && len(old) < maxReclaimCount {

@@ -26,7 +26,7 @@ func (h routeHost) NewRoutes(q *queue.Queue) (routes []delivery.Route) {
 // trip. With reload, it reloads the head, so that the PUT is less likely to lose a race.
 func (m *Manager) PrepareWrite(view *View, reload bool) {
 	switch {
-	case view.Excerpt != nil:
+	case view.IsPartial():
 	case m.IsIndirect(view):
 		m.outboxes.PrepareOutbox(view.Load.Group)
 	case reload:
@@ -36,7 +36,7 @@ func (m *Manager) PrepareWrite(view *View, reload bool) {
 
 // IsIndirect reports whether requests to view's head travel through the store to another instance.
 func (m *Manager) IsIndirect(view *View) bool {
-	return view.Excerpt == nil && view.Load.Group != 0 && m.Settings.CombineRate != 0
+	return !view.IsPartial() && view.Load.Group != 0 && m.Settings.CombineRate != 0
 }
 
 // FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.

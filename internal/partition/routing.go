@@ -126,7 +126,7 @@ func (m *Manager) followLink(ctx context.Context, link head.Link, source *View, 
 
 // createMissingHead creates the head of link if source or one of its ancestors still holds the initial state.
 func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source *View) (err error) {
-	if source.Excerpt != nil {
+	if source.IsPartial() {
 		link.InitialState = ""
 		if source, err = m.LoadHeadByStart(ctx, source.Keys.Start); err != nil {
 			return err

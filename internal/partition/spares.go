@@ -59,8 +59,8 @@ func (p *sparePool) takeSpare(view *View) (spare, bool) {
 	headID := head.GetID(view.Keys.Start)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := 0; index < len(view.Garbage) && len(p.eTags) > 0; index++ {
-		id := view.Garbage[index].ID
+	for index := 0; index < len(view.Head.Garbage) && len(p.eTags) > 0; index++ {
+		id := view.Head.Garbage[index].ID
 		if eTag := p.eTags[id]; eTag != objectstore.NoETag && !id.IsLegacy && id.Head == headID {
 			delete(p.eTags, id)
 			return spare{id, eTag}, true

@@ -32,7 +32,7 @@ func (r *starvationRoute) DeliverRequests(_ context.Context, view *View, request
 	isStarving := false
 	for _, p := range requests {
 		if since, found := r.waitingSince[p]; !found || view.Revision >= since+policy.StarvationRevisionCount {
-			r.waitingSince[p], isStarving = view.Revision, isStarving || found && view.FindOutcome(p.Request).Code != head.CodeDone
+			r.waitingSince[p], isStarving = view.Revision, isStarving || found && view.Head.FindOutcome(p.Request).Code != head.CodeDone
 		}
 	}
 	if m := r.manager; isStarving && view.Load.Group == 0 && m.Settings.CombineRate != 0 {

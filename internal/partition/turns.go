@@ -27,7 +27,7 @@ func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) (turn.G
 
 // AnnounceWrites is turn.Table.AnnounceWrites for the turn that came with view. An unreachable owner does not stop the attempt.
 func (m *Manager) AnnounceWrites(ctx context.Context, view *View, announcement turn.Announcement) bool {
-	if view.Excerpt == nil {
+	if !view.IsPartial() {
 		return m.turns.AnnounceWrites(announcement, view)
 	}
 	isAccepted, err := m.Peers.AnnounceWrites(ctx, view.Keys.Start, announcement)
@@ -36,7 +36,7 @@ func (m *Manager) AnnounceWrites(ctx context.Context, view *View, announcement t
 
 // ReleaseTurn ends the turn that came with view.
 func (m *Manager) ReleaseTurn(view *View, request *turn.Request) {
-	if view.Excerpt == nil {
+	if !view.IsPartial() {
 		m.turns.ReleaseTurn(request.Transaction)
 	} else {
 		m.Peers.ReleaseTurn(view.Keys.Start, request.GetFirstKey(), request.Transaction)

@@ -26,7 +26,8 @@ type ChangeScan struct {
 // owns scan.Keys, and its clock has reached scan.Until. The caller checks the history floors and loads external values.
 // If it ends early, it has passed all versions of the keys below lastKey.
 func (r Reader) VisitChanges(ctx context.Context, view *partition.View, scan ChangeScan, visit func(tree.Entry) bool) (lastKey string, err error) {
-	s, p := r.NewSnapshotSession(NewSnapshot(scan.Until), nil), &pin{view: &partition.View{Head: new(*view.Head)}}
+	s, p := r.NewSnapshotSession(NewSnapshot(scan.Until), nil), &pin{view: new(*view)}
+	p.view.Contents = new(*view.Contents)
 	p.view.HistoryFloors = nil
 	committed, err := s.getCommittedEntries(ctx, p, scan.Keys)
 	if err != nil {

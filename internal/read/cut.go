@@ -58,7 +58,7 @@ func listCommitted(view *partition.View) (ids []tree.TransactionID) {
 
 // hasNoFlips reports whether view shows that no commit has recently flipped on its head.
 func hasNoFlips(view *partition.View) bool {
-	return view.Excerpt == nil && len(listCommitted(view)) == 0
+	return !view.IsPartial() && len(listCommitted(view)) == 0
 }
 
 // loadCut returns a cut after the reads of s, which a change in the head of key has invalidated.

@@ -10,7 +10,7 @@ import (
 )
 
 func newView(start, end string, revision uint64, live ...tree.Entry) *partition.View {
-	return &partition.View{Head: &head.Head{Keys: keyrange.Range{Start: start, End: end}, Revision: revision, Live: live}}
+	return &partition.View{Contents: &head.Contents{Keys: keyrange.Range{Start: start, End: end}, Revision: revision, Live: live}}
 }
 
 // The cut knows two heads, which have since merged with a third.

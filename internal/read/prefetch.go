@@ -35,7 +35,7 @@ func (s *Session) needsSecondPass() bool { return s.isReadOnly && s.snapshot == 
 func (s *Session) startSecondPass(ctx context.Context) {
 	pins, freshness := s.planSecondPass()
 	for _, p := range pins {
-		if p.view.Excerpt == nil {
+		if !p.view.IsPartial() {
 			s.reader.startPrefetch(ctx, func(ctx context.Context) error {
 				_, err := s.reader.Partitions.LoadHead(ctx, p.view.Keys.Start, freshness)
 				return err

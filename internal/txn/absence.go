@@ -19,7 +19,7 @@ var errAbsenceUnknown = errors.New("the key has a value, or belongs to another h
 // An owner caches few leaves, so its own search would add a round trip to the request. This one overlaps the
 // prewrites, and uses the caches of the replicas. What remains is a search of the nodes written since.
 func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View, checks []head.Write) uint64 {
-	if view.Excerpt == nil || len(checks) == 0 || len(view.LiveRoot) == 0 {
+	if !view.IsPartial() || len(checks) == 0 || len(view.LiveRoot) == 0 {
 		return 0
 	}
 	extent := head.NewExtent(keyrange.ForKey(checks[0].Key))
@@ -53,7 +53,7 @@ func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View,
 // startAbsenceSearch does beside a Prewrite what checkAbsence would otherwise do after it. The channel receives the result of findAbsenceRevision.
 func (a *attempt) startAbsenceSearch(ctx context.Context, view *partition.View, checks []head.Write) <-chan uint64 {
 	revision := make(chan uint64, 1)
-	if view.Excerpt != nil && len(checks) > 0 {
+	if view.IsPartial() && len(checks) > 0 {
 		a.Tasks.StartGoroutine(func(context.Context) { revision <- a.findAbsenceRevision(ctx, view, checks) })
 		return revision
 	}

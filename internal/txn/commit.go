@@ -88,8 +88,8 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	// CodeWrongRange is not final: an extrapolated base revision can outlast a merge.
 	a.isInDoubt = result.Code != head.CodeDone && (result.Code == head.CodeBelowWatermark || submission.MayApply())
 	a.statusView, a.status = result.View, result.Status
-	a.isRejectionUnstored = !submission.MayApply() && result.View.Excerpt == nil && result.Rejection.Reason == head.ReasonStaleRead &&
-		result.View.FindOutcome(commit).Code == head.CodeNotApplied
+	a.isRejectionUnstored = !submission.MayApply() && !result.View.IsPartial() && result.Rejection.Reason == head.ReasonStaleRead &&
+		result.View.Head.FindOutcome(commit).Code == head.CodeNotApplied
 	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
 }
 

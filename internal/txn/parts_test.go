@@ -10,7 +10,7 @@ import (
 
 func TestPartWhoseViewWasSplitIsPlannedAgain(t *testing.T) {
 	for end, expected := range map[string]bool{"kb": true, "kc": false} {
-		p := &part{view: &partition.View{Head: head.NewHead(keyrange.Range{Start: "k", End: end})}, span: keyrange.ForKey("kb")}
+		p := &part{view: &partition.View{Contents: &head.NewHead(keyrange.Range{Start: "k", End: end}).Contents}, span: keyrange.ForKey("kb")}
 		if isStale := hasLostKeys([]*part{p}); isStale != expected {
 			t.Errorf("end=%q: hasLostKeys=%t, expected %t", end, isStale, expected)
 		}

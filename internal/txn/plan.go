@@ -158,7 +158,7 @@ func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
 		a.hasContendedWrite,
 		func(p *part) bool {
 			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
-			return (p.view.Excerpt == nil || hasOtherAdd) && a.hasContendedAdd(ctx, p)
+			return (!p.view.IsPartial() || hasOtherAdd) && a.hasContendedAdd(ctx, p)
 		},
 		a.hasBusyWrite,
 		func(p *part) bool { return countPrecedents(p, parts) >= policy.MinPrecedentCount },
@@ -214,7 +214,7 @@ func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
 			return false
 		}
 		entry, found := p.view.FindBufferedVersion(write.Key)
-		if callCount++; p.view.Excerpt != nil && callCount <= policy.MaxSmallCount {
+		if callCount++; p.view.IsPartial() && callCount <= policy.MaxSmallCount {
 			entry, _ = a.partitions.PreviewVersion(ctx, write.Key)
 			found = entry.Timestamp != 0
 		}

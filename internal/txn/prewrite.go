@@ -24,7 +24,7 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		a.partitions.AnnounceCommit(a.statusView)
 	}
 	for _, write := range a.plan.commit.writes {
-		if !write.IsUnconditional() && a.statusView.Excerpt == nil && !a.partitions.IsIndirect(a.statusView) {
+		if !write.IsUnconditional() && !a.statusView.IsPartial() && !a.partitions.IsIndirect(a.statusView) {
 			a.reader.PrefetchVersion(ctx, a.statusView, write.Key)
 		}
 	}

@@ -35,7 +35,7 @@ type repair struct {
 // canRepair reports whether the attempt keeps its intents after a stale read.
 func (a *attempt) canRepair(t *Transaction, all items, parts []*part) bool {
 	// Owners merge partitions, so their count says little about the size of a transaction.
-	isLarge := len(parts) >= a.Settings.RepairPartitionCount || len(parts) > 1 && parts[0].view.Excerpt != nil && len(all.reads) > policy.MaxSmallCount
+	isLarge := len(parts) >= a.Settings.RepairPartitionCount || len(parts) > 1 && parts[0].view.IsPartial() && len(all.reads) > policy.MaxSmallCount
 	return isLarge && len(all.reads) > 0 &&
 		a.conditional == nil && len(a.owner.UnlockedReads) == 0 && !t.isSpeculative && t.runDuration < policy.MaxRepairRunDuration
 }

@@ -64,7 +64,7 @@ func (a *attempt) resolveParts(status head.Status) {
 		}
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
-		if a.repair != nil && status.State == head.StateCommitted && p.view.Excerpt == nil {
+		if a.repair != nil && status.State == head.StateCommitted && !p.view.IsPartial() {
 			a.resolver.StartResolvingLater(keys, status)
 		} else {
 			a.resolver.StartResolving(p.view, keys, status)

@@ -109,7 +109,7 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 // three round trips, and winning a race takes less than one. An instance that reaches the head through an inbox never wins against the owner's turns.
 func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	winner, view := c.partitions.PreviewVersion(ctx, key)
-	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0)
+	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.IsPartial() || view.Load.InboxCount == 0)
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

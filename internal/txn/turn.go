@@ -61,7 +61,7 @@ type activeTurn struct {
 
 func (t *activeTurn) isGranted() bool { return t.View != nil }
 
-func (t *activeTurn) isFromOwner() bool { return t.isGranted() && t.View.Excerpt != nil }
+func (t *activeTurn) isFromOwner() bool { return t.isGranted() && t.View.IsPartial() }
 
 func (t *activeTurn) includesKey(key string) bool {
 	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key))

@@ -149,7 +149,7 @@ func (r *route) recordPut(sentAt time.Time, size int, applied []*delivery.Pendin
 
 // applyRequests returns the next revision and the requests that changed it.
 func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending, wallTime uint64) (next *head.Head, applied []*delivery.Pending, isOverloaded bool) {
-	next = view.MakeNextRevision()
+	next = view.Head.MakeNextRevision()
 	isTurnDelayed := false
 	for _, p := range requests {
 		state := r.getState(p)
@@ -167,7 +167,7 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 			(!outcome.Rejection.IsTransient() || p.Freshness.AcceptsRequest(view.Sequence, view.RequestedAt)):
 			// No copy of the request exists that could apply later, so the rejection needs no record.
 			p.SetOutcome(outcome, view)
-			next = view.MakeNextRevision()
+			next = view.Head.MakeNextRevision()
 		case changed:
 			applied = append(applied, p)
 		case outcome.Code == head.CodeNeedsNodes:
@@ -187,7 +187,7 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 func (r *route) handleConflict(ctx context.Context, current *delivery.View, applied []*delivery.Pending, ignoredCount int) error {
 	conflictCount := 0
 	for _, p := range applied {
-		if current.FindOutcome(p.Request).Code == head.CodeNotApplied {
+		if current.Head.FindOutcome(p.Request).Code == head.CodeNotApplied {
 			p.LostRaceCount++
 			p.WasSent = p.MayApply
 			conflictCount = max(conflictCount, p.LostRaceCount)

@@ -43,7 +43,7 @@ func (s *Service) completeConditionalCommit(ctx context.Context, view *delivery.
 	prerequisite, results := commit.Prerequisite, make(chan head.Result, 1)
 	poll := func(context.Context) {
 		if participant, err := s.host.LoadHead(ctx, prerequisite.RoutingKey, s.host.RequireFresh()); err == nil {
-			if result := participant.FindResult(prerequisite.RequestID); result != nil {
+			if result := participant.Head.FindResult(prerequisite.RequestID); result != nil {
 				select {
 				case results <- *result:
 				default:

@@ -59,7 +59,7 @@ func (s *Service) SelectInboxCount(next *head.Head) uint64 {
 
 // hasBecomeIdle reports whether the inboxes that view names are left from an earlier load.
 func (s *Service) hasBecomeIdle(view *delivery.View) bool {
-	return view.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(s.store.GetSlowRoundTrip())/2
+	return view.Head.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(s.store.GetSlowRoundTrip())/2
 }
 
 // noticeInboxes makes the owner of view's head read the inboxes that view names.

@@ -18,7 +18,7 @@ func (s *Service) receiveRequests(ctx context.Context, requests []*head.Request,
 		}
 		if request.Prerequisite.RequestID == 0 {
 			s.enqueueRemoteRequest(view, request)
-		} else if code := view.FindOutcome(request).Code; code == head.CodeNotApplied || code == head.CodeBlocked {
+		} else if code := view.Head.FindOutcome(request).Code; code == head.CodeNotApplied || code == head.CodeBlocked {
 			s.Tasks.StartGoroutine(func(ctx context.Context) { s.completeConditionalCommit(ctx, view, *request) })
 		}
 	}

@@ -67,8 +67,8 @@ func (s *Service) listNodeChanges(current, base *head.Slice, bounds keyrange.Ran
 		}
 	}
 	if current.TreeVersion > base.TreeVersion {
-		for _, garbage := range slices.Backward(current.Garbage) {
-			if slices.Contains(base.Garbage, garbage) {
+		for _, garbage := range slices.Backward(current.Complete.Garbage) {
+			if slices.Contains(base.Complete.Garbage, garbage) {
 				break
 			}
 			changes.replaced = append(changes.replaced, garbage.ID)

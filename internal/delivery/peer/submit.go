@@ -83,7 +83,7 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 
 func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {
 	if f.isDeferrable {
-		result := delivery.Result{Outcome: view.FindOutcome(f.request), View: view}
+		result := delivery.Result{Outcome: view.Head.FindOutcome(f.request), View: view}
 		if result.Code == head.CodeNotApplied {
 			s.host.DeferResolve(view, f.request)
 			result.Code = head.CodeDone

@@ -68,10 +68,7 @@ func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view 
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
 	part := view.MakeExcerpt(extent)
-	head.PutHead(e, part)
-	e.PutRange(part.Excerpt.IntentKeys)
-	head.PutAttempt(e, extent.Attempt)
-	e.PutBool(part.Excerpt.HasAllStatuses)
+	head.PutPartialView(e, part)
 	e.PutBool(s.turns.HasRecentConflict(extent.Keys.Start))
 	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)
 	head.PutSummaries(e, view.Summaries)
@@ -136,15 +133,15 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 // decodeSourcedView is decodeView for the reply of source.
 func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.Time, source replica) (*delivery.View, error) {
 	view := &delivery.View{MemorySize: d.GetRemainingSize(), RequestedAt: sentAt.Add(-time.Duration(d.GetInt()))}
-	isExcerpt := d.GetBool()
-	view.Head = head.GetHead(d, start)
 	var statuses []head.Status
-	if isExcerpt {
-		view.Excerpt = &head.Excerpt{IntentKeys: d.GetRange(), Attempt: head.GetAttempt(d), HasAllStatuses: d.GetBool()}
+	if d.GetBool() {
+		view.Partial = head.GetPartialView(d, start)
+		view.Contents = &view.Partial.Contents
 		view.HasTurns, statuses = d.GetBool(), codec.GetList(d, head.GetStatus)
-		s.decodeRoots(d, view.Head, source)
+		s.decodeRoots(d, view.Partial, source)
 	} else {
-		view.ETag = objectstore.ETag(d.GetString())
+		view.Head = head.GetHead(d, start)
+		view.Contents, view.ETag = &view.Head.Contents, objectstore.ETag(d.GetString())
 	}
 	if err := d.FinishDecoding(); err != nil {
 		return nil, errors.Join(ErrNoOwner, err)
@@ -153,7 +150,7 @@ func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.
 	return view, nil
 }
 
-func (s *Service) decodeRoots(d *codec.Decoder, part *head.Head, source replica) {
+func (s *Service) decodeRoots(d *codec.Decoder, part *head.PartialView, source replica) {
 	summaries := head.GetSummaries(d)
 	for index, root := range [...]*tree.Root{&part.LiveRoot, &part.HistoryRoot} {
 		remote := &remoteTree{s, fragmentQuery{start: part.Keys.Start, revision: part.Revision, section: tree.Section(index)}, source, codec.GetList(d, tree.GetFragment)}

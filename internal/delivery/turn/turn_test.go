@@ -25,7 +25,7 @@ func runWithTable(t *testing.T, run func(fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		table := NewTable(func() uint64 { return uint64(time.Now().UnixMicro()) },
 			func(delay policy.Delay) time.Duration { return delay.GetDuration(policy.ReferenceRoundTrip) })
-		run(fixture{table, t, &delivery.View{Head: &head.Head{Live: []tree.Entry{{Key: "key", Value: "stored", Timestamp: 1}}}}})
+		run(fixture{table, t, delivery.NewView(&head.Head{Contents: head.Contents{Live: []tree.Entry{{Key: "key", Value: "stored", Timestamp: 1}}}}, "", 0)})
 	})
 }
 

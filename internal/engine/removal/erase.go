@@ -68,7 +68,7 @@ func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error
 	return r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		return r.waitForMaintenance(ctx, view, part[0].Start, func(view *partition.View) bool {
 			settings := r.partitions.Settings
-			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.PlanFlush(settings).IsEmpty()
+			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.Head.PlanFlush(settings).IsEmpty()
 		})
 	})
 }

@@ -89,11 +89,11 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 			view, code = result.View, result.Code
 		}
 		// The purge of an interrupted erasure lists the same keys.
-		awaited := slices.DeleteFunc(slices.Clone(view.Purges), func(other head.Purge) bool {
+		awaited := slices.DeleteFunc(slices.Clone(view.Head.Purges), func(other head.Purge) bool {
 			return other.ID != purge.ID && (!erasesKeys(purge) || !slices.ContainsFunc(other.Ranges, part.OverlapsRange))
 		})
 		last, err := r.waitForMaintenance(ctx, view, key, func(view *partition.View) bool {
-			return !slices.ContainsFunc(awaited, func(other head.Purge) bool { return view.HasPurge(other.ID) })
+			return !slices.ContainsFunc(awaited, func(other head.Purge) bool { return view.Head.HasPurge(other.ID) })
 		})
 		if err == nil && view.Keys.End != "" && last.Keys.EndsAfter(view.Keys.End) {
 			last = view // Keys that left before the request applied may have returned without the purge.
@@ -105,7 +105,7 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 // FinishCompaction returns when view's head has finished the range deletions and purges that view lists.
 func (r Remover) FinishCompaction(ctx context.Context, view *partition.View) (*partition.View, error) {
 	return r.waitForMaintenance(ctx, view, view.Keys.Start, func(current *partition.View) bool {
-		return !slices.ContainsFunc(view.Purges, func(purge head.Purge) bool { return current.HasPurge(purge.ID) }) &&
+		return !slices.ContainsFunc(view.Head.Purges, func(purge head.Purge) bool { return current.Head.HasPurge(purge.ID) }) &&
 			!slices.ContainsFunc(current.RangeDeletions, func(d head.RangeDeletion) bool { return d.Revision <= view.Revision })
 	})
 }

@@ -62,7 +62,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			view, err = r.forgetRequests(ctx, view, part.IntersectRange(view.Keys))
 		}
 		// The purge of an interrupted erasure may list keys that its repetition can no longer derive.
-		if err == nil && slices.ContainsFunc(view.Purges, func(purge head.Purge) bool {
+		if err == nil && slices.ContainsFunc(view.Head.Purges, func(purge head.Purge) bool {
 			return purge.Removal == head.RemovalErased && scopes.OverlapsRange(purge.Scope)
 		}) {
 			view, err = r.FinishCompaction(ctx, view)
@@ -126,7 +126,7 @@ func hasAbortedStatusIn(view *partition.View, keys keyrange.Set) bool {
 func erasesKeys(purge head.Purge) bool { return purge.Removal == head.RemovalErased }
 
 func hasRejectionOf(view *partition.View, keys keyrange.Set) bool {
-	return slices.ContainsFunc(view.Results, func(result head.Result) bool { return keys.ContainsKey(result.Rejection.Key) }) ||
+	return slices.ContainsFunc(view.Head.Results, func(result head.Result) bool { return keys.ContainsKey(result.Rejection.Key) }) ||
 		slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return keys.ContainsKey(status.Rejection.Key) })
 }
 

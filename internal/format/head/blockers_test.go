@@ -16,7 +16,7 @@ func newInterleavedRewrites(keyCount int) (*Head, *Request) {
 		in.Writes, in.Locks = append(in.Writes, TentativeWrite{Key: held}), append(in.Locks, Lock{Keys: keyrange.ForKey(held)})
 		r.Writes, r.Reads = append(r.Writes, Write{Key: requested}), append(r.Reads, Read{Keys: keyrange.ForKey(requested)})
 	}
-	return &Head{Intents: []Intent{in}}, r
+	return &Head{Contents: Contents{Intents: []Intent{in}}}, r
 }
 
 func TestUnrelatedItemsDoNotChangeBlockers(t *testing.T) {

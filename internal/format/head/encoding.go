@@ -97,7 +97,7 @@ func DecodeHead(start string, body []byte) (h *Head, memorySize int, err error) 
 
 // GetHead reads what PutHead wrote for the head that starts at start.
 func GetHead(d *codec.Decoder, start string) *Head {
-	h := &Head{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}
+	h := &Head{Contents: Contents{Keys: d.GetRange(), OriginalEnd: d.GetString(), Parent: d.GetString()}}
 	h.Phase, h.Absorber, h.HasAbsorbed, h.HasFrozenNeighbor = Phase(d.GetByte()), d.GetString(), d.GetBool(), d.GetBool()
 	var window storedWindow
 	for _, number := range h.getNumbers(&window) {

@@ -1,10 +1,13 @@
 package head
 
 import (
+	"context"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // Extent says which part of a head a caller is about to use.
@@ -64,11 +67,12 @@ func NewExtent(keys keyrange.Range) Extent {
 	return Extent{Keys: keys}
 }
 
-// Excerpt marks a Head that is a part of a revision, and says which part. No request can be applied to it.
+// PartialView is the part of a revision that an Extent selects. It is never stored.
 //
 // It has every version, but in its roots: Live and History are empty. It has the
-// statuses of its own intents, and no results. It has Links unless it owns all keys of its Extent.
-type Excerpt struct {
+// statuses of its own intents. It has Links unless it owns all keys of its Extent.
+type PartialView struct {
+	Contents
 	// IntentKeys is a range in which no omitted intent writes.
 	IntentKeys keyrange.Range
 	// Attempt is that of the Extent.
@@ -77,30 +81,48 @@ type Excerpt struct {
 	HasAllStatuses bool
 }
 
-// HasIntentsIn reports whether h has every intent of its revision that writes in keys.
-func (h *Head) HasIntentsIn(keys keyrange.Range) bool {
-	return h.Excerpt == nil || h.Excerpt.IntentKeys.ContainsRange(keys)
-}
+// HasIntentsIn reports whether v has every intent of its revision that writes in keys.
+func (v *PartialView) HasIntentsIn(keys keyrange.Range) bool { return v.IntentKeys.ContainsRange(keys) }
 
-// HasStatusOf reports whether h has the status of attempt if its revision does.
-func (h *Head) HasStatusOf(attempt Attempt) bool {
-	if h.Excerpt == nil || h.Excerpt.Attempt == attempt || h.Excerpt.HasAllStatuses {
+// HasStatusOf reports whether v has the status of attempt if its revision does.
+func (v *PartialView) HasStatusOf(attempt Attempt) bool {
+	if v.Attempt == attempt || v.HasAllStatuses {
 		return true
 	}
-	in := h.FindIntent(attempt.ID)
+	in := v.FindIntent(attempt.ID)
 	return in != nil && in.Attempt == attempt
+}
+
+// GetStatus is Contents.GetStatus that declines an attempt whose status v may lack.
+func (v *PartialView) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
+	if !v.HasStatusOf(attempt) {
+		return Status{}, failure.ErrNotInExcerpt
+	}
+	return v.Contents.GetStatus(ctx, source, attempt)
+}
+
+// PutPartialView appends v.
+func PutPartialView(e *codec.Encoder, v *PartialView) {
+	PutHead(e, &Head{Contents: v.Contents})
+	e.PutRange(v.IntentKeys)
+	PutAttempt(e, v.Attempt)
+	e.PutBool(v.HasAllStatuses)
+}
+
+// GetPartialView reads what PutPartialView wrote for the head that starts at start.
+func GetPartialView(d *codec.Decoder, start string) *PartialView {
+	return &PartialView{GetHead(d, start).Contents, d.GetRange(), GetAttempt(d), d.GetBool()}
 }
 
 // OmittedState replaces a Link's InitialState in an excerpt. Each reader of a splitting head would otherwise get a whole head.
 const OmittedState = "\x00"
 
-// MakeExcerpt returns the excerpt for extent of a complete head, or of a Slice that can answer it. The caller sets its roots.
-func (h *Head) MakeExcerpt(extent *Extent) *Head {
-	part := *h
-	part.Excerpt = &Excerpt{Attempt: extent.Attempt, HasAllStatuses: extent.Keys == keyrange.Range{}}
+// MakeExcerpt returns the partial view for an extent that s can answer. The caller sets its roots.
+func (s *Slice) MakeExcerpt(extent *Extent) *PartialView {
+	h := &s.Contents
+	part := PartialView{*h, s.IntentKeys, extent.Attempt, extent.Keys == keyrange.Range{}}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil
-	part.Intents, part.Statuses, part.Results, part.Garbage, part.Checkpoints, part.Load.Separators, part.Load.LegacySamples = nil, nil, nil, nil, nil, nil, nil
-	part.Purges = nil
+	part.Intents, part.Statuses, part.Load.Separators, part.Load.LegacySamples = nil, nil, nil, nil
 	part.FlushedStatusBound = max(h.FlushedStatusBound, h.LowWatermark) // The buffered commit records move into the root.
 	if part.Links = nil; !h.Keys.ContainsRange(extent.Keys) {
 		for _, link := range h.Links {
@@ -111,18 +133,15 @@ func (h *Head) MakeExcerpt(extent *Extent) *Head {
 		}
 	}
 	span := extent.GetSpan()
-	if h.Excerpt != nil {
-		part.Excerpt.IntentKeys = h.Excerpt.IntentKeys
-	}
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(span, extent.HasReadLocks || span == keyrange.Range{}) {
 			part.Intents = append(part.Intents, *in)
 		} else {
-			part.Excerpt.omitIntent(in, span)
+			part.omitIntent(in, span)
 		}
 	}
 	switch {
-	case part.Excerpt.HasAllStatuses:
+	case part.HasAllStatuses:
 		part.Statuses = h.Statuses
 	case len(part.Intents) > 0:
 		for index := range h.Statuses {
@@ -148,17 +167,17 @@ func (in *Intent) touchesRange(keys keyrange.Range, countsReadLocks bool) bool {
 }
 
 // omitIntent shrinks IntentKeys, which contains keys, to exclude the writes of in.
-func (e *Excerpt) omitIntent(in *Intent, keys keyrange.Range) {
+func (v *PartialView) omitIntent(in *Intent, keys keyrange.Range) {
 	for index := range in.Writes {
 		switch write := &in.Writes[index]; {
 		case write.getRoutingKey() > keys.Start:
-			e.IntentKeys = e.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
+			v.IntentKeys = v.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
 		case write.End != "":
-			e.IntentKeys.Start = max(e.IntentKeys.Start, write.End)
+			v.IntentKeys.Start = max(v.IntentKeys.Start, write.End)
 		case write.IsAppend:
-			e.IntentKeys.Start = max(e.IntentKeys.Start, getAppendRange(write.Key, 0).End)
-		case write.Key >= e.IntentKeys.Start:
-			e.IntentKeys.Start = keyrange.ForKey(write.Key).End
+			v.IntentKeys.Start = max(v.IntentKeys.Start, getAppendRange(write.Key, 0).End)
+		case write.Key >= v.IntentKeys.Start:
+			v.IntentKeys.Start = keyrange.ForKey(write.Key).End
 		}
 	}
 }

@@ -64,15 +64,15 @@ func TestExcerptMatchesItsHead(t *testing.T) {
 		if seed%3 == 0 {
 			extent.BatchKeys = EncodeKeys([]string{drawExcerptKey(random), drawExcerptKey(random)})
 		}
-		excerpt := h.MakeExcerpt(&extent)
+		excerpt := new(NewSlice(h)).MakeExcerpt(&extent)
 		if !excerpt.HasIntentsIn(extent.Keys) || slices.ContainsFunc(extent.BatchKeys.DecodeKeys(), func(key string) bool { return !excerpt.HasIntentsIn(keyrange.ForKey(key)) }) {
-			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, excerpt.Excerpt.IntentKeys, extent.Keys)
+			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, excerpt.IntentKeys, extent.Keys)
 		}
 		for _, in := range h.Intents {
 			keys := drawExcerptRange(random)
 			isRequired := in.Attempt == extent.Attempt || extent.HasReadLocks && in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && excerpt.HasIntentsIn(keys)
 			if isRequired && excerpt.FindIntent(in.ID) == nil {
-				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the excerpt omits %+v", seed, extent.Keys, excerpt.Excerpt.IntentKeys, in)
+				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the excerpt omits %+v", seed, extent.Keys, excerpt.IntentKeys, in)
 			}
 		}
 		for _, attempt := range attempts {

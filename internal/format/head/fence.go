@@ -15,7 +15,7 @@ func (f Fence) hasIdentityOf(other Fence) bool {
 }
 
 // FindViolatedFence returns a declared fence that is below the head's.
-func (h *Head) FindViolatedFence(declared []Fence) (Fence, bool) {
+func (h *Contents) FindViolatedFence(declared []Fence) (Fence, bool) {
 	for _, fence := range h.Fences {
 		for _, candidate := range declared {
 			sharesSubject := candidate.Subject == "" || fence.Subject == "" || candidate.Subject == fence.Subject
@@ -27,7 +27,7 @@ func (h *Head) FindViolatedFence(declared []Fence) (Fence, bool) {
 	return Fence{}, false
 }
 
-func (h *Head) getFenceVersion(fence Fence) uint64 {
+func (h *Contents) getFenceVersion(fence Fence) uint64 {
 	if index := slices.IndexFunc(h.Fences, fence.hasIdentityOf); index >= 0 {
 		return h.Fences[index].Version
 	}

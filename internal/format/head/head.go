@@ -23,6 +23,17 @@ import (
 // Head is one revision of a partition. A stored revision is immutable;
 // MakeNextRevision returns a copy that ApplyRequest may modify.
 type Head struct {
+	Contents
+	Checkpoints []Checkpoint
+	Results     []Result
+	// Purges, with RangeDeletions, is what compaction has to do. It is not modified in place.
+	Purges []Purge
+	// Garbage lists replaced nodes that may not be reclaimed yet.
+	Garbage []Garbage
+}
+
+// Contents is what a Head and a PartialView have in common. It can be read, and no request can be applied to it.
+type Contents struct {
 	// Keys is the authoritative range. Keys.Start never changes and names the head.
 	Keys keyrange.Range
 	// OriginalEnd is the highest Keys.End that this head, or one that it absorbed, has had.
@@ -47,13 +58,11 @@ type Head struct {
 
 	Revision, LowWatermark    uint64
 	Clock, MaxCommitTimestamp uint64
-	Checkpoints               []Checkpoint
 	// MaxWallTime is the highest reading of any wall clock that the head's writers knew. A commit
 	// timestamp above it follows a timestamp reservation, and not a wall clock that is ahead.
 	MaxWallTime uint64
 
 	Intents  []Intent
-	Results  []Result
 	Statuses []Status
 	Fences   []Fence
 
@@ -64,9 +73,8 @@ type Head struct {
 	LiveRoot, HistoryRoot tree.Root
 	// HistoryFloors bound the timestamps at which keys can be read.
 	HistoryFloors HistoryFloors
-	// RangeDeletions and Purges are what compaction has to do. Neither is modified in place.
+	// RangeDeletions hides versions until compaction has removed them. It is not modified in place.
 	RangeDeletions RangeDeletions
-	Purges         []Purge
 	// MaxPurgedTimestamp is the highest timestamp of a value that a purge has removed,
 	// and MaxExpiredTimestamp that of an append that has expired.
 	MaxPurgedTimestamp, MaxExpiredTimestamp uint64
@@ -75,8 +83,6 @@ type Head struct {
 	// FlushedStatusBound is above the base revision of every commit record in HistoryRoot.
 	FlushedStatusBound uint64
 
-	// Garbage lists replaced nodes that may not be reclaimed yet.
-	Garbage []Garbage
 	// SweptRevision is the base revision below which the objects written for
 	// this head have been checked for ones that were never installed.
 	SweptRevision uint64
@@ -84,9 +90,6 @@ type Head struct {
 	LegacyRevision uint64
 
 	Load Load
-
-	// Excerpt is nil in a complete revision. It is never stored.
-	Excerpt *Excerpt
 }
 
 // Link names a head that was split off. Links are sorted by Start.
@@ -113,7 +116,7 @@ type Garbage struct {
 
 // NewHead returns the first revision of an empty partition.
 func NewHead(keys keyrange.Range) *Head {
-	return &Head{Keys: keys, OriginalEnd: keys.End, Parent: keys.Start, Revision: 1}
+	return &Head{Contents: Contents{Keys: keys, OriginalEnd: keys.End, Parent: keys.Start, Revision: 1}}
 }
 
 // GetID returns the ID of the head whose range starts at start.
@@ -153,7 +156,7 @@ func (h *Head) GetReclaimHorizon() uint64 {
 }
 
 // GetWriteSize estimates the bytes of versions and intents in h.
-func (h *Head) GetWriteSize() int {
+func (h *Contents) GetWriteSize() int {
 	size := GetEntriesSize(h.Live) + GetEntriesSize(h.History)
 	for index := range h.Intents {
 		for _, write := range h.Intents[index].Writes {

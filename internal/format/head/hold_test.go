@@ -19,7 +19,7 @@ func TestHoldIsDroppedByAgeOrIfInTheFutureByRevisions(t *testing.T) {
 		{-time.Hour, futureHoldRevisionCount, false},
 	} {
 		hold := Status{Attempt: Attempt{BaseRevision: 1}, Timestamp: uint64((wallTime - test.age).Microseconds())}
-		h := Head{Revision: 1 + test.revisionCount, LowWatermark: 2, Statuses: []Status{hold}}
+		h := Head{Contents: Contents{Revision: 1 + test.revisionCount, LowWatermark: 2, Statuses: []Status{hold}}}
 		if h.pruneRecords(uint64(wallTime.Microseconds())); len(h.Statuses) == 1 != test.expectedKept {
 			t.Errorf("age=%v revisionCount=%d: statusCount=%d, expectedKept=%t", test.age, test.revisionCount, len(h.Statuses), test.expectedKept)
 		}

@@ -168,7 +168,7 @@ func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
 }
 
 // FindIntent returns the intent of an attempt, or nil.
-func (h *Head) FindIntent(id tree.TransactionID) *Intent {
+func (h *Contents) FindIntent(id tree.TransactionID) *Intent {
 	for index := range h.Intents {
 		if h.Intents[index].ID == id {
 			return &h.Intents[index]
@@ -178,14 +178,14 @@ func (h *Head) FindIntent(id tree.TransactionID) *Intent {
 }
 
 // HasWritesOf reports whether an attempt has tentative writes in h.
-func (h *Head) HasWritesOf(id tree.TransactionID) bool {
+func (h *Contents) HasWritesOf(id tree.TransactionID) bool {
 	in := h.FindIntent(id)
 	return in != nil && len(in.Writes) > 0
 }
 
 // GetRemoteAppenders returns the attempts, except excluded, that have an intent to append to
 // prefix and a status object other than h. They may have committed above the clock of h.
-func (h *Head) GetRemoteAppenders(prefix string, excluded tree.TransactionID) (owners []Owner) {
+func (h *Contents) GetRemoteAppenders(prefix string, excluded tree.TransactionID) (owners []Owner) {
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.ID != excluded && !h.Keys.ContainsKey(in.PrimaryKey) &&
 			slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.IsAppend && w.Key == prefix }) {
@@ -196,12 +196,12 @@ func (h *Head) GetRemoteAppenders(prefix string, excluded tree.TransactionID) (o
 }
 
 // HasWideLocks reports whether a wide attempt holds locks in h.
-func (h *Head) HasWideLocks() bool {
+func (h *Contents) HasWideLocks() bool {
 	return slices.ContainsFunc(h.Intents, func(in Intent) bool { return in.IsWide() && len(in.Locks) > 0 })
 }
 
 // FindBlockers returns the other attempts whose intents must be resolved before r can apply.
-func (h *Head) FindBlockers(r *Request) (blockers []Owner) {
+func (h *Contents) FindBlockers(r *Request) (blockers []Owner) {
 	var requested keyrange.Set
 	for index := range h.Intents {
 		in := &h.Intents[index]

@@ -10,7 +10,7 @@ import (
 
 // PlanIsolation returns the separators that give the keys of r their own head, if r would
 // slow every PUT of a busy coarse head until its flush. They enclose the common prefix of those keys.
-func (h *Head) PlanIsolation(r *Request, settings *config.Config) []string {
+func (h *Contents) PlanIsolation(r *Request, settings *config.Config) []string {
 	if !h.Load.IsCoarse || h.Load.GetRate() < fineRate || r.GetSize() <= settings.MaxHeadSize || !h.Keys.ContainsRange(r.Span) {
 		return nil
 	}

@@ -177,7 +177,7 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 
 // CanChangeMaintenance reports whether a new decision about a split would interfere with no running work.
 // A due split stays due for maxSplitClaimCount claims, because a flush would make a slow one fail.
-func (h *Head) CanChangeMaintenance(wallTime uint64) bool {
+func (h *Contents) CanChangeMaintenance(wallTime uint64) bool {
 	return h.IsActive() && !h.Load.isClaimed(wallTime) && (len(h.GetDueSeparators()) == 0 || h.Load.ClaimCount >= maxSplitClaimCount)
 }
 
@@ -189,6 +189,6 @@ func (h *Head) PostponeMaintenance(wallTime uint64) {
 }
 
 // GetUncreatedLinks returns the links that still hold an initial state.
-func (h *Head) GetUncreatedLinks() []Link {
+func (h *Contents) GetUncreatedLinks() []Link {
 	return slices.DeleteFunc(slices.Clone(h.Links), func(link Link) bool { return link.InitialState == "" })
 }

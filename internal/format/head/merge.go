@@ -25,22 +25,22 @@ const (
 )
 
 // IsActive reports whether requests can apply to h.
-func (h *Head) IsActive() bool { return h.Phase == PhaseActive }
+func (h *Contents) IsActive() bool { return h.Phase == PhaseActive }
 
 // HasEntries reports whether h holds any version or commit record.
-func (h *Head) HasEntries() bool {
+func (h *Contents) HasEntries() bool {
 	return len(h.Live)+len(h.History)+len(h.LiveRoot)+len(h.HistoryRoot) > 0
 }
 
 // CanFreeze reports whether h may give up its keys. The first head of a namespace never
 // does. Neither does one with the only copy of another head's initial state.
-func (h *Head) CanFreeze() bool {
+func (h *Contents) CanFreeze() bool {
 	return h.IsActive() && len(h.Keys.Start) > len(keyrange.UserNamespace) && len(h.GetUncreatedLinks()) == 0
 }
 
 // NewFreeze returns the request that freezes h, unless that has an intent or has had a later commit.
 // With MaxTimestamp as its MaxTimestamp, it has neither condition.
-func (h *Head) NewFreeze(wallTime uint64) *Request {
+func (h *Contents) NewFreeze(wallTime uint64) *Request {
 	return &Request{
 		Kind: KindFreeze, RoutingKey: h.Keys.Start, Edit: &Edit{Head: GetID(h.Keys.Start)},
 		Timestamp: wallTime, MaxTimestamp: h.MaxCommitTimestamp,
@@ -162,9 +162,9 @@ func (e *Edit) SetAbsorbed(frozen *Head) {
 }
 
 // MakeForwardingRecord returns the last revision of a frozen head that the head at absorber has absorbed.
-func (h *Head) MakeForwardingRecord(absorber string) *Head {
-	return &Head{
+func (h *Contents) MakeForwardingRecord(absorber string) *Head {
+	return &Head{Contents: Contents{
 		Keys: h.Keys, OriginalEnd: h.Keys.End, Parent: h.Parent, Phase: PhaseForwarding, Absorber: absorber,
 		Revision: h.Revision + 1, SweptRevision: h.SweptRevision, LegacyRevision: h.LegacyRevision,
-	}
+	}}
 }

@@ -10,10 +10,12 @@ var ReadOnlyRejection = Rejection{Reason: ReasonFenced, Message: readOnlySubject
 func (r Rejection) IsTransient() bool { return r.IsCondition() || r == ReadOnlyRejection }
 
 // GetReadOnlyVersion returns the count of changes between read-only and writable that have reached h.
-func (h *Head) GetReadOnlyVersion() uint64 { return h.getFenceVersion(Fence{Subject: readOnlySubject}) }
+func (h *Contents) GetReadOnlyVersion() uint64 {
+	return h.getFenceVersion(Fence{Subject: readOnlySubject})
+}
 
 // IsReadOnly reports whether h refuses new writes.
-func (h *Head) IsReadOnly() bool { return h.GetReadOnlyVersion()%2 == 1 }
+func (h *Contents) IsReadOnly() bool { return h.GetReadOnlyVersion()%2 == 1 }
 
 // NewReadOnlyFence returns the fence that sets the state of all heads whose GetReadOnlyVersion is at most maxVersion.
 func NewReadOnlyFence(maxVersion uint64, isReadOnly bool) Fence {

@@ -52,10 +52,12 @@ func NeedsCoarseShape(settings *config.Config, treeSize uint64, rate float64, is
 }
 
 // GetShape returns the shape that h's next flush uses.
-func (h *Head) GetShape(settings *config.Config) Shape { return GetShape(settings, h.Load.IsCoarse) }
+func (h *Contents) GetShape(settings *config.Config) Shape {
+	return GetShape(settings, h.Load.IsCoarse)
+}
 
 // GetTreeSize returns the bytes of the entries in both trees.
-func (h *Head) GetTreeSize() uint64 {
+func (h *Contents) GetTreeSize() uint64 {
 	return h.LiveRoot.GetSummary().ByteCount + h.HistoryRoot.GetSummary().ByteCount
 }
 

@@ -11,15 +11,17 @@ import (
 // Slice is one revision of a head for the readers of some of its keys. It has both roots, and
 // the buffered entries and the intents of Bounds.
 type Slice struct {
-	*Head
-	Bounds keyrange.Range
+	PartialView
+	// Complete is set if the slice has all keys.
+	Complete *Head
+	Bounds   keyrange.Range
 	// Summaries, which is indexed by tree.Section, covers the trees and buffers of the whole head.
 	Summaries [2]tree.Summary
 }
 
 // NewSlice returns the Slice with all keys of a complete head.
 func NewSlice(h *Head) Slice {
-	return Slice{Head: h, Summaries: [2]tree.Summary{
+	return Slice{PartialView: PartialView{Contents: h.Contents, HasAllStatuses: true}, Complete: h, Summaries: [2]tree.Summary{
 		tree.SummarizeTree(tree.SectionLive, h.Live, h.LiveRoot), tree.SummarizeTree(tree.SectionHistory, h.History, h.HistoryRoot),
 	}}
 }
@@ -33,7 +35,7 @@ func (s *Slice) GetMemorySize() int {
 // CanAnswer reports whether s has the intents, the statuses and the links of extent.
 func (s *Slice) CanAnswer(extent *Extent) bool {
 	span := extent.GetSpan()
-	return s.Excerpt == nil || !extent.NeedsCompleteHead() && s.HasIntentsIn(span) && (s.Keys.ContainsRange(span) || !s.Keys.ContainsRange(s.Bounds))
+	return s.Complete != nil || !extent.NeedsCompleteHead() && s.HasIntentsIn(span) && (s.Keys.ContainsRange(span) || !s.Keys.ContainsRange(s.Bounds))
 }
 
 // PutSlice appends the Slice with bounds of current. If base is not nil, the receiver has the Slice
@@ -45,13 +47,12 @@ func PutSlice(e *codec.Encoder, current, base *Slice, bounds keyrange.Range) []I
 		part.LiveRoot, part.HistoryRoot = current.LiveRoot, current.HistoryRoot
 	}
 	if base == nil {
-		base = &Slice{Head: &Head{}}
+		base = &Slice{}
 	}
 	historyBounds := GetHistoryRange(bounds)
 	part.Live = putRetainedRuns(e, tree.SelectEntries(current.Live, bounds), tree.SelectEntries(base.Live, bounds))
 	part.History = putRetainedRuns(e, tree.SelectEntries(current.History, historyBounds), tree.SelectEntries(base.History, historyBounds))
-	PutHead(e, part)
-	e.PutRange(part.Excerpt.IntentKeys)
+	PutPartialView(e, part)
 	PutSummaries(e, current.Summaries)
 	return part.Intents
 }
@@ -59,17 +60,17 @@ func PutSlice(e *codec.Encoder, current, base *Slice, bounds keyrange.Range) []I
 // GetSlice reads what PutSlice wrote for the head that starts at start.
 func GetSlice(d *codec.Decoder, start string, base *Slice, bounds keyrange.Range) Slice {
 	if base == nil {
-		base = &Slice{Head: &Head{}}
+		base = &Slice{}
 	}
 	hasBaseTrees := d.GetBool()
 	live := getRetainedRuns(d, tree.SelectEntries(base.Live, bounds))
 	history := getRetainedRuns(d, tree.SelectEntries(base.History, GetHistoryRange(bounds)))
-	part := GetHead(d, start)
+	part := GetPartialView(d, start)
 	part.Live, part.History = insertEntries(live, cloneEntries(part.Live)), insertEntries(history, cloneEntries(part.History))
-	if part.Excerpt = (&Excerpt{IntentKeys: d.GetRange()}); hasBaseTrees {
+	if hasBaseTrees {
 		part.LiveRoot, part.HistoryRoot = base.LiveRoot, base.HistoryRoot
 	}
-	return Slice{part, bounds, GetSummaries(d)}
+	return Slice{PartialView: *part, Bounds: bounds, Summaries: GetSummaries(d)}
 }
 
 // retainedRun is count consecutive entries of a base revision, which follow skippedCount that the next one lacks.

@@ -40,7 +40,7 @@ func TestSliceMatchesItsHeadAfterEachChange(t *testing.T) {
 			if err := d.FinishDecoding(); err != nil || !slices.Equal(received.Live, tree.SelectEntries(h.Live, bounds)) ||
 				!slices.Equal(received.History, tree.SelectEntries(h.History, GetHistoryRange(bounds))) ||
 				!slices.Equal(received.LiveRoot, h.LiveRoot) || received.Summaries != current.Summaries {
-				t.Fatalf("seed=%d bounds=%q: received %+v with err=%v, expected a slice of %+v", seed, bounds, received.Head, err, h)
+				t.Fatalf("seed=%d bounds=%q: received %+v with err=%v, expected a slice of %+v", seed, bounds, received.Contents, err, h)
 			}
 			extent := Extent{Keys: drawExcerptRange(random)}
 			if !received.CanAnswer(&extent) && bounds.ContainsRange(extent.Keys) {

@@ -17,7 +17,7 @@ func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
 // so take turns by the rules for any other conflict, and one of them delays no small transaction.
-func (h *Head) findSpaceBlockers(r *Request) []Owner {
+func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 	var largest *Intent
 	totalSize, largestSize := 0, 0
 	for index := range h.Intents {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
-	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
@@ -100,7 +99,7 @@ func (h *Head) FindResult(requestID uint64) *Result {
 }
 
 // findStatus compares all of attempt, because a token's fields come from the application.
-func (h *Head) findStatus(attempt Attempt) *Status {
+func (h *Contents) findStatus(attempt Attempt) *Status {
 	for index := len(h.Statuses) - 1; index >= 0; index-- { // A hot head has thousands, and most searches are for the latest.
 		if h.Statuses[index].ID == attempt.ID && h.Statuses[index].Attempt == attempt {
 			return &h.Statuses[index]
@@ -118,10 +117,7 @@ func (h *Head) setStatus(status Status) {
 }
 
 // GetStatus returns the status of attempt at this revision. h must own attempt.PrimaryKey.
-func (h *Head) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
-	if !h.HasStatusOf(attempt) {
-		return Status{}, failure.ErrNotInExcerpt
-	}
+func (h *Contents) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
 	if status := h.findStatus(attempt); status != nil {
 		return *status, nil
 	}

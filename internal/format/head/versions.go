@@ -42,14 +42,14 @@ func SortEntries(entries []tree.Entry) {
 }
 
 // FindBufferedVersion returns the newest version of key if it is in the head itself.
-func (h *Head) FindBufferedVersion(key string) (tree.Entry, bool) {
+func (h *Contents) FindBufferedVersion(key string) (tree.Entry, bool) {
 	entry, found := findBufferedEntry(h.Live, key)
 	return h.RangeDeletions.ApplyDeletions(entry), found
 }
 
 // FindVersion returns the newest version of key, without intents. A deleted key
 // has either a tombstone or no version.
-func (h *Head) FindVersion(ctx context.Context, source tree.Source, key string) (tree.Entry, bool, error) {
+func (h *Contents) FindVersion(ctx context.Context, source tree.Source, key string) (tree.Entry, bool, error) {
 	if entry, found := h.FindBufferedVersion(key); found {
 		return entry, true, nil
 	}
@@ -59,7 +59,7 @@ func (h *Head) FindVersion(ctx context.Context, source tree.Source, key string) 
 
 // HasChanged reports whether h has a version in read.Keys that the read did not
 // see. It compares revisions, not timestamps: an intent can resolve below the clock.
-func (h *Head) HasChanged(ctx context.Context, source tree.Source, read Read) (bool, error) {
+func (h *Contents) HasChanged(ctx context.Context, source tree.Source, read Read) (bool, error) {
 	if read.IsChained {
 		entry, found, err := h.FindVersion(ctx, source, read.Keys.Start)
 		return err == nil && (!found || !read.NamesVersion(&entry)), err
@@ -68,7 +68,7 @@ func (h *Head) HasChanged(ctx context.Context, source tree.Source, read Read) (b
 }
 
 // HasSelectedChange is HasChanged without the versions of the keys that selectsKey rejects.
-func (h *Head) HasSelectedChange(ctx context.Context, source tree.Source, read Read, selectsKey func(string) bool) (bool, error) {
+func (h *Contents) HasSelectedChange(ctx context.Context, source tree.Source, read Read, selectsKey func(string) bool) (bool, error) {
 	if h.RangeDeletions.hasUnseenDeletion(&read) || h.HistoryFloors.hidesChange(&read) {
 		return true, nil
 	}

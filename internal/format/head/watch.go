@@ -16,7 +16,7 @@ func IsVisibleKey(key string) bool {
 }
 
 // MayInvalidateRead returns false only if h alone shows that no visible write has followed read. h is active and owns read.Keys.
-func (h *Head) MayInvalidateRead(ctx context.Context, source tree.Source, read Read) bool {
+func (h *Contents) MayInvalidateRead(ctx context.Context, source tree.Source, read Read) bool {
 	for index := range h.Intents {
 		if in := &h.Intents[index]; in.HasSelectedWriteIn(read.Keys, IsVisibleKey) && !slices.Contains(read.Observed, in.ID) {
 			return true
@@ -36,7 +36,7 @@ type ChangeBase struct {
 }
 
 // GetChangeBase returns the ChangeBase of h.
-func (h *Head) GetChangeBase() ChangeBase {
+func (h *Contents) GetChangeBase() ChangeBase {
 	base := ChangeBase{h.Revision, h.Keys, h.Fences, make(map[tree.TransactionID]bool, len(h.Intents))}
 	for index := range h.Intents {
 		base.writers[h.Intents[index].ID] = len(h.Intents[index].Writes) > 0
@@ -45,7 +45,7 @@ func (h *Head) GetChangeBase() ChangeBase {
 }
 
 // ListPossibleChanges returns ranges that overlap each read within span that base left valid, and that h may invalidate or fence.
-func (h *Head) ListPossibleChanges(ctx context.Context, source tree.Source, span keyrange.Range, base ChangeBase) (changes []keyrange.Range) {
+func (h *Contents) ListPossibleChanges(ctx context.Context, source tree.Source, span keyrange.Range, base ChangeBase) (changes []keyrange.Range) {
 	allKeys := []keyrange.Range{{}}
 	if !h.IsActive() || h.Keys != base.keys || !slices.Equal(h.Fences, base.fences) {
 		return allKeys

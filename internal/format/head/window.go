@@ -33,7 +33,7 @@ type Window struct {
 }
 
 // GetDueSeparators returns the ascending separators at which the next maintenance splits h, if any.
-func (h *Head) GetDueSeparators() []string {
+func (h *Contents) GetDueSeparators() []string {
 	if h.Load.Credit > 0 {
 		return nil
 	}

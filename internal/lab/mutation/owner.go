@@ -73,10 +73,10 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
 	{"owner-excerpt-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt", []Edit{
-		{"internal/partition/merge.go", `case frozen.Excerpt != nil`, `case false`},
+		{"internal/partition/merge.go", `case frozen.IsPartial()`, `case false`},
 	}},
 	{"owner-excerpt-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstExcerptOmits", []Edit{
-		{excerptFile, `h.Excerpt.IntentKeys.ContainsRange(keys)`, `true`},
+		{excerptFile, `v.IntentKeys.ContainsRange(keys)`, `true`},
 	}},
 	{"owner-excerpt-skips-buffered-commit-record", scenarios, "TestExcerptFindsCommitRecordInHeadBuffer", []Edit{
 		{excerptFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
@@ -85,7 +85,7 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/trees.go", `served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})`, `latest, _ := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{})); served := s.revisions.retainStoredView(latest).servedRevision`},
 	}},
 	{"owner-excerpt-reports-omitted-status-as-pending", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
-		{"internal/format/head/status.go", `if !h.HasStatusOf(attempt) {`, `if false {`},
+		{excerptFile, `if !v.HasStatusOf(attempt) {`, `if false {`},
 	}},
 	{"owner-excerpt-hides-omitted-append", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
 		{excerptFile, `getAppendRange(write.Key, 0).End`, `write.Key`},

@@ -28,7 +28,7 @@ func TestReaderCreatesHeadWhoseStateItsExcerptOmits(t *testing.T) {
 		_, reader := c.openFleet(3).selectRoles("b")
 		reader.requireValues("d=1")
 		c.splitWithoutCreating()
-		excerpt := c.loadHead("b").MakeExcerpt(&head.Extent{Keys: keyrange.ForKey(makeInternalKey("d"))})
+		excerpt := new(head.NewSlice(c.loadHead("b").Head)).MakeExcerpt(&head.Extent{Keys: keyrange.ForKey(makeInternalKey("d"))})
 		requireEqual(c.t, "link count", len(excerpt.Links), 2)
 		requireEqual(c.t, "initial state", excerpt.Links[1].InitialState, head.OmittedState)
 		reader.requireValues("d=1")

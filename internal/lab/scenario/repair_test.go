@@ -115,7 +115,7 @@ func TestPrewriteBehindCommittedWriteIsRepairedWithoutRejection(t *testing.T) {
 	runWithRepair(t, func(c *cluster, writer *instance) {
 		c.commitBehindBlocker(writer, putValues("b=x"))
 		requireEqual(c.t, "repair count", writer.getCounter("attempts:repaired"), 1)
-		for _, result := range c.loadHead("b").Results {
+		for _, result := range c.loadHead("b").Head.Results {
 			requireEqual(c.t, "reason of a stored result", result.Rejection.Reason, head.ReasonNone)
 		}
 		c.requireHistory("a", "0", "01")

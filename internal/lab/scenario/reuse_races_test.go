@@ -13,7 +13,7 @@ import (
 // setCoarseShape leaves the partition of key in the coarse shape, as an owner would.
 func (c *cluster) setCoarseShape(key string) {
 	view := c.rewriteHead(c.loadHead(key))
-	next := view.MakeNextRevision()
+	next := view.Head.MakeNextRevision()
 	next.Load.IsCoarse = true
 	requireNoError(c.t, getError(c.store.PutObject(c.t.Context(), c.getHeadName(key), head.EncodeHead(next), view.ETag)))
 }
@@ -35,7 +35,7 @@ func TestGarbageCollectionReclaimsReusedObjectOfKilledFlushInIdlePartition(t *te
 			report, err := admin.CollectGarbage(c.t.Context(), c.operator.DB, admin.GCOptions{Full: isFull})
 			requireNoError(c.t, err)
 			requireEqual(c.t, "reclaimedCount", report.ReclaimedCount, 1)
-			requireEqual(c.t, "garbageCount", len(c.loadHead("a").Garbage), 0)
+			requireEqual(c.t, "garbageCount", len(c.loadHead("a").Head.Garbage), 0)
 			c.requireValues("a=1", "b=2", "c=3")
 			c.requireIntact()
 		})
@@ -62,7 +62,7 @@ func TestReusingFlushLosesToConcurrentEdit(t *testing.T) {
 				finishFlush()
 				flusher.requireEvent("maintenance:lost")
 				c.collectGarbage()
-				requireEqual(c.t, "garbageCount", len(c.loadHead("a").Garbage), 0)
+				requireEqual(c.t, "garbageCount", len(c.loadHead("a").Head.Garbage), 0)
 				c.requireValues("a=1", "b=2", "c=3")
 				c.requireIntact()
 			})

@@ -61,7 +61,7 @@ func TestSteadyFlushesOfCoarsePartitionWriteFewMarkers(t *testing.T) {
 		for index := range flushCount {
 			flusher.commitAndFlush(fmt.Sprintf("a%03d=%d", index*37%flushCount, index))
 		}
-		if garbageCount := len(c.loadHead("a").Garbage); garbageCount > flushCount/8 {
+		if garbageCount := len(c.loadHead("a").Head.Garbage); garbageCount > flushCount/8 {
 			c.t.Fatalf("garbageCount=%d, expected at most %d", garbageCount, flushCount/8)
 		}
 		requireNoError(c.t, flusher.Close(c.t.Context()))
@@ -91,7 +91,7 @@ func TestLateReclamationKeepsNodeInReusedObject(t *testing.T) {
 		flusher.commitAndFlush("c=3")
 		flusher.requireEvent("maintenance:reused")
 		c.advanceWatermarks()
-		_, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), before, before.Garbage[0].ID)
+		_, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), before, before.Head.Garbage[0].ID)
 		requireNoError(c.t, err)
 		for _, request := range flusher.GetRequests(matchObjectPut) {
 			_ = flusher.ReplayRequest(request) // The store refuses it.
@@ -141,7 +141,7 @@ func TestNodeOfKilledFlushInReusedObjectIsReclaimed(t *testing.T) {
 		startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.killProcess()
 		view := c.loadHead("a")
-		isMarked, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), view, view.Garbage[0].ID)
+		isMarked, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), view, view.Head.Garbage[0].ID)
 		requireNoError(c.t, err)
 		requireEqual(c.t, "isMarked", isMarked, false)
 		c.advanceWatermarks()

@@ -13,7 +13,7 @@ import (
 func (c *cluster) editHead(key string, edit func(*head.Head)) {
 	c.t.Helper()
 	view := c.loadHead(key)
-	next := view.MakeNextRevision()
+	next := view.Head.MakeNextRevision()
 	edit(next)
 	_, err := c.store.PutObject(c.t.Context(), c.getHeadName(key), head.EncodeHead(next), view.ETag)
 	requireNoError(c.t, err)

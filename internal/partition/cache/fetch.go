@@ -66,7 +66,7 @@ func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, 
 	switch {
 	case cached != nil && (errors.Is(err, objectstore.ErrNotModified) || err == nil && object.ETag == cachedETag):
 		h.store.Telemetry.CountEvent(telemetry.CacheHeadHit)
-		view = &delivery.View{Head: cached.Head, ETag: cachedETag, MemorySize: cached.MemorySize}
+		view = delivery.NewView(cached.Head, cachedETag, cached.MemorySize)
 	case err != nil:
 		return err
 	default:

@@ -98,7 +98,7 @@ func TestEarlierRevisionDoesNotReplaceCachedHead(t *testing.T) {
 		}
 		later := *earlier.Head
 		later.Revision++
-		heads.StoreView(&delivery.View{Head: &later})
+		heads.StoreView(delivery.NewView(&later, "", 0))
 		heads.StoreView(earlier)
 		if revision := heads.GetView(keyrange.UserNamespace).Revision; revision != later.Revision {
 			t.Errorf("cached revision=%d, expected %d", revision, later.Revision)

@@ -68,7 +68,7 @@ func (h *Heads) GetView(start string) *delivery.View {
 // the request for object was sent. earlier may be nil.
 func (h *Heads) DecodeView(start string, object objectstore.Object, earlier *delivery.View) (*delivery.View, error) {
 	if cached := h.GetView(start); cached != nil && cached.ETag == object.ETag && earlier != nil && cached.Revision > earlier.Revision {
-		return &delivery.View{Head: cached.Head, ETag: object.ETag, MemorySize: cached.MemorySize}, nil // A concurrent request has returned the same revision.
+		return delivery.NewView(cached.Head, object.ETag, cached.MemorySize), nil // A concurrent request has returned the same revision.
 	}
 	decoded, memorySize, err := head.DecodeHead(start, object.Body)
 	if err != nil {
@@ -79,7 +79,7 @@ func (h *Heads) DecodeView(start string, object objectstore.Object, earlier *del
 			fmt.Sprintf("revision %d has replaced revision %d", decoded.Revision, earlier.Revision))
 	}
 	h.observer.NoticeDecodedHead(decoded)
-	return &delivery.View{Head: decoded, ETag: object.ETag, MemorySize: memorySize}, nil
+	return delivery.NewView(decoded, object.ETag, memorySize), nil
 }
 
 // StoreView caches view unless a later revision is cached, and returns the later of the two.

@@ -72,7 +72,7 @@ func (r *Replies) FindRecentExcerpt(start string, maxAge time.Duration) *deliver
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	history, found := r.histories.GetValue(start)
-	if !found || history.view.Excerpt == nil || len(history.view.Intents) > 0 || time.Since(history.receivedAt) >= maxAge {
+	if !found || !history.view.IsPartial() || len(history.view.Intents) > 0 || time.Since(history.receivedAt) >= maxAge {
 		return nil
 	}
 	if cached, found := r.heads.views.GetValue(start); found && cached.Revision > history.view.Revision {

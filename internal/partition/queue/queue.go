@@ -88,7 +88,7 @@ func (t *Table) EnqueueRequests(start string, view *delivery.View, requests ...*
 			s.view, s.queue.routes = t.host.GetCachedView(start), t.host.NewRoutes(s.queue)
 			t.store.Tasks.StartGoroutine(s.queue.serveRequests)
 		}
-		if view != nil && view.Excerpt == nil {
+		if view != nil && !view.IsPartial() {
 			s.view = delivery.SelectLaterView(s.view, view)
 		}
 		for _, p := range append(t.host.TakeDeferredRequests(start), requests...) {

@@ -40,13 +40,13 @@ func (q *Queue) settleRequests(view *delivery.View, requests []*delivery.Pending
 		return slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.Request.Kind == head.KindResolve && p.Request.Status.ID == id })
 	}
 	for _, p := range requests {
-		outcome := view.FindOutcome(p.Request)
+		outcome := view.Head.FindOutcome(p.Request)
 		switch {
 		case outcome.Code == head.CodeBlocked && (p.IsUnattended || isResolving(outcome.Blocker.ID) || q.keepBlockedCommit(p, &outcome.Blocker)):
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
 			p.SetOutcome(outcome, view)
-		case time.Since(p.EnqueuedAt) > q.table.store.GetDelay(policy.OverloadTimeout) && view.IsOverloaded(p.Request, q.table.store.Settings):
+		case time.Since(p.EnqueuedAt) > q.table.store.GetDelay(policy.OverloadTimeout) && view.Head.IsOverloaded(p.Request, q.table.store.Settings):
 			p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 		case p.Request.Kind == head.KindResolve:
 			resolves = append(resolves, p)

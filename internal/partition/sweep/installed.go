@@ -60,7 +60,7 @@ func (p *pass) excludeReferencedObjects(ctx context.Context, objects []tree.Obje
 	for _, id := range objects {
 		s.unknown[id.GetSlot()] = true
 	}
-	for _, garbage := range p.view.Garbage {
+	for _, garbage := range p.view.Head.Garbage {
 		if p.endRevision == 0 {
 			s.addReference(garbage.ID)
 		}

@@ -82,10 +82,10 @@ func (s *Sweeper) listHeadRanges(ctx context.Context) (heads []*head.Head, err e
 		mutex.Lock()
 		defer mutex.Unlock()
 		// The clones keep the list from retaining every head's payload.
-		heads = append(heads, &head.Head{
+		heads = append(heads, &head.Head{Contents: head.Contents{
 			Keys:   keyrange.Range{Start: strings.Clone(stored.Keys.Start), End: strings.Clone(stored.Keys.End)},
 			Parent: strings.Clone(stored.Parent), Phase: stored.Phase, IsCopied: stored.IsCopied,
-		})
+		}})
 		return nil
 	})
 	return heads, err

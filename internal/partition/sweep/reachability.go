@@ -72,12 +72,12 @@ func (p *pass) checkNode(ctx context.Context, node *tree.Node, freshness partiti
 			root = owner.HistoryRoot
 		}
 		// A node in the garbage list stays readable until the head reclaims it.
-		if isInstalled = p.endRevision == 0 && slices.ContainsFunc(owner.Garbage, func(garbage head.Garbage) bool { return garbage.ID == node.ID }); !isInstalled {
+		if isInstalled = p.endRevision == 0 && slices.ContainsFunc(owner.Head.Garbage, func(garbage head.Garbage) bool { return garbage.ID == node.ID }); !isInstalled {
 			isInstalled, err = tree.ContainsNode(ctx, p.manager.Objects, root, node, searchKey)
 		}
 		return err
 	})
-	if node.ID.BaseRevision >= p.view.GetReclaimHorizon() && p.view.IsActive() {
+	if node.ID.BaseRevision >= p.view.Head.GetReclaimHorizon() && p.view.IsActive() {
 		blocker = p.view
 	}
 	return isInstalled, blocker, err
@@ -103,7 +103,7 @@ func (p *pass) checkValue(ctx context.Context, id tree.ObjectID, value head.Exte
 		if isInstalled = hasIntent && p.endRevision != 0; isInstalled {
 			return nil // An erasure has resolved the earlier intents on its keys. Another may stay for ever.
 		}
-		if blocker = nil; id.BaseRevision >= owner.GetReclaimHorizon() || hasIntent {
+		if blocker = nil; id.BaseRevision >= owner.Head.GetReclaimHorizon() || hasIntent {
 			blocker = owner
 		}
 		if isInstalled, err = p.findEntry(ctx, owner.Live, owner.LiveRoot, liveKeys, isVersion); !isInstalled && err == nil {

@@ -92,7 +92,7 @@ func (p *pass) isInBackground() bool { return !p.deadline.IsZero() }
 // and returns the new SweptRevision. It sends no request until an epoch has ended,
 // which the last one of a frozen head has. The result is valid after an error too.
 func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64, error) {
-	end := min(view.GetReclaimHorizon()/storeio.EpochSize, view.SweptRevision/storeio.EpochSize+maxEpochCount) * storeio.EpochSize
+	end := min(view.Head.GetReclaimHorizon()/storeio.EpochSize, view.SweptRevision/storeio.EpochSize+maxEpochCount) * storeio.EpochSize
 	if !view.IsActive() {
 		end = view.Revision + 1
 	}
@@ -119,7 +119,7 @@ func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64
 // SweepHead sweeps the objects of view's head from its SweptRevision on, or all of
 // them, and reclaims the replaced nodes that the head lists.
 func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bool) (Report, error) {
-	p := &pass{Sweeper: s, view: view, sweptRevision: view.GetReclaimHorizon()}
+	p := &pass{Sweeper: s, view: view, sweptRevision: view.Head.GetReclaimHorizon()}
 	var err error
 	if isFull {
 		err = p.sweepPrefixes(ctx, 0, s.manager.Directory.Names.GetObjectPrefix(head.GetID(view.Keys.Start)))
@@ -134,7 +134,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 	if p.report.ListedCount > 0 || p.sweptRevision/storeio.EpochSize > view.SweptRevision/storeio.EpochSize {
 		edit.SweptRevision = p.sweptRevision
 	}
-	if len(p.view.Garbage) > 0 {
+	if len(p.view.Head.Garbage) > 0 {
 		if edit.Reclaimed, err = p.reclaimReplacedNodes(ctx); err != nil {
 			return p.report, err
 		}
@@ -153,7 +153,7 @@ func (s *Sweeper) SweepListedObjects(ctx context.Context, start string, ids []tr
 
 // reclaimReplacedNodes reclaims the head's garbage list once readers are unlikely to need it.
 func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error) {
-	settings, garbage := p.manager.Settings, p.view.Garbage
+	settings, garbage := p.manager.Settings, p.view.Head.Garbage
 	if head.GetDistance(p.manager.Store.GetConvergentMicros(), garbage[len(garbage)-1].WallTime) < uint64(settings.ReclaimDelay.Microseconds()) {
 		if err := background.SleepFor(ctx, settings.ReclaimDelay); err != nil {
 			return nil, err
@@ -172,8 +172,8 @@ func (p *pass) reclaimReplacedNodes(ctx context.Context) ([]tree.ObjectID, error
 }
 
 func listGarbageIDs(view *partition.View) []tree.ObjectID {
-	ids := make([]tree.ObjectID, len(view.Garbage))
-	for index, garbage := range view.Garbage {
+	ids := make([]tree.ObjectID, len(view.Head.Garbage))
+	for index, garbage := range view.Head.Garbage {
 		ids[index] = garbage.ID
 	}
 	return ids
