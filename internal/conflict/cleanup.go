@@ -69,7 +69,7 @@ func (r *Resolver) cleanUpIntent(ctx context.Context, start string, owner *head.
 	if err := background.SleepFor(ctx, toDuration(owner.Expiry)); err != nil {
 		return err
 	}
-	view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(start), Attempt: owner.Attempt}, r.Partitions.RequireFresh())
+	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(start), Attempt: owner.Attempt}, r.Partitions.RequireFresh())
 	if err != nil || view.FindIntent(owner.ID) == nil {
 		return err
 	}
@@ -88,7 +88,7 @@ func (r *Resolver) ClearIntent(ctx context.Context, view *partition.View, owner 
 		return err
 	}
 	resolution := r.NewResolution(view.Keys.Start, status)
-	resolution.AcceptExcerpt() // After a stall, an owner answers thousands of these at once.
+	resolution.AcceptPartialView() // After a stall, an owner answers thousands of these at once.
 	resolution.SendRequest(view)
 	result, err := resolution.WaitForOutcome(ctx)
 	if err == nil && (wasPending || result.WasNeeded) {
@@ -102,7 +102,7 @@ func (r *Resolver) startResolvingParticipants(owner *head.Owner, status head.Sta
 	freshness := r.Partitions.RequireFresh()
 	for _, key := range owner.Participants {
 		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-			if view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness); err == nil {
+			if view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness); err == nil {
 				r.StartResolving(view, keyrange.ForKey(key), status)
 			}
 		})

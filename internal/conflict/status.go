@@ -78,7 +78,7 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 		return status, nil, nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentLookedUp)
-	view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)
+	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)
 	if err != nil {
 		return head.Status{}, nil, err
 	}
@@ -124,7 +124,7 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 	changed := make([]bool, len(views))
 	err = background.RunParallel(ctx, len(views), func(ctx context.Context, index int) error {
 		read := owner.UnlockedReads[index]
-		view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: read.Keys}, freshness)
+		view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: read.Keys}, freshness)
 		if err != nil {
 			return err
 		}
@@ -175,7 +175,7 @@ func (r *Resolver) AbortAttempt(ctx context.Context, attempt head.Attempt) (stat
 	}
 	r.Telemetry.CountEvent(telemetry.IntentAborted)
 	submission := r.Partitions.NewSubmission(attempt.NewStatusRequest(head.KindAbort), partition.Freshness{})
-	submission.AcceptExcerpt()
+	submission.AcceptPartialView()
 	submission.JoinTrace(ctx)
 	submission.SendRequest(view)
 	result, err := submission.WaitForOutcome(ctx)
@@ -210,7 +210,7 @@ func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, sta
 }
 
 func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, status head.Status) {
-	view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(keys.Start)}, r.Partitions.RequireFresh())
+	view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(keys.Start)}, r.Partitions.RequireFresh())
 	if err != nil {
 		r.Telemetry.ReportFailure(ctx, "resolve intent", err)
 		return

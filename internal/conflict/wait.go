@@ -45,7 +45,7 @@ func AddBlockers(blockers []Blocker, holder *partition.View, owners ...head.Owne
 		}
 		if b := &blockers[index]; !slices.Contains(b.holders, holder.Keys.Start) {
 			b.Holder, b.holders = holder, append(b.holders, holder.Keys.Start)
-			if in := holder.FindIntent(owner.ID); in != nil { // An excerpt may lack it.
+			if in := holder.FindIntent(owner.ID); in != nil { // A partial view may lack it.
 				b.locks = append(b.locks, in.Locks...)
 			}
 		}

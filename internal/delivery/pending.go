@@ -31,7 +31,7 @@ type Pending struct {
 	IsForwarded bool
 	// MinRevision is a revision that the submitter has seen. No earlier one settles the request.
 	MinRevision uint64
-	// Extent, if set, accepts an excerpt as Result.View.
+	// Extent, if set, accepts a partial view as Result.View.
 	Extent *head.Extent
 	// IsDeferrable marks a Resolve that counts as done once an owner has it.
 	IsDeferrable bool

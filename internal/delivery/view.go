@@ -24,7 +24,7 @@ type View struct {
 	MemorySize  int
 	// IsCongested means that the store was overloaded with the head when its GET ended.
 	IsCongested bool
-	// HasTurns means that closures are taking turns at the owner on the first key of an excerpt's extent.
+	// HasTurns means that closures are taking turns at the owner on the first key of a partial view's extent.
 	HasTurns bool
 }
 
@@ -65,7 +65,7 @@ type Freshness struct {
 	MaxAge time.Duration
 	// NeedsOwner excludes replicas, whose last revision may be older than the owner's.
 	NeedsOwner bool
-	// SharesCalls makes a caller wait for a running call to an owner for the same excerpt, before it makes its own.
+	// SharesCalls makes a caller wait for a running call to an owner for the same partial view, before it makes its own.
 	SharesCalls bool
 	// SpeculativeSequence, if set, accepts the view in the last notification of a key too. The caller compares View.Sequence with it.
 	SpeculativeSequence uint64

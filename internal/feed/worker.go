@@ -18,8 +18,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-// excerptEntryCount is the count of changes that a worker first asks an owner for.
-const excerptEntryCount = 2048
+// partialViewEntryCount is the count of changes that a worker first asks an owner for.
+const partialViewEntryCount = 2048
 
 // chunk is all changes between the previous positions of some keys and progress.
 type chunk struct {
@@ -96,7 +96,7 @@ func (w *worker) loadView(ctx context.Context, freshness partition.Freshness) (*
 	if w.hasBacklog() {
 		return w.feed.reader.Partitions.LoadHead(ctx, w.getKeys().Start, freshness)
 	}
-	return w.feed.reader.Partitions.LoadExcerpt(ctx, head.Extent{Keys: w.getKeys()}, freshness)
+	return w.feed.reader.Partitions.LoadPartialView(ctx, head.Extent{Keys: w.getKeys()}, freshness)
 }
 
 // readHead reads the first keys of w.rest, which view owns. It may stop before the end of view.
@@ -180,7 +180,7 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 	f, first := w.feed, w.rest[0]
 	scan := read.ChangeScan{Keys: first.keys.IntersectRange(s.keys).IntersectRange(view.Keys), After: first.timestamp, Until: s.timestamp, ReadAheadSize: w.readAheadSize}
 	if view.IsPartial() {
-		scan.ExpectedCount = excerptEntryCount
+		scan.ExpectedCount = partialViewEntryCount
 	}
 	if scan.After < scan.Until {
 		if err := w.checkFloors(view, scan); err != nil {
@@ -192,7 +192,7 @@ func (w *worker) readPosition(ctx context.Context, view *partition.View, s *segm
 				w.addChange(ctx, change, scan.Until)
 			}
 			if stopErr = ctx.Err(); stopErr == nil && view.IsPartial() && w.hasBacklog() {
-				stopErr = failure.ErrNotInExcerpt
+				stopErr = failure.ErrNotInPartialView
 			}
 			return stopErr == nil
 		})

@@ -59,11 +59,11 @@ type Manager struct {
 	merges   *merges
 	turns    *turn.Table
 
-	observed  observedClocks
-	deferred  deferredResolves
-	layout    *layoutState
-	locations background.SharedCalls[string, *View]
-	excerpts  sharedExcerpts
+	observed     observedClocks
+	deferred     deferredResolves
+	layout       *layoutState
+	locations    background.SharedCalls[string, *View]
+	partialViews sharedPartialViews
 
 	heads   *cache.Heads
 	replies *cache.Replies

@@ -195,7 +195,7 @@ func (o *Objects) GetValue(ctx context.Context, entry *tree.Entry) (string, erro
 // reclaimed, it returns a view of the head that owns key now. If that head still
 // has the same trees, the marker is corruption.
 func (m *Manager) ReplaceStaleView(ctx context.Context, view *View, key string, err error) (*View, error) {
-	if errors.Is(err, failure.ErrNotInExcerpt) {
+	if errors.Is(err, failure.ErrNotInPartialView) {
 		return m.LoadHead(ctx, key, m.RequireFresh())
 	}
 	var objectError *failure.ObjectError
@@ -217,7 +217,7 @@ func (m *Manager) ReadTrees(ctx context.Context, view *View, key string, read fu
 		if err == nil {
 			return nil
 		}
-		if MayRetryExcerpt(view, err, retryCount) {
+		if MayRetryPartialView(view, err, retryCount) {
 			view, err = m.loadPosition(ctx, directory.Position{Key: key}, demand{m.RequireFresh(), getWideExtent(view)})
 		} else {
 			view, err = m.ReplaceStaleView(ctx, view, key, err)

@@ -153,7 +153,7 @@ func (m *Manager) createMissingHead(ctx context.Context, link head.Link, source 
 // createLinkedHead creates the head of a split from the state that its parent holds.
 func (m *Manager) createLinkedHead(ctx context.Context, link head.Link) error {
 	if link.InitialState == head.OmittedState {
-		return failure.ErrNotInExcerpt
+		return failure.ErrNotInPartialView
 	}
 	return m.Store.CreateObject(ctx, m.GetHeadName(link.Start), []byte(link.InitialState))
 }

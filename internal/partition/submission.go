@@ -57,8 +57,8 @@ func (s *Submission) JoinTrace(ctx context.Context) {
 	s.deadline, _ = ctx.Deadline()
 }
 
-// AcceptExcerpt lets the result's view be an excerpt, with the request's keys and the status of its attempt.
-func (s *Submission) AcceptExcerpt() {
+// AcceptPartialView lets the result's view be a partial view, with the request's keys and the status of its attempt.
+func (s *Submission) AcceptPartialView() {
 	s.extent = &head.Extent{Keys: cmp.Or(s.request.Span, keyrange.ForKey(s.request.RoutingKey)), Attempt: s.request.Owner.Attempt}
 	s.extent.HasReadLocks = len(s.request.Writes)+len(s.request.Locks) > 0
 	if s.request.Kind == head.KindPrewrite && s.extent.Keys.IsSingleKey() && len(s.request.Writes) > 0 && s.request.Writes[0].IsAbsenceCheck() {
@@ -142,7 +142,7 @@ func (s *Submission) findNextHead(ctx context.Context, last *View) (*View, error
 func (s *Submission) MayApply() bool { return s.mayApply }
 
 // SubmitRequest sends a request without writes, which cannot be blocked or refused, and waits
-// for its outcome. If view is an excerpt, the result's view may be one with all intents.
+// for its outcome. If view is a partial view, the result's view may be one with all intents.
 func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.Request) (Result, error) {
 	return m.submitRequest(ctx, view, request, false)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // AcquireTurn waits for a turn among all members if the head has an owner, and otherwise among the closures of this instance.
-// Only an owner's grant has an excerpt.
+// Only an owner's grant has a partial view.
 func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) (turn.Grant, error) {
 	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: request.GetFirstKey()}); err == nil && m.Peers != nil {
 		if grant, err := m.Peers.AcquireTurn(ctx, start, request); err == nil {
@@ -60,7 +60,7 @@ func (m *Manager) SelectKeysInHead(ctx context.Context, key string, keys []strin
 	return selected, err
 }
 
-// PreviewAtOwner returns an excerpt for key, with entryCount 0 or 1, from the cache of its owner. It returns nil without one.
+// PreviewAtOwner returns a partial view for key, with entryCount 0 or 1, from the cache of its owner. It returns nil without one.
 func (m *Manager) PreviewAtOwner(ctx context.Context, key string, entryCount int) *View {
 	if m.Peers == nil {
 		return nil

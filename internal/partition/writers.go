@@ -29,7 +29,7 @@ func (m *Manager) AnnounceCommit(status *View) {
 // A freshness without MaxAge always applies, so that a plan can replace views that have proved to be outdated.
 func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	if freshness.MaxAge == 0 {
-		return m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
+		return m.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
 	}
 	if view := m.FindCachedHead(ctx, key); view != nil && m.IsIndirect(view) {
 		freshness.Sequence = 0
@@ -42,13 +42,13 @@ func (m *Manager) LoadKeyForWrite(ctx context.Context, key string, freshness Fre
 	if m.Peers == nil {
 		return m.LoadHeadForWrite(ctx, key, freshness)
 	}
-	return m.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
+	return m.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
 }
 
 // NewAttemptSubmission is NewSubmission for a request of an attempt whose status object is status.
 func (m *Manager) NewAttemptSubmission(request *head.Request, freshness Freshness, status *View) *Submission {
 	submission := m.NewSubmission(request, freshness)
-	submission.AcceptExcerpt()
+	submission.AcceptPartialView()
 	// Commits to an indirect head are the slowest, and other transactions wait for a Hold or an Abort.
 	if request.Owner.IsWide() || request.Kind != head.KindCommit && (request.Kind != head.KindPrewrite || m.IsIndirect(status)) {
 		submission.MarkLatencyCritical()

@@ -25,8 +25,8 @@ const (
 	// A new instance uses the store for MaxUnjoinedCallCount calls. Later ones wait until it has joined, or is JoinWaitTimeout old.
 	MaxUnjoinedCallCount = 32
 	JoinWaitTimeout      = Timeout(3 * time.Second)
-	// MaxExcerptRetryCount is how often a read gets a new excerpt after its revision has expired at the owner.
-	MaxExcerptRetryCount = 3
+	// MaxPartialViewRetryCount is how often a read gets a new partial view after its revision has expired at the owner.
+	MaxPartialViewRetryCount = 3
 )
 
 const (

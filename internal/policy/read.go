@@ -16,6 +16,6 @@ const (
 	PrefetchTimeout = 2 * time.Second
 	// MaxMissedWriteCount is how many writes a cached head may have missed for its trees to be probably current.
 	MaxMissedWriteCount = 4
-	// MaxExcerptCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
-	MaxExcerptCount = 256
+	// MaxPartialViewCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
+	MaxPartialViewCount = 256
 )

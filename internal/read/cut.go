@@ -68,7 +68,7 @@ func (s *Session) loadCut(ctx context.Context, key string) (*cut, error) {
 			key = view.Intents[len(view.Intents)-1].PrimaryKey // No commit flips there, so the change was a Resolve.
 		}
 	}
-	anchor, err := s.reader.Partitions.LoadWideExcerpt(ctx, key, s.requireAfterReads())
+	anchor, err := s.reader.Partitions.LoadWidePartialView(ctx, key, s.requireAfterReads())
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (s *Session) pinRanges(ctx context.Context, ranges []keyrange.Range) error 
 		if anchor := s.findAnchor(keys); anchor != nil {
 			return s.pinSegments(ctx, []partition.Segment{{Keys: keys, View: anchor}})
 		}
-		segments, err := s.reader.Partitions.LoadRangeExcerpts(ctx, keys, s.getFreshness())
+		segments, err := s.reader.Partitions.LoadRangePartialViews(ctx, keys, s.getFreshness())
 		if err != nil {
 			return err
 		}

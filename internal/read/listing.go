@@ -70,7 +70,7 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 	return s, err
 }
 
-// loadSegments is LoadRange that accepts an excerpt if one head owns all keys of scan.
+// loadSegments is LoadRange that accepts a partial view if one head owns all keys of scan.
 func (r Reader) loadSegments(ctx context.Context, scan Scan, freshness partition.Freshness) ([]partition.Segment, error) {
 	if !scan.Keys.IsEmpty() && len(r.Partitions.Directory.ListNextStarts(scan.Keys, false, 1)) == 0 {
 		if view, err := r.loadExtent(ctx, scan.getExtent(), freshness); err != nil || view.Keys.ContainsRange(scan.Keys) {

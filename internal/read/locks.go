@@ -86,7 +86,7 @@ func (l *readLocks) planParts(ctx context.Context, ranges []keyrange.Range) (par
 	freshness := partition.Freshness{MaxAge: r.Store.GetDelay(policy.Timeout(r.Settings.ResultRetention / 4))}
 	segments := make([][]partition.Segment, len(ranges))
 	err = background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
-		segments[index], err = r.Partitions.LoadRangeExcerpts(ctx, ranges[index], freshness)
+		segments[index], err = r.Partitions.LoadRangePartialViews(ctx, ranges[index], freshness)
 		return err
 	})
 	if err != nil {

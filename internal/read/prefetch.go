@@ -31,7 +31,7 @@ func (r Reader) PrefetchVersion(ctx context.Context, view *partition.View, key s
 func (s *Session) needsSecondPass() bool { return s.isReadOnly && s.snapshot == nil && s.cut == nil }
 
 // startSecondPass reloads the heads that the second pass needs, so that this overlaps the node
-// fetches of the last one. An excerpt is not cached, so its reload would be wasted.
+// fetches of the last one. A partial view is not cached, so its reload would be wasted.
 func (s *Session) startSecondPass(ctx context.Context) {
 	pins, freshness := s.planSecondPass()
 	for _, p := range pins {

@@ -62,9 +62,9 @@ type Session struct {
 	// cut, if set, is the instant whose state the session tries to read.
 	cut *cut
 
-	// loads has the requests for excerpts that are in progress, by start key.
+	// loads has the requests for partial views that are in progress, by start key.
 	loads background.SharedCalls[string, *pin]
-	// needsWholeHeads is set once excerpts keep expiring. Parallel reads share a pin, so each new one would serve only one of them.
+	// needsWholeHeads is set once partial views keep expiring. Parallel reads share a pin, so each new one would serve only one of them.
 	needsWholeHeads atomic.Bool
 
 	mutex sync.Mutex
@@ -163,7 +163,7 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 	return p, nil
 }
 
-// loadSharedPin is loadPin for parallel reads, which would each ask the owner of one head for an excerpt.
+// loadSharedPin is loadPin for parallel reads, which would each ask the owner of one head for a partial view.
 func (s *Session) loadSharedPin(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*pin, error) {
 	load := func() (*pin, error) { return s.loadPin(ctx, extent, freshness) }
 	if s.reader.Partitions.Peers == nil {
@@ -202,10 +202,10 @@ func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness pa
 
 // loadExtent returns a view of the head that owns the first key of extent. Count 0 means all entries.
 func (r Reader) loadExtent(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
-	if extent.Count == 0 || extent.Count > policy.MaxExcerptCount {
+	if extent.Count == 0 || extent.Count > policy.MaxPartialViewCount {
 		return r.Partitions.LoadHeadAt(ctx, partition.GetFirstPosition(extent), freshness)
 	}
-	return r.Partitions.LoadExcerpt(ctx, extent, freshness)
+	return r.Partitions.LoadPartialView(ctx, extent, freshness)
 }
 
 func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partition.View) *pin {
@@ -239,8 +239,8 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 			return nil
 		}
 		sequence := s.reader.Partitions.GetSequence()
-		if !errors.Is(err, errStalePin) && !partition.MayRetryExcerpt(p.view, err, retryCount) {
-			if retryCount >= policy.MaxExcerptRetryCount {
+		if !errors.Is(err, errStalePin) && !partition.MayRetryPartialView(p.view, err, retryCount) {
+			if retryCount >= policy.MaxPartialViewRetryCount {
 				s.needsWholeHeads.Store(true)
 			}
 			if _, err := s.reader.Partitions.ReplaceStaleView(ctx, p.view, p.view.Keys.Start, err); err != nil {
@@ -357,7 +357,7 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 	return entries, nil
 }
 
-// groupKeys returns, for each of keys, up to policy.MaxExcerptCount of them that one owner can answer together.
+// groupKeys returns, for each of keys, up to policy.MaxPartialViewCount of them that one owner can answer together.
 func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.KeyList {
 	if r.Partitions.Peers == nil || len(keys) < 2 {
 		return nil
@@ -371,7 +371,7 @@ func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.Ke
 		byStart[start] = append(byStart[start], key)
 	}
 	for _, owned := range byStart {
-		for batch := range slices.Chunk(owned, policy.MaxExcerptCount) {
+		for batch := range slices.Chunk(owned, policy.MaxPartialViewCount) {
 			encoded := head.EncodeKeys(batch)
 			for _, key := range batch {
 				batches[key] = encoded

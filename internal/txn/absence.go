@@ -23,14 +23,14 @@ func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View,
 		return 0
 	}
 	extent := head.NewExtent(keyrange.ForKey(checks[0].Key))
-	if batch := checks[1:min(len(checks), policy.MaxExcerptCount)]; len(batch) > 0 {
+	if batch := checks[1:min(len(checks), policy.MaxPartialViewCount)]; len(batch) > 0 {
 		keys := make([]string, len(batch))
 		for index := range batch {
 			keys[index] = batch[index].Key
 		}
 		extent.BatchKeys = head.EncodeKeys(keys)
 	}
-	recent, err := a.partitions.Peers.LoadExcerpt(ctx, view.Keys.Start, partition.Freshness{}, &extent)
+	recent, err := a.partitions.Peers.LoadPartialView(ctx, view.Keys.Start, partition.Freshness{}, &extent)
 	if err != nil || !recent.IsActive() {
 		return 0
 	}

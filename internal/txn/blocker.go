@@ -81,7 +81,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	if a.call.needsLocks(blockers) {
 		return &retryError{cause: telemetry.CommitWaiting}
 	}
-	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.IsPartial()) { // A plan sees no intent in an excerpt.
+	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.IsPartial()) { // A plan sees no intent in a partial view.
 		return &retryError{cause: telemetry.CommitWaiting, shouldReplan: true}
 	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {

@@ -130,7 +130,7 @@ func (a *attempt) checkAbsence(ctx context.Context, view *partition.View, checks
 	return background.RunParallel(ctx, len(checks), func(ctx context.Context, index int) (err error) {
 		key, owner := checks[index].Key, view
 		if !owner.Keys.ContainsKey(key) {
-			if owner, err = a.partitions.LoadExcerpt(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
+			if owner, err = a.partitions.LoadPartialView(ctx, head.NewExtent(keyrange.ForKey(key)), a.partitions.RequireFresh()); err != nil {
 				return err
 			}
 		}

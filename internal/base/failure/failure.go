@@ -35,8 +35,8 @@ var (
 	// ErrReclaimed means that garbage collection has overwritten a node. The
 	// reader reloads the head. It never reaches the application.
 	ErrReclaimed = errors.New("object was reclaimed")
-	// ErrNotInExcerpt means that a part of a head's revision, which a peer had, is no longer available.
-	ErrNotInExcerpt = fmt.Errorf("%w: the revision's excerpt lacks the requested part", ErrReclaimed)
+	// ErrNotInPartialView means that a part of a head's revision, which a peer had, is no longer available.
+	ErrNotInPartialView = fmt.Errorf("%w: the revision's partial view lacks the requested part", ErrReclaimed)
 )
 
 // ObjectError names the object that could not be read or decoded.

@@ -79,7 +79,7 @@ const (
 	OwnerRequest
 	OwnerRelayed
 	OwnerBypassed
-	OwnerExcerptExpired
+	OwnerPartialViewExpired
 	OwnerMerge
 	OwnerSplit
 	ReplicaRead
@@ -127,7 +127,7 @@ var counterNames = [counterCount]string{
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineCPULimited: "combining:starved",
 	OwnerRead: "owner:read", OwnerSliceRead: "owner:slice_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
-	OwnerBypassed: "owner:bypassed", OwnerExcerptExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
+	OwnerBypassed: "owner:bypassed", OwnerPartialViewExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
 	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaHedged: "replica:hedged",
 	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",

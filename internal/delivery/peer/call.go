@@ -15,7 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// A head and its upper nodes are a thousand times the size of an excerpt. Callers that read them from
+// A head and its upper nodes are a thousand times the size of a partial view. Callers that read them from
 // the store because an owner is slow would make it slower still. So only a member that considers itself
 // the owner reads them: others relay to it, and a caller uses the store only if it reaches no member.
 

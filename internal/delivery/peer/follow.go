@@ -83,7 +83,7 @@ func (s *Service) loadFollowedView(ctx context.Context, query *sliceQuery) (*ser
 	if query.revision != 0 {
 		served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
 		if served == nil {
-			return nil, failure.ErrNotInExcerpt
+			return nil, failure.ErrNotInPartialView
 		}
 		return &servedView{servedRevision: served}, nil
 	}

@@ -128,12 +128,12 @@ func assignSlices(caller *peer.Service, keys keyrange.Range) {
 // runCalls uses every method, and returns the count of entries that it has read.
 func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, err error) {
 	keys := keyrange.ForPrefix(keyrange.UserNamespace)
-	view, err := caller.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(makeKey(0)), Count: 1, HasHistory: true}, caller.RequireFresh())
+	view, err := caller.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(makeKey(0)), Count: 1, HasHistory: true}, caller.RequireFresh())
 	if err != nil {
 		return 0, err
 	}
 	assignSlices(caller.Peers, keys)
-	if view, err = caller.LoadExcerpt(ctx, head.NewExtent(keyrange.ForKey(makeKey(0))), caller.RequireFresh()); err != nil {
+	if view, err = caller.LoadPartialView(ctx, head.NewExtent(keyrange.ForKey(makeKey(0))), caller.RequireFresh()); err != nil {
 		return 0, err
 	}
 	scanner := tree.NewScanner(ctx, caller.Objects, view.LiveRoot, tree.ScanOptions{Keys: keys, ExpectedCount: 2})
@@ -145,7 +145,7 @@ func runCalls(ctx context.Context, caller *partition.Manager) (entryCount int, e
 	resolve := &head.Request{Kind: head.KindResolve, RoutingKey: prewrite.RoutingKey, Status: head.Status{Attempt: prewrite.Owner.Attempt, State: head.StateAborted}}
 	for _, request := range []*head.Request{prewrite, makeRequest(view, head.KindCommit, 2, 4), resolve} {
 		submission := caller.NewSubmission(request, partition.Freshness{})
-		if submission.AcceptExcerpt(); request == resolve {
+		if submission.AcceptPartialView(); request == resolve {
 			submission.AllowDeferral()
 		}
 		submission.SendRequest(view)

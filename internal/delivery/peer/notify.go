@@ -126,7 +126,7 @@ func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
 // encodeChangedKeys appends a partial view of keys, which saves their subscriber a read for each, unless that is too large.
 func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id groupID, view *servedView, keys []string) {
 	const maxViewSize = 256 << 10
-	if size := len(e.Bytes); view != nil && len(keys) > 0 && len(keys) <= policy.MaxExcerptCount {
+	if size := len(e.Bytes); view != nil && len(keys) > 0 && len(keys) <= policy.MaxPartialViewCount {
 		s.recordNotification(id, view, keys[0])
 		extent := head.NewExtent(keyrange.ForKey(keys[0]))
 		extent.BatchKeys = head.EncodeKeys(keys[1:])

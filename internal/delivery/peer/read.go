@@ -57,12 +57,12 @@ func (s *Service) getFreshness(q *headQuery) delivery.Freshness {
 	return delivery.Freshness{MaxAge: q.maxAge}
 }
 
-// LoadExcerpt returns a partial view of the head that starts at start, or ErrNoOwner.
-func (s *Service) LoadExcerpt(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+// LoadPartialView returns a partial view of the head that starts at start, or ErrNoOwner.
+func (s *Service) LoadPartialView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
 	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner})
 }
 
-// PreviewHead is LoadExcerpt for the last revision that the owner knows.
+// PreviewHead is LoadPartialView for the last revision that the owner knows.
 func (s *Service) PreviewHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
 	return s.loadPartialView(ctx, &headQuery{start: start, extent: *extent, needsOwner: true})
 }

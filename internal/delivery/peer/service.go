@@ -61,8 +61,8 @@ type Host interface {
 	LoadStoredView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error)
 	// ConfirmStoredView is LoadStoredView that passes an earlier view to prefetch while it waits for the store.
 	ConfirmStoredView(ctx context.Context, start string, freshness delivery.Freshness, prefetch func(cached *delivery.View)) (*delivery.View, error)
-	// LoadExcerpt returns a view of the head that owns the first key of extent.
-	LoadExcerpt(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
+	// LoadPartialView returns a view of the head that owns the first key of extent.
+	LoadPartialView(ctx context.Context, extent head.Extent, freshness delivery.Freshness) (*delivery.View, error)
 	// EnqueueRequest adds p to the queue of view's head.
 	EnqueueRequest(view *delivery.View, p *delivery.Pending)
 	// DeferResolve keeps a Resolve for the next PUT of view's head.

@@ -81,7 +81,7 @@ func (s *Service) readFragment(ctx context.Context, served *servedRevision, sect
 func (s *Service) encodeFragment(ctx context.Context, e *codec.Encoder, served *servedRevision, query *fragmentQuery, bounds keyrange.Range) error {
 	f, err := s.readFragment(ctx, served, query.section, query.options, fragmentLimits{bounds: bounds})
 	if f == nil {
-		return failure.ErrNotInExcerpt
+		return failure.ErrNotInPartialView
 	}
 	tree.PutFragment(e, f)
 	return err
@@ -91,7 +91,7 @@ func (s *Service) serveRevision(ctx context.Context, d *codec.Decoder, e *codec.
 	query := getFragmentQuery(d)
 	served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})
 	if err := d.FinishDecoding(); err != nil || served == nil {
-		return cmp.Or(err, failure.ErrNotInExcerpt)
+		return cmp.Or(err, failure.ErrNotInPartialView)
 	}
 	s.Telemetry.CountEvent(telemetry.OwnerRevisionRead)
 	s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
@@ -141,8 +141,8 @@ func (t *remoteTree) fetchFragment(ctx context.Context, options tree.ScanOptions
 	} else if !errors.Is(err, ErrNoOwner) {
 		return nil, err
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerExcerptExpired)
-	return nil, failure.ErrNotInExcerpt
+	s.Telemetry.CountEvent(telemetry.OwnerPartialViewExpired)
+	return nil, failure.ErrNotInPartialView
 }
 
 // selectTarget returns the member that probably has the nodes of a scan. The owner has those of recent changes.

@@ -67,7 +67,7 @@ func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view 
 	}
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
-	part := view.MakeExcerpt(extent)
+	part := view.MakePartialView(extent)
 	head.PutPartialView(e, part)
 	e.PutBool(s.turns.HasRecentConflict(extent.Keys.Start))
 	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)

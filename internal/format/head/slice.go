@@ -41,7 +41,7 @@ func (s *Slice) CanAnswer(extent *Extent) bool {
 // PutSlice appends the Slice with bounds of current. If base is not nil, the receiver has the Slice
 // with the same bounds of that revision, and gets only the changes. current and base are complete. It returns the intents that it has sent.
 func PutSlice(e *codec.Encoder, current, base *Slice, bounds keyrange.Range) []Intent {
-	part := current.MakeExcerpt(&Extent{Keys: bounds})
+	part := current.MakePartialView(&Extent{Keys: bounds})
 	hasBaseTrees := base != nil && base.TreeVersion == current.TreeVersion
 	if e.PutBool(hasBaseTrees); !hasBaseTrees {
 		part.LiveRoot, part.HistoryRoot = current.LiveRoot, current.HistoryRoot

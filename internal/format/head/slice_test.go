@@ -14,7 +14,7 @@ import (
 
 func drawSliceEntries(random *rand.Rand, makeKey func(string) string) (entries []tree.Entry) {
 	for range random.IntN(20) {
-		entries = append(entries, tree.Entry{Key: makeKey(drawExcerptKey(random)), Value: fmt.Sprint(random.IntN(2))})
+		entries = append(entries, tree.Entry{Key: makeKey(drawPartialViewKey(random)), Value: fmt.Sprint(random.IntN(2))})
 	}
 	SortEntries(entries)
 	return slices.CompactFunc(entries, func(first, second tree.Entry) bool { return first.Key == second.Key })
@@ -24,7 +24,7 @@ func drawSliceEntries(random *rand.Rand, makeKey func(string) string) (entries [
 func TestSliceMatchesItsHeadAfterEachChange(t *testing.T) {
 	for seed := range uint64(1000) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		bounds := drawExcerptRange(random)
+		bounds := drawPartialViewRange(random)
 		var senderBase, receiverBase *Slice
 		for range 4 {
 			h, _ := drawBusyHead(random)
@@ -42,12 +42,12 @@ func TestSliceMatchesItsHeadAfterEachChange(t *testing.T) {
 				!slices.Equal(received.LiveRoot, h.LiveRoot) || received.Summaries != current.Summaries {
 				t.Fatalf("seed=%d bounds=%q: received %+v with err=%v, expected a slice of %+v", seed, bounds, received.Contents, err, h)
 			}
-			extent := Extent{Keys: drawExcerptRange(random)}
+			extent := Extent{Keys: drawPartialViewRange(random)}
 			if !received.CanAnswer(&extent) && bounds.ContainsRange(extent.Keys) {
 				t.Fatalf("seed=%d: the slice %q cannot answer %q", seed, bounds, extent.Keys)
 			}
 			if received.CanAnswer(&extent) {
-				part, keys := received.MakeExcerpt(&extent), drawExcerptRange(random)
+				part, keys := received.MakePartialView(&extent), drawPartialViewRange(random)
 				for _, in := range h.Intents {
 					if (in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && part.HasIntentsIn(keys)) && part.FindIntent(in.ID) == nil {
 						t.Fatalf("seed=%d bounds=%q extent=%q: the partial view omits %+v", seed, bounds, extent.Keys, in)

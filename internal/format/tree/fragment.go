@@ -152,7 +152,7 @@ func loadRemoteContent(ctx context.Context, pointer *Pointer, options ScanOption
 		return nil, err
 	}
 	if !f.Keys.HasFirstKeyOf(options.Keys, options.Reverse) {
-		return nil, failure.ErrNotInExcerpt
+		return nil, failure.ErrNotInPartialView
 	}
 	return f.completeContent(pointer, options.Keys, options.Reverse), nil
 }

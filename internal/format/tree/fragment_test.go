@@ -79,8 +79,8 @@ func TestFragmentWithoutFirstRequestedKeyIsRefused(t *testing.T) {
 	for _, options := range []ScanOptions{{Keys: keyrange.Range{Start: "a", End: "c"}}, {Keys: keyrange.Range{Start: "b", End: "d"}, Reverse: true}} {
 		scanner := NewScanner(t.Context(), nil, root, options)
 		_, err := scanner.GetNextEntry()
-		if scanner.Close(); !errors.Is(err, failure.ErrNotInExcerpt) {
-			t.Errorf("options=%+v: err=%v, expected ErrNotInExcerpt", options, err)
+		if scanner.Close(); !errors.Is(err, failure.ErrNotInPartialView) {
+			t.Errorf("options=%+v: err=%v, expected ErrNotInPartialView", options, err)
 		}
 	}
 }

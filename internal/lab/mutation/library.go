@@ -91,7 +91,7 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/direct/direct.go", `!outcome.Rejection.IsTransient() ||`, `true ||`},
 	}},
 	{"early-commit-does-not-wait", scenarios, "TestEarlyCommitWaitsForItsPrewrite", []Edit{
-		{"internal/delivery/outbox/conditional.go", `participant.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.FindResult(prerequisite.RequestID), &head.Result{}); true`},
+		{"internal/delivery/outbox/conditional.go", `participant.Head.FindResult(prerequisite.RequestID); result != nil`, `cmp.Or(participant.Head.FindResult(prerequisite.RequestID), &head.Result{}); true`},
 		{"internal/delivery/outbox/conditional.go", `import (`, `import ("cmp"`},
 	}},
 	{"early-commit-ignores-rejection", scenarios, "TestEarlyCommitDoesNotApplyAfterRejectedPrewrite", []Edit{

@@ -39,7 +39,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `len(s.pins) == 0`, `s.isReadOnly || len(s.pins) == 0`},
 	}},
 	{"treat-412-as-loss", scenarios, "TestTimedOutFlipThen412WhereWriterWon", []Edit{
-		{"internal/delivery/direct/direct.go", `if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`, `if p.Request.Kind == head.KindCommit && !p.MayApply { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current) } else if current.FindOutcome(p.Request).Code == head.CodeNotApplied {`},
+		{"internal/delivery/direct/direct.go", `if current.Head.FindOutcome(p.Request).Code == head.CodeNotApplied {`, `if p.Request.Kind == head.KindCommit && !p.MayApply { p.SetOutcome(head.Outcome{Code: head.CodeWrongRange}, current) } else if current.Head.FindOutcome(p.Request).Code == head.CodeNotApplied {`},
 	}},
 	{"treat-timeout-as-loss", scenarios, "TestCleanupAfterUnknownOutcomeKeepsCommittedData", []Edit{
 		{"internal/txn/commit.go", `a.isInDoubt = submission.MayApply()`, `a.isInDoubt = false`},
@@ -78,10 +78,10 @@ var modelMutations = []Mutation{
 		{"internal/format/head/edit.go", `return flushed[GetVersionKey(entry.Key, entry.Timestamp)]`, `return slices.ContainsFunc(historyKeys, func(key string) bool { name, isVersion := ParseHistoryKey(key); return isVersion && key >= GetVersionKey(name, entry.Timestamp) })`},
 	}},
 	{"reclaim-node-without-watermark", scenarios, "TestGarbageCollectionIsSafeBesidePausedFlush", []Edit{
-		{"internal/partition/sweep/reachability.go", `node.ID.BaseRevision >= p.view.GetReclaimHorizon()`, `false`},
+		{"internal/partition/sweep/reachability.go", `node.ID.BaseRevision >= p.view.Head.GetReclaimHorizon()`, `false`},
 	}},
 	{"reclaim-value-without-watermark", scenarios, "TestGarbageCollectionIsSafeBesidePausedUpload", []Edit{
-		{"internal/partition/sweep/reachability.go", `id.BaseRevision >= owner.GetReclaimHorizon() || `, ``},
+		{"internal/partition/sweep/reachability.go", `id.BaseRevision >= owner.Head.GetReclaimHorizon() || `, ``},
 	}},
 	{"prune-abort-by-sender-revision", heads, "TestAbortedAttemptNeverCommits", []Edit{
 		{"internal/format/head/status.go", `case status.BaseRevision >= h.LowWatermark:`, `case status.BaseRevision >= h.LowWatermark+4 || status.BaseRevision >= h.LowWatermark && status.State != StateAborted:`},
@@ -113,7 +113,7 @@ var modelMutations = []Mutation{
 		{"internal/read/validate.go", `Revision: p.view.Revision`, `Revision: p.view.MaxCommitTimestamp`},
 	}},
 	{"status-lookup-ignores-range", scenarios, "TestStatusIsReadFromHeadThatOwnsPrimaryKeyNow", []Edit{
-		{"internal/conflict/status.go", `view, err := r.Partitions.LoadExcerpt(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)`, `start, _ := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: attempt.PrimaryKey}); view, err := r.Partitions.LoadHead(ctx, start, freshness)`},
+		{"internal/conflict/status.go", `view, err := r.Partitions.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(attempt.PrimaryKey), Attempt: attempt}, freshness)`, `start, _ := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: attempt.PrimaryKey}); view, err := r.Partitions.LoadHead(ctx, start, freshness)`},
 		{"internal/conflict/status.go", `import (`, `import ("github.com/nuvola-fleet/ledger/internal/partition/directory"`},
 	}},
 	{"apply-part-of-spanning-request", scenarios, "TestRequestThatSpansSplitIsRefusedWhole", []Edit{

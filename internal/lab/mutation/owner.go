@@ -1,12 +1,12 @@
 package mutation
 
 const (
-	peerPackage  = "internal/delivery/peer"
-	excerptFile  = "internal/format/head/excerpt.go"
-	fragmentFile = "internal/format/tree/fragment.go"
+	peerPackage     = "internal/delivery/peer"
+	partialViewFile = "internal/format/head/partial_view.go"
+	fragmentFile    = "internal/format/tree/fragment.go"
 )
 
-// ownerMutations break the rules of forwarded reads and requests, excerpts and fragments.
+// ownerMutations break the rules of forwarded reads and requests, partial views and fragments.
 var ownerMutations = []Mutation{
 	{"absence-revision-ignores-later-insert", scenarios, "TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck", []Edit{
 		{"internal/format/head/apply.go", `err == nil && !isChanged`, `err != nil || isChanged || true`},
@@ -42,7 +42,7 @@ var ownerMutations = []Mutation{
 	{"owner-ignores-max-age", scenarios, "TestOwnerBoundsStaleness", []Edit{
 		{peerPackage + "/read.go", `delivery.Freshness{MaxAge: q.maxAge}`, `delivery.Freshness{}`},
 	}},
-	{"owner-reply-gets-sequence-on-arrival", scenarios, "TestLateExcerptDoesNotCountAsLaterRead", []Edit{
+	{"owner-reply-gets-sequence-on-arrival", scenarios, "TestLatePartialViewDoesNotCountAsLaterRead", []Edit{
 		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, s.host.RequireFresh().Sequence), sentAt`},
 	}},
 	{"owner-rejects-without-put", scenarios, "TestDuplicateOfRejectedRequestIsNotApplied", []Edit{
@@ -54,7 +54,7 @@ var ownerMutations = []Mutation{
 	{"owner-is-behind-caller", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
 		{peerPackage + "/submit.go", `view.Revision < f.minRevision`, `false`},
 	}},
-	{"owner-bypass-is-behind-excerpt", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
+	{"owner-bypass-is-behind-partial-view", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
 		{"internal/partition/queue/settlement.go", `p.MinRevision > view.Revision`, `false`},
 	}},
 	{"owner-treats-deferred-intent-as-abandoned", scenarios, "TestDeferredResolveTakesNoPutOfItsOwn", []Edit{
@@ -72,23 +72,23 @@ var ownerMutations = []Mutation{
 	{"owner-and-combiner-pass-request-back-and-forth", scenarios, "TestCombinerInPeerModeAppliesPostedRequestsItself", []Edit{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
-	{"owner-excerpt-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt", []Edit{
+	{"owner-partial-view-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAPartialView", []Edit{
 		{"internal/partition/merge.go", `case frozen.IsPartial()`, `case false`},
 	}},
-	{"owner-excerpt-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstExcerptOmits", []Edit{
-		{excerptFile, `v.IntentKeys.ContainsRange(keys)`, `true`},
+	{"owner-partial-view-serves-all-keys", scenarios, "TestReadSeesIntentThatItsFirstPartialViewOmits", []Edit{
+		{partialViewFile, `v.IntentKeys.ContainsRange(keys)`, `true`},
 	}},
-	{"owner-excerpt-skips-buffered-commit-record", scenarios, "TestExcerptFindsCommitRecordInHeadBuffer", []Edit{
-		{excerptFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
+	{"owner-partial-view-skips-buffered-commit-record", scenarios, "TestPartialViewFindsCommitRecordInHeadBuffer", []Edit{
+		{partialViewFile, `max(h.FlushedStatusBound, h.LowWatermark)`, `h.FlushedStatusBound`},
 	}},
-	{"owner-excerpt-continues-in-later-revision", scenarios, "TestExcerptContinuesInItsOwnRevision", []Edit{
+	{"owner-partial-view-continues-in-later-revision", scenarios, "TestPartialViewContinuesInItsOwnRevision", []Edit{
 		{peerPackage + "/trees.go", `served := s.revisions.findRevision(revisionKey{sliceID{start: query.start}, query.revision})`, `latest, _ := s.host.LoadStoredView(ctx, query.start, s.getFreshness(&headQuery{})); served := s.revisions.retainStoredView(latest).servedRevision`},
 	}},
-	{"owner-excerpt-reports-omitted-status-as-pending", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
-		{excerptFile, `if !v.HasStatusOf(attempt) {`, `if false {`},
+	{"owner-partial-view-reports-omitted-status-as-pending", "internal/format/head", "TestPartialViewMatchesItsHead", []Edit{
+		{partialViewFile, `if !v.HasStatusOf(attempt) {`, `if false {`},
 	}},
-	{"owner-excerpt-hides-omitted-append", "internal/format/head", "TestExcerptMatchesItsHead", []Edit{
-		{excerptFile, `getAppendRange(write.Key, 0).End`, `write.Key`},
+	{"owner-partial-view-hides-omitted-append", "internal/format/head", "TestPartialViewMatchesItsHead", []Edit{
+		{partialViewFile, `getAppendRange(write.Key, 0).End`, `write.Key`},
 	}},
 	{"owner-fragment-claims-unread-keys", "internal/format/tree", "TestTreeMatchesModel", []Edit{
 		{fragmentFile, `f.Keys = getRemainder(`, `_ = getRemainder(`},

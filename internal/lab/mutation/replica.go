@@ -24,7 +24,7 @@ var replicaMutations = []Mutation{
 		{peerPackage + "/follower.go", `return view.servedRevision, nil`, `return f.latest.Load().servedRevision, nil`},
 	}},
 	{"replica-claims-intents-of-other-slices", scenarios, "TestReplicaHidesNoIntentOfAnotherSlice", []Edit{
-		{excerptFile, `*h, s.IntentKeys,`, `*h, keyrange.Range{},`},
+		{partialViewFile, `*h, s.IntentKeys,`, `*h, keyrange.Range{},`},
 	}},
 	{"replica-answers-without-intents-of-extent", "internal/format/head", "TestSliceMatchesItsHeadAfterEachChange", []Edit{
 		{"internal/format/head/slice.go", ` && s.HasIntentsIn(span)`, ``},

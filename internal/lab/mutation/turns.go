@@ -40,7 +40,7 @@ var turnMutations = []Mutation{
 		{peerPackage + "/watch_slice.go", ` || !view.Keys.ContainsRange(w.read.Keys)`, ``},
 	}},
 	{"retry-reads-superseded-revision", scenarios, "TestRetryIgnoresCachedRevisionThatOwnerHasReplaced", []Edit{
-		{"internal/partition/excerpts.go", `h.heads.EvictEarlierView(view)`, ``},
+		{"internal/partition/partial_views.go", `h.heads.EvictEarlierView(view)`, ``},
 	}},
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
 		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},

@@ -11,7 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
-// countHeadReads returns how many excerpts the owners were asked for during run.
+// countHeadReads returns how many partial views the owners were asked for during run.
 func (f *fleet) countHeadReads(run func()) uint64 {
 	initialCount := f.sumCounters("owner:read")
 	run()
@@ -77,7 +77,7 @@ func TestReadOfAbsorbedVersionTakesSecondPass(t *testing.T) {
 	})
 }
 
-func TestParallelReadsOfOneHeadShareOneExcerpt(t *testing.T) {
+func TestParallelReadsOfOneHeadShareOnePartialView(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f, caller := c.openObservingCaller()
 		c.operator.commitValues("a1=1", "a3=3")
@@ -120,11 +120,11 @@ func TestSequentialWritersOfOneOwnerShareEveryPut(t *testing.T) {
 	})
 }
 
-func TestWideExcerptHasEveryStatus(t *testing.T) {
+func TestWidePartialViewHasEveryStatus(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openObservingCaller()
 		partitions, expected := caller.getResolver().Partitions, c.loadHead("a").Statuses[0]
-		view, err := partitions.LoadWideExcerpt(c.t.Context(), makeInternalKey("a"), partitions.RequireFresh())
+		view, err := partitions.LoadWidePartialView(c.t.Context(), makeInternalKey("a"), partitions.RequireFresh())
 		requireNoError(c.t, err)
 		status, err := view.GetStatus(c.t.Context(), partitions.Objects, expected.Attempt)
 		requireNoError(c.t, err)
@@ -132,7 +132,7 @@ func TestWideExcerptHasEveryStatus(t *testing.T) {
 	})
 }
 
-func TestExcerptHasReadLocksOnlyOnRequest(t *testing.T) {
+func TestPartialViewHasReadLocksOnlyOnRequest(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openObservingCaller()
 		c.commitWithoutResolving(func(tx *ledger.Tx) error {
@@ -143,7 +143,7 @@ func TestExcerptHasReadLocksOnlyOnRequest(t *testing.T) {
 		partitions := caller.getResolver().Partitions
 		for expectedCount, hasReadLocks := range []bool{false, true} {
 			extent := head.Extent{Keys: keyrange.ForKey(makeInternalKey("a")), HasReadLocks: hasReadLocks}
-			view, err := partitions.LoadExcerpt(c.t.Context(), extent, partitions.RequireFresh())
+			view, err := partitions.LoadPartialView(c.t.Context(), extent, partitions.RequireFresh())
 			requireNoError(c.t, err)
 			requireEqual(c.t, "intentCount", len(view.Intents), expectedCount)
 		}

@@ -63,7 +63,7 @@ func TestOnlyOneMemberReadsHeadAfterFailure(t *testing.T) {
 	}
 }
 
-func TestReadThatFailsValidationUsesOnlyExcerpts(t *testing.T) {
+func TestReadThatFailsValidationUsesOnlyPartialViews(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(4).selectRoles("a", "b")
 		c.operator.commitValues("a=1", "b=1")

@@ -81,7 +81,7 @@ func TestOwnerBoundsStaleness(t *testing.T) {
 }
 
 // The reply that arrives last has the older revision.
-func TestLateExcerptDoesNotCountAsLaterRead(t *testing.T) {
+func TestLatePartialViewDoesNotCountAsLaterRead(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(3).selectRoles("a-key", "b-key")
 		c.operator.commitValues("a-key=1", "b-key=1")
@@ -110,7 +110,7 @@ func (i *instance) readInOrder(firstKey, secondKey string, between func()) (valu
 	return values
 }
 
-func TestReadSeesIntentThatItsFirstExcerptOmits(t *testing.T) {
+func TestReadSeesIntentThatItsFirstPartialViewOmits(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(3).selectRoles("a")
 		c.commitWithoutResolving(putValues("a2=1", "b=1"), withDedicatedStatus, withLongExpiry)
@@ -120,7 +120,7 @@ func TestReadSeesIntentThatItsFirstExcerptOmits(t *testing.T) {
 	})
 }
 
-func TestExcerptFindsCommitRecordInHeadBuffer(t *testing.T) {
+func TestPartialViewFindsCommitRecordInHeadBuffer(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(3).selectRoles("a", "b")
 		c.commitWithoutResolving(putValues("a=1", "b=1"), withLongExpiry)
@@ -129,7 +129,7 @@ func TestExcerptFindsCommitRecordInHeadBuffer(t *testing.T) {
 	})
 }
 
-func TestExcerptContinuesInItsOwnRevision(t *testing.T) {
+func TestPartialViewContinuesInItsOwnRevision(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		owner, caller := c.openFleet(3).selectRoles("a")
 		caller.commitValues("a1=1", "a2=1")
@@ -137,7 +137,7 @@ func TestExcerptContinuesInItsOwnRevision(t *testing.T) {
 	})
 }
 
-func TestReadRestartsIfOwnerOfItsExcerptDies(t *testing.T) {
+func TestReadRestartsIfOwnerOfItsPartialViewDies(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		owner, caller := c.openFleet(3).selectRoles("a")
 		caller.commitValues("a1=1", "a2=1")

@@ -22,15 +22,15 @@ func TestCombinerForwardsNoPostedRequest(t *testing.T) {
 	})
 }
 
-func TestReaderCreatesHeadWhoseStateItsExcerptOmits(t *testing.T) {
+func TestReaderCreatesHeadWhoseStateItsPartialViewOmits(t *testing.T) {
 	runScenario(t, []string{"b"}, func(c *cluster) {
 		c.operator.commitValues("d=1")
 		_, reader := c.openFleet(3).selectRoles("b")
 		reader.requireValues("d=1")
 		c.splitWithoutCreating()
-		excerpt := new(head.NewSlice(c.loadHead("b").Head)).MakeExcerpt(&head.Extent{Keys: keyrange.ForKey(makeInternalKey("d"))})
-		requireEqual(c.t, "link count", len(excerpt.Links), 2)
-		requireEqual(c.t, "initial state", excerpt.Links[1].InitialState, head.OmittedState)
+		partialView := new(head.NewSlice(c.loadHead("b").Head)).MakePartialView(&head.Extent{Keys: keyrange.ForKey(makeInternalKey("d"))})
+		requireEqual(c.t, "link count", len(partialView.Links), 2)
+		requireEqual(c.t, "initial state", partialView.Links[1].InitialState, head.OmittedState)
 		reader.requireValues("d=1")
 		c.requireValues("d=1")
 	})

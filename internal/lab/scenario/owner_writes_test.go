@@ -126,7 +126,7 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			owner, caller := c.openFleet(2).selectRoles("a")
 			key, resolver := makeInternalKey("a"), caller.getResolver()
 			owner.loadView(key)
-			// An excerpt evicts an earlier revision from the cache, so that revision has to arrive after it.
+			// A partial view evicts an earlier revision from the cache, so that revision has to arrive after it.
 			staleReply, laterGets := caller.holdFirstReply(c.matchHead(scenario.MethodGet, "a"))
 			loadErrors := make(chan error, 1)
 			go func() {
@@ -137,7 +137,7 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			view := c.loadHead("a")
 			if !isOwnerReachable {
 				var err error
-				view, err = resolver.Partitions.LoadExcerpt(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
+				view, err = resolver.Partitions.LoadPartialView(c.t.Context(), head.Extent{Keys: keyrange.ForKey(key)}, resolver.Partitions.RequireFresh())
 				requireNoError(c.t, err)
 			}
 			staleReply.ReleaseRequests()
@@ -233,7 +233,7 @@ func TestCallerMergesIfOwnerLacksMergeFunction(t *testing.T) {
 	})
 }
 
-func TestWriterFinishesMergeOfWhichItHasOnlyAnExcerpt(t *testing.T) {
+func TestWriterFinishesMergeOfWhichItHasOnlyAPartialView(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=1", "b1=1")
 		f := c.openFleet(3)

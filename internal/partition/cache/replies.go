@@ -67,8 +67,8 @@ func (r *Replies) RecordReply(view *delivery.View) {
 	r.histories.SetValue(strings.Clone(view.Keys.Start), next)
 }
 
-// FindRecentExcerpt returns the last excerpt of the head at start if it is younger than maxAge and shows no contention, or nil.
-func (r *Replies) FindRecentExcerpt(start string, maxAge time.Duration) *delivery.View {
+// FindRecentPartialView returns the last partial view of the head at start if it is younger than maxAge and shows no contention, or nil.
+func (r *Replies) FindRecentPartialView(start string, maxAge time.Duration) *delivery.View {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	history, found := r.histories.GetValue(start)

@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
-// No cache retains the head, so each excerpt serves only the key for which it was requested.
+// No cache retains the head, so each partial view serves only the key for which it was requested.
 func TestReadOfManyKeysIsParallelIfOwnerRetainsNoRevision(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		const keyCount, maxRoundTripCount = 100, 12

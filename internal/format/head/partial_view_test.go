@@ -11,16 +11,16 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// drawExcerptKey returns keys before, among and after the appends of a few prefixes.
-func drawExcerptKey(random *rand.Rand) string {
+// drawPartialViewKey returns keys before, among and after the appends of a few prefixes.
+func drawPartialViewKey(random *rand.Rand) string {
 	suffixes := []string{"", "\x00", "@", appendMarker, appendMarker + "0", appendMarker + "00000000000005", "@01", "x"}
 	return string(rune('a'+random.IntN(4))) + suffixes[random.IntN(len(suffixes))]
 }
 
-func drawExcerptRange(random *rand.Rand) keyrange.Range {
+func drawPartialViewRange(random *rand.Rand) keyrange.Range {
 	for {
-		key := drawExcerptKey(random)
-		choices := []keyrange.Range{keyrange.ForKey(key), keyrange.ForPrefix(key), {Start: key}, {Start: key, End: drawExcerptKey(random)}}
+		key := drawPartialViewKey(random)
+		choices := []keyrange.Range{keyrange.ForKey(key), keyrange.ForPrefix(key), {Start: key}, {Start: key, End: drawPartialViewKey(random)}}
 		if keys := choices[random.IntN(len(choices))]; !keys.IsEmpty() {
 			return keys
 		}
@@ -37,13 +37,13 @@ func drawBusyHead(random *rand.Rand) (h *Head, attempts []Attempt) {
 		}
 		in := Intent{Owner: Owner{Attempt: attempt}, MinTimestamp: random.Uint64N(10)}
 		for range random.IntN(3) {
-			switch key := drawExcerptKey(random); random.IntN(5) {
+			switch key := drawPartialViewKey(random); random.IntN(5) {
 			case 0:
 				in.Writes = append(in.Writes, TentativeWrite{Key: key[:1], IsAppend: true})
 			case 1:
 				in.Locks = append(in.Locks, Lock{Keys: keyrange.ForKey(key)})
 			case 2:
-				in.Writes = append(in.Writes, TentativeWrite{Key: key, End: max(key+"x", drawExcerptKey(random))})
+				in.Writes = append(in.Writes, TentativeWrite{Key: key, End: max(key+"x", drawPartialViewKey(random))})
 			default:
 				in.Writes = append(in.Writes, TentativeWrite{Key: key})
 			}
@@ -55,30 +55,30 @@ func drawBusyHead(random *rand.Rand) (h *Head, attempts []Attempt) {
 	return h, attempts
 }
 
-// An excerpt has all that its extent asks for. Any other answer is that of the head, or is declined.
-func TestExcerptMatchesItsHead(t *testing.T) {
+// A partial view has all that its extent asks for. Any other answer is that of the head, or is declined.
+func TestPartialViewMatchesItsHead(t *testing.T) {
 	for seed := range uint64(5000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		h, attempts := drawBusyHead(random)
-		extent := Extent{Keys: drawExcerptRange(random), Attempt: []Attempt{{}, attempts[0]}[random.IntN(2)], HasReadLocks: seed%2 == 0}
+		extent := Extent{Keys: drawPartialViewRange(random), Attempt: []Attempt{{}, attempts[0]}[random.IntN(2)], HasReadLocks: seed%2 == 0}
 		if seed%3 == 0 {
-			extent.BatchKeys = EncodeKeys([]string{drawExcerptKey(random), drawExcerptKey(random)})
+			extent.BatchKeys = EncodeKeys([]string{drawPartialViewKey(random), drawPartialViewKey(random)})
 		}
-		excerpt := new(NewSlice(h)).MakeExcerpt(&extent)
-		if !excerpt.HasIntentsIn(extent.Keys) || slices.ContainsFunc(extent.BatchKeys.DecodeKeys(), func(key string) bool { return !excerpt.HasIntentsIn(keyrange.ForKey(key)) }) {
-			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, excerpt.IntentKeys, extent.Keys)
+		partialView := new(NewSlice(h)).MakePartialView(&extent)
+		if !partialView.HasIntentsIn(extent.Keys) || slices.ContainsFunc(extent.BatchKeys.DecodeKeys(), func(key string) bool { return !partialView.HasIntentsIn(keyrange.ForKey(key)) }) {
+			t.Fatalf("seed=%d: IntentKeys=%q, expected to contain %q", seed, partialView.IntentKeys, extent.Keys)
 		}
 		for _, in := range h.Intents {
-			keys := drawExcerptRange(random)
-			isRequired := in.Attempt == extent.Attempt || extent.HasReadLocks && in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && excerpt.HasIntentsIn(keys)
-			if isRequired && excerpt.FindIntent(in.ID) == nil {
-				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the excerpt omits %+v", seed, extent.Keys, excerpt.IntentKeys, in)
+			keys := drawPartialViewRange(random)
+			isRequired := in.Attempt == extent.Attempt || extent.HasReadLocks && in.HasLockIn(extent.Keys) || in.HasWriteIn(extent.Keys) || in.HasWriteIn(keys) && partialView.HasIntentsIn(keys)
+			if isRequired && partialView.FindIntent(in.ID) == nil {
+				t.Fatalf("seed=%d extent=%q IntentKeys=%q: the partial view omits %+v", seed, extent.Keys, partialView.IntentKeys, in)
 			}
 		}
 		for _, attempt := range attempts {
 			expected, _ := h.GetStatus(t.Context(), nil, attempt) // A complete head above its watermark reads no node.
-			status, err := excerpt.GetStatus(t.Context(), nil, attempt)
-			isDeclined := errors.Is(err, failure.ErrNotInExcerpt) && attempt != extent.Attempt && excerpt.FindIntent(attempt.ID) == nil
+			status, err := partialView.GetStatus(t.Context(), nil, attempt)
+			isDeclined := errors.Is(err, failure.ErrNotInPartialView) && attempt != extent.Attempt && partialView.FindIntent(attempt.ID) == nil
 			if !isDeclined && (err != nil || status != expected) {
 				t.Fatalf("seed=%d: status=%+v err=%v, expected %+v", seed, status, err, expected)
 			}

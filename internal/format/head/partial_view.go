@@ -96,7 +96,7 @@ func (v *PartialView) HasStatusOf(attempt Attempt) bool {
 // GetStatus is Contents.GetStatus that declines an attempt whose status v may lack.
 func (v *PartialView) GetStatus(ctx context.Context, source tree.Source, attempt Attempt) (Status, error) {
 	if !v.HasStatusOf(attempt) {
-		return Status{}, failure.ErrNotInExcerpt
+		return Status{}, failure.ErrNotInPartialView
 	}
 	return v.Contents.GetStatus(ctx, source, attempt)
 }
@@ -114,11 +114,11 @@ func GetPartialView(d *codec.Decoder, start string) *PartialView {
 	return &PartialView{GetHead(d, start).Contents, d.GetRange(), GetAttempt(d), d.GetBool()}
 }
 
-// OmittedState replaces a Link's InitialState in an excerpt. Each reader of a splitting head would otherwise get a whole head.
+// OmittedState replaces a Link's InitialState in a partial view. Each reader of a splitting head would otherwise get a whole head.
 const OmittedState = "\x00"
 
-// MakeExcerpt returns the partial view for an extent that s can answer. The caller sets its roots.
-func (s *Slice) MakeExcerpt(extent *Extent) *PartialView {
+// MakePartialView returns the partial view for an extent that s can answer. The caller sets its roots.
+func (s *Slice) MakePartialView(extent *Extent) *PartialView {
 	h := &s.Contents
 	part := PartialView{*h, s.IntentKeys, extent.Attempt, extent.Keys == keyrange.Range{}}
 	part.Live, part.History, part.LiveRoot, part.HistoryRoot = nil, nil, nil, nil

@@ -16,7 +16,7 @@ import (
 // demand is what a caller needs of a view.
 type demand struct {
 	Freshness
-	// extent, if set, accepts an excerpt.
+	// extent, if set, accepts a partial view.
 	extent *head.Extent
 }
 
@@ -30,21 +30,21 @@ func GetFirstPosition(extent head.Extent) directory.Position {
 	return directory.Position{Key: extent.Keys.Start}
 }
 
-// LoadExcerpt returns a view of the head that owns the first of extent.Keys in scan
-// order. In peer mode that is usually an excerpt: see head.Excerpt.
-func (m *Manager) LoadExcerpt(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
+// LoadPartialView returns a view of the head that owns the first of extent.Keys in scan
+// order. In peer mode that is usually a partial view: see head.PartialView.
+func (m *Manager) LoadPartialView(ctx context.Context, extent head.Extent, freshness Freshness) (*View, error) {
 	return m.loadPosition(ctx, GetFirstPosition(extent), demand{freshness, &extent})
 }
 
-// LoadWideExcerpt is LoadHead that accepts an excerpt with all intents.
-func (m *Manager) LoadWideExcerpt(ctx context.Context, key string, freshness Freshness) (*View, error) {
+// LoadWidePartialView is LoadHead that accepts a partial view with all intents.
+func (m *Manager) LoadWidePartialView(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadPosition(ctx, directory.Position{Key: key}, demand{freshness, &head.Extent{}})
 }
 
-// LoadRangeExcerpts is LoadRange that accepts excerpts with the intents in keys.
-func (m *Manager) LoadRangeExcerpts(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
+// LoadRangePartialViews is LoadRange that accepts partial views with the intents in keys.
+func (m *Manager) LoadRangePartialViews(ctx context.Context, keys keyrange.Range, freshness Freshness) ([]Segment, error) {
 	return m.loadSegments(ctx, keys, func(ctx context.Context, rest keyrange.Range) (*View, error) {
-		return m.LoadExcerpt(ctx, head.NewExtent(rest), freshness)
+		return m.LoadPartialView(ctx, head.NewExtent(rest), freshness)
 	})
 }
 
@@ -56,9 +56,9 @@ func getWideExtent(view *View) *head.Extent {
 	return &head.Extent{Attempt: view.Partial.Attempt}
 }
 
-// MayRetryExcerpt reports whether a read of view that has failed with err, after retryCount retries, continues with another excerpt.
-func MayRetryExcerpt(view *View, err error, retryCount int) bool {
-	return view.IsPartial() && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxExcerptRetryCount
+// MayRetryPartialView reports whether a read of view that has failed with err, after retryCount retries, continues with another partial view.
+func MayRetryPartialView(view *View, err error, retryCount int) bool {
+	return view.IsPartial() && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxPartialViewRetryCount
 }
 
 func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
@@ -71,7 +71,7 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 	}
 	extent := head.Extent{Keys: keyrange.ForKey(key)}
 	if cached := m.heads.GetView(start); cached != nil && cached.Phase == head.PhaseForwarding {
-		return m.LoadExcerpt(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
+		return m.LoadPartialView(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
 	}
 	view, err := callOwner(start, &extent)
 	if err == nil && view.IsActive() && view.Keys.ContainsKey(key) {
@@ -80,24 +80,24 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 	if err == nil {
 		freshness.Sequence = 0
 	}
-	return m.LoadExcerpt(ctx, extent, freshness)
+	return m.LoadPartialView(ctx, extent, freshness)
 }
 
 // PreviewKey returns a view with key's intents, for a decision that affects only speed. If the
-// head has an owner, that is an excerpt of the last revision that the owner knows, whatever freshness says.
+// head has an owner, that is a partial view of the last revision that the owner knows, whatever freshness says.
 func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
-		return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent)
+		return m.Peers.LoadPartialView(ctx, start, Freshness{}, extent)
 	})
 }
 
 // LocateHead is PreviewKey for the plan of a write. Its keys share a call, or a recent reply, so the view may lack key's intents.
 func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
 	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
-		if view := m.replies.FindRecentExcerpt(start, freshness.MaxAge); view != nil {
+		if view := m.replies.FindRecentPartialView(start, freshness.MaxAge); view != nil {
 			return view, nil
 		}
-		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadExcerpt(ctx, start, Freshness{}, extent) })
+		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadPartialView(ctx, start, Freshness{}, extent) })
 	})
 }
 
@@ -109,7 +109,7 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			return cached, nil
 		}
-		if view, err := m.loadOwnerExcerpt(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {
+		if view, err := m.loadOwnerPartialView(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
