@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,4 +96,43 @@ func TestCommitToCongestedHeadIsRefusedBeforeItIsSent(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Neither store has a limit on its capacity.
+func TestStoreThatIsSlowOrSporadicallyRefusesIsNotOverloaded(t *testing.T) {
+	for name, profile := range map[string]faultstore.Profile{
+		"slow":     {MinLatency: 300 * time.Millisecond, MaxLatency: 600 * time.Millisecond},
+		"sporadic": {MinLatency: 20 * time.Millisecond, MaxLatency: 80 * time.Millisecond, ThrottleRate: 0.03},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := faultstore.NewStore(memstore.NewStore(), faultstore.Profile{MinLatency: 20 * time.Millisecond, MaxLatency: 80 * time.Millisecond}, 1)
+				defer store.Close()
+				db := openInstance(t, store)
+				defer closeInstance(t, db)
+				const readCount = 2000
+				var reads sync.WaitGroup
+				var totalLatency atomic.Int64
+				for index := range readCount {
+					if index == readCount/10 {
+						if err := store.SetProfile(profile); err != nil {
+							t.Fatal(err)
+						}
+					}
+					reads.Go(func() {
+						startedAt := time.Now()
+						if _, err := db.GetRange(t.Context(), ledger.Query{Prefix: "key", Limit: 1}); err != nil {
+							t.Error(err)
+						}
+						totalLatency.Add(int64(time.Since(startedAt)))
+					})
+					time.Sleep(10 * time.Millisecond)
+				}
+				reads.Wait()
+				if mean := time.Duration(totalLatency.Load() / readCount); mean > profile.MaxLatency {
+					t.Errorf("mean latency=%v, expected at most that of the slowest request, %v", mean, profile.MaxLatency)
+				}
+			})
+		})
+	}
 }

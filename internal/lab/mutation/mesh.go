@@ -34,6 +34,12 @@ var meshMutations = []Mutation{
 	{"mesh-serves-evicted-caller", tlsnetPackage, "TestUnauthorizedKeyIsRefused", []Edit{
 		{"internal/base/transport/call.go", `if !server.AuthorizeKey(ctx, c.Caller) {`, `if false {`},
 	}},
+	{"refusal-hides-earlier-call", scenarios, "TestCommitInDoubtIsNotRetryableWhenItsOwnerRefusesEverything", []Edit{
+		{peerPackage + "/call.go", `mayBeHandled = mayBeHandled || `, `mayBeHandled = `},
+	}},
+	{"any-overload-is-a-refusal", scenarios, "TestRefusedCommitWithAnotherCopyIsNotRetryable", []Edit{
+		{peerPackage + "/route.go", `errors.Is(c.err, transport.ErrRefused) &&`, `(errors.Is(c.err, transport.ErrRefused) || errors.Is(c.err, overload.ErrShed)) &&`},
+	}},
 	{"mesh-accepts-oversized-message", tlsnetPackage, "TestOversizedMessageIsRefusedByItsHeader", []Edit{
 		{tlsnetPackage + "/frames.go", `case size > transport.MaxMessageSize:`, `case false:`},
 	}},

@@ -71,7 +71,7 @@ func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
 	if p == nil || p.unreachableAt.IsZero() {
 		return 0
 	}
-	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.MaxRosterBackoff {
+	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.MaxRosterBackoff || time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
 		return 0 // If all peer traffic is cut, all members would suspect each other and object.
 	}
 	if p.suspectedAt.After(p.unreachableAt) {
