@@ -113,7 +113,7 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
-		if err := m.Overload.AdmitFallback(ctx, m.Peers.Mesh.GetMemberCount()); err != nil {
+		if err := m.Overload.AdmitFallback(ctx, m.Peers.Mesh.GetRosterSize()); err != nil {
 			return nil, err
 		}
 	}

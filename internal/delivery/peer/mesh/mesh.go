@@ -120,6 +120,9 @@ func (m *Mesh) Start() {
 // GetSelf returns the ID of this instance, or 0 in store-only mode.
 func (m *Mesh) GetSelf() MemberID { return m.self.ID }
 
+// GetRosterSize is GetMemberCount that does not require this instance to have joined.
+func (m *Mesh) GetRosterSize() int { return len(m.view.Load().ids) }
+
 // GetMemberCount returns the size of the roster, or 0 while this instance is not in it.
 func (m *Mesh) GetMemberCount() int {
 	if current := m.view.Load(); current.hasJoined {
