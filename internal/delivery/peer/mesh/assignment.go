@@ -61,8 +61,9 @@ func (s *StoredAssignment) setObject(object objectstore.Object) error {
 	return nil
 }
 
-func (m *Mesh) setAssignmentLocked(current *view, assignment *placement.Assignment) {
+func (m *Mesh) storeViewLocked(current *view, assignment *placement.Assignment) {
 	current.table.Store(placement.NewTable(current.ids, assignment))
+	m.view.Store(current)
 	background.NotifyChannel(m.tableChanged)
 }
 
@@ -71,7 +72,7 @@ func (m *Mesh) installAssignment(assignment *placement.Assignment) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if assignment.Version > m.getTable().Version {
-		m.setAssignmentLocked(m.view.Load(), assignment)
+		m.storeViewLocked(m.view.Load(), assignment)
 	}
 }
 

@@ -47,6 +47,9 @@ func (m *Mesh) checkPeer(ctx context.Context, p *peer, requested chan struct{}) 
 			p.checkRequested = nil
 		} else if p.unreachableAt.IsZero() {
 			interval = m.Settings.AddJitter(policy.ResignedPingInterval)
+		} else if p.isLeaving || p.repliedAt.IsZero() && !p.hasTimedOut {
+			// It has probably exited. After a restart of the fleet, that is half of the roster.
+			interval = m.Settings.AddJitter(2 * policy.MaxPingBackoff)
 		}
 		m.mutex.Unlock()
 		if isFinished || background.SleepUnless(ctx, interval, requested) != nil {

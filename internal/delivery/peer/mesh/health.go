@@ -25,6 +25,8 @@ type peer struct {
 	repliedAt time.Time
 	// unreachableAt is zero while the member is reachable.
 	unreachableAt time.Time
+	// hasTimedOut means that it became unreachable by a timeout, and not by a failed connection.
+	hasTimedOut bool
 	// suspectedAt is when a roster with the member as a suspect was last installed.
 	suspectedAt time.Time
 	// isResigned and isCPULimited are the member's flags. One was last set at flaggedAt.
@@ -173,13 +175,13 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 	m.mutex.Lock()
 	wasReachable := p.unreachableAt.IsZero()
 	if wasReachable {
-		p.unreachableAt = time.Now()
+		p.unreachableAt, p.hasTimedOut = time.Now(), errors.Is(cause, errPingTimeout)
 		m.publishHealthLocked(p)
 		for call := range p.calls {
 			call.cancel()
 		}
 	}
-	isFirstTimeout := wasReachable && errors.Is(cause, errPingTimeout) && m.recordTimeoutLocked() // Any other failure costs a caller no time.
+	isFirstTimeout := wasReachable && p.hasTimedOut && m.recordTimeoutLocked() // Any other failure costs a caller no time.
 	m.mutex.Unlock()
 	if isFirstTimeout {
 		m.checkRandomPeers(policy.IsolationPeerCount - 1)

@@ -105,8 +105,7 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 	if next.evictedAt = previous.evictedAt; previous.hasJoined && !next.hasJoined {
 		next.evictedAt = m.store.GetUptime()
 	}
-	m.setAssignmentLocked(next, previous.table.Load().Assignment)
-	m.view.Store(next)
+	m.storeViewLocked(next, previous.table.Load().Assignment)
 	close(previous.replaced)
 	return nil
 }
