@@ -22,9 +22,12 @@ const (
 
 // GetRaceBackoff returns the mean backoff of a closure of age that has backed off backoffCount times. Closures that rewrite one key
 // commit fastest if about ten race for it. The others back off, for less the older they are and the less time remains, so that none starves.
-func GetRaceBackoff(backoffCount int, age, remaining, roundTrip time.Duration) time.Duration {
+func GetRaceBackoff(backoffCount int, hasPrewrites bool, age, remaining, roundTrip time.Duration) time.Duration {
 	minimum := minRaceBackoff.GetDuration(roundTrip)
 	aging := min(float64(raceAgingStart.GetDuration(roundTrip))/float64(age), 1)
 	limit := time.Duration(float64(maxRaceBackoff.GetDuration(roundTrip)) * aging * aging * aging)
+	if hasPrewrites { // Such an attempt races for as long as its lease lasts.
+		limit *= 4
+	}
 	return min(minimum<<min(2*backoffCount, 16), limit, max(remaining/3, minimum))
 }

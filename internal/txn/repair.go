@@ -122,7 +122,7 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 		return false
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
-	c.queue.key, a.status = c.selectTurnKey(), head.Status{}
+	c.queue.key, c.queue.lossCount, a.status = c.selectTurnKey(), c.queue.lossCount+1, head.Status{}
 	a.retained = &repair{accepted: a.prewritten, rejected: []keyrange.Range{a.statusView.Keys}, fences: c.fences}
 	return true
 }

@@ -27,7 +27,8 @@ func (a *attempt) resolveAttempt() {
 	status := a.status
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
-		if a.lease.holdTime != 0 || slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
+		// The Abort of an attempt that has lost a race would only join that race.
+		if a.lease.holdTime != 0 || a.retained == nil && slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
 			a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
 		}
 	}

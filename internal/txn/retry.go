@@ -79,37 +79,37 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 	if key == "" {
 		return false
 	}
-	maxLossCount := policy.MaxTurnLossCount
+	// A prediction fails through no fault of its reader, and the oldest call reads none after that.
+	isFairLoss := a.turn.isFromOwner() && slices.ContainsFunc(a.turn.Versions, func(version turn.Version) bool { return version.IsPredicted })
 	if c.partitions.Peers == nil || a.turn.isGranted() && !a.turn.isFromOwner() {
 		// A Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0
 		if !isLate && !c.hasLostRace(ctx, cmp.Or(retry.staleKey, key)) {
 			return false
 		}
-		if q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey)) {
-			maxLossCount = policy.MaxRaceCount
-		}
+		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
 		if q.lossCount > 0 {
-			backoff := policy.GetRaceBackoff(q.lossCount-1, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
+			backoff := policy.GetRaceBackoff(q.lossCount-1, a.retained != nil, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
 			q.backoffEnd = time.Now().Add(c.Settings.AddJitter(backoff))
 		}
 	}
-	// A prediction fails through no fault of its reader, and the oldest call reads none after that.
-	if a.turn.isFromOwner() && slices.ContainsFunc(a.turn.Versions, func(version turn.Version) bool { return version.IsPredicted }) {
-		maxLossCount = policy.MaxRaceCount
+	if q.lossCount++; !isFairLoss {
+		q.unfairLossCount++
 	}
-	if q.lossCount >= maxLossCount {
-		return false
+	if q.lossCount <= policy.MaxRaceCount && q.unfairLossCount <= policy.MaxTurnLossCount {
+		q.key = key
 	}
-	q.key, q.lossCount = key, q.lossCount+1
-	return true
+	return q.key != ""
 }
 
 // hasLostRace reports whether the call has lost key to a closure like itself, on equal terms. Handing a lock from one process to the next takes
 // three round trips, and winning a race takes less than one. An instance that reaches the head through an inbox never wins against the owner's turns.
 func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	winner, view := c.partitions.PreviewVersion(ctx, key)
-	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.IsPartial() || view.Load.InboxCount == 0)
+	if view == nil { // The version has been flushed.
+		return c.queue.lossCount > 0
+	}
+	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0)
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

@@ -36,7 +36,8 @@ type queuePosition struct {
 	// staleCounts counts, by key, the reads that failed validation.
 	staleCounts map[string]int
 	// lossCount counts the failures after which the call has asked for a turn.
-	lossCount int
+	// unfairLossCount counts those of them that may repeat forever, because the call has a lower chance than its rivals.
+	lossCount, unfairLossCount int
 	// backoffEnd is when a turn without an owner may start.
 	backoffEnd time.Time
 	// turnDuration and prewriteDuration are those of the last turn.

@@ -85,8 +85,8 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 		ignoredCount = policy.IgnoredWideConflictCount
 	}
 	for _, p := range applied {
-		// A flush or a rejection that loses races says nothing about what combining would gain.
-		if p.Request.Edit == nil && next.FindOutcome(p.Request).Rejection.Reason == head.ReasonNone {
+		// A flush, a rejection or a transaction in a conflict that loses races says nothing about what combining would gain.
+		if p.Request.Edit == nil && !view.IsSerialUpdate(p.Request) && p.Request.Kind != head.KindAbort && p.Request.Kind != head.KindHold && next.FindOutcome(p.Request).Rejection.Reason == head.ReasonNone {
 			conflictCount = max(conflictCount, p.LostRaceCount-ignoredCount)
 			if p.LostRaceCount > 0 {
 				next.Load.RecordLostRace()

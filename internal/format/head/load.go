@@ -89,7 +89,7 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	case r.Kind == KindPrewrite && len(r.Reads) > 0 && load.ConflictScore > 0:
 		load.addSharedScore(1)
 	}
-	if len(r.Locks) > 0 || h.isSerialUpdate(r) {
+	if len(r.Locks) > 0 || h.IsSerialUpdate(r) {
 		return
 	}
 	interval := min(GetDistance(environment.WallTime, load.UpdatedAt), maxInterval)
@@ -103,9 +103,9 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	}
 }
 
-// isSerialUpdate reports whether r reads and rewrites the head's newest version.
+// IsSerialUpdate reports whether r reads and rewrites the head's newest version.
 // Such requests cannot share a PUT, so they are no reason to combine or split.
-func (h *Head) isSerialUpdate(r *Request) bool {
+func (h *Head) IsSerialUpdate(r *Request) bool {
 	return len(r.Reads) > 0 && slices.ContainsFunc(r.Writes, func(write Write) bool {
 		entry, found := h.FindBufferedVersion(write.Key)
 		return found && entry.Timestamp == h.MaxCommitTimestamp && entry.Flags&FlagReadModifyWrite != 0 && r.hasReadOf(write.Key)
