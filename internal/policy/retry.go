@@ -17,17 +17,35 @@ const (
 
 	minRaceBackoff = Interval(20 * time.Millisecond)
 	maxRaceBackoff = Interval(4500 * time.Millisecond)
-	raceAgingStart = Interval(12 * time.Second)
+
+	// raceDuration is for how long the average call races. About eight then do so at a time, which commits fastest.
+	raceDuration = Interval(240 * time.Millisecond)
+	// MaxQueueTime bounds the wait that a version can report. A longer one comes from a random ID or a wrong clock.
+	MaxQueueTime = time.Minute
 )
 
-// GetRaceBackoff returns the mean backoff of a closure of age that has backed off backoffCount times. Closures that rewrite one key
-// commit fastest if about ten race for it. The others back off, for less the older they are and the less time remains, so that none starves.
-func GetRaceBackoff(backoffCount int, hasPrewrites bool, age, remaining, roundTrip time.Duration) time.Duration {
-	minimum := minRaceBackoff.GetDuration(roundTrip)
-	aging := min(float64(raceAgingStart.GetDuration(roundTrip))/float64(age), 1)
-	limit := time.Duration(float64(maxRaceBackoff.GetDuration(roundTrip)) * aging * aging * aging)
-	if hasPrewrites { // Such an attempt races for as long as its lease lasts.
-		limit *= 4
+// GetTicketWait returns how long a call waits before it reads a key again, or a value up to 0 if it may race now. The last
+// winner had waited for lead longer than the call has, and committed idleTime ago. spareTime is the most that the call can wait.
+//
+// The winners' waits grow while calls race for longer than raceDuration, and shrink otherwise.
+func GetTicketWait(lead, idleTime, spareTime, roundTrip time.Duration) time.Duration {
+	race := raceDuration.GetDuration(roundTrip)
+	wait := min(lead-race-4*max(idleTime-race, 0), spareTime)
+	if wait < roundTrip/2 {
+		return 0 // Another read would take longer.
 	}
-	return min(minimum<<min(2*backoffCount, 16), limit, max(remaining/3, minimum))
+	return min(wait-roundTrip/2, max(wait/2, 2*race))
+}
+
+// GetRaceBackoff returns the mean backoff of a call that has lost lossCount races. It spreads calls that have the same ticket.
+func GetRaceBackoff(lossCount int, hasPrewrites bool, remaining, roundTrip time.Duration) time.Duration {
+	const immediateRetryCount = 3
+	minimum, limit := minRaceBackoff.GetDuration(roundTrip), maxRaceBackoff.GetDuration(roundTrip)
+	if hasPrewrites { // Such an attempt races for as long as its lease lasts.
+		minimum, limit = 4*minimum, 2*limit
+	}
+	if lossCount <= immediateRetryCount {
+		return 0
+	}
+	return min(minimum<<min(lossCount-immediateRetryCount, 16), limit, remaining/3)
 }

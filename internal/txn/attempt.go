@@ -79,7 +79,9 @@ func (c *call) newAttempt() *attempt {
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
 	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
-	c.Settings.FillRandom(a.owner.ID[:])
+	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
+		c.setTicket(&a.owner.ID)
+	}
 	return a
 }
 

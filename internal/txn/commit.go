@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -76,7 +77,9 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
-	a.passTurn()
+	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.hasPrewrites {
+		a.lastPrewriteDuration.Store(int64(time.Since(a.lease.startedAt)))
+	}
 	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
 	if err != nil {
 		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {

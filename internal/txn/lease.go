@@ -16,6 +16,7 @@ type lease struct {
 	// waitCount counts its waits for blockers. hasProgress means that a request has had an outcome since renewedAt.
 	waitCount   atomic.Int32
 	hasProgress atomic.Bool
+	startedAt   time.Time
 
 	mutex     sync.Mutex
 	renewedAt time.Time
@@ -26,7 +27,7 @@ type lease struct {
 // startLease completes the attempt's Owner before it places intents in parts.
 func (a *attempt) startLease(parts []*part) {
 	if a.lease.renewedAt.IsZero() {
-		a.lease.renewedAt = time.Now()
+		a.lease.startedAt, a.lease.renewedAt = time.Now(), time.Now()
 	}
 	a.owner.Priority, a.owner.CreatedAt, a.owner.Participants = a.call.priority, a.store.GetConvergentMicros(), nil
 	if a.repair != nil && len(parts) >= a.Settings.RepairPartitionCount {

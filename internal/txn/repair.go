@@ -115,7 +115,7 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
 		return false
 	}
-	if a.releaseTurn(); time.Since(a.lease.renewedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
+	if a.releaseTurn(); time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
 		return false
 	}
 	if c.queue.recordStaleRead(retry.staleKey); c.selectTurnKey() == "" || !c.hasLostRace(ctx, retry.staleKey) {

@@ -29,7 +29,7 @@ func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) 
 	case retry.shouldReplan:
 		c.hasReplanned = true
 		return ctx.Err()
-	case c.queue.needsAnchoredRun:
+	case c.queue.needsAnchoredRun, c.queue.key != "":
 		return ctx.Err()
 	case retry.reason == head.ReasonAppendOrder:
 		c.ordersAppends = true
@@ -88,10 +88,8 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 			return false
 		}
 		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
-		if q.lossCount > 0 {
-			backoff := policy.GetRaceBackoff(q.lossCount-1, a.retained != nil, time.Since(c.startedAt), getRemainingTime(ctx), c.store.GetSlowRoundTrip())
-			q.backoffEnd = time.Now().Add(c.Settings.AddJitter(backoff))
-		}
+		backoff := c.Settings.AddJitter(policy.GetRaceBackoff(q.lossCount+1, len(a.prewritten) > 0, getRemainingTime(ctx), c.store.GetSlowRoundTrip()))
+		q.backoffEnd, q.totalBackoff = time.Now().Add(backoff), q.totalBackoff+backoff
 	}
 	if q.lossCount++; !isFairLoss {
 		q.unfairLossCount++

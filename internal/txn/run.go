@@ -36,6 +36,8 @@ type dependencies struct {
 
 	// maxAcknowledged is the highest commit timestamp that the instance has reported to a caller.
 	maxAcknowledged atomicmax.Uint64
+	// lastPrewriteDuration is the time.Duration from the plan to the first Commit of the last attempt with prewrites.
+	lastPrewriteDuration atomic.Int64
 	// sharedReadTimes has the time of the last unlocked read, by the head's start key.
 	sharedReadTimes *lru.Cache[string, time.Time]
 	// contendedKeys has the time at which an intent on a key last blocked a write to it.
@@ -218,6 +220,9 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 			return Commit{}, c.retryOutcome(t)
 		}
 		return c.confirmOutcome(ctx, t, err, false)
+	}
+	if c.deferToOlderCalls(ctx, t) {
+		return Commit{}, &retryError{cause: telemetry.CommitWaiting}
 	}
 	if !a.turn.isGranted() && !t.hasIntents {
 		if c.queue.key = c.selectTurnKey(); c.queue.key != "" {

@@ -40,6 +40,9 @@ type queuePosition struct {
 	lossCount, unfairLossCount int
 	// backoffEnd is when a turn without an owner may start.
 	backoffEnd time.Time
+	// totalBackoff and hasPrewrites determine the ticket. See ticket.go.
+	totalBackoff time.Duration
+	hasPrewrites bool
 	// turnDuration and prewriteDuration are those of the last turn.
 	turnDuration, prewriteDuration time.Duration
 	// callDuration is that of the last preview of a key, which estimates a round trip to its owner.
