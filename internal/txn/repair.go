@@ -131,7 +131,7 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 func (a *attempt) planNextCommit(all items) error {
 	rest, isRepairable := a.retained.selectRemainingItems(all)
 	if !isRepairable || !slices.Equal(a.call.fences, a.retained.fences) {
-		a.call.hasVaryingPrewrites = true
+		a.call.hasVaryingPrewrites = !isRepairable
 		return &retryError{cause: telemetry.RetryStaleRead, staleKey: a.turn.request.GetFirstKey()}
 	}
 	a.plan = plan{commit: &part{items: rest, view: a.statusView, span: keyrange.ForKey(a.owner.PrimaryKey), isCommit: true}}

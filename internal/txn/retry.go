@@ -89,7 +89,7 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 		}
 		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
 		backoff := c.Settings.AddJitter(policy.GetRaceBackoff(q.lossCount+1, len(a.prewritten) > 0, getRemainingTime(ctx), c.store.GetSlowRoundTrip()))
-		q.backoffEnd, q.totalBackoff = time.Now().Add(backoff), q.totalBackoff+backoff
+		q.backoffEnd = time.Now().Add(backoff)
 	}
 	if q.lossCount++; !isFairLoss {
 		q.unfairLossCount++

@@ -19,12 +19,9 @@ const (
 	ticketModulus = 1 << 24
 )
 
-// getQueueTime returns for how long the call has waited. A backoff moves it back in the queue.
-func (c *call) getQueueTime() time.Duration { return time.Since(c.startedAt) - c.queue.totalBackoff }
-
 // setTicket stores the call's ticket in id. The time for its prewrites is no wait, so it does not count.
 func (c *call) setTicket(id *tree.TransactionID) {
-	age := c.getQueueTime()
+	age := time.Since(c.startedAt)
 	if c.queue.hasPrewrites {
 		age -= max(time.Duration(c.lastPrewriteDuration.Load()), c.store.GetDelay(policy.PrewriteDuration))
 	}
@@ -56,7 +53,7 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		keys, _ := c.partitions.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
 		q.hasPrewrites = len(keys) < len(t.writes)
 		idleTime := time.Duration(c.partitions.GetMaxWallMicros()-version.Timestamp) * time.Microsecond
-		wait := policy.GetTicketWait(getWinnerQueueTime(version)-c.getQueueTime(), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
+		wait := policy.GetTicketWait(getWinnerQueueTime(version)-time.Since(c.startedAt), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
 			q.key, q.backoffEnd = version.Key, time.Now().Add(wait)
 			return true

@@ -40,8 +40,7 @@ type queuePosition struct {
 	lossCount, unfairLossCount int
 	// backoffEnd is when a turn without an owner may start.
 	backoffEnd time.Time
-	// totalBackoff and hasPrewrites determine the ticket. See ticket.go.
-	totalBackoff time.Duration
+	// hasPrewrites means that the call writes other heads than that of key. See ticket.go.
 	hasPrewrites bool
 	// turnDuration and prewriteDuration are those of the last turn.
 	turnDuration, prewriteDuration time.Duration
