@@ -207,3 +207,23 @@ func TestDisjointTransactionsTakeTurnsForTheSpaceInHeads(t *testing.T) {
 		}
 	})
 }
+
+// In order, each of the writers would commit once in about 60 round trips.
+func TestRacersWithoutOwnerCommitOldestFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		runners := openRunners(t, partitiontest.CreateStore(t), 60)
+		failureCount := runAtInterval(len(runners), roundTrip/7, func(index int) (err error) {
+			for round := 0; round < 6 && err == nil; round++ {
+				err = commitWithin(t, runners[index], 400, rewriteKeys([]string{"a"}))
+			}
+			return err
+		})
+		var waitCount uint64
+		for _, runner := range runners {
+			waitCount += runner.Telemetry.GetCounters()["attempts:waiting"]
+		}
+		if failureCount > 0 || waitCount < 60 {
+			t.Errorf("failureCount=%d waitCount=%d, expected 0 and at least 60", failureCount, waitCount)
+		}
+	})
+}

@@ -88,7 +88,7 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 			return false
 		}
 		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
-		backoff := c.Settings.AddJitter(policy.GetRaceBackoff(q.lossCount+1, len(a.prewritten) > 0, getRemainingTime(ctx), c.store.GetSlowRoundTrip()))
+		backoff := c.Settings.AddJitter(policy.GetRaceBackoff(c.failureCount, a.retained != nil && !c.hasVaryingPrewrites, getRemainingTime(ctx), c.store.GetSlowRoundTrip()))
 		q.backoffEnd = time.Now().Add(backoff)
 	}
 	if q.lossCount++; !isFairLoss {

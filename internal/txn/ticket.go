@@ -53,7 +53,7 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		keys, _ := c.partitions.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
 		q.hasPrewrites = len(keys) < len(t.writes)
 		idleTime := time.Duration(c.partitions.GetMaxWallMicros()-version.Timestamp) * time.Microsecond
-		wait := policy.GetTicketWait(getWinnerQueueTime(version)-time.Since(c.startedAt), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
+		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
 			q.key, q.backoffEnd = version.Key, time.Now().Add(wait)
 			return true

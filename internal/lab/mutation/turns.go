@@ -2,7 +2,7 @@ package mutation
 
 // turnMutations break the turns of hot closures, and the inboxes and subscriptions of owned heads.
 var turnMutations = []Mutation{
-	{"stalled-holder-skips-validation", scenarios, "TestStalledHolderLosesItsTurnWithinMilliseconds", []Edit{
+	{"reused-read-skips-validation", scenarios, "TestChainedClosureRerunsIfItsPredecessorFails", []Edit{
 		{"internal/txn/transaction.go", `append(t.session.GetReads(), t.reusedReads...)`, `t.session.GetReads()`},
 	}},
 	{"condition-precedes-chained-read", scenarios, "TestConditionIsEvaluatedAfterChainedReadIsStored", []Edit{

@@ -1,6 +1,7 @@
 package scenario_test
 
 import (
+	"errors"
 	"fmt"
 	"strconv"
 	"testing"
@@ -76,17 +77,22 @@ func TestChainedClosureRerunsIfItsPredecessorFails(t *testing.T) {
 func TestClosureErrorIsNotBasedOnChainedValue(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		writer := c.openInstance()
-		startChain(c, writer)
-		_, err := writer.RunTransaction(c.t.Context(), func(tx *ledger.Tx) error {
-			value, err := tx.GetValue("a")
-			return fmt.Errorf("read %s, %w", value, err)
+		first, put := startChain(c, writer)
+		second := writer.startTransaction(func(tx *ledger.Tx) error {
+			if value, _ := readValue(tx, "a"); value == "0x1" {
+				return errors.New("read a value that was never committed")
+			}
+			return appendSuffix("a", "2")(tx)
 		})
-		writer.requireEvent("attempts:chained")
-		requireEqual(c.t, "err", err.Error()[:len("read 0x,")], "read 0x,")
+		time.Sleep(2 * scenario.RoundTrip)
+		c.operator.commitTransaction(appendSuffix("a", "y"))
+		put.ReleaseRequests()
+		first.requireCommit()
+		second.requireCommit()
 	})
 }
 
-// A queued Commit has no timestamp yet, so it cannot answer a read of the version.
+// A queued Commit has only a predicted timestamp.
 func TestVersionReadInChainHasItsTimestamp(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		writer := c.openInstance()
