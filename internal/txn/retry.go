@@ -107,7 +107,7 @@ func (c *call) hasLostRace(ctx context.Context, key string) bool {
 	if view == nil { // The version has been flushed.
 		return c.queue.lossCount > 0
 	}
-	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.Excerpt != nil || view.Load.InboxCount == 0)
+	return len(c.queue.lastRun.writes[key]) > 0 && winner.Flags&head.FlagReadModifyWrite != 0 && (view.IsPartial() || view.Load.InboxCount == 0)
 }
 
 // classifyError marks the end of the context, before any commit, as retryable.

@@ -86,7 +86,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	}
 	for _, p := range applied {
 		// A flush, a rejection or a transaction in a conflict that loses races says nothing about what combining would gain.
-		if p.Request.Edit == nil && !view.IsSerialUpdate(p.Request) && p.Request.Kind != head.KindAbort && p.Request.Kind != head.KindHold && next.FindOutcome(p.Request).Rejection.Reason == head.ReasonNone {
+		if p.Request.Edit == nil && !view.Head.IsSerialUpdate(p.Request) && p.Request.Kind != head.KindAbort && p.Request.Kind != head.KindHold && next.FindOutcome(p.Request).Rejection.Reason == head.ReasonNone {
 			conflictCount = max(conflictCount, p.LostRaceCount-ignoredCount)
 			if p.LostRaceCount > 0 {
 				next.Load.RecordLostRace()
