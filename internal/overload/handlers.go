@@ -28,7 +28,7 @@ func getHandlerLimit(priority Priority, cpuPressure float64) int64 {
 // ReserveHandler reports whether the instance serves a peer's request of size bytes. If so, ReleaseHandler must follow. It neither blocks nor allocates.
 func (s *State) ReserveHandler(priority Priority, size int) bool {
 	total := s.handlerMemory.Add(int64(size + handlerSize))
-	if total <= MaxHandlerMemory && total-int64(size) <= getHandlerLimit(priority, s.getCPUPressure()) {
+	if total <= MaxHandlerMemory && total-int64(size) <= getHandlerLimit(priority, s.getPressureOf(s.GetCurrentLag())) {
 		return true
 	}
 	s.ReleaseHandler(size)
@@ -45,18 +45,20 @@ func GetLagTime(lag time.Duration) time.Duration {
 	return handOverCount * lag
 }
 
-// IsTooLate reports whether a shortage of CPU would keep the instance from answering a peer's call by the deadline of ctx.
+// IsTooLate reports whether an instance with lag is too short of CPU to answer a call by the deadline of ctx.
 // A refusal then saves the work, and a Commit that is refused is not in doubt.
-func (s *State) IsTooLate(ctx context.Context) bool {
-	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && s.IsShortOfCPU() && GetPriority(ctx) < PriorityMaintenance && time.Until(deadline) < GetLagTime(s.GetLag())
+func (s *State) IsTooLate(ctx context.Context, lag time.Duration) bool {
+	deadline, _ := ctx.Deadline()
+	return s.isTooLate(deadline, lag) && GetPriority(ctx) < PriorityMaintenance
+}
+
+func (s *State) isTooLate(deadline time.Time, lag time.Duration) bool {
+	return lag > s.environment.MaxLag && !deadline.IsZero() && time.Until(deadline) < maxRequiredTime/4+GetLagTime(lag)
 }
 
 // ShouldShedFor makes the decisions of ReserveHandler and IsTooLate for another instance, which has
 // published its lag. deadline may be zero. drawFraction returns a random number in [0, 1).
 func (s *State) ShouldShedFor(lag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
-	if lag <= s.environment.MaxLag || deadline.IsZero() {
-		return false
-	}
-	return time.Until(deadline) < maxRequiredTime/2+GetLagTime(lag) || drawFraction() >= getServedShare(priority, float64(lag)/float64(s.environment.MaxLag+1))
+	share := getServedShare(priority, s.getPressureOf(lag))
+	return s.isTooLate(deadline, lag) || share < 1 && !deadline.IsZero() && drawFraction() >= share
 }

@@ -29,6 +29,7 @@ type Backoff struct {
 // WaitForRetry returns nil once the call may be sent again, with a token. The waits start at minDelay. A read or a commit
 // that is not in doubt gets ErrShed after half of its remaining time. Any other error is that of ctx.
 func (s *State) WaitForRetry(ctx context.Context, b *Backoff, minDelay time.Duration) error {
+	s.peerRefusal.raiseSignal()
 	priority := GetPriority(ctx)
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && b.factor == 0 && priority > PriorityWait && priority < PriorityMaintenance {
 		b.shedAt = time.Now().Add(getMaxWait(time.Until(deadline)))

@@ -32,8 +32,11 @@ type State struct {
 	environment Environment
 
 	lag, handlerMemory atomic.Int64
-	refusal            signal
-	fallback           fallbackBudget
+	// sampleDueAt is relative to the origin of the signals, and 0 between samples.
+	sampleDueAt atomic.Int64
+	// refusal is raised when this instance refuses work, and peerRefusal when a peer refuses it a call.
+	refusal, peerRefusal signal
+	fallback             fallbackBudget
 
 	// mutex guards the fields below.
 	mutex sync.Mutex
@@ -69,7 +72,8 @@ func NewState(environment Environment) *State {
 	environment.MaxLag = min(environment.MaxLag, time.Hour)
 	s := &State{environment: environment, limit: newCallLimit()}
 	s.Objects = Pacer{addJitter: environment.AddJitter, objects: map[string]*objectLoad{}, deadlines: map[string][]time.Time{}}
-	s.refusal.origin, s.fallback.use.origin, s.calls.groups = time.Now(), time.Now(), map[string]*group{}
+	now := time.Now()
+	s.refusal.origin, s.peerRefusal.origin, s.fallback.use.origin, s.calls.groups = now, now, now, map[string]*group{}
 	return s
 }
 
@@ -89,20 +93,31 @@ func (s *State) WatchLag() (stop func()) {
 // GetLag returns how long goroutines have lately waited for a CPU.
 func (s *State) GetLag() time.Duration { return time.Duration(s.lag.Load()) }
 
-func (s *State) getCPUPressure() float64 {
-	return float64(s.GetLag()+1) / float64(s.environment.MaxLag+1)
+// GetCurrentLag is GetLag, or the lateness of the running sample if that is higher. It follows a burst at once.
+func (s *State) GetCurrentLag() time.Duration {
+	if dueAt := time.Duration(s.sampleDueAt.Load()); dueAt != 0 {
+		return max(s.GetLag(), time.Since(s.refusal.origin)-dueAt)
+	}
+	return s.GetLag()
+}
+
+func (s *State) getPressureOf(lag time.Duration) float64 {
+	return float64(lag+1) / float64(s.environment.MaxLag+1)
 }
 
 // IsShortOfCPU reports whether the pressure of the CPU is an overload.
-func (s *State) IsShortOfCPU() bool { return s.getCPUPressure() >= 1 }
+func (s *State) IsShortOfCPU() bool { return s.getPressureOf(s.GetLag()) >= 1 }
 
 // IsOverloaded reports whether the CPU or the store has no capacity to spare, or the instance has just
-// refused work. It then sends no request that only saves time, and leaves more time for a commit.
+// refused work. It then sends no request that only saves time.
 func (s *State) IsOverloaded() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.store.getPressure() >= sparePressure || s.IsShortOfCPU() || s.refusal.isRaised()
 }
+
+// HasMetOverload is IsOverloaded that also counts the overload of a peer. A commit then needs more time.
+func (s *State) HasMetOverload() bool { return s.peerRefusal.isRaised() || s.IsOverloaded() }
 
 func (s *State) needsSamplesLocked() bool {
 	return s.watcherCount > 0 || s.limit.needsSamples(s.calls.runningCount, s.store.getPressure())
@@ -113,6 +128,7 @@ func (s *State) startSamplingLocked() {
 		s.isSampling, s.calls.progressAt = true, time.Now()
 		s.environment.Tasks.StartGoroutine(func(ctx context.Context) {
 			for isSampling := true; isSampling && ctx.Err() == nil; {
+				s.sampleDueAt.Store(int64(time.Since(s.refusal.origin) + sampleInterval))
 				isSampling = s.applySample(s.environment.MeasureLag(ctx, sampleInterval))
 			}
 		})
@@ -121,6 +137,7 @@ func (s *State) startSamplingLocked() {
 
 // applySample reports whether another sample is needed.
 func (s *State) applySample(lag time.Duration) bool {
+	s.sampleDueAt.Store(0)
 	// One long pause is over by now, and says little about the next second.
 	s.lag.Add(int64(min(lag, lagSampleCount*max(s.GetLag(), s.environment.MaxLag))-s.GetLag()) / lagSampleCount)
 	s.mutex.Lock()

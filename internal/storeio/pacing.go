@@ -21,7 +21,7 @@ func (c *Client) maySpeculate(name string) bool {
 func (c *Client) EstimateWriteTime(name string, isCombined bool) time.Duration {
 	// Refused writes add no samples, so the GETs must be able to correct an outdated median.
 	roundTrip := min(time.Duration(min(c.putLatency.median.Load(), c.getLatency.median.Load())), policy.MaxRoundTrip)
-	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.IsOverloaded())
+	estimate := policy.EstimateWriteTime(roundTrip, c.Overload.Objects.GetInterval(name), isCombined, c.Overload.HasMetOverload())
 	return max(estimate, overload.GetLagTime(c.Overload.GetLag()))
 }
 

@@ -40,6 +40,8 @@ type Config struct {
 	GetRandom func() uint64
 	// MeasureLag sleeps for interval, and returns how much longer the goroutine waited for a CPU.
 	MeasureLag func(ctx context.Context, interval time.Duration) time.Duration
+	// GetCPUTime returns the CPU time that the process has used.
+	GetCPUTime func() time.Duration
 	// BeforeFlip, if set, runs after an attempt's prewrites. If it returns an
 	// error, the transaction returns that error and leaves its intents behind,
 	// as a killed writer would.
@@ -141,6 +143,7 @@ func NewConfig() *Config {
 		GetWallTime:    time.Now,
 		GetRandom:      rand.Uint64,
 		MeasureLag:     background.MeasureSchedulingDelay,
+		GetCPUTime:     background.GetCPUTime,
 		Logger:         slog.Default(),
 		MeterProvider:  otel.GetMeterProvider(),
 		TracerProvider: otel.GetTracerProvider(),

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
 // The first head gets four times its capacity. The instances must still split it,
@@ -60,5 +62,48 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 				t.Errorf("publish after the overload: successRatio=%g p50=%g ms, expected 1 and at most 250 ms", publish.SuccessRatio, publish.P50)
 			}
 		})
+	}
+}
+
+// The instances have the CPU for their normal load, and the busiest for less than half of four times that.
+func TestInstancesWithoutSpareCPUKeepCommittingAndRecover(t *testing.T) {
+	for _, usesPeers := range []bool{false, true} {
+		t.Run(fmt.Sprintf("usesPeers=%t", usesPeers), func(t *testing.T) {
+			t.Parallel()
+			options := *NewOptions()
+			options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
+			options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
+			options.Phases = parsePhases(t, "2s", "6s,load=6", "15s", "2s")
+			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
+			checkNoViolations(t, result)
+			normal, overloaded := result.Phases[0].Operations["publish"], result.Phases[1].Operations["publish"]
+			if failures := overloaded.Errors; overloaded.RatePerS < normal.RatePerS || failures[classRetryable] < 10*max(failures[classUnknownOutcome], 1) {
+				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %g and mostly retryable errors", overloaded.RatePerS, failures, normal.RatePerS)
+			}
+			requireAllAnswered(t, result.Phases[3].Operations)
+		})
+	}
+}
+
+func requireAllAnswered(t *testing.T, operations map[string]report.Operation) {
+	t.Helper()
+	for name, operation := range operations {
+		if operation.SuccessRatio < 1 {
+			t.Errorf("%s: successRatio=%g errors=%v, expected 1", name, operation.SuccessRatio, operation.Errors)
+		}
+	}
+}
+
+func TestCutOfAllPeerTrafficKeepsCommitsAndLayout(t *testing.T) {
+	t.Parallel()
+	options := *NewOptions()
+	options.Workload, options.Scale, options.RecordCount, options.InstanceCount = "fleet", 0.008, 1, 16
+	options.UsesPeers, options.ReadFactor, options.WarmUp = true, 0.05, 4*time.Second
+	options.Phases = parsePhases(t, "2s", "5s,peer-cut", "15s,peer-cut", "5s", "2s")
+	result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick = time.Millisecond })
+	checkNoViolations(t, result)
+	requireAllAnswered(t, result.Phases[2].Operations)
+	if before, after := result.Phases[0].RequestsPerCommit.Put, result.Phases[4].RequestsPerCommit.Put; after > 1.5*before {
+		t.Errorf("PUTs per commit: %g before the cut and %g after it, expected at most 1.5 times as many", before, after)
 	}
 }

@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
@@ -191,9 +191,7 @@ func (processHost) listenForPeers(host string) (transport.Transport, error) {
 	return tlsnet.NewTransport(listener, "")
 }
 
-func (processHost) measureLag(ctx context.Context, interval time.Duration) time.Duration {
-	return background.MeasureSchedulingDelay(ctx, interval)
-}
+func (processHost) configureCPU(*config.Config) {}
 
 func (processHost) crashInstance() {
 	_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.

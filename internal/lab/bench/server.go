@@ -121,7 +121,8 @@ type host interface {
 	// crashInstance stops the instance as SIGKILL does.
 	crashInstance()
 	listenForPeers(host string) (transport.Transport, error)
-	measureLag(ctx context.Context, interval time.Duration) time.Duration
+	// configureCPU lets the instance measure a simulated CPU.
+	configureCPU(settings *config.Config)
 	getResourceUsage() (cpuSeconds float64, peakRSSBytes int64)
 }
 
@@ -165,7 +166,7 @@ func (s *server) openDatabase(ctx context.Context, options ...ledger.Option) (*l
 	configure := func(settings *config.Config) {
 		_ = applyOverrides(settings, s.settings.Overrides) // Options.validateFields has accepted them.
 		settings.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(s.clockOffset.Load())) }
-		settings.MeasureLag = s.host.measureLag
+		s.host.configureCPU(settings)
 		settings.BeforeFlip = func(ctx context.Context) error {
 			if interrupt, exists := ctx.Value(beforeFlipKey{}).(func() error); exists {
 				return interrupt()

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
@@ -47,6 +48,17 @@ func (c *virtualCPU) queueWork(cpuTime time.Duration, size int) time.Duration {
 // runWork sleeps for whole milliseconds, because each distinct wake-up time slows a run.
 func (c *virtualCPU) runWork(cpuTime time.Duration, size int) {
 	time.Sleep(c.queueWork(cpuTime, size).Truncate(time.Millisecond))
+}
+
+// configureCPU presents a slow core, and not a quota, which would make a busy member give up its work.
+func (c *virtualCPU) configureCPU(settings *config.Config) {
+	if c.coreCount == 0 {
+		return
+	}
+	settings.MeasureLag, settings.GetCPUTime = c.measureLag, func() time.Duration {
+		cpuSeconds, _ := c.getResourceUsage()
+		return time.Duration(cpuSeconds / c.coreCount * float64(time.Second))
+	}
 }
 
 func (c *virtualCPU) measureLag(ctx context.Context, interval time.Duration) time.Duration {

@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -65,6 +66,9 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 		return message{}, ErrUnavailable
 	}
 	defer m.endCall(p, call)
+	if m.Overload.IsTooLate(ctx, call.peerLag) {
+		return message{}, transport.ErrRefused
+	}
 	step := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepPeerCall, "")
 	defer step.EndStep()
 	step.SetMember(p.endpoint.Address)

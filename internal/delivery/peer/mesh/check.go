@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -65,8 +66,9 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	m.mutex.Lock()
 	// A ping of an unreachable member waits for the end of its outage, unless it follows a late reply.
 	repliedAt, isMeasurement := p.repliedAt, p.unreachableAt.IsZero() || time.Since(p.repliedAt) < policy.MinPingTimeout
+	// A member that is only late would pass its load to the next one, with every running Commit in doubt.
+	sentAt, timeout := time.Now(), min(m.getPingTimeout()+overload.GetLagTime(p.getRecentLag(time.Now()))/2, policy.MaxPingTimeout)
 	m.mutex.Unlock()
-	sentAt, timeout := time.Now(), m.getPingTimeout()
 	if repliedAt.IsZero() {
 		// The member may have to read the roster before it accepts the connection.
 		timeout += policy.MinRosterRefreshInterval + m.store.GetSlowRoundTrip()

@@ -49,6 +49,7 @@ type peer struct {
 type pendingCall struct {
 	startedAt time.Time
 	pingDelay time.Duration
+	peerLag   time.Duration
 	cancel    context.CancelFunc
 	// isControl means that a member serves the call even after it has resigned.
 	isControl bool
@@ -110,8 +111,16 @@ func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
 	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
 		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
-	p.calls[call] = struct{}{}
+	p.calls[call], call.peerLag = struct{}{}, p.getRecentLag(call.startedAt)
 	return p
+}
+
+// getRecentLag returns the lag in the last reply of p, unless that is outdated.
+func (p *peer) getRecentLag(now time.Time) time.Duration {
+	if now.Sub(p.repliedAt) > policy.MaxPingBackoff {
+		return 0
+	}
+	return p.lag
 }
 
 func (m *Mesh) endCall(p *peer, call *pendingCall) {

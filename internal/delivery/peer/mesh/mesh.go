@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/placement"
@@ -27,7 +26,7 @@ type Method byte
 
 // Handler serves one call in its own goroutine, and owns payload. ctx ends when the caller's
 // connection does, when the instance resigns, or after a bounded time. The caller receives
-// ErrUnavailable and ErrOverloaded as such, and any other error as a RemoteError.
+// ErrUnavailable and ErrOverloaded as such, and any other error as a RemoteError. Only a call without any effect may end with transport.ErrRefused.
 type Handler func(ctx context.Context, payload []byte) ([]byte, error)
 
 // MaxPayloadSize bounds the payload of a call and of its reply.
@@ -81,7 +80,7 @@ type Mesh struct {
 func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
 	m := &Mesh{
 		Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, tableChanged: make(chan struct{}, 1),
-		getLag: store.Overload.GetLag, getCPUTime: background.GetCPUTime,
+		getLag: store.Overload.GetLag, getCPUTime: store.Settings.GetCPUTime,
 	}
 	m.view.Store(&view{replaced: make(chan struct{})})
 	m.view.Load().table.Store(placement.NewTable(nil, &placement.Assignment{}))

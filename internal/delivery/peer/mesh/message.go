@@ -54,6 +54,9 @@ const (
 var errMalformedMessage = errors.New("malformed peer message")
 
 type message struct {
+	// isUnhandled marks the reply to a call that was only relayed, and refused. It is not encoded.
+	isUnhandled bool
+
 	kind   messageKind
 	method Method
 	flags  messageFlags

@@ -52,7 +52,7 @@ func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
 func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []byte) []byte {
 	m := (*Mesh)(s)
-	if m.Overload.IsTooLate(ctx) {
+	if m.Overload.IsTooLate(ctx, m.Overload.GetCurrentLag()) {
 		return nil
 	}
 	request, err := m.receiveMessage(encoded)
@@ -60,7 +60,9 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 	switch {
 	case err != nil:
 	case request.kind == kindCall:
-		reply = m.serveCall(ctx, request)
+		if reply = m.serveCall(ctx, request); reply.isUnhandled {
+			return nil
+		}
 	case request.kind == kindControl:
 		reply = m.serveControl(ctx, request)
 	case request.kind == kindPing:
@@ -97,7 +99,7 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	case err == nil:
 		return message{kind: kindSuccess, payload: payload}
 	case errors.Is(err, ErrOverloaded):
-		return message{kind: kindOverloaded}
+		return message{kind: kindOverloaded, isUnhandled: errors.Is(err, transport.ErrRefused)}
 	case errors.Is(err, ErrUnavailable) || current.hasEnded.Load() || ctx.Err() != nil:
 		return message{kind: kindRefused}
 	default:
