@@ -110,8 +110,17 @@ func TestLimitFollowsCapacityOfStore(t *testing.T) {
 	runProcess(t, 0, func(p *testProcess) {
 		for _, count := range []int64{40, 16} {
 			p.capacity.Store(count)
-			p.startOperations(10_000, time.Second)
-			p.requireActiveCount(count-2, count+1)
+			p.startOperations(8000, time.Second)
+			const sampleCount = 100 // The limit oscillates around the capacity.
+			var total int64
+			for range sampleCount {
+				p.startOperations(20, time.Second)
+				synctest.Wait()
+				total += p.activeCount.Load()
+			}
+			if mean := float64(total) / sampleCount; mean < float64(count-2) || mean > float64(count+1) {
+				t.Errorf("capacity=%d: mean activeCount=%g, expected %d to %d", count, mean, count-2, count+1)
+			}
 		}
 		p.capacity.Store(1000)
 		p.startOperations(3000, time.Second)

@@ -54,10 +54,8 @@ func (l *callLimit) applySample(s limitSample, now time.Time) {
 	}
 	growth := 1 + min(l.step*calmTime.Seconds(), cpuStep)
 	switch {
-	case running == 0:
+	case running == 0 || s.idleTime > stallTimeout:
 		l.value = math.Inf(1)
-	case s.idleTime > stallTimeout:
-		l.value *= 1 + cpuStep
 	case s.storePressure >= 1 || s.isShortOfCPU && running >= minCPULimit:
 		l.value, l.step, l.decreasedAt = max(min(l.value, running)*(1-step), floor), step, now
 	case s.waitingCount == 0 && calmTime > signalMemory:
