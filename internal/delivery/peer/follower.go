@@ -140,9 +140,6 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		}
 		return view, err
 	}
-	if freshness.Sequence != 0 {
-		callOwner = bypassOwner
-	}
 	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
 	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, policy.OwnerReplyTimeout, callOwner, bypassOwner)
 	if err != nil {
