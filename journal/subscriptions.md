@@ -43,7 +43,27 @@ Without that limit, 60,000 agents on a busy machine got no publish through.
 Running each read on another goroutine would keep stacks small under deeper callers too. It was not built: a blocked read would hold two stacks,
 and a closure's panic would lose its trace.
 
-## What remains
+## At the replicas
+
+The design above made one read and one new subscription per instance and changed key: a calculated 300,000 of each per second at full load.
+A subscription now outlasts its notification, which carries the versions. Its version number is random, because a returning owner
+could have the same count of other updates, and then never learned a wait.
+
+A version may end a wait only if it was current during that call. So each message of an instance has its sequence, and a notification returns the last
+one that preceded the store request. The instance delays its reply by 40 ms, so that this sequence follows the woken callers' next calls.
+A long poll per slice would give the same proof. I did not build it: each replica would hold 600 handlers.
+
+| Finding | Change | Gain by itself |
+| --- | --- | --- |
+| The next notification of a busy slice used a view from before the reply | It waits for one more view | The busiest org on 60 instances in virtual time, 16,000 wake-ups per second: 2,308 to 38 reads per second; `notify` p99 331 to 309 ms |
+| Notifications repeat key prefixes | S2 | In that run, 4.0 to 2.7 MB/s between peers |
+| A merge made all waits of a head read again: `notify` p99 3.4 s for 7 s | Subscriptions move to the new head | No closure runs again. The latency was not measured again |
+| 480 slices, renewed every 2 s, would take 144,000 calls per second | An instance renews 20 slices per second at most | Calculated: 12,000 |
+
+`ledger bench watch --peers --scale 0.025 --set MergeDelay=0 --warm-up 6s --phase 20s --phase 15s` starts 5,000 agents per instance in 4.5 s. On a busy machine, every
+publish was answered, wake-ups were prompt again within 20 s, and the second phase had a `notify` p99 of 262 ms. An instance peaked at 235 MiB.
+
+## What remained before the replicas
 
 - Wake-ups grow faster than the load: calculated, 430 per second at a hundredth, 13,400 at a tenth and 464,000 in full. At that rate the busiest
   org's owner cannot serve a read for each. A notification would have to carry the version, from a revision that the store has confirmed.
