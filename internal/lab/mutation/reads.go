@@ -34,6 +34,9 @@ var readMutations = []Mutation{
 	{"cut-ignores-anchor-statuses", scenarios, "TestPageBesideCommitsOfOneStatusObjectTakesNoLock", []Edit{
 		{"internal/read/session.go", `holder = anchor`, ``},
 	}},
+	{"read-locks-outlast-closure", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
+		{"internal/read/cut.go", `if !keepsLocks {`, `if !keepsLocks && false {`},
+	}},
 	{"read-takes-no-locks", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
 		{"internal/read/cut.go", `cutCount >= policy.MaxUnlockedCutCount &&`, `cutCount >= policy.MaxUnlockedCutCount && false &&`},
 	}},

@@ -120,6 +120,18 @@ func TestSequentialWritersOfOneOwnerShareEveryPut(t *testing.T) {
 	})
 }
 
+// A turn takes the PUTs of the Prewrite and of the Commit. A read of the key would add a third round trip.
+func TestResolvePassesTurnWithItsVersion(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const duration = 20 * time.Second
+		c.operator.commitValues("a=0")
+		stopLoops := c.startClosedLoops(c.openFleet(4).members, 1, rewriteCounters("a"))
+		time.Sleep(duration)
+		commitCount, _ := stopLoops()
+		c.requireCounter("a", commitCount, int(duration/(3*scenario.RoundTrip)))
+	}, withDedicatedStatus)
+}
+
 func TestWidePartialViewHasEveryStatus(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openObservingCaller()

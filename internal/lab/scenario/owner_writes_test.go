@@ -204,16 +204,19 @@ func TestOwnerResolvesBlockerOfItsOwnRequest(t *testing.T) {
 	})
 }
 
+// A GET and a PUT take two round trips. While the owner defers the Resolve, the intent's status lookup is a third.
 func TestStoreOnlyWriterDoesNotWaitForAbortedAttemptOfPeer(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		_, caller := c.openFleet(3, withDedicatedStatus).selectRoles("a", "b")
-		c.operator.commitValues("b=1")
-		c.flushHead("b")
-		_, err := caller.startTransaction(joinClosures(putValues("a=aborted"), insertValue("b", "2"))).waitForResult()
-		requireErrorIs(c.t, err, ledger.ErrKeyExists)
-		time.Sleep(2 * scenario.RoundTrip)
-		c.operator.requireCommitWithin(3, putValues("a=1"))
-	})
+	for delay, roundTripCount := range map[time.Duration]int{2 * scenario.RoundTrip: 3, 2 * config.NewConfig().MaxResolveDelay: 2} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			_, caller := c.openFleet(3, withDedicatedStatus).selectRoles("a", "b")
+			c.operator.commitValues("b=1")
+			c.flushHead("b")
+			_, err := caller.startTransaction(joinClosures(putValues("a=aborted"), insertValue("b", "2"))).waitForResult()
+			requireErrorIs(c.t, err, ledger.ErrKeyExists)
+			time.Sleep(delay)
+			c.operator.requireCommitWithin(roundTripCount, putValues("a=1"))
+		})
+	}
 }
 
 func TestCallerMergesIfOwnerLacksMergeFunction(t *testing.T) {

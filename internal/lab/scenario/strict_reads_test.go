@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -321,15 +322,49 @@ func requireAtMost[T cmp.Ordered](t *testing.T, name string, actual, limit T) {
 	}
 }
 
+// startMeasuringIntents samples the stored heads of keys. stopMeasuring returns the longest time for which one held an intent.
+func (c *cluster) startMeasuringIntents(keys ...string) (stopMeasuring func() (maxLifetime time.Duration)) {
+	const interval = scenario.RoundTrip / 5
+	running, cancel := context.WithCancel(c.t.Context())
+	var group sync.WaitGroup
+	maxLifetimes := make([]time.Duration, len(keys))
+	for index, key := range keys {
+		name, lifetimes := c.getHeadName(key), map[head.Attempt]time.Duration{}
+		group.Go(func() {
+			for ; running.Err() == nil; time.Sleep(interval) {
+				object, getErr := c.store.GetObject(context.WithoutCancel(running), name, objectstore.NoETag)
+				stored, err := head.DecodeAnyHead(object.Body)
+				if err != nil {
+					c.t.Error(errors.Join(getErr, err))
+					return
+				}
+				for _, in := range stored.Intents {
+					lifetimes[in.Attempt] += interval
+					maxLifetimes[index] = max(maxLifetimes[index], lifetimes[in.Attempt])
+				}
+			}
+		})
+	}
+	c.t.Cleanup(group.Wait)
+	return func() time.Duration {
+		cancel()
+		group.Wait()
+		return slices.Max(maxLifetimes)
+	}
+}
+
 func TestReadOfBusyHeadsTakesShortLocks(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
+		stopMeasuring := c.startMeasuringIntents("a", "b", "c")
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b", "c")
 		reader.scanDatabase()
 		requireEqual(c.t, "lockedReadCount", reader.getCounter("retries:snapshot"), 1)
 		// The locks do not last for the time of the closure.
 		reader.readInTurn([]string{"a", "b", "c"}, func(int) { time.Sleep(400 * time.Millisecond) })
 		requireEqual(c.t, "lockedReadCount", reader.getCounter("retries:snapshot"), 2)
+		// Without a reader, the slowest commit takes 8 to 10 round trips.
 		requireAtMost(c.t, "maxCommitLatency", stopWriters(), reader.getResolver().Settings.IntentExpiry*3/4)
+		requireAtMost(c.t, "maxLockLifetime", stopMeasuring(), 10*scenario.RoundTrip)
 		requireEqual(c.t, "intentCount", c.countIntents(), 0)
 	}, withCombining)
 }
