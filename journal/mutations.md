@@ -183,3 +183,11 @@ commit in 20 s), which led to advisory locks. A transaction of exactly `MaxTrans
   reverse (`-version-count=1000000`, 120 s).
 - Twelve fuzz targets ran for 25 s or more each, 170,000 to 2.9 million inputs, without a finding. Pass `-fuzzminimizetime 1x`, or
   minimization takes most of a short run.
+
+## Bounds that had been widened
+
+| Test | Finding | Now |
+| --- | --- | --- |
+| `TestReadOfBusyHeadsTakesShortLocks`, commit latency from 500 to 750 ms | Without any reader, the slowest commit takes 396 to 496 ms (40 runs). With 500 ms the test fails in 3 of 100 runs, and in 7 of 240 with its first workload. That bound measured the combiner, not the locks | The 500 ms apply to the lifetime of each stored lock. The commit latency keeps 750 ms, which is below the locks' expiry |
+| `TestStoreOnlyWriterDoesNotWaitForAbortedAttemptOfPeer`, from 2 to 3 round trips | While the owner defers the Resolve, the writer needs the head, the status and a PUT, in sequence. 2 fails in every run. Repeating the test showed a real fault: in 3 of 200 runs the Resolve left in its own PUT before the Commit was queued | Both are queued in one step. The test requires 3 while the intent exists, and 2 afterwards |
+| `TestResolvePassesTurnWithItsVersion`, replaced by a unit test | It no longer fails | Restored unchanged, beside the unit test |

@@ -76,14 +76,25 @@ func (s *Submission) MarkCopySent() { s.mayApply = true }
 
 // SendRequest queues the request for view's head. Requests to one head apply in the
 // order of their SendRequest calls, unless one is blocked.
-func (s *Submission) SendRequest(view *View) {
+func (s *Submission) SendRequest(view *View) { s.SendRequestAfter(view) }
+
+// SendRequestAfter is SendRequest for predecessors and then s, as one step, so that they can share a PUT.
+func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
+	batch := make([]*delivery.Pending, 0, len(predecessors)+1)
+	for _, predecessor := range predecessors {
+		batch = append(batch, predecessor.preparePending(view))
+	}
+	s.manager.queues.EnqueueRequests(view.Keys.Start, view, append(batch, s.preparePending(view))...)
+}
+
+func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending = delivery.NewPending(s.request)
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
 	s.pending.Deadline, s.pending.Priority = s.deadline, s.priority
 	s.manager.layout.calls.AddWrite(s.request, view.Keys.Start, s.manager.Store.GetConvergentMicros())
-	s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
+	return s.pending
 }
 
 // WaitForOutcome returns the outcome from the head that owns the routing key. The code is

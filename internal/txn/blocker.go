@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -41,10 +40,7 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 			result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead}}
 			return result, nil
 		}
-		for _, b := range blockers {
-			a.resolver.StartResolving(result.View, keyrange.ForKey(result.View.Keys.Start), b.Status)
-		}
-		submission.SendRequest(result.View)
+		a.resolver.ResendAfterBlockers(result.View, blockers, submission)
 	}
 }
 
