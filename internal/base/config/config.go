@@ -133,6 +133,8 @@ type Config struct {
 	MaxOutboxAge time.Duration
 	// EarlyCommit posts a Commit to a combiner while its Prewrite is in flight.
 	EarlyCommit bool
+	// ErasureSweepDelay is the time from an erasure to the first repetition of its sweep. It is a whole number of seconds.
+	ErasureSweepDelay time.Duration
 	// SwapPollInterval is between the GETs of a head during a PUT that may lose a race. Zero disables them.
 	SwapPollInterval time.Duration
 }
@@ -149,6 +151,7 @@ func NewConfig() *Config {
 		TracerProvider: otel.GetTracerProvider(),
 		MergeFunctions: map[MergeID]MergeFunction{},
 
+		ErasureSweepDelay:  15 * time.Minute,
 		CreateIfMissing:    true,
 		CacheSize:          48 << 20,
 		OperationTimeout:   30 * time.Second,

@@ -86,6 +86,7 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 
 	options = append(s.getInstanceOptions(instanceIndex), append(options, func(c *config.Config) {
 		c.GetWallTime = p.getWallTime
+		c.ErasureSweepDelay = time.Second // The repeated sweeps then meet the faults, and end within maxBackgroundTime.
 		c.GetRandom = p.getRandom
 		c.BeforeFlip = p.delayFlip
 		c.Logger = s.logger.With(slog.Int("process", p.number))

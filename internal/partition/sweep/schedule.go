@@ -18,11 +18,10 @@ import (
 )
 
 const (
-	// The heads of an erasure are swept again after firstSweepDelay and after lastSweepDelay.
-	firstSweepDelay = 15 * time.Minute
-	lastSweepDelay  = 24 * time.Hour
-	// erasureTimeResolution lets a series of erasures share one PUT of the schedule.
-	erasureTimeResolution = time.Minute
+	// The heads of an erasure are swept again after Settings.ErasureSweepDelay, and after lastSweepFactor times that.
+	lastSweepFactor = 96
+	// Erasures within ErasureSweepDelay / resolutionDivisor share one PUT of the schedule.
+	resolutionDivisor = 15
 	// scheduleCheckInterval is the time between two reads of the schedule by an instance that commits.
 	scheduleCheckInterval = 5 * time.Minute
 	// maxClaimedHeadCount bounds the heads that an instance sweeps at once.
@@ -40,22 +39,24 @@ type scheduledSweep struct {
 // schedule is stored, so any instance that commits continues the work of one that has exited.
 type Scheduler struct {
 	*Sweeper
-	lastCheckUptime atomic.Int64
-	startPolling    sync.Once
-	scheduled       chan struct{}
+	delay, resolution time.Duration
+	lastCheckUptime   atomic.Int64
+	startPolling      sync.Once
+	scheduled         chan struct{}
 }
 
 // NewScheduler returns the Scheduler of an instance.
 func NewScheduler(sweeper *Sweeper) *Scheduler {
-	return &Scheduler{Sweeper: sweeper, scheduled: make(chan struct{}, 1)}
+	delay := sweeper.manager.Settings.ErasureSweepDelay
+	return &Scheduler{Sweeper: sweeper, delay: delay, resolution: max(delay/resolutionDivisor, time.Second), scheduled: make(chan struct{}, 1)}
 }
 
 // ScheduleSweeps schedules the heads at starts, which an erasure has just swept.
 func (s *Scheduler) ScheduleSweeps(ctx context.Context, starts []string) error {
-	erasureTime := s.manager.Settings.GetWallTime().Truncate(erasureTimeResolution).Add(erasureTimeResolution)
+	erasureTime := s.manager.Settings.GetWallTime().Truncate(s.resolution).Add(s.resolution)
 	_, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
 		for _, start := range starts {
-			added := scheduledSweep{head.GetID(start), erasureTime, erasureTime.Add(firstSweepDelay)}
+			added := scheduledSweep{head.GetID(start), erasureTime, erasureTime.Add(s.delay)}
 			index, isListed := findSweep(sweeps, added.headID)
 			if !isListed {
 				sweeps = slices.Insert(sweeps, index, added)
@@ -84,7 +85,7 @@ func (s *Scheduler) pollSchedule(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for isEmpty := false; !isEmpty && background.SleepFor(ctx, erasureTimeResolution+firstSweepDelay) == nil; {
+		for isEmpty := false; !isEmpty && background.SleepFor(ctx, s.resolution+s.delay) == nil; {
 			isEmpty = s.checkSchedule(ctx)
 		}
 	}
@@ -115,8 +116,10 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) 
 		isEmpty, err = s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep {
 			claimed = nil
 			for index, sweep := range sweeps {
-				if len(claimed) < maxClaimedHeadCount && !sweep.dueTime.After(now) {
-					claimed, sweeps[index].dueTime = append(claimed, sweep), now.Add(firstSweepDelay)
+				if sweep.erasureTime.Sub(now) > s.resolution+s.delay || sweep.dueTime.Sub(now) > s.resolution+(lastSweepFactor+1)*s.delay {
+					sweeps[index] = scheduledSweep{sweep.headID, now, now.Add(s.delay)} // A clock that was ahead must not postpone the sweep.
+				} else if len(claimed) < maxClaimedHeadCount && !sweep.dueTime.After(now) {
+					claimed, sweeps[index].dueTime = append(claimed, sweep), now.Add(s.delay)
 				}
 			}
 			return sweeps
@@ -127,7 +130,7 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) 
 		if err := s.repeatSweeps(ctx, claimed); err != nil {
 			return false, err
 		}
-		if _, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep { return completeSweeps(sweeps, claimed, now) }); err != nil {
+		if _, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep { return s.completeSweeps(sweeps, claimed, now) }); err != nil {
 			return false, err
 		}
 	}
@@ -148,17 +151,17 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) 
 }
 
 // completeSweeps gives each of completed, which began at startTime, its next due time, or removes it.
-func completeSweeps(sweeps, completed []scheduledSweep, startTime time.Time) []scheduledSweep {
+func (s *Scheduler) completeSweeps(sweeps, completed []scheduledSweep, startTime time.Time) []scheduledSweep {
 	for _, sweep := range completed {
 		index, isListed := findSweep(sweeps, sweep.headID)
 		if !isListed {
 			continue
 		}
 		switch erasureTime := sweeps[index].erasureTime; {
-		case startTime.Sub(erasureTime) < firstSweepDelay:
-			sweeps[index].dueTime = erasureTime.Add(firstSweepDelay)
-		case startTime.Sub(erasureTime) < lastSweepDelay:
-			sweeps[index].dueTime = erasureTime.Add(lastSweepDelay)
+		case startTime.Sub(erasureTime) < s.delay:
+			sweeps[index].dueTime = erasureTime.Add(s.delay)
+		case startTime.Sub(erasureTime) < lastSweepFactor*s.delay:
+			sweeps[index].dueTime = erasureTime.Add(lastSweepFactor * s.delay)
 		default:
 			sweeps = slices.Delete(sweeps, index, index+1)
 		}
