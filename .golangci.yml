@@ -79,7 +79,7 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
         layout:
-          files: ["**/internal/layout/**", "!$test"]
+          files: ["**/internal/layout/**", "**/internal/placement/**", "!$test"]
           deny:
             - pkg: github.com/nuvola-fleet/ledger/internal/storeio
             - pkg: github.com/nuvola-fleet/ledger/internal/delivery

@@ -1,5 +1,5 @@
-// Package peer sends the requests and reads of a head to its owner: the member that a
-// rendezvous hash selects. The owner shares one PUT or GET among all that are waiting.
+// Package peer sends the requests and reads of a head to its owner: the member that
+// package placement selects. The owner shares one PUT or GET among all that are waiting.
 //
 // Ownership is not exclusive and no result depends on it:
 //   - An owner reports only what a stored revision shows.

@@ -1,11 +1,12 @@
 package mutation
 
 const (
-	meshPackage   = "internal/delivery/peer/mesh"
-	tlsnetPackage = "internal/delivery/peer/tlsnet"
+	meshPackage      = "internal/delivery/peer/mesh"
+	placementPackage = "internal/placement"
+	tlsnetPackage    = "internal/delivery/peer/tlsnet"
 )
 
-// meshMutations break the authentication of peers, and the bounds on what a caller can consume.
+// meshMutations break the authentication of peers, the bounds on what a caller can consume, and the rules of moves.
 var meshMutations = []Mutation{
 	{"mesh-authorizes-any-key", meshPackage, "TestOnlyWritersOfTheDatabaseAreAuthorized", []Edit{
 		{meshPackage + "/view.go", `if v.members[index].Key == key {`, `if index >= 0 {`},
@@ -24,6 +25,22 @@ var meshMutations = []Mutation{
 	}},
 	{"mesh-readmits-outdated-join-record", meshPackage, "TestNewRosterAdmitsNoEarlierJoinRecord", []Edit{
 		{meshPackage + "/join.go", `range outdated {`, `range outdated[:0] {`},
+	}},
+	{"move-leaves-queue-at-former-owner", scenarios, "TestMoveOfBusyHeadStartsNoLastingRace", []Edit{
+		{peerPackage + "/route.go", `len(r.writes) > 0 || `, ``},
+	}},
+	{"move-ignores-legacy-owner", placementPackage, "TestLegacyMemberKeepsItsUnits", []Edit{
+		{placementPackage + "/table.go", `hashed.IsLegacy() {`, `false {`},
+	}},
+	{"move-returns-to-flapping-member", placementPackage, "TestFlappingMemberStopsGettingUnits", []Edit{
+		{placementPackage + "/health.go", `holdFactor*h.duration`, `h.duration`},
+	}},
+	{"move-follows-common-lag", meshPackage, "TestFaultOfWholeFleetMovesNothing", []Edit{
+		{placementPackage + "/health.go", `lagRatio*peerLag`, `0*peerLag`},
+	}},
+	{"move-follows-common-store-delay", meshPackage, "TestFaultOfWholeFleetMovesNothing", []Edit{
+		{placementPackage + "/health.go", `storeDelayRatio*peerDelay`, `0*peerDelay`},
+		{meshPackage + "/probe.go", `result.hasPeerDelay = m.requestProbes(ctx, uint64(slot)) == nil`, `result.hasPeerDelay = true`},
 	}},
 	{"mesh-accepts-any-server", tlsnetPackage, "TestServerWithAnotherKeyReceivesNoRequest", []Edit{
 		{tlsnetPackage + "/client.go", `if key != target.Key {`, `if false && key != target.Key {`},

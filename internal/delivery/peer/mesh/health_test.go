@@ -82,6 +82,7 @@ func TestCPULimitedMemberGivesUpOwnership(t *testing.T) {
 	runFleet(t, 10, func(t *testing.T, f *testFleet) {
 		caller, owner := f.instances[0], f.instances[1]
 		hash := owner.findOwnedHash()
+		owner.CheckMember(caller.GetSelf()) // It announces its state only on open connections.
 		owner.schedulingDelay.Store(int64(30 * time.Millisecond))
 		t.Log(f.waitUntil("ownership has moved", 2*time.Second, func() bool { return !owner.isOwnerFor(caller, hash) && !owner.isOwnerFor(owner, hash) }))
 		if err := caller.callSleep(owner, 0); err != nil {
