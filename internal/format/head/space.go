@@ -2,8 +2,9 @@ package head
 
 import "github.com/nuvola-fleet/ledger/internal/base/config"
 
-// maxIntentSize bounds the bytes of the intents in a head, apart from the largest one.
-const maxIntentSize = 1 << 20
+// maxIntentSize bounds the bytes of the intents in a head, apart from the largest one. Requests above
+// maxSmallRequestSize get about half of that, so that large intents, abandoned ones included, block no small transaction.
+const maxIntentSize, maxSmallRequestSize = 1 << 20, 16 << 10
 
 // IsOverloaded reports whether h must be flushed before it takes the writes of r. The
 // additional space of a coarse head is only for requests that are smaller than a flush.
@@ -16,7 +17,7 @@ func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
 }
 
 // findSpaceBlockers returns the owner of the largest intent if r would exceed maxIntentSize. Large transactions
-// so take turns by the rules for any other conflict, and one of them delays no small transaction.
+// so wait for each other by the rules for any other conflict.
 func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 	var largest *Intent
 	totalSize, largestSize := 0, 0
@@ -28,7 +29,11 @@ func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 			}
 		}
 	}
-	if largest == nil || totalSize-largestSize+min(largestSize, r.GetSize()) <= maxIntentSize {
+	requestSize, limit := r.GetSize(), maxIntentSize
+	if requestSize > maxSmallRequestSize {
+		limit = maxIntentSize/2 + maxSmallRequestSize
+	}
+	if largest == nil || totalSize-largestSize+min(largestSize, requestSize) <= limit {
 		return nil
 	}
 	return []Owner{largest.Owner}
