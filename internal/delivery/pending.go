@@ -48,6 +48,8 @@ type Pending struct {
 	WasSent  bool
 	// LostRaceCount counts the PUTs with the request that another writer has preceded.
 	LostRaceCount int
+	// IsContended marks a request of a transaction that has met others on its keys. Those probably wait for it.
+	IsContended bool
 	// HasTurn marks a Commit that may have read the writes of the Commits with turns before it.
 	HasTurn bool
 	// IsLatencyCritical justifies store requests that only save time.

@@ -25,7 +25,7 @@ type Submission struct {
 	// freshness applies to a revision on which a failed condition is reported without a PUT.
 	freshness                       Freshness
 	pending                         *delivery.Pending
-	mayApply                        bool
+	mayApply, isContended           bool
 	isLatencyCritical, isDeferrable bool
 	wasLongLived, hasFlushed        bool
 	extent                          *head.Extent
@@ -71,6 +71,9 @@ func (s *Submission) AllowDeferral() {
 	s.isDeferrable, s.extent = true, &head.Extent{Keys: keyrange.ForKey(s.request.RoutingKey + "\x00")}
 }
 
+// MarkContended sets delivery.Pending.IsContended.
+func (s *Submission) MarkContended() { s.isContended = true }
+
 // MarkCopySent records that an equivalent request is already on its way.
 func (s *Submission) MarkCopySent() { s.mayApply = true }
 
@@ -89,6 +92,7 @@ func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 
 func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending = delivery.NewPending(s.request)
+	s.pending.IsContended = s.isContended
 	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)

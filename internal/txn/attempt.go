@@ -61,6 +61,8 @@ type attempt struct {
 	isInDoubt bool
 	// aborted is nil unless resolveAttempt has sent an Abort, and is closed after its outcome.
 	aborted <-chan struct{}
+	// hasLostToIntent means that a blocker has committed a write to a key that the attempt has read.
+	hasLostToIntent atomic.Bool
 	// hasWaitTimedOut means that a context from limitWait has reached its deadline.
 	hasWaitTimedOut atomic.Bool
 	// maxWallTime is the highest known wall time at the start of the flip, or else of the attempt.
@@ -99,7 +101,11 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 }
 
 func (a *attempt) newSubmission(request *head.Request) *partition.Submission {
-	return a.partitions.NewAttemptSubmission(request, a.conditionFreshness, a.statusView)
+	submission := a.partitions.NewAttemptSubmission(request, a.conditionFreshness, a.statusView)
+	if a.call.failureCount > 0 || a.call.hasYielded {
+		submission.MarkContended()
+	}
+	return submission
 }
 
 // explainOutcome returns nil if a request took effect, and otherwise the reason.

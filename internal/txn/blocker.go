@@ -35,8 +35,9 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 		if err := a.waitOrAbort(ctx, &blocked, blockers, wasBlocked); err != nil {
 			return result, err
 		}
-		if a.repair != nil && slices.ContainsFunc(blockers, blocked.hasReadInvalidatedBy) {
-			// No copy of the request can succeed. The repair's PUT resolves the blockers' intents.
+		if slices.ContainsFunc(blockers, blocked.hasReadInvalidatedBy) {
+			// No copy of the request can succeed. The next one's PUT resolves the blockers' intents.
+			a.hasLostToIntent.Store(true)
 			result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead}}
 			return result, nil
 		}

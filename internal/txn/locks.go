@@ -145,7 +145,7 @@ func (c *call) yieldToWriters(ctx context.Context, keys []string, parts []*part)
 		if err := c.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {
 			return err
 		}
-		yieldCount++
+		yieldCount, c.hasYielded = yieldCount+1, true
 		if err := c.resolver.WaitForBlockers(ctx, &youngest, blockers); err != nil {
 			return err
 		}

@@ -40,13 +40,17 @@ func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) 
 	case retry.cause == telemetry.RetryAborted:
 		c.expiry = min(2*c.expiry, max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	}
-	c.failureCount++
+	if c.failureCount++; a.hasLostToIntent.Load() {
+		c.freshness = c.partitions.RequireFresh()
+	}
 	if c.queue.recordStaleRead(retry.staleKey); c.planTurn(ctx, a, retry) {
 		return cmp.Or(c.resolver.WaitForBlockers(ctx, &head.Owner{Priority: c.priority}, retry.blockers), ctx.Err())
 	}
 	maxFailureCount, wasRepairable := 2, a.repair != nil
 	if c.previous.readCount >= policy.LockingReadCount {
 		maxFailureCount = 1
+	} else if a.hasLostToIntent.Load() { // That rival was no faster, and locks would delay all others.
+		maxFailureCount++
 	}
 	c.locksBlindWrites = c.locksBlindWrites || slices.ContainsFunc(retry.blockers, c.previous.hasBlindWriteBlockedBy)
 	canLock := len(c.previous.getLocks(c.locksBlindWrites)) > 0

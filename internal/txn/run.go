@@ -83,6 +83,8 @@ type call struct {
 
 	previous     footprint
 	failureCount int
+	// hasYielded means that the call has waited for the writer of a key before reading it.
+	hasYielded bool
 	// hasReplanned means that an attempt has ended in favor of one with a contended key in its Commit.
 	hasReplanned bool
 	// hasVaryingPrewrites means that two runs have differed outside the status object.

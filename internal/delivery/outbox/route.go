@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -34,19 +33,17 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if r.finishFailedPostings(requests) || r.shedRequests(view, requests) {
 		return nil, nil
 	}
-	if r.postRequests(view, requests); r.shouldRace(view, requests) {
+	if r.postRequests(view, requests); r.shouldRace(requests) {
 		return requests, nil
 	}
 	return nil, r.waitForResults(ctx, requests, 0)
 }
 
-// shouldRace reports whether this instance also tries a PUT of its own, because one of requests ends the turn of a queued
-// attempt. All others in that queue wait for it, and a combiner takes four round trips instead of one.
-func (r *route) shouldRace(view *delivery.View, requests []*delivery.Pending) (isRacing bool) {
+// shouldRace reports whether this instance also tries a PUT of its own, because one of requests belongs to a contended
+// transaction. Its rivals wait for it, and a combiner takes four round trips instead of one.
+func (r *route) shouldRace(requests []*delivery.Pending) (isRacing bool) {
 	for _, p := range requests {
-		in := view.FindIntent(p.Request.Owner.ID)
-		isQueued := in != nil && slices.ContainsFunc(in.Locks, func(lock head.Lock) bool { return lock.IsAdvisory })
-		if posting := r.postings[p]; isQueued && len(p.Request.Writes) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
+		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
 			posting.raceCount++
 			p.IsLatencyCritical, isRacing = true, true
 		}
