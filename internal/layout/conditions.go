@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -15,6 +16,8 @@ const (
 	splitRatio, pieceRatio = 1.5, 0.75
 	// newPieceRatio replaces splitRatio for a new piece of an owned head, whose share the sample may have underestimated.
 	newPieceRatio = 1.2
+	// onlyHeadRatio replaces it for the only head of a namespace, if the owner is overloaded.
+	onlyHeadRatio = 0.25
 	// racingDelayRate is the delayRate of racing writers on the reference store.
 	racingDelayRate = 4
 	// creditWindowCount layout windows bound the credit of a head. See AdvanceWindow.
@@ -63,8 +66,15 @@ func (c *Conditions) getThreshold(h *head.Head) float64 {
 }
 
 // isSaturated reports whether h probably completes less than its demand. rate is then only a lower bound.
+//
+// An overload of the owner counts only if h can be its cause. More heads would add work to a fleet that is overloaded as a
+// whole. The only head of a namespace can have any demand, however little it completes.
 func (c *Conditions) isSaturated(h *head.Head, rate float64) bool {
-	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate || c.HasOwners && c.IsOverloaded && rate > c.Settings.TargetDemand/2
+	minRate := c.getThreshold(h)
+	if max(len(h.Keys.Start), len(h.Keys.End)) == len(keyrange.UserNamespace) {
+		minRate = onlyHeadRatio * c.Settings.TargetDemand
+	}
+	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate || c.HasOwners && c.IsOverloaded && rate > minRate
 }
 
 // hasFlushBacklog reports whether the writes of h outpace its flushes, of which one runs at a time.

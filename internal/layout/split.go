@@ -137,7 +137,7 @@ func (s splitter) listCapacities() []capacity {
 		return []capacity{current}
 	}
 	var capacities []capacity
-	for limit := min(current.target, s.rate/2); len(capacities) == 0 || limit*MaxPieceCount >= s.rate; limit /= 2 {
+	for limit := min(current.target, s.rate); len(capacities) == 0 || limit*MaxPieceCount >= s.rate; limit /= 2 {
 		capacities = append(capacities, capacity{limit, min(current.delayRate, limit)})
 	}
 	return capacities

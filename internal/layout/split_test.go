@@ -55,6 +55,14 @@ func TestOverloadedOwnerSplitsBetweenKeyFamiliesAtLowRate(t *testing.T) {
 	}
 }
 
+func TestOverloadOfTheFleetSplitsNoHeadBelowTheThreshold(t *testing.T) {
+	d := newDatabase(t, true)
+	d.IsOverloaded = true
+	d.splitHead("k8")
+	d.commitAtRate(60, 20*time.Second, d.drawKey)
+	d.requireHeadCount(2, 2)
+}
+
 func TestConflictingTransactionsNeedHigherRateToBeDivided(t *testing.T) {
 	for _, test := range []struct {
 		rate               int

@@ -2,6 +2,7 @@ package scenario_test
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,5 +85,49 @@ func TestOnlyOwnerTakesOverMerge(t *testing.T) {
 		owner.requireEvent("maintenance:merge")
 		requireEqual(c.t, "nodes written by the caller", caller.getCounter("maintenance:node_written"), 0)
 		requireEqual(c.t, "entries", c.openInstance().scanDatabase(), "a=1 b1=1 b2=1")
+	})
+}
+
+// runLoadInBothModes calls run with a function that commits 100 times per second on 4 instances.
+func runLoadInBothModes(t *testing.T, boundaries []string, run func(c *cluster, commitFor func(time.Duration, func(index int) closure))) {
+	for _, hasOwners := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasOwners=", hasOwners), func(t *testing.T) {
+			runScenario(t, boundaries, func(c *cluster) {
+				var members []*member
+				if hasOwners {
+					members = c.openFleet(4, withOwnerLayout(60)).members
+				} else {
+					for _, opened := range c.openInstances(4, withCombining, withOwnerLayout(60)) {
+						members = append(members, &member{instance: opened})
+					}
+				}
+				run(c, func(duration time.Duration, getClosure func(int) closure) {
+					runOpenLoop(members, 10*time.Millisecond, duration, getClosure)
+				})
+			})
+		})
+	}
+}
+
+func TestBoundaryThroughEveryTransactionIsMergedAway(t *testing.T) {
+	runLoadInBothModes(t, []string{"b"}, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
+		const commitCount = 1000
+		commitFor(10*time.Second, func(int) closure {
+			return joinClosures(appendValue("a/", "event"), appendValue("b/", "event"))
+		})
+		requireEqual(c.t, "partition count", c.countUserPartitions(), 1)
+		requireEqual(c.t, "entry count", len(strings.Fields(c.operator.scanDatabase())), 2*commitCount)
+		c.requireIntact()
+	})
+}
+
+// The random idempotency record is the lowest key of each commit, and the rate is above the threshold of a split.
+func TestBusyTenantWithIdempotencyKeysStaysInOnePartition(t *testing.T) {
+	runLoadInBothModes(t, nil, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
+		commitFor(4*time.Second, func(index int) closure {
+			id := fmt.Sprintf("%04d", index*7919%10007)
+			return joinClosures(insertValue("acme/idempotency/"+id, "1"), appendValue("acme/log/", "event"), insertValue("acme/record/"+id, "1"))
+		})
+		requireEqual(c.t, "partition count", c.countUserPartitions(), 1)
 	})
 }

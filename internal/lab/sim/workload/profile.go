@@ -121,7 +121,7 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 	p.writeGenerators = generators{{(*generator).generateBlindTransaction, 1}, {(*generator).generateSingleWrite, 1}}
 	p.hotKeyRate, p.sharedReadRate, p.tableRate, p.idempotencyRate, p.closureFailureRate, p.adminRate = 0, 0, 0, 0, 0, 0
 	p.splitRate, suffixCount = p.splitRate/4, r.DrawInt(2, 3)
-	switch r.IntN(18) {
+	switch r.IntN(20) {
 	case 0: // Read transactions that meet intents.
 		p.writeGenerators = append(p.writeGenerators, weighted[generateFunction]{(*generator).generateReadWriteTransaction, 1})
 		p.readGenerators = generators{{(*generator).generateGroupRead, 2}, {(*generator).generateReadTransaction, 1}}
@@ -168,7 +168,7 @@ func (p *Profile) focusOnRace(r Random) (suffixCount int) {
 		p.writeActions = append(p.writeActions, weighted[checker.Action]{checker.ActionInsert, r.DrawRate(3)}, weighted[checker.Action]{checker.ActionAppend, 1})
 		p.hotKeyRate, p.idempotencyRate, p.closureFailureRate, p.rangeReadRate = r.DrawRate(0.3), r.DrawRate(0.8), r.DrawRate(0.2), r.DrawRate(0.2)
 		p.writeRequestRate, p.requestCount, p.firstInstanceRate, p.sleepRate, suffixCount = 0.8, p.requestCount*2/3, r.DrawRate(0.8), 0, 10
-	case 17: // Splits and merges that the layout rule decides, which needs load that a boundary can divide.
+	case 17, 18, 19: // Splits and merges that the layout rule decides, which needs load that a boundary can divide.
 		p.writeGenerators, p.readGenerators = generators{{(*generator).generateSingleWrite, 1}}, generators{{(*generator).generateGetEntry, 1}}
 		p.writeRequestRate, p.splitRate, suffixCount = 0.8, 0, 10
 		p.AdjustSettings = func(c *config.Config) {
