@@ -24,8 +24,8 @@ const (
 	creditWindowCount = 4
 	// From backlogBufferShare of its size limit, a head has a flush backlog. From urgentBufferShare, its credit lasts half a layout window.
 	backlogBufferShare, urgentBufferShare = 0.25, 0.6
-	// peakWindowCount layout windows are the time constant of a head's peak demand. A fault lowers the demand for a shorter time.
-	peakWindowCount = 24
+	// The peak demand of a head falls by TargetDemand in peakWindowCount layout windows. A fault lowers the demand for a shorter time.
+	peakWindowCount = 32
 )
 
 // Conditions is what the instance that applies the rule knows besides the heads.
@@ -113,6 +113,6 @@ func (c *Conditions) getWindowRate(h *head.Head, minDuration time.Duration) floa
 
 // GetPeakDemand returns the highest recent rate that h has sustained.
 func (c *Conditions) GetPeakDemand(h *head.Head) float64 {
-	decay := math.Exp(-c.getTimeSince(h.Load.StartedAt).Seconds() / (peakWindowCount * c.Settings.LayoutWindow.Seconds()))
-	return max(decay*float64(h.Load.PeakDemand), c.getWindowRate(h, c.Settings.LayoutWindow))
+	decay := c.Settings.TargetDemand * c.getTimeSince(h.Load.StartedAt).Seconds() / (peakWindowCount * c.Settings.LayoutWindow.Seconds())
+	return max(float64(h.Load.PeakDemand)-decay, c.getWindowRate(h, c.Settings.LayoutWindow))
 }

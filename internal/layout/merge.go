@@ -1,6 +1,7 @@
 package layout
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -29,6 +30,8 @@ const (
 	MergeForCost
 	// MergeForLatency means that their boundary loses more than it gains.
 	MergeForLatency
+	// NeedsSample means that a flush has left too few transactions in the buffers of busy heads.
+	NeedsSample
 )
 
 // PaysToMerge reports whether a database with totalDemand would share store requests if it had one head.
@@ -43,15 +46,28 @@ func (c *Conditions) IsIdle(h *head.Head) bool {
 
 // DecideMerge judges the boundary between two complete, adjacent heads.
 func (c *Conditions) DecideMerge(lower, upper *head.Head) MergeReason {
-	switch {
-	case c.hasFlushBacklog(lower) || c.hasFlushBacklog(upper):
+	rate := c.getRecentRate(lower) + c.getRecentRate(upper)
+	if c.hasFlushBacklog(lower) || c.hasFlushBacklog(upper) || rate > maxMergedRatio*c.Settings.TargetDemand {
 		return NoMerge
-	case c.isBoundaryLoss(lower, upper):
+	}
+	operations, dividedCount := sampleNeighbors(lower, upper, rate)
+	switch {
+	case c.isBoundaryLoss(lower, upper, workload{operations, c.listRangeReads(lower.Keys.ExtendRange(upper.Keys), rate)}, dividedCount):
 		return MergeForLatency
 	case c.HasOwners && c.isSteady(lower) && c.isSteady(upper) && c.savesPuts(c.GetPeakDemand(lower), c.GetPeakDemand(upper)):
 		return MergeForCost
+	case len(operations) < minEvidenceCount && rate*c.Settings.SplitWindow.Seconds() >= minEvidenceCount:
+		return NeedsSample
 	}
 	return NoMerge
+}
+
+// getRecentRate returns the requests per second of h, also if its window has just begun.
+func (c *Conditions) getRecentRate(h *head.Head) float64 {
+	if c.getTimeSince(h.Load.StartedAt) < c.Settings.SplitWindow {
+		return max(float64(h.Load.PeakDemand), c.getWindowRate(h, c.Settings.SplitWindow))
+	}
+	return c.getWindowRate(h, 0)
 }
 
 // savesPuts reports whether two heads with these demands fit in one that is cheaper, or closer to sharing
@@ -67,16 +83,14 @@ func (c *Conditions) isSteady(h *head.Head) bool {
 	return h.Load.Credit+c.getTimeSince(h.Load.StartedAt) >= c.getMaxCredit()
 }
 
-func (c *Conditions) isBoundaryLoss(lower, upper *head.Head) bool {
-	rate := c.getWindowRate(lower, c.Settings.SplitWindow) + c.getWindowRate(upper, c.Settings.SplitWindow)
-	operations, evidenceCount := sampleNeighbors(lower, upper, rate)
-	sample := workload{operations, c.listRangeReads(lower.Keys.ExtendRange(upper.Keys), rate)}
+func (c *Conditions) isBoundaryLoss(lower, upper *head.Head, sample workload, dividedCount int) bool {
+	operations, evidenceCount := sample.operations, dividedCount
 	for _, read := range sample.rangeReads {
 		if read.crossesBoundary(upper.Keys.Start) {
 			evidenceCount++
 		}
 	}
-	if evidenceCount < minEvidenceCount || len(operations) < minEvidenceCount || rate > maxMergedRatio*c.Settings.TargetDemand {
+	if evidenceCount < minEvidenceCount || len(operations) < minEvidenceCount || operations[0].Rate == 0 {
 		return false
 	}
 	limits := c.getCapacity(upper)
@@ -98,14 +112,17 @@ func sampleNeighbors(lower, upper *head.Head, rate float64) (operations []Operat
 		}
 		parts = append(parts, sampled...)
 	}
-	parts = slices.DeleteFunc(parts, func(part *transaction) bool {
-		return part.timestamp <= minTimestamp || lower.HasWritesOf(part.id) || upper.HasWritesOf(part.id) // Its other part is flushed or unresolved.
-	})
+	parts = slices.DeleteFunc(parts, func(part *transaction) bool { return part.timestamp <= minTimestamp }) // Its other part may be flushed.
+	for _, part := range parts {
+		if in := cmp.Or(lower.FindIntent(part.id), upper.FindIntent(part.id)); in != nil && len(in.Writes) > 0 {
+			parts = append(parts, &transaction{Operation: Operation{Keys: []string{in.Writes[0].Key}}, id: part.id})
+		}
+	}
 	var transactions []*transaction
 	byID := map[tree.TransactionID]*transaction{}
 	for _, part := range parts {
 		if whole := byID[part.id]; whole != nil {
-			whole.Keys, whole.MayConflict = slices.Concat(whole.Keys, part.Keys), whole.MayConflict || part.MayConflict
+			whole.Keys, whole.MayConflict = sampleKeys(slices.Concat(whole.Keys, part.Keys)), whole.MayConflict || part.MayConflict
 		} else {
 			byID[part.id], transactions = part, append(transactions, part)
 		}

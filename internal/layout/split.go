@@ -111,8 +111,10 @@ func (c *Conditions) getMinRequestCount(h *head.Head) uint64 {
 
 // isGrowing reports whether h results from a split, and mostly takes new keys.
 func isGrowing(h *head.Head) bool {
-	return (h.Parent != h.Keys.Start || len(h.Links) > 0) && 3*h.Load.InsertCount >= 2*h.Load.RequestCount
+	return (h.Parent != h.Keys.Start || len(h.Links) > 0) && takesNewKeys(h)
 }
+
+func takesNewKeys(h *head.Head) bool { return 3*h.Load.InsertCount >= 2*h.Load.RequestCount }
 
 // splitter plans the split of a head that takes rate requests per second.
 type splitter struct {
@@ -201,6 +203,8 @@ func (s splitter) selectSeparators(operations []Operation, assumed capacity, can
 		return nil
 	case s.head.HasWideLocks():
 		return p.selectSeparators(1)
+	case takesNewKeys(s.head):
+		return p.selectSeparators(splitEntryCount / pieceEntryRatio / 2)
 	}
 	return p.selectSeparators(splitEntryCount / pieceEntryRatio)
 }

@@ -22,6 +22,9 @@ import (
 // maxAlignedRevision leaves half of the revisions that fit in an object name.
 const maxAlignedRevision = 1 << 47
 
+// maxSampleRetryCount bounds the repetitions of one check of a boundary.
+const maxSampleRetryCount = 8
+
 // scheduleMergeCheck checks the lower boundary of the head at start after a delay, and again for as long as this instance is its owner.
 func (m *Manager) scheduleMergeCheck(start string, demand float64) {
 	if m.Settings.MergeDelay == 0 {
@@ -57,7 +60,7 @@ func (m *Manager) runMergeCheck(ctx context.Context, start string) bool {
 	if len(start) > len(keyrange.UserNamespace) && !conditions.IsOverloaded && (!conditions.HasOwners || conditions.PaysToMerge(m.estimateTotalDemand())) {
 		ctx, cancel := context.WithTimeout(ctx, policy.MaintenanceTimeout)
 		defer cancel()
-		m.Telemetry.ReportFailure(ctx, "merge", m.checkBoundary(ctx, start))
+		m.Telemetry.ReportFailure(ctx, "merge", m.checkBoundary(ctx, start, maxSampleRetryCount))
 	}
 	return conditions.HasOwners
 }
@@ -74,7 +77,7 @@ func (m *Manager) estimateTotalDemand() (total float64) {
 }
 
 // checkBoundary merges the head at start into its lower neighbor, if package layout decides so.
-func (m *Manager) checkBoundary(ctx context.Context, start string) error {
+func (m *Manager) checkBoundary(ctx context.Context, start string, retryCount int) error {
 	upper, err := m.LoadHeadByStart(ctx, start)
 	if err != nil || !upper.CanFreeze() || upper.IsCongested {
 		return err
@@ -87,7 +90,12 @@ func (m *Manager) checkBoundary(ctx context.Context, start string) error {
 	demand := conditions.GetPeakDemand(upper.Head)
 	m.scheduleMergeCheck(start, demand)
 	switch reason := conditions.DecideMerge(lower.Head, upper.Head); {
-	case reason == layout.NoMerge:
+	case reason == layout.NeedsSample && retryCount > 0 && !m.Tasks.IsDraining():
+		if err := background.SleepUnless(ctx, m.Settings.AddJitter(m.Settings.SplitWindow), m.Tasks.GetDraining()); err != nil {
+			return err
+		}
+		return m.checkBoundary(ctx, start, retryCount-1)
+	case reason == layout.NoMerge || reason == layout.NeedsSample:
 		return nil
 	case !conditions.HasOwners: // Nobody can pause the flushes, so the trees are joined after the Freeze.
 		return m.freezeBusyHead(ctx, upper)
