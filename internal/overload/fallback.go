@@ -11,9 +11,9 @@ import (
 
 const (
 	// fallbackRate is the bytes per second that the reads of a whole fleet may download at first, when no member answers them.
-	fallbackRate = 512 << 20
-	// fallbackDoublingTime is the time without an overload after which they may download twice as much.
-	fallbackDoublingTime = 20 * time.Second
+	fallbackRate = 64 << 20
+	// fallbackDoublingTime is the time without a busy store after which they may download twice as much.
+	fallbackDoublingTime = 8 * time.Second
 )
 
 // fallbackBudget bounds the downloads of reads that bypass their owner. A head is a thousand times the size of
@@ -26,7 +26,7 @@ type fallbackBudget struct {
 	// debt is the bytes that the rate had not covered at updatedAt.
 	debt      float64
 	updatedAt time.Time
-	// calmSince is the start of the fallback, or the last overload.
+	// calmSince is the start of the fallback, or the last time at which the store was busy.
 	calmSince time.Time
 }
 
@@ -36,11 +36,11 @@ func getFallbackRate(memberCount int, calmTime time.Duration) float64 {
 }
 
 // getDelay returns the time until a read may download. The burst is one signalMemory at the rate.
-func (b *fallbackBudget) getDelay(memberCount int, isOverloaded bool) time.Duration {
+func (b *fallbackBudget) getDelay(memberCount int, isBusy bool) time.Duration {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := time.Now()
-	if isOverloaded || !b.use.isRaised() {
+	if isBusy || !b.use.isRaised() {
 		b.calmSince = now
 	}
 	b.use.raiseSignal()
@@ -53,7 +53,7 @@ func (b *fallbackBudget) getDelay(memberCount int, isOverloaded bool) time.Durat
 // may. While the budget is spent, a read with a deadline gets ErrShed, and any other waits.
 func (s *State) AdmitFallback(ctx context.Context, memberCount int) error {
 	for {
-		delay := s.fallback.getDelay(memberCount, s.IsOverloaded())
+		delay := s.fallback.getDelay(memberCount, s.isStoreBusy())
 		if delay <= 0 || GetPriority(ctx) > PriorityRead {
 			return nil
 		}
@@ -64,6 +64,14 @@ func (s *State) AdmitFallback(ctx context.Context, memberCount int) error {
 			return err
 		}
 	}
+}
+
+// isStoreBusy reports the first signs of an overload, at which commits still succeed.
+func (s *State) isStoreBusy() bool {
+	s.mutex.Lock()
+	median := s.store.median
+	s.mutex.Unlock()
+	return s.IsOverloaded() || s.IsQueuedReply(median) || !s.HasToken(PriorityRead, 1)
 }
 
 // IsFallingBack reports whether calls have lately bypassed their owners. The readers of a head then share one GET at a time.

@@ -77,7 +77,7 @@ type attempt struct {
 
 func (c *call) newAttempt() *attempt {
 	// The limit bounds how long the intents block others if this instance dies.
-	expiry := min(c.store.GetDelay(policy.Timeout(c.expiry)), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
+	expiry := min(c.store.GetDelay(policy.Timeout(max(c.expiry, c.getMinExpiry()))), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
 	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1

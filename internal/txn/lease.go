@@ -60,7 +60,14 @@ func (a *attempt) renewLeaseLocked() {
 
 // getRenewalAge leaves a Hold time to arrive before the first lease expires, or the watermark passes.
 func (a *attempt) getRenewalAge() time.Duration {
-	return a.store.GetDelay(policy.Timeout(min(a.Settings.IntentExpiry, a.Settings.ResultRetention) / 2))
+	return a.store.GetDelay(policy.Timeout(min(a.getMinExpiry(), a.statusView.Load.GetResultRetention(a.Settings)) / 2))
+}
+
+func (d *dependencies) getMinExpiry() time.Duration {
+	if d.Overload.IsFallingBack() {
+		return policy.InboxTimeoutFactor * d.Settings.IntentExpiry
+	}
+	return d.Settings.IntentExpiry
 }
 
 // startRenewing renews the lease, first when that is maxAge old, until stop is called. The hold also exempts the attempt from the

@@ -37,6 +37,8 @@ func (s *Service) HandleMethod(method mesh.Method, spanName string, serve Handle
 		switch {
 		case errors.Is(err, mesh.ErrUnavailable):
 			return nil, err
+		case errors.Is(err, overload.ErrBacklog):
+			return nil, transport.ErrRefused
 		case errors.Is(err, overload.ErrShed):
 			return nil, mesh.ErrOverloaded
 		case err != nil:

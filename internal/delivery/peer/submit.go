@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -94,6 +95,8 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	s.forwardedAt.Store(int64(s.store.GetUptime()))
 	p := delivery.NewPending(f.request)
 	p.IsForwarded, p.MayApply = true, true
+	p.Deadline, _ = ctx.Deadline()
+	p.Priority = overload.GetPriority(ctx)
 	s.host.EnqueueRequest(view, p)
 	select {
 	case <-p.Done:

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // State is the state of an attempt. Committed and aborted are final.
@@ -143,7 +144,7 @@ func (h *Contents) GetStatus(ctx context.Context, source tree.Source, attempt At
 // wrong clock prunes what running transactions need. It stops at a flush or
 // split that is in progress.
 func (h *Head) AdvanceWatermark(settings *config.Config, wallTime uint64) {
-	retention := uint64(settings.ResultRetention.Microseconds())
+	retention := uint64(h.Load.GetResultRetention(settings).Microseconds())
 	limit := h.Revision - min(h.Revision, settings.RetainedRevisionCount)
 	if h.Load.isClaimed(wallTime) {
 		limit = min(limit, h.Load.ClaimRevision)
@@ -179,4 +180,12 @@ func (h *Head) pruneRecords(wallTime uint64) {
 	})
 	h.addHistoryEntries(records)
 	h.pruneMergeBoundaries()
+}
+
+// GetResultRetention returns the least time for which the head's writer keeps results.
+func (l *Load) GetResultRetention(settings *config.Config) time.Duration {
+	if l.InboxCount > 1 {
+		return policy.InboxTimeoutFactor * settings.ResultRetention
+	}
+	return settings.ResultRetention
 }

@@ -3,7 +3,9 @@ package scenario_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,5 +103,28 @@ func TestLateCombinerKeepsItsLease(t *testing.T) {
 			requireEqual(c.t, "takeovers", writer.getCounter("combining:takeover"), 0)
 		}
 		combiner.requireEvent("combining:received")
+	})
+}
+
+// The owner's PUTs get no reply, so every Commit that it accepts ends in doubt.
+func TestCommitBehindBacklogIsRefusedBeforeItIsInDoubt(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(3)
+		ranked := f.rankMembers("a")
+		ranked[1].commitValues("a=0")
+		puts := ranked[0].HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		var backlog sync.WaitGroup
+		for index := range 20 {
+			backlog.Go(func() { ranked[1].commitValues(fmt.Sprint("a/", index, "=1")) })
+		}
+		time.Sleep(400 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(c.t.Context(), 400*time.Millisecond)
+		defer cancel()
+		if _, err := ranked[2].RunTransaction(ctx, incrementValues("a")); !errors.Is(err, ledger.ErrRetryable) {
+			c.t.Errorf("err=%v, expected ErrRetryable", err)
+		}
+		puts.ReleaseRequests()
+		backlog.Wait()
+		c.requireValues("a=0")
 	})
 }

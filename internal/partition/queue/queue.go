@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -94,6 +95,10 @@ func (t *Table) EnqueueRequests(start string, view *delivery.View, requests ...*
 		for _, p := range append(t.host.TakeDeferredRequests(start), requests...) {
 			if t.queuedCount.Load() >= maxQueuedCount && len(p.Request.Writes) > 0 {
 				p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
+				continue
+			}
+			if t.isBehindBacklog(p, s.requests) {
+				p.SetError(overload.ErrBacklog)
 				continue
 			}
 			s.requests = append(s.requests, p)
