@@ -120,6 +120,8 @@ func TestMetricsCountOperationsRequestsRetriesAndIntents(t *testing.T) {
 			"ledger.store.requests type=get":                                                           requests.GetCount,
 			"ledger.store.requests type=put":                                                           requests.PutCount,
 			"ledger.store.requests type=list":                                                          requests.ListCount,
+			"ledger.store.duration outcome=answered,type=get":                                          requests.GetCount,
+			"ledger.store.duration outcome=answered,type=put":                                          requests.PutCount,
 			"ledger.retries type=stale_read":                                                           1,
 		} {
 			if count, isReported := counts[name]; !isReported || count != expected {

@@ -14,6 +14,8 @@ import (
 
 // KeyLocation is the result of [LocateKey]. Its JSON form omits the keys, which may not be UTF-8.
 type KeyLocation struct {
+	// ID identifies the partition in errors, spans and [WatchActivity].
+	ID string `json:"id"`
 	// Object is the name of the partition's head in the store.
 	Object string `json:"object"`
 	// The partition holds the keys [Start, End) of the namespace. An empty End is unbounded.
@@ -43,7 +45,7 @@ func LocateKey(ctx context.Context, db *ledger.DB, namespace Namespace, key stri
 			return err
 		}
 		start := view.Keys.Start
-		location = KeyLocation{Object: manager.GetHeadName(start), Owner: owners.findOwner(start).Address, Replicas: []string{}}
+		location = KeyLocation{ID: engine.GetPartitionID(start), Object: manager.GetHeadName(start), Owner: owners.findOwner(start).Address, Replicas: []string{}}
 		_, location.Start, location.End = splitRange(view.Keys.IntersectRange(keyrange.ForPrefix(prefix)))
 		for _, unit := range owners.listReplicas(manager.Peers, start, prefix+key) {
 			if address := owners.findMember(unit).Address; address != "" && !slices.Contains(location.Replicas, address) {

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -20,9 +21,27 @@ type Blocker struct {
 	Holder *partition.View
 	// Status is the latest one that is known.
 	Status head.Status
+	// Blocked is the first items that it was found to block, or nil.
+	Blocked BlockedItems
 	// holders has the start keys of all heads in which it blocks, and locks its locks there.
 	holders []string
 	locks   []head.Lock
+}
+
+// BlockedItems is reads and writes in one head.
+type BlockedItems interface {
+	// FindConflictKey returns a key on which the attempt blocker conflicts with the items, or "".
+	FindConflictKey(blocker tree.TransactionID) string
+}
+
+// FindConflictKey returns a key on which the first pending one of blockers conflicts, or "".
+func FindConflictKey(blockers []Blocker) string {
+	for index := range blockers {
+		if b := &blockers[index]; b.IsPending() && b.Blocked != nil {
+			return b.Blocked.FindConflictKey(b.ID)
+		}
+	}
+	return ""
 }
 
 // blockerWait is the state of one wait for a blocker.
@@ -77,7 +96,7 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 		return nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
-	ctx, step := telemetry.BeginStep(ctx, telemetry.StepConflict, blockers[0].Holder.Keys.Start)
+	ctx, step := telemetry.BeginConflict(ctx, blockers[0].Holder.Keys.Start, FindConflictKey(blockers))
 	defer step.EndStep()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

@@ -130,7 +130,8 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		startedAt := time.Now()
 		e.resolver.Store.CountCall()
 		callContext, obligations := partition.TrackObligations(ctx)
-		err := e.explainTimeout(e.runAdmitted(callContext, name, getGroupName, run), startedAt)
+		callContext, call := beginCall(callContext, startedAt)
+		err := e.endCall(name, call, e.runAdmitted(callContext, name, getGroupName, run))
 		e.meetObligations(ctx, obligations)
 		if err == nil {
 			e.startPeriodicWork(name)
@@ -147,8 +148,9 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 	if name == "transaction" || name == "resolve_token" {
 		priority = overload.PriorityNewCommit
 	}
+	step := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepAdmission, "")
 	admittedAt, err := e.resolver.Overload.AdmitCall(ctx, priority, getGroupName)
-	if err != nil {
+	if step.EndStep(); err != nil {
 		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
 		return err
 	}

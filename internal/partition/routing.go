@@ -27,6 +27,7 @@ func (m *Manager) LoadHeadAt(ctx context.Context, position directory.Position, f
 }
 
 func (m *Manager) loadPosition(ctx context.Context, position directory.Position, needed demand) (*View, error) {
+	telemetry.GetStepLog(ctx).RecordKey(position.Key)
 	start, err := m.Directory.FindStart(ctx, position)
 	if err != nil {
 		return nil, err

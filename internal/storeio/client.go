@@ -24,6 +24,7 @@ import (
 // Client is one instance's access to the store, with the services that every layer above needs.
 type Client struct {
 	instance.Services
+	Requests  *telemetry.StoreRequests
 	callCount atomic.Int64
 
 	store                               objectstore.Store
@@ -54,9 +55,13 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 	if err != nil {
 		return nil, err
 	}
+	requests, err := telemetry.NewStoreRequests(settings)
+	if err != nil {
+		return nil, err
+	}
 	tasks := background.NewGroup()
 	state := overload.NewState(overload.Environment{Tasks: tasks, MeasureLag: settings.MeasureLag, MaxLag: policy.GetMaxLag(settings), AddJitter: settings.AddJitter})
-	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, store: store, startedAt: time.Now()}
+	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, Requests: requests, store: store, startedAt: time.Now()}
 	client.installClockCorrection()
 	if settings.Peers != nil {
 		state.WatchLag()

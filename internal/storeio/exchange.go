@@ -26,6 +26,7 @@ type reply struct {
 type exchange struct {
 	client *Client
 	name   string
+	step   telemetry.OpenStep
 	// requestContext outlives the operation, because cancelling an HTTP/1
 	// request closes its connection.
 	requestContext   context.Context
@@ -61,12 +62,13 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
 		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * hedgeDelay,
-		isSampled: !c.IsCongested(name),
+		isSampled: !c.IsCongested(name), step: telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepStoreRequest, ""),
 	}
 }
 
 // finishExchange gives outstanding requests one more hedge delay, and policy.RequestDrainTimeout, to complete.
 func (x *exchange) finishExchange() {
+	x.step.EndStep()
 	x.client.exchangeCount.Add(-1)
 	x.timer.Stop()
 	if x.outstandingCount == 0 {
@@ -103,6 +105,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		sentAt := time.Now()
 		result := call(ctx)
 		result.sentAt, result.isResend = sentAt, isResend
+		x.client.Requests.RecordRequest(counter, time.Since(sentAt), isDefinite(result.err))
 		if isDefinite(result.err) {
 			x.client.recordReply(x.name, tracker, time.Since(sentAt))
 		} else if errors.Is(result.err, objectstore.ErrThrottled) {

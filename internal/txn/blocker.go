@@ -143,7 +143,11 @@ func findBlockers(waiter head.Owner, parts ...*part) (blockers []conflict.Blocke
 			}
 			request.Reads = append(request.Reads, head.Read{Keys: lock.Keys})
 		}
+		knownCount := len(blockers)
 		blockers = conflict.AddBlockers(blockers, p.view, p.view.FindBlockers(&request)...)
+		for index := knownCount; index < len(blockers); index++ {
+			blockers[index].Blocked = p
+		}
 	}
 	return blockers
 }

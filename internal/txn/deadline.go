@@ -27,7 +27,7 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 		return nil
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
-	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrRetryable, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
+	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrDeadlineNear, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
 }
 
 // getContendedCommitTime returns how long before the deadline of ctx the call stops to wait for a turn.

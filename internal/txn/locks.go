@@ -95,6 +95,8 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 		return true, nil
 	}
 	c.queueDraw = 0
+	_, step := c.beginConflict(ctx, conflict.FindConflictKey(blockers))
+	defer step.EndStep()
 	// It then counts as a new call, so that it overtakes no member of the queue.
 	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
 	return false, background.SleepBeforeRetry(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(queue, age, expiry, roundTrip)))

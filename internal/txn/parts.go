@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -55,7 +56,10 @@ func (p *part) addSpan(keys keyrange.Range) {
 
 // planParts loads the heads of all items, in parallel, and groups the items by head.
 func (c *call) planParts(ctx context.Context, all items, freshness partition.Freshness) ([]*part, error) {
-	ranges := all.getRanges()
+	ranges, log := all.getRanges(), telemetry.GetStepLog(ctx)
+	for _, keys := range ranges {
+		log.RecordKey(keys.Start)
+	}
 	segments := make([][]partition.Segment, len(ranges))
 	err := background.RunParallel(ctx, len(ranges), func(ctx context.Context, index int) (err error) {
 		if keys := ranges[index]; keys.IsSingleKey() {

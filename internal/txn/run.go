@@ -166,6 +166,7 @@ func (c *call) runAttempt(ctx context.Context, a *attempt, run func(*Transaction
 	}
 	for {
 		commit, err = c.runClosure(ctx, a, run)
+		recordConflict(ctx, err)
 		if !errors.Is(err, errNeedsRepair) && !errors.Is(err, errNeedsTurn) && !a.retainIntents(ctx, err) {
 			return commit, err
 		}
@@ -200,6 +201,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	if err != nil {
 		return Commit{}, classifyError(err)
 	}
+	telemetry.GetStepLog(ctx).CountAttempt()
 	startedAt := time.Now()
 	err = run(t)
 	t.runDuration = time.Since(startedAt) - t.readDuration

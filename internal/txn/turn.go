@@ -131,16 +131,19 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 	} else if q.key == "" {
 		return nil, nil
 	}
+	key := q.key
 	request, err := a.newTurnRequest(ctx)
 	if q.key = ""; err != nil {
 		return nil, err
 	}
 	known, err := a.call.collectKnownReads(ctx)
+	ctx, step := a.beginConflict(ctx, key)
+	defer step.EndStep()
 	for err == nil && !a.turn.isGranted() {
 		request.Backoff = time.Until(q.backoffEnd)
 		if request.WaitTimeout = getRemainingTime(ctx) - a.call.getContendedCommitTime(ctx); request.WaitTimeout <= 0 {
 			a.Telemetry.CountEvent(telemetry.CommitOverloaded)
-			return nil, fmt.Errorf("%w: the wait for a contended key leaves too little time for the commit", failure.ErrRetryable)
+			return nil, fmt.Errorf("%w: the wait for a contended key leaves too little time for the commit", failure.ErrDeadlineNear)
 		}
 		a.turn.Grant, err = a.partitions.AcquireTurn(ctx, request)
 	}

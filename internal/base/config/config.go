@@ -53,6 +53,8 @@ type Config struct {
 	MeterProvider  metric.MeterProvider
 	TracerProvider trace.TracerProvider
 	MergeFunctions map[MergeID]MergeFunction
+	// TracesKeys lets spans contain keys.
+	TracesKeys bool
 	// Peers is the transport to other instances, or nil in store-only mode.
 	Peers transport.Transport
 	// IsPeerClient means that the instance calls its peers, but serves no head and no replica.

@@ -22,7 +22,7 @@ func TestCriticalPathDividesTheWholeCall(t *testing.T) {
 		time.Sleep(8 * time.Second)
 		prewrite.EndStep()
 		time.Sleep(16 * time.Second)
-		expected := []Step{{StepReadNode, "", "", 2 * time.Second}, {StepPrewrite, "slug/", "host:1", 12 * time.Second}, {StepOther, "", "", 17 * time.Second}}
+		expected := []Step{{StepReadNode, "", "", 2 * time.Second, false}, {StepPrewrite, "slug/", "host:1", 12 * time.Second, false}, {StepOther, "", "", 17 * time.Second, false}}
 		if path := log.GetCriticalPath(); !slices.Equal(path, expected) {
 			t.Errorf("path=%v, expected %v", path, expected)
 		}
@@ -41,4 +41,20 @@ func TestStepLogKeepsTheLongestSteps(t *testing.T) {
 			t.Errorf("len(path)=%d path[0]=%v, expected %d and a duration of 1h", len(path), path[0], maxStepCount+1)
 		}
 	})
+}
+
+// BenchmarkStepLog records the steps of a transaction with one read and two partitions in peer mode.
+func BenchmarkStepLog(b *testing.B) {
+	b.ReportAllocs()
+	for b.Loop() {
+		ctx, log := WithStepLog(b.Context())
+		GetOpenStep(ctx).BeginStep(StepAdmission, "").EndStep()
+		log.CountAttempt()
+		for _, kind := range []StepKind{StepReadHead, StepPrewrite, StepCommit} {
+			GetStepLog(ctx).RecordKey("key")
+			stepContext, step := BeginStep(ctx, kind, "start")
+			GetOpenStep(stepContext).BeginStep(StepPeerCall, "").SetMember("host:1")
+			step.EndStep()
+		}
+	}
 }

@@ -189,6 +189,7 @@ func (r *route) handleConflict(ctx context.Context, current *delivery.View, appl
 	for _, p := range applied {
 		if current.Head.FindOutcome(p.Request).Code == head.CodeNotApplied {
 			p.LostRaceCount++
+			p.Step.MarkQueued()
 			p.WasSent = p.MayApply
 			conflictCount = max(conflictCount, p.LostRaceCount)
 		}

@@ -120,6 +120,7 @@ func (r *inboxRoute) writeInbox(ctx context.Context, inboxCount uint64, requests
 		p.MayApply, p.WasSent = true, true
 		if isOwn {
 			r.Telemetry.CountEvent(telemetry.CombinePosted)
+			p.Step.MarkQueued()
 			if len(r.postings) == 0 {
 				r.progressAt, r.polledAt = time.Now(), time.Now()
 			}

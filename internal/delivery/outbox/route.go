@@ -85,6 +85,7 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 			repostCount = posting.repostCount + 1
 		}
 		r.ReleaseRequest(p)
+		p.Step.MarkQueued()
 		request := *p.Request
 		request.IsFromOwner = r.host.IsActingOwner(r.start)
 		r.postings[p] = &Posting{entry: entry{request: &request}, hasOtherCopy: p.MayApply, repostCount: repostCount}

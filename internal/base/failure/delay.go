@@ -1,0 +1,39 @@
+package failure
+
+import (
+	"fmt"
+	"regexp"
+)
+
+// ErrDeadlineNear is the ErrRetryable of a call that ends early, because it would not finish by its deadline.
+var ErrDeadlineNear = fmt.Errorf("%w", ErrRetryable)
+
+// Cause says why a call was slow. Package ledger documents the values.
+type Cause string
+
+// Causes.
+const (
+	CauseContention         Cause = "contention"
+	CauseBusyPartition      Cause = "busy_partition"
+	CauseSlowStore          Cause = "slow_store"
+	CauseSlowMember         Cause = "slow_member"
+	CauseOverloadedInstance Cause = "overloaded_instance"
+	CauseOther              Cause = "other"
+)
+
+// DelayError adds its cause to a timeout or a refusal.
+type DelayError struct {
+	Err   error
+	Cause Cause
+	// Detail is one line. It may contain keys.
+	Detail string
+}
+
+func (e *DelayError) Error() string { return fmt.Sprintf("%v; cause %s: %s", e.Err, e.Cause, e.Detail) }
+func (e *DelayError) Unwrap() error { return e.Err }
+
+var detailPattern = regexp.MustCompile(`(; cause [a-z_]+): .*`)
+
+// FormatWithoutDetails returns the text of err without the Detail of any DelayError in it.
+// It edits the text, because an error of fmt.Errorf has copied that of the errors that it wraps.
+func FormatWithoutDetails(err error) string { return detailPattern.ReplaceAllString(err.Error(), "$1") }

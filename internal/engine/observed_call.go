@@ -1,0 +1,43 @@
+package engine
+
+import (
+	"context"
+	"time"
+
+	"go.opentelemetry.io/otel/trace"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+)
+
+// observedCall is what errors, spans and activity reports know of a bounded call. Waits, scans and feeds have none.
+type observedCall struct {
+	*telemetry.StepLog
+	span                trace.Span
+	startedAt, deadline time.Time
+}
+
+// beginCall returns a context with a step log. ctx must have a deadline.
+func beginCall(ctx context.Context, startedAt time.Time) (context.Context, observedCall) {
+	call := observedCall{span: trace.SpanFromContext(ctx), startedAt: startedAt}
+	call.deadline, _ = ctx.Deadline()
+	if ctx, call.StepLog = telemetry.WithStepLog(ctx); call.span.IsRecording() {
+		call.CollectKeys()
+	}
+	return ctx, call
+}
+
+// endCall returns err, the result of the operation called name, with its cause.
+func (e *Engine) endCall(name string, call observedCall, err error) error {
+	if err != nil {
+		err = e.explainDelay(call, e.explainTimeout(err, call.startedAt))
+	}
+	if call.span.IsRecording() {
+		e.annotateSpan(call, err)
+	}
+	return err
+}
+
+func (c observedCall) getTimeOutsideSteps(since time.Time) time.Duration {
+	path := c.GetCriticalPathSince(since)
+	return path[len(path)-1].Duration
+}
