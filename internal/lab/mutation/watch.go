@@ -35,7 +35,7 @@ var watchMutations = []Mutation{
 	{"subscription-version-is-a-count", scenarios, "TestReturningOwnerLearnsSubscriptionsOfItsSubstitute", []Edit{
 		{peerPackage + "/subscription_groups.go", `max(s.Settings.GetRandom(), 1)`, `g.version + 1`},
 	}},
-	{"notification-is-dated-on-arrival", scenarios, "TestLateViewOfReplicaEndsNoWaitWithReplacedValue", []Edit{
+	{"notification-is-dated-on-arrival", scenarios, "TestLateNotificationEndsNoWaitWithReplacedValue", []Edit{
 		{peerPackage + "/subscribe.go", `view.Sequence = sequence`, `view.Sequence = max(sequence, s.host.RequireFresh().Sequence)`},
 	}},
 	{"notification-confirms-later-sequence", scenarios, "TestLateViewOfReplicaEndsNoWaitWithReplacedValue", []Edit{

@@ -53,6 +53,26 @@ func TestReplicaWakesWaitsWithOneMessageAndNoRead(t *testing.T) {
 	})
 }
 
+// The notification is sent before the wait begins, and arrives after its first run.
+func TestLateNotificationEndsNoWaitWithReplacedValue(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		values := f.caller.followKey("a1")
+		time.Sleep(time.Second)
+		c.operator.commitValues("a1=first")
+		waitForChannel(c.t, "wake-up", values)
+		late := f.lower.holdCalls("done")
+		c.operator.commitValues("a1=done")
+		waitForChannel(c.t, "notification", late.matched)
+		c.operator.commitValues("a1=replaced")
+		results := make(chan error, 1)
+		go func() { results <- <-f.caller.startWaiting("a1") }()
+		time.Sleep(scenario.RoundTrip / 10)
+		late.releaseCalls()
+		c.requireWakeUps(results, 0, 2*time.Second)
+	})
+}
+
 // The replica's view of the first value precedes the wait, but arrives after its subscription.
 func TestLateViewOfReplicaEndsNoWaitWithReplacedValue(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
