@@ -90,13 +90,19 @@ func CompressMessage(payload []byte) []byte {
 	if len(payload) >= minZstandardSize {
 		compress = encoder.EncodeAll
 	}
-	return appendShorterForm(make([]byte, 0, s2.MaxEncodedLen(len(payload))+binary.MaxVarintLen64), payload, compress)
+	return UseScratchEncoder(func(e *Encoder) []byte {
+		e.Bytes = appendShorterForm(e.Bytes, payload, compress)
+		return bytes.Clone(e.Bytes)
+	})
 }
 
 // DecompressMessage returns a Decoder for the result of CompressMessage that remains in d.
 func DecompressMessage(d *Decoder) (*Decoder, error) {
-	message := make([]byte, d.GetRemainingSize())
-	d.GetFixed(message)
-	payload, err := decompressPayload(message)
+	var err error
+	payload := UseScratchEncoder(func(e *Encoder) (payload []byte) {
+		e.Bytes = append(e.Bytes, d.getBytes(uint64(d.GetRemainingSize()))...)
+		payload, err = decompressPayload(e.Bytes)
+		return payload
+	})
 	return TakeBytes(payload), err
 }

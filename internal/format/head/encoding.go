@@ -18,12 +18,13 @@ func (h *Head) getNumbers(window *storedWindow) [22]*uint64 {
 
 // EncodeHead returns the stored form of h.
 func EncodeHead(h *Head) []byte {
-	e := &codec.Encoder{Bytes: make([]byte, 0, h.GetWriteSize()+64*len(h.Statuses)+4096)}
-	PutHead(e, h)
-	if h.Load.IsCoarse && h.Load.Group == 0 {
-		return codec.SealTransientEnvelope(codec.KindHead, e.Bytes)
-	}
-	return codec.SealEnvelope(codec.KindHead, e.Bytes)
+	return codec.UseScratchEncoder(func(e *codec.Encoder) []byte {
+		PutHead(e, h)
+		if h.Load.IsCoarse && h.Load.Group == 0 {
+			return codec.SealTransientEnvelope(codec.KindHead, e.Bytes)
+		}
+		return codec.SealEnvelope(codec.KindHead, e.Bytes)
+	})
 }
 
 // PutHead appends h.

@@ -6,6 +6,7 @@ package tree
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 )
@@ -66,6 +67,12 @@ func (e *Entry) GetSize() int { return len(e.Key) + len(e.Value) + 24 }
 
 // PutEntries appends entries. Numbers are deltas from the preceding entry.
 func PutEntries(e *codec.Encoder, entries []Entry) {
+	const numberSize = 12 // GetSize assumes small deltas.
+	size := 0
+	for index := range entries {
+		size += entries[index].GetSize() + numberSize
+	}
+	e.Bytes = slices.Grow(e.Bytes, size)
 	e.PutUint(uint64(len(entries)))
 	var timestamp, revision uint64
 	for index := range entries {

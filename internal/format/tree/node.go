@@ -40,23 +40,27 @@ const minTransientSize = 128 << 10
 
 // EncodeNode returns the stored form of n.
 func EncodeNode(n *Node) []byte {
-	payload := EncodePayload(n)
-	if n.Height > 1 && len(payload) >= minTransientSize {
-		return codec.SealTransientEnvelope(codec.KindNode, payload)
-	}
-	return codec.SealEnvelope(codec.KindNode, payload)
+	return codec.UseScratchEncoder(func(e *codec.Encoder) []byte {
+		if putNode(e, n); n.Height > 1 && len(e.Bytes) >= minTransientSize {
+			return codec.SealTransientEnvelope(codec.KindNode, e.Bytes)
+		}
+		return codec.SealEnvelope(codec.KindNode, e.Bytes)
+	})
 }
 
 // EncodePayload is EncodeNode without the envelope and its compression.
 func EncodePayload(n *Node) []byte {
-	const encodedPointerSize = 64
-	e := codec.Encoder{Bytes: make([]byte, 0, n.getStringSize()+32*len(n.Entries)+encodedPointerSize*(len(n.Children)+1))}
-	PutNodeID(&e, n.ID)
+	var e codec.Encoder
+	putNode(&e, n)
+	return e.Bytes
+}
+
+func putNode(e *codec.Encoder, n *Node) {
+	PutNodeID(e, n.ID)
 	e.PutByte(byte(n.Section))
 	e.PutByte(byte(n.Height))
-	PutRoot(&e, n.Children)
-	PutEntries(&e, n.Entries)
-	return e.Bytes
+	PutRoot(e, n.Children)
+	PutEntries(e, n.Entries)
 }
 
 // DecodeNode reads what EncodeNode wrote for the node id. The error is

@@ -123,7 +123,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceCPUCount, "instance-cpus", o.InstanceCPUCount, "GOMAXPROCS of each instance")
 	flags.IntVar(&o.CombinerCPUCount, "combiner-cpus", o.CombinerCPUCount, "GOMAXPROCS of an instance while it is a combiner, if that exceeds --instance-cpus")
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
-	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU profile into `DIRECTORY`")
+	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU and heap profiles into `DIRECTORY`")
 
 	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `"+phaseSyntax+"`")
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -127,7 +128,10 @@ func ServeInstance(ctx context.Context) error {
 	registerOperations()
 	s := &server{host: processHost{}}
 	err := serveRequests(ctx, rawio.NewStream(input), rawio.NewStream(output), s.handleRequest)
-	pprof.StopCPUProfile()
+	if s.profileDirectory != "" {
+		pprof.StopCPUProfile()
+		err = errors.Join(err, createProfile(s.profileDirectory, "heap", pprof.WriteHeapProfile))
+	}
 	if s.db != nil {
 		closeDatabase(ctx, s.db)
 	}
@@ -138,8 +142,8 @@ func ServeInstance(ctx context.Context) error {
 }
 
 func (o openOperation) executeOperation(ctx context.Context, s *server, _ *Response) error {
-	if o.ProfileDirectory != "" {
-		if err := startCPUProfile(o.ProfileDirectory); err != nil {
+	if s.profileDirectory = o.ProfileDirectory; o.ProfileDirectory != "" {
+		if err := createProfile(o.ProfileDirectory, "pprof", pprof.StartCPUProfile); err != nil {
 			return err
 		}
 	}
@@ -169,15 +173,16 @@ func adjustCPUCount(db *ledger.DB, combinerCPUCount int) {
 	}
 }
 
-func startCPUProfile(directory string) error {
+// createProfile passes a new file to write. The file stays open until the process exits.
+func createProfile(directory, extension string, write func(io.Writer) error) error {
 	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("instance-%d.pprof", os.Getpid())))
+	file, err := os.Create(filepath.Join(directory, fmt.Sprintf("instance-%d.%s", os.Getpid(), extension)))
 	if err != nil {
 		return err
 	}
-	return pprof.StartCPUProfile(file)
+	return write(file)
 }
 
 // processHost is the current process.

@@ -128,12 +128,13 @@ type host interface {
 
 // server is one stateless API instance.
 type server struct {
-	db          *ledger.DB
-	store       *meteredStore
-	data        *dataset.Dataset
-	settings    InstanceSettings
-	host        host
-	peerAddress string
+	db               *ledger.DB
+	store            *meteredStore
+	data             *dataset.Dataset
+	settings         InstanceSettings
+	host             host
+	peerAddress      string
+	profileDirectory string
 	// clockOffset is the time.Duration that is added to the wall clock.
 	clockOffset atomic.Int64
 
