@@ -177,7 +177,7 @@ func NewConfig() *Config {
 		MinReplicaReadRate: 40,
 		SlicePlanInterval:  2 * time.Second,
 		CoarseLeafCount:    2048,
-		TargetDemand:       200,
+		TargetDemand:       140,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,
