@@ -12,6 +12,8 @@ func TestCombinerInPeerModeAppliesPostedRequestsItself(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(2)
 		owner, combiner := f.selectRoles("a")
+		owner.commitValues("a/assignment=1") // A head without an assignment stays with the member that first serves it.
+		time.Sleep(joinTime)
 		combiner.SetCut(true, true)
 		time.Sleep(time.Second)
 		c.markHot("a")

@@ -12,10 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
-// maxUnansweredTime is how long a request can wait, with no reply to any request, before its
-// cancellation closes the connection. TCP takes minutes to give up on a path that drops packets.
-const maxUnansweredTime = 1500 * time.Millisecond
-
 // maxNonBlockingSize is how many bytes a socket accepts at once even if its peer is paused. A
 // caller writes a request itself only within that size, because a write ignores its context.
 const maxNonBlockingSize = socketBufferSize / 16
@@ -37,6 +33,8 @@ type client struct {
 	callCount, replyCount uint64
 	// maxUnreadSize counts the bytes sent since every request had a reply.
 	maxUnreadSize int
+	// progressAt is the time of the last reply, or of the first request since every request had one.
+	progressAt time.Time
 }
 
 type callResult struct {
@@ -55,8 +53,8 @@ func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, 
 	if err := cmp.Or(c.dialError, ctx.Err()); err != nil {
 		return nil, err
 	}
-	sentAt, results := time.Now(), make(chan callResult, 1)
-	callTag, replyCount, err := c.startCall(transport.NewHeader(ctx), request, results)
+	results := make(chan callResult, 1)
+	callTag, err := c.startCall(transport.NewHeader(ctx), request, results)
 	if err != nil {
 		return nil, err
 	}
@@ -64,45 +62,45 @@ func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, 
 	case result := <-results:
 		return result.reply, result.err
 	case <-ctx.Done():
-		if c.cancelCall(callTag) == replyCount && time.Since(sentAt) > maxUnansweredTime {
-			c.release()
+		if c.cancelCall(callTag) > progressTimeout {
+			c.release() // TCP takes minutes to give up on a path that drops packets.
 		}
 		return nil, ctx.Err()
 	}
 }
 
-// startCall sends request, and returns the count of replies so far.
-func (c *client) startCall(header transport.Header, request []byte, results chan<- callResult) (callTag tag, replyCount uint64, err error) {
+func (c *client) startCall(header transport.Header, request []byte, results chan<- callResult) (tag, error) {
 	c.mutex.Lock()
 	switch unansweredCount := c.callCount - c.replyCount; {
 	case c.readError != nil || unansweredCount >= maxCallCount:
 		defer c.mutex.Unlock()
-		return 0, 0, cmp.Or(c.readError, transport.ErrRefused)
+		return 0, cmp.Or(c.readError, transport.ErrRefused)
 	case unansweredCount == 0:
-		c.maxUnreadSize = 0
+		c.maxUnreadSize, c.progressAt = 0, time.Now()
 	}
 	c.callCount++
 	c.maxUnreadSize += frameHeaderSize + len(request)
-	callTag, replyCount, mayBlock := newTag(c.callCount, header), c.replyCount, c.maxUnreadSize <= maxNonBlockingSize
+	callTag, mayBlock := newTag(c.callCount, header), c.maxUnreadSize <= maxNonBlockingSize
 	c.calls[callTag] = results
 	c.mutex.Unlock()
 	if c.writer.sendMessage(callTag, request, mayBlock) != nil {
 		c.finishCall(callTag, callResult{err: transport.ErrRefused})
 	}
-	return callTag, replyCount, nil
+	return callTag, nil
 }
 
-// cancelCall returns the count of replies so far. The call counts as unanswered until its reply arrives.
-func (c *client) cancelCall(callTag tag) (replyCount uint64) {
+// cancelCall returns the time since progressAt. The call counts as unanswered until its reply arrives.
+func (c *client) cancelCall(callTag tag) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.calls, callTag)
-	return c.replyCount
+	return time.Since(c.progressAt)
 }
 
 func (c *client) finishCall(callTag tag, result callResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.progressAt = time.Now()
 	if c.replyCount++; c.calls[callTag] != nil {
 		c.calls[callTag] <- result
 		delete(c.calls, callTag)
@@ -181,7 +179,7 @@ func (t *Transport) startClientLocked(target transport.Endpoint) *client {
 func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(lifetime, handshakeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", target.Address)
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}

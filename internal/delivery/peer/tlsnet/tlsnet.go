@@ -26,8 +26,10 @@ import (
 const (
 	// protocolName is negotiated in the handshake. An incompatible change to messages needs a new one.
 	protocolName = "ledger-peer/1"
-	// handshakeTimeout includes the server's GET of the roster.
-	handshakeTimeout = 3 * time.Second
+	// dialTimeout ends the growing pauses of TCP between its attempts to connect.
+	dialTimeout = 3 * time.Second
+	// handshakeTimeout includes the server's GET of the roster, and the handshakes of a whole fleet that restarts.
+	handshakeTimeout = 10 * time.Second
 	// maxCallCount bounds the unanswered requests of one connection.
 	maxCallCount = 4096
 	// maxHostLength is the limit of a DNS name.

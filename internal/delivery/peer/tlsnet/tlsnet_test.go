@@ -268,7 +268,10 @@ func TestUnresponsiveConnectionIsReplaced(t *testing.T) {
 	var group sync.WaitGroup
 	group.Go(func() { _, _ = caller.SendRequest(ctx, target.endpoint, []byte("block")) })
 	handlerCtx := <-target.blocked
-	time.Sleep(maxUnansweredTime)
+	c := caller.getClient(target.endpoint)
+	c.mutex.Lock()
+	c.progressAt = c.progressAt.Add(-progressTimeout)
+	c.mutex.Unlock()
 	cancel()
 	group.Wait()
 	<-handlerCtx.Done()
@@ -294,14 +297,14 @@ func TestRequestsToPausedPeerDoNotBlockTheirCaller(t *testing.T) {
 	}
 	<-c.connected
 	for range maxCallCount {
-		_, _, _ = c.startCall(transport.Header{}, make([]byte, maxRecordSize), make(chan callResult, 1))
+		_, _ = c.startCall(transport.Header{}, make([]byte, maxRecordSize), make(chan callResult, 1))
 	}
 	// A caller that blocks in a write would have queued nothing.
 	if c.writer.unsentCount.Load() == 0 {
 		t.Error("unsentCount=0, expected queued requests")
 	}
 	// The first release closes a connection with more unanswered requests.
-	if _, _, err := c.startCall(transport.Header{}, []byte("request"), make(chan callResult, 1)); !errors.Is(err, transport.ErrRefused) {
+	if _, err := c.startCall(transport.Header{}, []byte("request"), make(chan callResult, 1)); !errors.Is(err, transport.ErrRefused) {
 		t.Errorf("err=%v after %d unanswered requests, expected ErrRefused", err, maxCallCount)
 	}
 }
