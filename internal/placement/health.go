@@ -12,7 +12,7 @@ const (
 	// A member lags if it waits for a CPU lagRatio times as long as the median of its peers.
 	lagRatio = 4
 	// maxDeniedCoreCount is the CPU use below which a process cannot be the cause of its own lag.
-	maxDeniedCoreCount = 0.4
+	maxDeniedCoreCount = 0.2
 	// A member's store connection is faulty if a PUT takes storeDelayRatio times as long as those of its peers, and minStoreDelay.
 	// That leaves time for a hedge.
 	storeDelayRatio = 3

@@ -15,6 +15,8 @@ const (
 	readCost = 0.2
 	// minLoad is the load below which a unit is forgotten.
 	minLoad = 0.1
+	// maxLagSample keeps one long pause from dominating the mean.
+	maxLagSample = 50 * time.Millisecond
 )
 
 // UnitLoad is the work that one member does for one unit.
@@ -29,8 +31,21 @@ func compareUnitLoads(first, second UnitLoad) int { return cmp.Compare(first.Uni
 
 // Meter measures the load of the units that a member serves. It is safe for concurrent use.
 type Meter struct {
-	mutex sync.Mutex
-	units map[uint64]*meteredUnit
+	mutex          sync.Mutex
+	units          map[uint64]*meteredUnit
+	lag, writeTime movingMean
+}
+
+// movingMean weights its samples by their age.
+type movingMean struct{ sum, count float64 }
+
+// updateMean ages the samples by the factor decay. It returns 0 if there are hardly any.
+func (m *movingMean) updateMean(decay float64) (mean time.Duration) {
+	if m.count >= 1 {
+		mean = time.Duration(m.sum / m.count)
+	}
+	m.sum, m.count = m.sum*decay, m.count*decay
+	return mean
 }
 
 type meteredUnit struct {
@@ -41,6 +56,18 @@ type meteredUnit struct {
 
 // RecordWrite counts a write to the head whose unit is head.
 func (m *Meter) RecordWrite(head uint64) { m.addCost(head, head, 1) }
+
+// RecordLag adds a sample of the time that goroutines wait for a CPU.
+func (m *Meter) RecordLag(lag time.Duration) { m.addSample(&m.lag, min(lag, maxLagSample)) }
+
+// RecordWriteTime adds the duration of a completed write.
+func (m *Meter) RecordWriteTime(duration time.Duration) { m.addSample(&m.writeTime, duration) }
+
+func (m *Meter) addSample(mean *movingMean, sample time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	mean.sum, mean.count = mean.sum+float64(sample), mean.count+1
+}
 
 // RecordRead counts a read that unit has served for head.
 func (m *Meter) RecordRead(unit, head uint64) { m.addCost(unit, head, readCost) }
@@ -59,8 +86,9 @@ func (m *Meter) addCost(unit, head uint64, cost float64) {
 	metered.cost += cost
 }
 
-// UpdateLoads returns the loads in order of unit. elapsed is the time since the previous call.
-func (m *Meter) UpdateLoads(elapsed time.Duration) (loads []UnitLoad) {
+// TakeReport returns a Report with only the measurements. elapsed is the time since the previous call.
+func (m *Meter) TakeReport(elapsed time.Duration) *Report {
+	var loads []UnitLoad
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	seconds := max(elapsed, time.Millisecond).Seconds()
@@ -74,5 +102,5 @@ func (m *Meter) UpdateLoads(elapsed time.Duration) (loads []UnitLoad) {
 		}
 	}
 	slices.SortFunc(loads, compareUnitLoads)
-	return loads
+	return &Report{MeanLag: m.lag.updateMean(1 - weight), WriteTime: m.writeTime.updateMean(1 - weight), Units: loads}
 }

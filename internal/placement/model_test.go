@@ -30,6 +30,7 @@ type modelMember struct {
 	health    Health
 	lag       time.Duration
 	startedAt time.Time
+	meter     Meter
 }
 
 // newFleetModel returns a fleet whose assignment has settled. Four members share a host.
@@ -102,11 +103,17 @@ func (f *fleetModel) runRounds(count int) {
 		for _, id := range f.ids {
 			member := f.members[id]
 			if observations = append(observations, Observation{ID: id, Host: member.host, Health: member.health}); member.health != Down {
-				f.tracker.RecordReport(&Report{Member: id, Uptime: f.now.Sub(member.startedAt), Lag: member.lag, Units: served[id]}, f.now)
+				member.meter.RecordLag(member.lag)
+				member.meter.RecordWriteTime(80*time.Millisecond + 8*member.lag)
+				report := member.meter.TakeReport(time.Second)
+				report.Member, report.Uptime, report.Units = id, f.now.Sub(member.startedAt), served[id]
+				f.tracker.RecordReport(report, f.now)
 			}
 		}
 		if next := PlanAssignment(f.table, f.getHealth, f.tracker.TakeSnapshot(observations, modelMinLag, f.now), true); next != nil {
 			f.writeCount, f.writtenSize = f.writeCount+1, f.writtenSize+len(EncodeAssignment(next))
+			moved, _ := f.table.ListMoves(next)
+			f.tracker.RecordMoves(moved, f.now)
 			f.routeLoads(next)
 		}
 	}

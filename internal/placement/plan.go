@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -18,12 +19,14 @@ const (
 	// busyLoadFactor weights the load of a member that is short of CPU.
 	busyLoadFactor = 2
 	// hostLoadShare is how much the load of a whole machine counts in the choice between its members and others.
-	hostLoadShare = 0.125
+	hostLoadShare = 0.5
 	// One round balances at most one unit per membersPerMove members, which bounds the share of cold caches.
-	membersPerMove = 32
+	membersPerMove = 8
 	// There is a spare for every headsPerSpare heads, which covers the loss of one zone in three, and at least minSpareCount.
 	headsPerSpare = 3
 	minSpareCount = 3
+	// A member becomes a spare below maxSpareSlowdown, and stays one below twice that.
+	maxSpareSlowdown = 1.5
 )
 
 // planner is one run of PlanAssignment.
@@ -33,6 +36,7 @@ type planner struct {
 	workers     []*worker
 	workersByID map[MemberID]*worker
 	units       []*plannedUnit
+	staying     map[uint64]bool
 }
 
 type worker struct {
@@ -56,7 +60,7 @@ func (u *plannedUnit) isBusyHead() bool { return u.isHead() && u.load >= busyLoa
 // PlanAssignment returns the version that follows that of table, or nil if nothing needs to change.
 // getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit members move.
 //
-// A unit stays with its member unless that is unfit or drained, or the move evens out the load by a clear margin.
+// A unit stays with its member unless that is unfit, drained or a slow owner, or the move evens out the load by a clear margin.
 // A member gains or loses at most one busy unit per round, except from a failure.
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
@@ -82,7 +86,7 @@ func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayB
 }
 
 func newPlanner(table *Table, snapshot *Snapshot) *planner {
-	p, hostLoads := &planner{table: table, workersByID: make(map[MemberID]*worker, len(snapshot.Members))}, map[string]*float64{}
+	p, hostLoads := &planner{table: table, staying: snapshot.Staying, workersByID: make(map[MemberID]*worker, len(snapshot.Members))}, map[string]*float64{}
 	for _, state := range snapshot.Members {
 		if hostLoads[state.Host] == nil {
 			hostLoads[state.Host] = new(float64)
@@ -128,6 +132,8 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 			unit.load = loads[index].Load
 		}
 		switch {
+		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.isHead():
+			continue // Its callers use the hash already.
 		case w == nil || w.Health != Healthy:
 			orphans = append(orphans, unit)
 		case !hasLoad && w.IsReporting && !w.isDrained:
@@ -184,7 +190,7 @@ func (p *planner) findDestination(unit *plannedUnit, isUrgent bool) (best *worke
 	var bestCost float64
 	var bestConflictCount int
 	for _, w := range p.workers {
-		cost, conflictCount := w.load+hostLoadShare**w.hostLoad, 0
+		cost, conflictCount := (w.load+unit.load+hostLoadShare**w.hostLoad)*math.Sqrt(w.Slowdown), 0
 		if unit.isBusyHead() {
 			conflictCount = min(w.busyHeadCount, 1)
 		}
@@ -200,7 +206,7 @@ func (p *planner) findDestination(unit *plannedUnit, isUrgent bool) (best *worke
 func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
-		for !source.hasMoved && (source.isDrained || len(source.units) > 1 && remainingCount > 0) {
+		for !source.hasMoved && (source.isDrained || (len(source.units) > 1 || source.IsSlowOwner) && remainingCount > 0) {
 			unit, destination := p.selectMove(source)
 			if unit == nil {
 				break
@@ -223,7 +229,9 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 		sourceLoad *= busyLoadFactor
 	}
 	for _, unit := range source.units {
-		if !source.isDrained && (unit.load < busyLoad || source.load-unit.load < busyLoad) {
+		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
+		isSlowed := isAlone && source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID]
+		if !source.isDrained && !isSlowed && (unit.load < busyLoad || isAlone) {
 			continue
 		}
 		destination := p.findDestination(unit, false)
@@ -231,8 +239,9 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 			continue
 		}
 		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
+		findsFasterOwner := isSlowed && destination.busyHeadCount == 0 && destination.Slowdown <= 1 && destination.HasSpareCPU && destination.load < unit.load
 		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
-		if !source.isDrained && !separatesHeads && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
+		if !source.isDrained && !separatesHeads && !findsFasterOwner && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
 			continue
 		}
 		// The second term breaks ties, which rounding would otherwise decide.

@@ -173,3 +173,31 @@ func TestNewUnitIsFirstAssignedWhereItIsServed(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadsLeaveSlowMachinesForFastOnes(t *testing.T) {
+	f := newFleetModel(1, 120, 20, 90)
+	slowIDs := f.ids[:24]
+	for _, id := range slowIDs {
+		f.members[id].lag = 5 * time.Millisecond
+	}
+	before, _ := f.countUnits(slowIDs...)
+	f.runRounds(2)
+	after, _ := f.countUnits(slowIDs...)
+	expectedCount := len(slices.DeleteFunc(before, func(count int) bool { return count == 0 }))
+	if f.runRounds(30); slices.Max(after) != 0 || f.headMoveCount != expectedCount || expectedCount == 0 {
+		t.Errorf("headCounts=%v on slow machines and headMoveCount=%d, expected none and %d", after, f.headMoveCount, expectedCount)
+	}
+}
+
+func TestHeadThatSlowsEachOwnerMovesRarely(t *testing.T) {
+	f := newFleetModel(1, 20, 6, 0)
+	for range 600 {
+		owner := f.members[f.owners[f.loads[0].Unit]]
+		owner.lag = 20 * time.Millisecond
+		f.runRounds(1)
+		owner.lag = 0
+	}
+	if f.headMoveCount > 4 {
+		t.Errorf("headMoveCount=%d in 10 minutes, expected at most 4", f.headMoveCount)
+	}
+}

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -24,11 +25,17 @@ func GetReportInterval(memberCount int) time.Duration {
 // Report is what a worker tells the coordinator.
 type Report struct {
 	Member MemberID
-	// Lag is how long the member's goroutines wait for a CPU.
-	Uptime, Lag time.Duration
-	Units       []UnitLoad
+	Uptime time.Duration
+	// MeanLag is how long the member's goroutines wait for a CPU, and WriteTime how long its writes take. Both cover a few seconds.
+	MeanLag, WriteTime time.Duration
+	Units              []UnitLoad
 	// Unreachable has members that the coordinator should check.
 	Unreachable []MemberID
+}
+
+// HasBusyHead reports whether the member writes a head with a notable load.
+func (r *Report) HasBusyHead() bool {
+	return r.WriteTime > 0 && slices.ContainsFunc(r.Units, func(unit UnitLoad) bool { return unit.Unit == unit.Head && unit.Load >= busyLoad })
 }
 
 // EncodeReport returns the payload of a message.
@@ -36,7 +43,8 @@ func EncodeReport(r *Report) []byte {
 	var e codec.Encoder
 	putMemberID(&e, r.Member)
 	e.PutInt(int64(r.Uptime))
-	e.PutInt(int64(r.Lag))
+	e.PutInt(int64(r.MeanLag))
+	e.PutInt(int64(r.WriteTime))
 	codec.PutList(&e, r.Units, func(e *codec.Encoder, unit UnitLoad) {
 		e.PutUint(unit.Unit)
 		e.PutDelta(unit.Head, unit.Unit)
@@ -48,7 +56,7 @@ func EncodeReport(r *Report) []byte {
 
 // DecodeReport is the inverse of EncodeReport.
 func DecodeReport(d *codec.Decoder) (*Report, error) {
-	r := &Report{Member: getMemberID(d), Uptime: time.Duration(d.GetInt()), Lag: time.Duration(d.GetInt())}
+	r := &Report{Member: getMemberID(d), Uptime: time.Duration(d.GetInt()), MeanLag: time.Duration(d.GetInt()), WriteTime: time.Duration(d.GetInt())}
 	r.Units = codec.GetList(d, func(d *codec.Decoder) UnitLoad {
 		unit := d.GetUint()
 		return UnitLoad{Unit: unit, Head: d.GetDelta(unit), Load: float64(d.GetUint()) * loadResolution}

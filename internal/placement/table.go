@@ -8,6 +8,9 @@ import (
 // coordinatorUnit is hashed to select a coordinator.
 const coordinatorUnit = 0x636f6f7264
 
+// replicasPerHead is about how many replicas have the load of one head.
+const replicasPerHead = 4
+
 // HealthFunc returns the caller's opinion of a member. It returns Down for one that is not in the roster.
 type HealthFunc func(MemberID) Health
 
@@ -117,7 +120,9 @@ func findAmongAll(ids []MemberID, unit uint64, worstHealth Health, getHealth Hea
 func (t *Table) SelectUnitID(candidates []uint64, getHealth HealthFunc) uint64 {
 	unitCounts := map[MemberID]int{}
 	for _, unit := range t.Units {
-		unitCounts[unit.Member]++
+		if unitCounts[unit.Member]++; unit.isHead() {
+			unitCounts[unit.Member] += replicasPerHead - 1
+		}
 	}
 	return slices.MinFunc(candidates, func(first, second uint64) int {
 		return cmp.Compare(unitCounts[t.FindOwner(first, getHealth)], unitCounts[t.FindOwner(second, getHealth)])

@@ -31,7 +31,13 @@ type MemberState struct {
 	IsReporting bool
 	// IsBusy means that it waits much longer for a CPU than its peers do. IsReady means that it may get further units.
 	IsBusy, IsReady bool
-	StartedAt       time.Time
+	// HasSpareCPU is false in most members during an overload of the fleet.
+	HasSpareCPU bool
+	// IsSlowOwner means that it performs clearly worse than the other owners of busy heads.
+	IsSlowOwner bool
+	// Slowdown is the lag of the member and its machine, divided by that of the median member.
+	Slowdown  float64
+	StartedAt time.Time
 }
 
 // Snapshot is the state of a fleet.
@@ -39,6 +45,8 @@ type Snapshot struct {
 	Members []MemberState
 	// Loads has the sum of all reports for each unit, in order of unit.
 	Loads []UnitLoad
+	// Staying has the units that have moved too recently to leave a slow owner.
+	Staying map[uint64]bool
 }
 
 // HasQuorum reports whether enough workers report to this coordinator. Otherwise it may be the one that is cut off.
@@ -61,16 +69,14 @@ func (s *Snapshot) HasQuorum() bool {
 // Tracker keeps the reports that a coordinator receives. It is not safe for concurrent use.
 type Tracker struct {
 	members map[MemberID]*trackedMember
-	// movedAt has the units that have moved lately. They are not idle only because their new members have yet to report them.
-	movedAt map[UnitLoad]time.Time
+	// stays has the units that have moved lately, without their loads.
+	stays map[UnitLoad]stay
 }
 
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
-	// lag is the lower of the last two reports, so that one pause does not make a member busy.
-	lag  time.Duration
-	hold Hold
+	hold                  Hold
 }
 
 // RecordReport replaces the earlier report of the same member.
@@ -80,19 +86,20 @@ func (t *Tracker) RecordReport(report *Report, now time.Time) {
 		if t.members == nil {
 			t.members = map[MemberID]*trackedMember{}
 		}
-		member = &trackedMember{report: &Report{}, startedAt: now.Add(-report.Uptime)}
+		member = &trackedMember{startedAt: now.Add(-report.Uptime)}
 		t.members[report.Member] = member
 	}
-	member.lag, member.report, member.reportedAt = min(member.report.Lag, report.Lag), report, now
+	member.report, member.reportedAt = report, now
 }
 
 // RecordMoves keeps units in Snapshot.Loads until their new members can have reported them.
 func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
-	if t.movedAt == nil {
-		t.movedAt = map[UnitLoad]time.Time{}
+	if t.stays == nil {
+		t.stays = map[UnitLoad]stay{}
 	}
 	for _, unit := range units {
-		t.movedAt[UnitLoad{Unit: unit.ID, Head: unit.Head}] = now
+		key := UnitLoad{Unit: unit.ID, Head: unit.Head}
+		t.stays[key] = t.stays[key].extendStay(now)
 	}
 }
 
@@ -100,14 +107,17 @@ func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
 func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration, now time.Time) *Snapshot {
 	expiredAt := now.Add(-reportLifetimeRatio * GetReportInterval(len(observations)))
 	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxHoldTime })
-	maps.DeleteFunc(t.movedAt, func(_ UnitLoad, movedAt time.Time) bool { return expiredAt.Sub(movedAt) > loadWindow })
-	snapshot, medianLag := t.sumReports(expiredAt)
-	holdTimes := make([]time.Duration, len(observations))
+	maps.DeleteFunc(t.stays, func(_ UnitLoad, s stay) bool { return now.Sub(s.movedAt) > s.duration+maxHoldTime })
+	snapshot, medianLag := t.sumReports(expiredAt, now)
+	holdTimes, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
 	for index, observation := range observations {
 		state := MemberState{Observation: observation}
 		if member := t.members[state.ID]; member != nil {
 			state.IsReporting, state.StartedAt = member.reportedAt.After(expiredAt), member.startedAt
-			state.IsBusy = state.IsReporting && isLagging(member.lag, medianLag, minLag)
+			if state.IsReporting {
+				reports[index], state.IsBusy = member.report, isLagging(member.report.MeanLag, medianLag, minLag)
+				state.HasSpareCPU = member.report.MeanLag < minLag
+			}
 			isFit := state.Health == Healthy && !state.IsBusy
 			member.hold.UpdateHold(!isFit, minReadyDelay, now)
 			holdTimes[index] = member.hold.getRemainingTime(now)
@@ -115,6 +125,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 		}
 		snapshot.Members = append(snapshot.Members, state)
 	}
+	markSlowMembers(snapshot.Members, reports)
 	// If most members pause now and then, the better half must still take work.
 	medianHoldTime := GetMedian(append([]time.Duration{0}, holdTimes...))
 	for index := range snapshot.Members {
@@ -123,21 +134,23 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	return snapshot
 }
 
-// sumReports returns a Snapshot with only the Loads.
-func (t *Tracker) sumReports(expiredAt time.Time) (_ *Snapshot, medianLag time.Duration) {
+// sumReports returns a Snapshot without Members.
+func (t *Tracker) sumReports(expiredAt, now time.Time) (_ *Snapshot, medianLag time.Duration) {
 	var lags []time.Duration
-	loads := map[uint64]UnitLoad{}
-	for unit := range t.movedAt {
-		loads[unit.Unit] = unit
+	loads, staying := map[uint64]UnitLoad{}, map[uint64]bool{}
+	for unit, s := range t.stays {
+		if staying[unit.Unit] = now.Sub(s.movedAt) < s.duration; expiredAt.Sub(s.movedAt) < loadWindow {
+			loads[unit.Unit] = unit
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(t.members)) {
 		if member := t.members[id]; member.reportedAt.After(expiredAt) {
-			lags = append(lags, member.report.Lag)
+			lags = append(lags, member.report.MeanLag)
 			for _, unit := range member.report.Units {
 				unit.Load += loads[unit.Unit].Load
 				loads[unit.Unit] = unit
 			}
 		}
 	}
-	return &Snapshot{Loads: slices.SortedFunc(maps.Values(loads), compareUnitLoads)}, GetMedian(lags)
+	return &Snapshot{Loads: slices.SortedFunc(maps.Values(loads), compareUnitLoads), Staying: staying}, GetMedian(lags)
 }

@@ -52,6 +52,9 @@ const (
 	// MinPingTimeout exceeds two time slices of the Go scheduler.
 	MinPingTimeout = 25 * time.Millisecond
 	MaxPingTimeout = time.Second
+	// FirstPingTimeout is added for a member that has never replied. It may have to read
+	// the roster first, and a new owner gets the handshakes of all members at once.
+	FirstPingTimeout = time.Second
 	// MinRosterRefreshInterval bounds the GETs that peers and unauthenticated callers can cause.
 	MinRosterRefreshInterval = 100 * time.Millisecond
 )

@@ -90,7 +90,7 @@ func (r *route) setWriting(p *delivery.Pending, isWriting bool) {
 		r.service.Mesh.BeginWrite(HashHead(r.start))
 	} else if wasWriting && !isWriting {
 		delete(r.writes, p)
-		r.service.Mesh.EndWrite(p.IsFinished && p.Err == nil)
+		r.service.Mesh.EndWrite(p.IsFinished && p.Err == nil, time.Since(p.EnqueuedAt))
 	}
 }
 

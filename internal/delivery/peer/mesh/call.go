@@ -98,6 +98,9 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (m *Mesh) prepareMessage(outgoing message) []byte {
 	outgoing.rosterVersion, outgoing.lag, outgoing.flags = m.view.Load().version, m.getLag(), flagFollowsAssignment
+	if outgoing.lag >= m.Settings.MaxSchedulingDelay && m.self.ID.IsWorker() {
+		m.checkCPU()
+	}
 	if !m.isServing() {
 		outgoing.flags |= flagResigned
 	}

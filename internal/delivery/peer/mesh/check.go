@@ -70,8 +70,7 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	sentAt, timeout := time.Now(), min(m.getPingTimeout()+overload.GetLagTime(p.getRecentLag(time.Now()))/2, policy.MaxPingTimeout)
 	m.mutex.Unlock()
 	if repliedAt.IsZero() {
-		// The member may have to read the roster before it accepts the connection.
-		timeout += policy.MinRosterRefreshInterval + m.store.GetSlowRoundTrip()
+		timeout = timeout/2 + policy.FirstPingTimeout + m.store.GetSlowRoundTrip()
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {

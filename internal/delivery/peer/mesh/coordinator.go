@@ -35,12 +35,18 @@ func (m *Mesh) findCoordinator() MemberID {
 	return m.getTable().FindCoordinator(m.getHealth)
 }
 
+// getReportInterval is shorter at first. After a restart of the fleet no unit is assigned, and half of the roster is dead.
+func (m *Mesh) getReportInterval() time.Duration {
+	if m.store.GetUptime() < 2*time.Duration(policy.EvictionDelay) {
+		return placement.GetReportInterval(m.GetWorkerCount() / 3)
+	}
+	return placement.GetReportInterval(m.GetWorkerCount())
+}
+
 func (m *Mesh) sendReports(ctx context.Context) {
-	for measuredAt := time.Now(); background.SleepFor(ctx, m.Settings.AddJitter(placement.GetReportInterval(m.GetWorkerCount()))) == nil; {
-		report := &placement.Report{
-			Member: m.self.ID, Uptime: m.store.GetUptime(), Lag: m.getLag(),
-			Units: m.work.meter.UpdateLoads(time.Since(measuredAt)), Unreachable: m.listUnreachable(),
-		}
+	for measuredAt := time.Now(); background.SleepFor(ctx, m.Settings.AddJitter(m.getReportInterval())) == nil; {
+		report := m.work.meter.TakeReport(time.Since(measuredAt))
+		report.Member, report.Uptime, report.Unreachable = m.self.ID, m.store.GetUptime(), m.listUnreachable()
 		measuredAt = time.Now()
 		m.work.hasUnits.Store(len(report.Units) > 0)
 		if id := m.findCoordinator(); id != m.self.ID {

@@ -16,24 +16,20 @@ import (
 // fitnessMonitor is the state of monitorFitness.
 type fitnessMonitor struct {
 	*Mesh
-	storeHold, cpuHold placement.Hold
+	storeHold placement.Hold
 	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
 	// of the last two, as the few peers of one comparison may have shared the fault.
 	lastPeerDelay, peerDelay time.Duration
 	comparedAt, probedAt     time.Time
 	// hasStoreFault is the result of the last probe. isResigned also covers the hold after it.
 	hasStoreFault, isResigned bool
-	// windowStart is when the lag began or was last judged. The process had used windowCPUTime by then.
-	windowStart            time.Time
-	windowCPUTime          time.Duration
-	isLagging, isDeniedCPU bool
-	pingedAt               time.Time
 }
 
 func (m *Mesh) monitorFitness(ctx context.Context) {
-	f := &fitnessMonitor{Mesh: m, windowStart: time.Now(), windowCPUTime: m.getCPUTime()}
+	f := &fitnessMonitor{Mesh: m}
 	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !m.Tasks.IsDraining() {
-		f.checkCPU()
+		m.work.meter.RecordLag(m.getLag())
+		m.checkCPU()
 		f.checkStore(ctx)
 	}
 }
@@ -68,48 +64,4 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 		f.service.beginTerm()
 		f.announceState()
 	}
-}
-
-// checkCPU judges a lag that has lasted for a whole window. That excludes a single pause, and gives the peers time to measure a common load.
-func (f *fitnessMonitor) checkCPU() {
-	lag, minLag, elapsed := f.getLag(), f.Settings.MaxSchedulingDelay, time.Since(f.windowStart)
-	wasLagging := f.isLagging
-	if f.isLagging = lag >= minLag; f.isLagging && wasLagging && elapsed < policy.LagWindow {
-		return
-	}
-	cpuTime := f.getCPUTime()
-	if coreCount := float64(cpuTime-f.windowCPUTime) / float64(elapsed); !wasLagging || !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
-		f.isDeniedCPU = false
-	} else if peerLag, isKnown := f.sampleMedianLag(); isKnown {
-		f.isDeniedCPU = placement.IsDeniedCPU(lag, peerLag, minLag, coreCount)
-	} else if time.Since(f.pingedAt) > policy.LagPingInterval {
-		f.pingedAt = time.Now()
-		f.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
-		return
-	} else if time.Since(f.pingedAt) < policy.LagWindow {
-		return
-	}
-	f.windowStart, f.windowCPUTime = time.Now(), cpuTime
-	if isLimited := f.cpuHold.UpdateHold(f.isDeniedCPU, policy.MinUnfitTime, time.Now()); f.service.isCPULimited.Swap(isLimited) != isLimited {
-		if f.announceState(); isLimited {
-			f.Telemetry.CountEvent(telemetry.PeerCPULimited)
-		}
-	}
-}
-
-// sampleMedianLag returns the median lag of policy.ComparedPeerCount random peers that have replied within
-// half a window. It accepts fewer only if all others are down.
-func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	var lags []time.Duration
-	hasOutdated := false
-	for id := range m.iterateRandomPeers() {
-		if p := m.peers[id]; p == nil || time.Since(p.repliedAt) > policy.LagWindow/2 {
-			hasOutdated = true
-		} else if lags = append(lags, p.lag); len(lags) == policy.ComparedPeerCount {
-			return placement.GetMedian(lags), true
-		}
-	}
-	return placement.GetMedian(lags), len(lags) > 0 && !hasOutdated
 }

@@ -69,6 +69,7 @@ type Mesh struct {
 
 	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
 	isRejected atomic.Bool
+	cpu        cpuMonitor
 	isolation  isolation
 
 	// mutex guards these fields, those of the peers, and changes to view.
@@ -80,7 +81,7 @@ type Mesh struct {
 func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
 	m := &Mesh{
 		Services: store.Services, store: store, names: names, peers: map[MemberID]*peer{}, tableChanged: make(chan struct{}, 1),
-		getLag: store.Overload.GetLag, getCPUTime: store.Settings.GetCPUTime,
+		getLag: store.Overload.GetCurrentLag, getCPUTime: store.Settings.GetCPUTime,
 	}
 	m.view.Store(&view{replaced: make(chan struct{})})
 	m.view.Load().table.Store(placement.NewTable(nil, &placement.Assignment{}))

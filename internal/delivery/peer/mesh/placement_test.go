@@ -20,7 +20,7 @@ func (i *testInstance) serveHeads(headCount int) {
 			for head := range uint64(headCount) {
 				for count := 0; count < writeCount && i.isOwnerFor(i, head); count++ {
 					i.BeginWrite(head)
-					i.EndWrite(true)
+					i.EndWrite(true, 80*time.Millisecond)
 				}
 			}
 		}

@@ -27,7 +27,7 @@ func (e *durationEstimator) getBound(deviationCount int64) time.Duration {
 // getPingDelay returns how long request waits without any reply before a ping. Nearly all end sooner:
 // in a large fleet no other reply of that member arrives meanwhile, and a ping costs it almost as much as the call.
 func (m *Mesh) getPingDelay(request message) time.Duration {
-	delay := 2*m.store.GetSlowRoundTrip() + 2*m.pingTime.getBound(4)
+	delay := 3*m.store.GetSlowRoundTrip() + 2*m.pingTime.getBound(4)
 	if request.kind == kindCall {
 		delay = min(delay, m.callTimes[request.method].getBound(4))
 	}

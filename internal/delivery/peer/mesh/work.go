@@ -27,8 +27,11 @@ func (m *Mesh) BeginWrite(head uint64) {
 	m.work.awaitedSince.CompareAndSwap(0, int64(m.store.GetUptime()))
 }
 
-// EndWrite ends a BeginWrite. isCompleted means that the request has an outcome.
-func (m *Mesh) EndWrite(isCompleted bool) {
+// EndWrite ends a BeginWrite. isCompleted means that the request has an outcome, after duration.
+func (m *Mesh) EndWrite(isCompleted bool, duration time.Duration) {
+	if isCompleted {
+		m.work.meter.RecordWriteTime(duration)
+	}
 	if remainingCount := m.work.pendingWriteCount.Add(-1); isCompleted && remainingCount == 0 {
 		m.work.awaitedSince.Store(0)
 	} else if isCompleted {

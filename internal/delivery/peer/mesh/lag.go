@@ -1,0 +1,71 @@
+package mesh
+
+import (
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/placement"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// cpuMonitor is the state of checkCPU.
+type cpuMonitor struct {
+	mutex sync.Mutex
+	hold  placement.Hold
+	// windowStart is when the lag began or was last judged. The process had used windowCPUTime by then.
+	windowStart            time.Time
+	windowCPUTime          time.Duration
+	isLagging, isDeniedCPU bool
+	pingedAt               time.Time
+}
+
+// checkCPU judges a lag that has lasted for a whole window. That excludes a single pause, and gives the peers time to measure a common load.
+// Messages call it too, because a throttled process may not run the goroutine of monitorFitness for seconds.
+func (m *Mesh) checkCPU() {
+	c := &m.cpu
+	if !c.mutex.TryLock() {
+		return
+	}
+	defer c.mutex.Unlock()
+	lag, minLag, elapsed := m.getLag(), m.Settings.MaxSchedulingDelay, time.Since(c.windowStart)
+	wasLagging := c.isLagging
+	if c.isLagging = lag >= minLag; c.isLagging && wasLagging && elapsed < policy.LagWindow {
+		return
+	}
+	cpuTime := m.getCPUTime()
+	if coreCount := float64(cpuTime-c.windowCPUTime) / float64(elapsed); !wasLagging || !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
+		c.isDeniedCPU = false
+	} else if peerLag, isKnown := m.sampleMedianLag(); isKnown {
+		c.isDeniedCPU = placement.IsDeniedCPU(lag, peerLag, minLag, coreCount)
+	} else if time.Since(c.pingedAt) > policy.LagPingInterval {
+		c.pingedAt = time.Now()
+		m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
+		return
+	} else if time.Since(c.pingedAt) < policy.LagWindow {
+		return
+	}
+	c.windowStart, c.windowCPUTime = time.Now(), cpuTime
+	if isLimited := c.hold.UpdateHold(c.isDeniedCPU, policy.MinUnfitTime, time.Now()); m.service.isCPULimited.Swap(isLimited) != isLimited {
+		if m.announceState(); isLimited {
+			m.Telemetry.CountEvent(telemetry.PeerCPULimited)
+		}
+	}
+}
+
+// sampleMedianLag returns the median lag of policy.ComparedPeerCount random peers that have replied within
+// half a window. It accepts fewer only if all others are down.
+func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	var lags []time.Duration
+	hasOutdated := false
+	for id := range m.iterateRandomPeers() {
+		if p := m.peers[id]; p == nil || time.Since(p.repliedAt) > policy.LagWindow/2 {
+			hasOutdated = true
+		} else if lags = append(lags, p.lag); len(lags) == policy.ComparedPeerCount {
+			return placement.GetMedian(lags), true
+		}
+	}
+	return placement.GetMedian(lags), len(lags) > 0 && !hasOutdated
+}

@@ -1,0 +1,62 @@
+package placement
+
+import "time"
+
+// Machines of one type differ widely when their hosts take CPU time from them. An owner does several times
+// the work of a replica, and every commit of its head waits for it, so heads seek the members that perform best.
+
+const (
+	// minComparedOwnerCount owners are needed for a median.
+	minComparedOwnerCount = 4
+	// An owner is slow if its mean lag is slowLagRatio times that of the median owner. With
+	// slowWriteRatio times the median's write time, a lag that is as many times higher suffices.
+	slowLagRatio   = 2.0
+	slowWriteRatio = 1.3
+	// lagResolution is added to lags before they are compared. Timers are not more precise.
+	lagResolution = time.Millisecond
+	// A head that makes every owner slow stays for minStayTime after its first move, and for holdFactor times longer after each further one.
+	minStayTime, maxStayTime = 8 * time.Second, 10 * time.Minute
+)
+
+func getLagRatio(lag, referenceLag time.Duration) float64 {
+	return float64(lag+lagResolution) / float64(referenceLag+lagResolution)
+}
+
+// markSlowMembers sets IsSlowOwner and Slowdown. reports has the order of members, and nil for one without a recent report.
+func markSlowMembers(members []MemberState, reports []*Report) {
+	var lags, ownerLags, writeTimes []time.Duration
+	hostLags := map[string][]time.Duration{}
+	for index, report := range reports {
+		if report == nil {
+			continue
+		}
+		lags, hostLags[members[index].Host] = append(lags, report.MeanLag), append(hostLags[members[index].Host], report.MeanLag)
+		if report.HasBusyHead() {
+			ownerLags, writeTimes = append(ownerLags, report.MeanLag), append(writeTimes, report.WriteTime)
+		}
+	}
+	medianHostLags := make(map[string]time.Duration, len(hostLags))
+	for host, lags := range hostLags {
+		medianHostLags[host] = GetMedian(lags)
+	}
+	medianLag, ownerLag, writeTime := GetMedian(lags), GetMedian(ownerLags), GetMedian(writeTimes)
+	for index, report := range reports {
+		if report == nil {
+			continue
+		}
+		members[index].Slowdown = getLagRatio((report.MeanLag+medianHostLags[members[index].Host])/2, medianLag)
+		ratio := getLagRatio(report.MeanLag, ownerLag)
+		members[index].IsSlowOwner = len(ownerLags) >= minComparedOwnerCount && report.HasBusyHead() &&
+			(ratio >= slowLagRatio || ratio >= slowWriteRatio && float64(report.WriteTime) >= slowWriteRatio*float64(writeTime))
+	}
+}
+
+// stay is the time for which a head remains with its owner, however slow that is.
+type stay struct {
+	movedAt  time.Time
+	duration time.Duration
+}
+
+func (s stay) extendStay(now time.Time) stay {
+	return stay{now, min(max(holdFactor*s.duration, minStayTime), maxStayTime)}
+}
