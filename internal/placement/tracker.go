@@ -51,7 +51,7 @@ type Snapshot struct {
 
 // HasQuorum reports whether enough workers report to this coordinator. Otherwise it may be the one that is cut off.
 // Suspects do not count toward the majority, as they are half of the roster after a restart of all members.
-// But a minority can mark the others as suspects, so two fifths of all workers are required too.
+// But a minority can mark the others as suspects, so two workers, and two fifths of all, are required too.
 func (s *Snapshot) HasQuorum() bool {
 	reporterCount, voterCount := 0, 0
 	for _, member := range s.Members {
@@ -63,7 +63,7 @@ func (s *Snapshot) HasQuorum() bool {
 			voterCount++
 		}
 	}
-	return 2*reporterCount > voterCount && 5*reporterCount > 2*len(s.Members)
+	return 2*reporterCount > voterCount && 5*reporterCount > 2*len(s.Members) && reporterCount >= min(len(s.Members), 2)
 }
 
 // Tracker keeps the reports that a coordinator receives. It is not safe for concurrent use.

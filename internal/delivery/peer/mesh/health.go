@@ -160,9 +160,9 @@ func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
 func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.endIsolationLocked()
 	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
 	p.repliedAt, p.lag, p.isLeaving = time.Now(), reply.lag, p.isLeaving || reply.flags&flagLeaving != 0
-	m.endIsolationLocked()
 	if sentAt.Before(p.unreachableAt) {
 		m.requestCheckLocked(p) // The reply may have been sent before the failure.
 	} else {

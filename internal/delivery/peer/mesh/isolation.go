@@ -49,11 +49,26 @@ func (m *Mesh) endIsolationLocked() {
 	case period == nil:
 	case !m.IsIsolated():
 		i.period.Store(nil)
-	case period.endsAt.IsZero() && period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory:
-		i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})
-		i.reconnectedAt = now
 	case period.endsAt.IsZero():
-		i.period.Store(nil)
+		m.forgetFailuresLocked(i.firstLostAt)
+		if period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory {
+			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})
+		} else {
+			i.period.Store(nil)
+		}
 		i.reconnectedAt = now
+	}
+}
+
+// forgetFailuresLocked treats the members that have become unreachable since the start of this instance's own
+// outage as reachable. The first member to reply would otherwise be the owner of everything.
+func (m *Mesh) forgetFailuresLocked(since time.Time) {
+	for _, p := range m.peers {
+		if !p.unreachableAt.Before(since) {
+			if p.unreachableAt = (time.Time{}); time.Since(since) > policy.MaxPingBackoff {
+				p.repliedAt = time.Time{} // The next ping needs time for a handshake.
+			}
+			m.publishHealthLocked(p)
+		}
 	}
 }
