@@ -116,6 +116,7 @@ func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Option
 }
 
 func (e *Engine) runOperation(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
+	background.GrowStack()
 	tasks := e.resolver.Tasks
 	defer tasks.EndTask()
 	if !tasks.BeginTask() {

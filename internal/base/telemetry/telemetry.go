@@ -85,6 +85,7 @@ const (
 	ReplicaRead
 	ReplicaRevisionRead
 	ReplicaNotified
+	ReplicaValidated
 	ReplicaHedged
 	ReplicaOwnerBypassed
 	ReplicaNodePrefetched
@@ -129,7 +130,7 @@ var counterNames = [counterCount]string{
 	OwnerRead: "owner:read", OwnerSliceRead: "owner:slice_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
 	OwnerBypassed: "owner:bypassed", OwnerPartialViewExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read",
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
-	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaHedged: "replica:hedged",
+	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaValidated: "replica:validated", ReplicaHedged: "replica:hedged",
 	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",
 	PeerCallUnavailable: "peer.calls:unavailable", PeerCallOverloaded: "peer.calls:overloaded",

@@ -11,9 +11,11 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 )
 
-// sliceQuery is the call of a follower to the owner.
+// sliceQuery is the call of a follower to the owner or the validator.
 type sliceQuery struct {
 	sliceID
+	// unit is that of the receiver.
+	unit uint64
 	// revision, if set, is the revision to return. Otherwise isStrong and maxAge are as in headQuery.
 	revision uint64
 	isStrong bool
@@ -31,6 +33,7 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 	e := &codec.Encoder{Bytes: make([]byte, 0, 256)}
 	e.PutString(q.start)
 	e.PutRange(q.bounds)
+	e.PutUint(q.unit)
 	e.PutUint(q.revision)
 	e.PutBool(q.isStrong)
 	e.PutInt(int64(q.maxAge))
@@ -43,7 +46,7 @@ func encodeSliceQuery(q *sliceQuery) []byte {
 
 func getSliceQuery(d *codec.Decoder) sliceQuery {
 	return sliceQuery{
-		sliceID: sliceID{d.GetString(), getKeys(d)}, revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
+		sliceID: sliceID{d.GetString(), getKeys(d)}, unit: d.GetUint(), revision: d.GetUint(), isStrong: d.GetBool(), maxAge: time.Duration(d.GetInt()),
 		baseRevision: d.GetUint(), load: slicing.GetLoad(d), knownMap: slicing.GetMap(d), hasSlices: d.GetBool(),
 	}
 }
@@ -54,8 +57,7 @@ func (s *Service) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
-	s.Telemetry.CountEvent(telemetry.OwnerSliceRead)
-	s.Mesh.RecordRead(HashHead(query.start), HashHead(query.start))
+	s.Mesh.RecordRead(query.unit, HashHead(query.start))
 	if query.hasSlices {
 		s.StoreSliceMap(query.start, query.knownMap)
 	}
@@ -68,7 +70,13 @@ func (s *Service) serveSlice(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err != nil {
 		return err
 	}
-	s.recordLoad(&view.Slice, query.load)
+	if query.unit == HashHead(query.start) {
+		s.Telemetry.CountEvent(telemetry.OwnerSliceRead)
+		s.recordLoad(&view.Slice, query.load)
+	} else {
+		s.Telemetry.CountEvent(telemetry.ReplicaValidated)
+		s.forwardLoad(query.start, query.load)
+	}
 	e.PutUint(s.sliceMaps.getMap(query.start).Version)
 	s.sliceMaps.putLaterMap(e, query.start, query.knownMap.Version)
 	e.PutInt(int64(max(arrivedAt.Sub(view.requestedAt), 0)))

@@ -24,8 +24,8 @@ const maxFollowerCount = 64
 
 // follower keeps one slice current at a replica.
 //
-// A strong read waits for a call to the owner that was sent after the read arrived, and the owner answers that from
-// a store request that it sent after the call arrived. If the owner is late, the replica sends such a request itself.
+// A strong read waits for a call that was sent after the read arrived. The head's validator, or else its owner, answers
+// that from a store request that it sent after the call arrived. If it is late, the replica sends such a request itself.
 type follower struct {
 	sliceID
 	service *Service
@@ -94,7 +94,7 @@ func (f *follower) loadRevision(ctx context.Context, revision uint64) (*servedRe
 	if served := f.service.revisions.findRevision(revisionKey{f.sliceID, revision}); served != nil {
 		return served, nil
 	}
-	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) { return f.callOwner(ctx, sliceQuery{revision: revision}) })
+	view, err := f.reloads.ShareCall(ctx, revision, func() (*servedView, error) { return f.requestSlice(ctx, sliceQuery{revision: revision}) })
 	if err != nil {
 		return nil, err
 	}
@@ -133,15 +133,15 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		}
 		return s.revisions.retainStoredView(stored), nil
 	}
-	callOwner := func(ctx context.Context) (*servedView, error) {
-		view, err := f.callOwner(overload.WithPriority(ctx, overload.PriorityRead), sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
+	requestSlice := func(ctx context.Context) (*servedView, error) {
+		view, err := f.requestSlice(overload.WithPriority(ctx, overload.PriorityRead), sliceQuery{isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge})
 		if errors.Is(err, ErrNoOwner) {
 			return bypassOwner(ctx)
 		}
 		return view, err
 	}
 	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
-	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, policy.OwnerReplyTimeout, callOwner, bypassOwner)
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, policy.OwnerReplyTimeout, requestSlice, bypassOwner)
 	if err != nil {
 		return nil, err
 	}
@@ -170,8 +170,8 @@ func selectLaterTime(first, second time.Time) time.Time {
 	return slices.MaxFunc([]time.Time{first, second}, time.Time.Compare)
 }
 
-// callOwner completes and sends query. The result has no sequence.
-func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView, error) {
+// requestSlice completes and sends query. The result has no sequence.
+func (f *follower) requestSlice(ctx context.Context, query sliceQuery) (*servedView, error) {
 	s := f.service
 	var base *head.Slice
 	if latest := f.latest.Load(); latest != nil {
@@ -184,7 +184,7 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 		query.hasSlices = true
 	}
 	sentAt := time.Now()
-	d, err := decompressReply(s.CallOwner(ctx, HashHead(f.start), methodFollowSlice, encodeSliceQuery(&query)))
+	d, err := decompressReply(s.sendSliceQuery(ctx, &query))
 	if err != nil {
 		return nil, err
 	}
@@ -210,4 +210,16 @@ func (f *follower) callOwner(ctx context.Context, query sliceQuery) (*servedView
 		s.applyNodeChanges(changes)
 	}
 	return view, nil
+}
+
+// sendSliceQuery calls the validator, unless the owner can answer without the store. Only the owner has every revision that it has written.
+func (s *Service) sendSliceQuery(ctx context.Context, query *sliceQuery) (*codec.Decoder, error) {
+	if query.unit = query.knownMap.Validator; query.unit != 0 && (query.isStrong || query.revision != 0) {
+		d, err := s.CallOwner(ctx, query.unit, methodFollowSlice|relayedMethodFlag, encodeSliceQuery(query))
+		if !errors.Is(err, ErrNoOwner) {
+			return d, err
+		}
+	}
+	query.unit = HashHead(query.start)
+	return s.CallOwner(ctx, query.unit, methodFollowSlice, encodeSliceQuery(query))
 }

@@ -50,6 +50,9 @@ func (s *Service) AnnounceNodes(view *delivery.View, nodes []*tree.Node) {
 		}
 	}
 	s.announcedEdits.Add(strings.Clone(view.Keys.Start), edit)
+	if validator := s.GetSliceMap(view.Keys.Start).Validator; validator != 0 {
+		s.sendEdit(validator, view.Keys.Start, edit)
+	}
 }
 
 // listNodeChanges returns the changes for the follower of bounds that moves from base, which may be nil, to current.
@@ -60,7 +63,7 @@ func (s *Service) listNodeChanges(current, base *head.Slice, bounds keyrange.Ran
 	if edit, found := s.announcedEdits.Get(current.Keys.Start); found && edit.treeVersion == base.TreeVersion {
 		for section, keys := range [...]keyrange.Range{bounds, head.GetHistoryRange(bounds)} {
 			for _, pointer := range edit.pointers[section] {
-				if pointer.Keys.OverlapsRange(keys) && s.nodes.HasNode(pointer.ID) { // A failed edit evicts its nodes.
+				if pointer.Keys.OverlapsRange(keys) {
 					changes.added = append(changes.added, pointer.ID)
 				}
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -42,6 +43,8 @@ const (
 	methodReadReplica
 	methodReadReplicaRevision
 	methodFollowSlice
+	methodReportLoads
+	methodAnnounceEdit
 )
 
 // Nodes is the node cache of an instance.
@@ -78,13 +81,14 @@ type Service struct {
 	instance.Services
 	Mesh *mesh.Mesh
 
-	store     *storeio.Client
-	host      Host
-	nodes     Nodes
-	handlers  map[mesh.Method]mesh.Handler
-	revisions *revisionCache
-	sliceMaps *sliceMaps
-	followers *lru.Cache[sliceID, *follower]
+	store          *storeio.Client
+	host           Host
+	nodes          Nodes
+	handlers       map[mesh.Method]mesh.Handler
+	revisions      *revisionCache
+	sliceMaps      *sliceMaps
+	followers      *lru.Cache[sliceID, *follower]
+	forwardedLoads forwardedLoads
 	// announcedEdits is by start key. prefetchedNodes has the announced nodes that this instance has requested.
 	announcedEdits  *lru.Cache[string, *announcedEdit]
 	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
@@ -104,7 +108,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s := &Service{
 		Services: store.Services, Mesh: mesh.NewMesh(store, names), store: store, host: host, nodes: nodes,
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
-		sliceMaps: newSliceMaps(),
+		sliceMaps: newSliceMaps(), forwardedLoads: forwardedLoads{byStart: map[string][]slicing.Load{}},
 	}
 	// New fails only for a size below 1.
 	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
@@ -117,6 +121,8 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.serveReplicaRead))
 	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))
 	s.handleHeadMethod(methodFollowSlice, "peer.follow_slice", compressReplies(s.serveSlice))
+	s.handleHeadMethod(methodReportLoads, "peer.report_loads", s.serveLoads)
+	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.serveEdit)
 	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)

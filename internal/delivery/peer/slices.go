@@ -122,7 +122,7 @@ func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
 		}, s.Mesh.GenerateUnitID)
 		sampled.plannedAt, sampled.startedCount = time.Now(), startedCount
 	}
-	if planned := current.ReplaceSlices(next, s.Settings.GetRandom()); planned.Version != current.Version {
+	if planned := current.ReplaceSlices(next, s.Settings.GetRandom(), s.Mesh.GenerateUnitID); planned.Version != current.Version {
 		s.Telemetry.CountEvent(telemetry.ReplicaSlicesChanged)
 		s.StoreSliceMap(start, planned)
 	}

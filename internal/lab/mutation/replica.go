@@ -8,6 +8,9 @@ var replicaMutations = []Mutation{
 	{"owner-confirms-replica-from-cache", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
 		{peerPackage + "/follow.go", `isStrong: query.isStrong`, `isStrong: false`},
 	}},
+	{"validator-confirms-replica-from-cache", scenarios, "TestValidatorConfirmsStrongReadsInPlaceOfOwner", []Edit{
+		{peerPackage + "/follow.go", `isStrong: query.isStrong`, `isStrong: query.isStrong && query.unit == HashHead(query.start)`},
+	}},
 	{"replica-joins-earlier-call", scenarios, "TestReplicaAnswersNoReadFromEarlierCallToOwner", []Edit{
 		{"internal/delivery/fetch.go", `freshness.AcceptsRequest(outstanding.sequence, outstanding.requestedAt)`, `true`},
 	}},

@@ -20,6 +20,8 @@ import (
 type replicaFleet struct {
 	*fleet
 	owner, lower, upper, caller *member
+	// validator may be nil.
+	validator *member
 }
 
 func withFixedSlices(settings *config.Config) { settings.SlicePlanInterval = time.Hour }
@@ -36,19 +38,30 @@ func (c *cluster) openReplicaFleet(options ...ledger.Option) *replicaFleet {
 
 func (m *member) getPeers() *peer.Service { return m.getResolver().Partitions.Peers }
 
+// findUnit returns a unit that is placed on m.
+func (m *member) findUnit() uint64 {
+	for unit := uint64(1); ; unit++ {
+		if id, _ := m.getMesh().FindOwner(unit); id == m.getMesh().GetSelf() {
+			return unit
+		}
+	}
+}
+
+func (f *replicaFleet) addValidator() {
+	index := slices.IndexFunc(f.members, func(m *member) bool { return !slices.Contains([]*member{f.owner, f.lower, f.upper, f.caller}, m) })
+	f.validator = f.members[index]
+	f.assignSlices(f.lower, f.upper)
+}
+
 // assignSlices gives every member a slice map whose units are placed on lower and upper.
 func (f *replicaFleet) assignSlices(lower, upper *member) {
 	keys, cut := f.loadHead("a").Keys, makeInternalKey("a5")
-	findUnits := func(m *member) []uint64 {
-		for unit := uint64(1); ; unit++ {
-			if id, _ := m.getMesh().FindOwner(unit); id == m.getMesh().GetSelf() {
-				return []uint64{unit}
-			}
-		}
-	}
 	assigned := f.owner.getPeers().GetSliceMap(keys.Start).ReplaceSlices([]slicing.Slice{
-		{Keys: keyrange.Range{Start: keys.Start, End: cut}, Units: findUnits(lower)}, {Keys: keyrange.Range{Start: cut, End: keys.End}, Units: findUnits(upper)},
-	}, 0)
+		{Keys: keyrange.Range{Start: keys.Start, End: cut}, Units: []uint64{lower.findUnit()}}, {Keys: keyrange.Range{Start: cut, End: keys.End}, Units: []uint64{upper.findUnit()}},
+	}, 0, nil)
+	if f.validator != nil {
+		assigned.Version, assigned.Validator = assigned.Version+1, f.validator.findUnit()
+	}
 	for _, m := range f.members {
 		m.getPeers().StoreSliceMap(keys.Start, assigned)
 	}
@@ -64,6 +77,39 @@ func TestReplicaConfirmsEachStrongReadThroughTheOwner(t *testing.T) {
 		requireEqual(c.t, "reads at the replica", f.lower.getCounter("replica:read"), 3)
 		requireEqual(c.t, "GETs by the replica", len(f.lower.GetRequests(c.matchHead(scenario.MethodGet, "a"))), 0)
 	})
+}
+
+func TestValidatorConfirmsStrongReadsInPlaceOfOwner(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		f.addValidator()
+		for _, pair := range []string{"a1=1", "a1=2", "a1=3"} {
+			c.operator.commitValues(pair)
+			f.caller.requireValues(pair)
+		}
+		requireEqual(c.t, "calls of the validator", f.validator.getCounter("replica:validated"), 3)
+		requireEqual(c.t, "GETs by the owner", len(f.owner.GetRequests(c.matchHead(scenario.MethodGet, "a"))), 0)
+		f.validator.killMember()
+		c.operator.commitValues("a1=4")
+		f.caller.requireValues("a1=4")
+	})
+}
+
+func TestReplicaLoadsNodesThatOwnerAnnounces(t *testing.T) {
+	for _, hasValidator := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			f := c.openReplicaFleet()
+			if hasValidator {
+				f.addValidator()
+			}
+			f.caller.startWaiting("a0") // The replica then follows the head.
+			f.owner.commitValues(formatKeys("a%03d=value", 200)...)
+			time.Sleep(time.Second)
+			requireNoError(c.t, f.owner.flushView(c.loadHead("a")))
+			time.Sleep(time.Second)
+			f.lower.requireEvent("replica:node_prefetched")
+		}, withSmallNodes)
+	}
 }
 
 func TestReplicaAnswersNoReadFromEarlierCallToOwner(t *testing.T) {

@@ -31,6 +31,8 @@ type Map struct {
 	Version uint64
 	// Slices are ascending and contiguous.
 	Slices []Slice
+	// Validator, if set, is the unit that confirms the reads of the replicas in place of the owner.
+	Validator uint64
 }
 
 // GetKeys returns the keys of all slices. m must have one.
@@ -69,14 +71,25 @@ func (s *Slice) getBounds(section tree.Section) keyrange.Range {
 }
 
 // ReplaceSlices returns the Map that follows m. random orders the maps that two owners derive from one.
-func (m Map) ReplaceSlices(next []Slice, random uint64) Map {
+func (m Map) ReplaceSlices(next []Slice, random uint64, newUnit func() uint64) Map {
+	// With fewer replicas, their calls cost the owner less than a validator's downloads of the head would cost.
+	const minValidatedCount = 3
 	const randomBitCount = 8
 	if slices.EqualFunc(m.Slices, next, func(first, second Slice) bool {
 		return first.Keys == second.Keys && slices.Equal(first.Units, second.Units)
 	}) {
 		return m
 	}
-	return Map{(m.Version>>randomBitCount+1)<<randomBitCount | random%(1<<randomBitCount), next}
+	replicaCount := 0
+	for _, slice := range next {
+		replicaCount += len(slice.Units)
+	}
+	if replicaCount < minValidatedCount {
+		m.Validator = 0
+	} else if m.Validator == 0 {
+		m.Validator = newUnit()
+	}
+	return Map{(m.Version>>randomBitCount+1)<<randomBitCount | random%(1<<randomBitCount), next, m.Validator}
 }
 
 // FitSlices returns the slices of a head that has keys after a split or a merge, so that their replicas keep their caches.
@@ -108,13 +121,14 @@ func PutMap(e *codec.Encoder, m Map) {
 		e.PutRange(slice.Keys)
 		codec.PutList(e, slice.Units, (*codec.Encoder).PutUint)
 	})
+	e.PutUint(m.Validator)
 }
 
 // GetMap reads what PutMap wrote. The result does not retain the payload.
 func GetMap(d *codec.Decoder) Map {
 	m := Map{d.GetUint(), codec.GetList(d, func(d *codec.Decoder) Slice {
 		return Slice{d.GetRange().CloneBounds(), codec.GetList(d, (*codec.Decoder).GetUint)}
-	})}
+	}), d.GetUint()}
 	for index, slice := range m.Slices {
 		if slice.Keys.IsEmpty() || len(slice.Units) == 0 || index > 0 && (slice.Keys.Start == "" || slice.Keys.Start != m.Slices[index-1].Keys.End) {
 			d.RecordError("a slice is empty, has no replica, or does not follow its predecessor")

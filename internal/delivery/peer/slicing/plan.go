@@ -18,8 +18,8 @@ const (
 	peakHalfLife = time.Minute
 	// maxSampleCount bounds the samples of one head.
 	maxSampleCount = 2048
-	// fleetShare is the count of replicas per member in a busy fleet. The other members own heads.
-	fleetShare = 0.8
+	// fleetShare is the count of replicas per member in a busy fleet. The other members are owners and validators.
+	fleetShare = 0.7
 	// maxRateRatio times Limits.MinRate is the target for a tree that fits in one cache.
 	maxRateRatio = 8
 )

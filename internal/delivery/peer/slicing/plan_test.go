@@ -41,7 +41,7 @@ func (h *testHead) runPlans(planCount, rate int, limits Limits, drawKey func() s
 			h.planner.RecordLoad(Load{Key: drawKey(), ReadCount: 1})
 		}
 		var e codec.Encoder
-		PutMap(&e, h.current.ReplaceSlices(h.planner.PlanSlices(h.current.Slices, headKeys, time.Second, limits, h.newUnit), 0))
+		PutMap(&e, h.current.ReplaceSlices(h.planner.PlanSlices(h.current.Slices, headKeys, time.Second, limits, h.newUnit), 0, h.newUnit))
 		d := codec.TakeBytes(e.Bytes)
 		if h.current = GetMap(d); d.FinishDecoding() != nil || len(h.current.Slices) > 0 && h.current.GetKeys() != headKeys {
 			h.t.Fatalf("slices=%v err=%v, expected to cover %q", h.current.Slices, d.FinishDecoding(), headKeys)
@@ -63,11 +63,14 @@ func TestReplicaCountFollowsReadsCacheAndFleet(t *testing.T) {
 		"one member":            {5000, Limits{MinRate: 40, MemberCount: 1, CacheCount: 1000}, 0},
 		"small tree":            {1280, Limits{MinRate: 40, MemberCount: 100}, 4},
 		"tree of ten caches":    {1280, Limits{MinRate: 40, MemberCount: 100, CacheCount: 10}, 10},
-		"share of a busy fleet": {1280, Limits{MinRate: 40, MemberRate: 170, MemberCount: 100, CacheCount: 1000}, 6},
+		"share of a busy fleet": {1280, Limits{MinRate: 40, MemberRate: 150, MemberCount: 100, CacheCount: 1000}, 6},
 	} {
 		h := newTestHead(t)
 		if count := h.runPlans(1, test.rate, test.limits, h.drawKey); count != test.expectedCount {
 			t.Errorf("%s: replicaCount=%d, expected %d", name, count, test.expectedCount)
+		}
+		if hasValidator := h.current.Validator != 0; hasValidator != (test.expectedCount > 0) {
+			t.Errorf("%s: hasValidator=%t with %d replicas", name, hasValidator, test.expectedCount)
 		}
 		for _, slice := range h.current.Slices {
 			if strings.Contains(slice.Keys.End, "/") {

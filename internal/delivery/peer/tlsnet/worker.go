@@ -3,6 +3,7 @@ package tlsnet
 import (
 	"context"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -38,16 +39,8 @@ func (t *Transport) startWorker(call receivedCall) {
 	})
 }
 
-// growStack gives a goroutine the stack that a handler needs in one step, while it has few frames to copy. index is 0.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
-}
-
 func (c *receivedCall) serveCall() {
-	growStack(0)
+	background.GrowStack()
 	if reply, isAuthorized := c.RunHandler(c.session.ctx, c.session.server); isAuthorized {
 		c.session.sendReply(c.tag, reply)
 	} else {

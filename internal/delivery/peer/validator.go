@@ -1,0 +1,105 @@
+package peer
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// The validator of a head with many replicas answers their calls for strong reads from its own GETs, so that the
+// owner only writes. It passes their load to the owner, and the owner's new nodes to them. Any member can do that.
+
+// forwardedLoads has the loads that a validator has not reported, by start key.
+type forwardedLoads struct {
+	mutex   sync.Mutex
+	byStart map[string][]slicing.Load
+}
+
+// forwardLoad adds load to the next report to the owner of the head at start.
+func (s *Service) forwardLoad(start string, load slicing.Load) {
+	loads := &s.forwardedLoads
+	loads.mutex.Lock()
+	defer loads.mutex.Unlock()
+	if loads.byStart[start] = append(loads.byStart[start], load); len(loads.byStart[start]) > 1 {
+		return
+	}
+	s.Tasks.StartGoroutine(func(ctx context.Context) {
+		if background.SleepFor(ctx, s.Settings.SlicePlanInterval/policy.LoadReportCount) != nil {
+			return
+		}
+		loads.mutex.Lock()
+		due := loads.byStart[start]
+		delete(loads.byStart, start)
+		loads.mutex.Unlock()
+		s.reportLoads(ctx, start, due)
+	})
+}
+
+// reportLoads also exchanges the slice maps. A lost report only lowers the load of one plan.
+func (s *Service) reportLoads(ctx context.Context, start string, loads []slicing.Load) {
+	ctx, cancel := context.WithTimeout(ctx, s.Settings.SlicePlanInterval)
+	defer cancel()
+	var e codec.Encoder
+	e.PutString(start)
+	slicing.PutMap(&e, s.sliceMaps.getMap(start))
+	codec.PutList(&e, loads, slicing.PutLoad)
+	if d, err := s.CallOwner(ctx, HashHead(start), methodReportLoads, e.Bytes); err == nil {
+		s.StoreSliceMap(start, slicing.GetMap(d))
+	}
+}
+
+func (s *Service) serveLoads(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start, known, loads := d.GetString(), slicing.GetMap(d), codec.GetList(d, slicing.GetLoad)
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.StoreSliceMap(start, known)
+	stored, err := s.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{MaxAge: s.Settings.PollInterval})
+	if err != nil {
+		return err
+	}
+	s.host.HastenResolves(stored, stored.Intents) // The validator does not know their statuses, so each reader would look them up.
+	view := s.revisions.retainStoredView(stored)
+	for _, load := range loads {
+		s.recordLoad(&view.Slice, load)
+	}
+	s.sliceMaps.putLaterMap(e, start, known.Version)
+	return nil
+}
+
+// sendEdit passes an announced edit to the validator. If that fails, the replicas load its nodes on demand.
+func (s *Service) sendEdit(validator uint64, start string, edit *announcedEdit) {
+	var e codec.Encoder
+	e.PutString(start)
+	e.PutUint(edit.treeVersion)
+	for _, pointers := range edit.pointers {
+		codec.PutList(&e, pointers, func(e *codec.Encoder, pointer tree.Pointer) {
+			tree.PutNodeID(e, pointer.ID)
+			e.PutRange(pointer.Keys)
+		})
+	}
+	s.Tasks.StartGoroutine(func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, policy.PrefetchTimeout)
+		defer cancel()
+		_, _ = s.CallOwner(ctx, validator, methodAnnounceEdit, e.Bytes)
+	})
+}
+
+func (s *Service) serveEdit(_ context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start, edit := d.GetString(), &announcedEdit{treeVersion: d.GetUint()}
+	for section := range edit.pointers {
+		edit.pointers[section] = codec.GetList(d, func(d *codec.Decoder) tree.Pointer { return tree.Pointer{ID: tree.GetNodeID(d), Keys: d.GetRange()} })
+	}
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.announcedEdits.Add(start, edit)
+	e.PutBool(true)
+	return nil
+}
