@@ -24,7 +24,8 @@ const (
 	// ColocatedStatus uses the head of the transaction's most contended partition.
 	// That partition's writes need no intents.
 	ColocatedStatus StatusPlacement = iota
-	// DedicatedStatus uses an object that holds no application keys. Every write is first an intent.
+	// DedicatedStatus uses an object that holds no application keys. Every write is first an intent,
+	// except that a transaction on a contended key uses the partition of that key.
 	DedicatedStatus
 )
 

@@ -84,8 +84,8 @@ func (tx *Tx) getSource() source {
 	return source{engine.UnwrapHandle(tx).GetContext(), tx.getTransaction()}
 }
 
-// GetValue returns the value of key, or ErrNotFound. Concurrent closures of one DB
-// that start with GetValue and rewrite that key can share a PUT.
+// GetValue returns the value of key, or ErrNotFound. It sees no timestamp,
+// so a closure on a contended key can commit sooner than with GetEntry.
 func (tx *Tx) GetValue(key string) ([]byte, error) {
 	internalKey, err := importKey(key)
 	if err != nil {

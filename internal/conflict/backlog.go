@@ -18,7 +18,7 @@ func (r *Resolver) ClearExpiredIntents(ctx context.Context, view *partition.View
 	size := 0
 	for index := range view.Intents {
 		if in := &view.Intents[index]; !r.hasLease(&in.Owner, head.Status{}) {
-			expired, size = append(expired, Blocker{Owner: in.Owner, Holder: view}), size+in.GetSize()
+			expired, size = append(expired, Blocker{Owner: in.Owner, IntentView: view}), size+in.GetSize()
 		}
 	}
 	if len(expired) < policy.MinExpiredIntentCount && size < policy.MinExpiredIntentSize {

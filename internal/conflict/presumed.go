@@ -15,9 +15,9 @@ import (
 
 var errIntentOutdated = fmt.Errorf("%w: the read is older than a removal of the history that it needs", failure.ErrRetryable)
 
-// ConfirmAbort returns status, which is presumed, as certain if the attempt's intent in holder still exists.
-func (r *Resolver) ConfirmAbort(ctx context.Context, holder *partition.View, status head.Status) (head.Status, error) {
-	segments, err := r.Partitions.LoadRange(ctx, holder.Keys, r.Partitions.RequireFresh())
+// ConfirmAbort returns status, which is presumed, as certain if the attempt's intent in intentView still exists.
+func (r *Resolver) ConfirmAbort(ctx context.Context, intentView *partition.View, status head.Status) (head.Status, error) {
+	segments, err := r.Partitions.LoadRange(ctx, intentView.Keys, r.Partitions.RequireFresh())
 	if err != nil {
 		return head.Status{}, err
 	}

@@ -85,28 +85,28 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 	return r.readStatus(ctx, view, attempt)
 }
 
-// GetStatus returns the status of the owner of an intent in holder. A pending
-// attempt was not serialized before the time at which holder was current.
-func (r *Resolver) GetStatus(ctx context.Context, holder *partition.View, owner *head.Owner) (status head.Status, err error) {
+// GetStatus returns the status of the owner of an intent in intentView. A pending
+// attempt was not serialized before the time at which intentView was current.
+func (r *Resolver) GetStatus(ctx context.Context, intentView *partition.View, owner *head.Owner) (status head.Status, err error) {
 	freshness := r.Partitions.RequireFresh()
 	isValid := true
 	err = background.RunParallel(ctx, 1+min(len(owner.UnlockedReads), 1), func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
 			_, isValid, err = r.ValidateUnlockedReads(ctx, owner, freshness)
-		case holder.Keys.ContainsKey(owner.PrimaryKey) && holder.HasStatusOf(owner.Attempt):
-			status, _, err = r.readStatus(ctx, holder, owner.Attempt)
+		case intentView.Keys.ContainsKey(owner.PrimaryKey) && intentView.HasStatusOf(owner.Attempt):
+			status, _, err = r.readStatus(ctx, intentView, owner.Attempt)
 		default:
 			status, _, err = r.loadStatus(ctx, owner.Attempt, freshness)
 		}
 		return err
 	})
 	if err == nil && status.IsPresumed {
-		return r.ConfirmAbort(ctx, holder, status)
+		return r.ConfirmAbort(ctx, intentView, status)
 	}
 	// An owner keeps a committed intent until its next PUT.
-	if r.mayAwaitBatch(holder, holder.FindIntent(owner.ID)) && (!holder.IsPartial() || err == nil && status.State == head.StatePending) {
-		r.noticeExpiredIntent(holder, *owner, false)
+	if r.mayAwaitBatch(intentView, intentView.FindIntent(owner.ID)) && (!intentView.IsPartial() || err == nil && status.State == head.StatePending) {
+		r.noticeExpiredIntent(intentView, *owner, false)
 	}
 	if err != nil || isValid || status.State != head.StatePending {
 		return status, err

@@ -17,15 +17,15 @@ import (
 // Blocker is an attempt whose intent conflicts with a transaction.
 type Blocker struct {
 	head.Owner
-	// Holder is a head that has the intent.
-	Holder *partition.View
+	// IntentView is a head that has the intent.
+	IntentView *partition.View
 	// Status is the latest one that is known.
 	Status head.Status
 	// Blocked is the first items that it was found to block, or nil.
 	Blocked BlockedItems
-	// holders has the start keys of all heads in which it blocks, and locks its locks there.
-	holders []string
-	locks   []head.Lock
+	// headStarts has the start keys of all heads in which it blocks, and locks its locks there.
+	headStarts []string
+	locks      []head.Lock
 }
 
 // BlockedItems is reads and writes in one head.
@@ -55,16 +55,16 @@ type blockerWait struct {
 // IsPending reports whether the attempt may still commit.
 func (b Blocker) IsPending() bool { return b.Status.State == head.StatePending }
 
-// AddBlockers appends the owners of intents in holder to blockers, unless that has them.
-func AddBlockers(blockers []Blocker, holder *partition.View, owners ...head.Owner) []Blocker {
+// AddBlockers appends the owners of intents in intentView to blockers, unless that has them.
+func AddBlockers(blockers []Blocker, intentView *partition.View, owners ...head.Owner) []Blocker {
 	for _, owner := range owners {
 		index := slices.IndexFunc(blockers, func(b Blocker) bool { return b.ID == owner.ID })
 		if index < 0 {
 			index, blockers = len(blockers), append(blockers, Blocker{Owner: owner})
 		}
-		if b := &blockers[index]; !slices.Contains(b.holders, holder.Keys.Start) {
-			b.Holder, b.holders = holder, append(b.holders, holder.Keys.Start)
-			if in := holder.FindIntent(owner.ID); in != nil { // A partial view may lack it.
+		if b := &blockers[index]; !slices.Contains(b.headStarts, intentView.Keys.Start) {
+			b.IntentView, b.headStarts = intentView, append(b.headStarts, intentView.Keys.Start)
+			if in := intentView.FindIntent(owner.ID); in != nil { // A partial view may lack it.
 				b.locks = append(b.locks, in.Locks...)
 			}
 		}
@@ -76,7 +76,7 @@ func AddBlockers(blockers []Blocker, holder *partition.View, owners ...head.Owne
 func (r *Resolver) LoadStatuses(ctx context.Context, blockers []Blocker) error {
 	return background.RunParallel(ctx, len(blockers), func(ctx context.Context, index int) (err error) {
 		b := &blockers[index]
-		b.Status, err = r.GetStatus(ctx, b.Holder, &b.Owner)
+		b.Status, err = r.GetStatus(ctx, b.IntentView, &b.Owner)
 		return err
 	})
 }
@@ -96,7 +96,7 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 		return nil
 	}
 	r.Telemetry.CountEvent(telemetry.IntentBlocked)
-	ctx, step := telemetry.BeginConflict(ctx, blockers[0].Holder.Keys.Start, FindConflictKey(blockers))
+	ctx, step := telemetry.BeginConflict(ctx, blockers[0].IntentView.Keys.Start, FindConflictKey(blockers))
 	defer step.EndStep()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

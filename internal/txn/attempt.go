@@ -69,7 +69,7 @@ type attempt struct {
 	maxWallTime uint64
 
 	mutex sync.Mutex
-	// prewritten has every part that may hold an intent.
+	// prewritten has every part that may have an intent.
 	prewritten   []*part
 	minTimestamp uint64
 	uploads      []tree.ObjectID

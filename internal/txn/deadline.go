@@ -53,7 +53,7 @@ func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context)
 	return fmt.Errorf("%w, and too little time remains for the commit: %s", overload.ErrShed, cause)
 }
 
-// limitWait returns the context of a wait for blockers with intents held. It ends while there is still time for an
+// limitWait returns the context of a wait for blockers while the attempt has intents. It ends while there is still time for an
 // Abort. The process may exit once the call returns, and the intents would then block others until they expire.
 func (a *attempt) limitWait(ctx context.Context) (context.Context, context.CancelFunc) {
 	remaining := getRemainingTime(ctx)

@@ -73,5 +73,5 @@ func (f *footprint) getBlindWrites() (writes []head.Write) {
 
 // hasBlindWriteBlockedBy reports whether the head in which b was found blocks a write of getBlindWrites.
 func (f *footprint) hasBlindWriteBlockedBy(b conflict.Blocker) bool {
-	return b.IsPending() && len(findBlockers(youngest, &part{view: b.Holder, items: items{writes: f.getBlindWrites()}})) > 0
+	return b.IsPending() && len(findBlockers(youngest, &part{view: b.IntentView, items: items{writes: f.getBlindWrites()}})) > 0
 }

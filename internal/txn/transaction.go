@@ -19,7 +19,7 @@ import (
 
 // Limits of a transaction.
 const (
-	// MaxKeySize applies to internal keys, which hold a namespace and, in an index entry, two application keys.
+	// MaxKeySize applies to internal keys, which contain a namespace and, in an index entry, two application keys.
 	MaxKeySize   = 4 << 10
 	MaxValueSize = 1 << 20
 	MaxKeyCount  = 4096

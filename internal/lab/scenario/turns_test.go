@@ -76,7 +76,7 @@ func TestClosuresOfAllMembersShareAPut(t *testing.T) {
 	})
 }
 
-func TestClosuresThatCannotChainCommitInOrder(t *testing.T) {
+func TestClosuresWithSeveralReadsCommitInOrder(t *testing.T) {
 	for name, run := range map[string]closure{
 		"two keys": rewriteCounters("a", "a2"),
 		"version": func(tx *ledger.Tx) error {
@@ -99,7 +99,7 @@ func TestClosuresThatCannotChainCommitInOrder(t *testing.T) {
 	}
 }
 
-func TestStalledHolderLosesItsTurnWithinMilliseconds(t *testing.T) {
+func TestStalledClosureLosesItsTurnWithinMilliseconds(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(6)
 		c.operator.commitValues("a=0")
