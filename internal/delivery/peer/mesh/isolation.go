@@ -32,7 +32,8 @@ func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 	i := &m.isolation
 	if i.lostCount++; i.lostCount == 1 {
 		i.firstLostAt = time.Now()
-	} else if i.lostCount == policy.IsolationPeerCount && m.IsIsolated() {
+	}
+	if m.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
 	} else if i.lostCount == policy.IsolationPeerCount {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
