@@ -62,6 +62,11 @@ func (r *Resolver) RememberStatus(status head.Status) head.Status {
 	return status
 }
 
+// FindFinalStatus returns the status of attempt if RememberStatus has cached it.
+func (r *Resolver) FindFinalStatus(attempt head.Attempt) (head.Status, bool) {
+	return r.finalStatuses.Peek(attempt)
+}
+
 // readStatus returns the status of attempt in view, which owns its primary key, or in a later view.
 func (r *Resolver) readStatus(ctx context.Context, view *partition.View, attempt head.Attempt) (status head.Status, source *partition.View, err error) {
 	err = r.Partitions.ReadTrees(ctx, view, attempt.PrimaryKey, func(view *partition.View) (err error) {
@@ -87,15 +92,20 @@ func (r *Resolver) loadStatus(ctx context.Context, attempt head.Attempt, freshne
 
 // GetStatus returns the status of the owner of an intent in intentView. A pending
 // attempt was not serialized before the time at which intentView was current.
-func (r *Resolver) GetStatus(ctx context.Context, intentView *partition.View, owner *head.Owner) (status head.Status, err error) {
+func (r *Resolver) GetStatus(ctx context.Context, intentView *partition.View, owner *head.Owner) (head.Status, error) {
+	return r.GetStatusFrom(ctx, intentView, intentView, owner)
+}
+
+// GetStatusFrom is GetStatus for the time at which source was current. It sends no lookup if source has the status.
+func (r *Resolver) GetStatusFrom(ctx context.Context, source, intentView *partition.View, owner *head.Owner) (status head.Status, err error) {
 	freshness := r.Partitions.RequireFresh()
 	isValid := true
 	err = background.RunParallel(ctx, 1+min(len(owner.UnlockedReads), 1), func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
 			_, isValid, err = r.ValidateUnlockedReads(ctx, owner, freshness)
-		case intentView.Keys.ContainsKey(owner.PrimaryKey) && intentView.HasStatusOf(owner.Attempt):
-			status, _, err = r.readStatus(ctx, intentView, owner.Attempt)
+		case source.OwnsStatusOf(owner.Attempt):
+			status, _, err = r.readStatus(ctx, source, owner.Attempt)
 		default:
 			status, _, err = r.loadStatus(ctx, owner.Attempt, freshness)
 		}
@@ -151,6 +161,16 @@ func (r *Resolver) PushAttempt(ctx context.Context, attempt head.Attempt, timest
 		err = errIntentOutdated
 	}
 	return status, err
+}
+
+// PushAttemptFrom is PushAttempt that sends no request if source, of any age, has attempt as pending at a clock of at least timestamp.
+func (r *Resolver) PushAttemptFrom(ctx context.Context, source *partition.View, attempt head.Attempt, timestamp uint64) (head.Status, error) {
+	if source.Clock >= timestamp && source.OwnsStatusOf(attempt) {
+		if status, _, err := r.readStatus(ctx, source, attempt); err != nil || status.State == head.StatePending {
+			return status, err
+		}
+	}
+	return r.PushAttempt(ctx, attempt, timestamp)
 }
 
 func (r *Resolver) pushStatusObject(ctx context.Context, attempt head.Attempt, timestamp uint64) (head.Status, error) {

@@ -46,6 +46,11 @@ func (v *View) HasStatusOf(attempt head.Attempt) bool {
 	return !v.IsPartial() || v.Partial.HasStatusOf(attempt)
 }
 
+// OwnsStatusOf reports whether GetStatus can answer for attempt.
+func (v *View) OwnsStatusOf(attempt head.Attempt) bool {
+	return v.Keys.ContainsKey(attempt.PrimaryKey) && v.HasStatusOf(attempt)
+}
+
 // GetStatus returns the status of attempt at this revision. v must own attempt.PrimaryKey.
 func (v *View) GetStatus(ctx context.Context, source tree.Source, attempt head.Attempt) (head.Status, error) {
 	if v.IsPartial() {

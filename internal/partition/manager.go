@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
@@ -58,6 +59,7 @@ type Manager struct {
 	reads    readSample
 	merges   *merges
 	turns    *turn.Table
+	barriers *barrier.Table
 
 	observed     observedClocks
 	deferred     deferredResolves
@@ -80,6 +82,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
+	m.barriers = barrier.NewTable(m.queues.WakeQueue)
 	m.turns = turn.NewTable(client.Settings.GetWallMicros, client.GetDelay)
 	m.merges, m.layout = newMerges(), newLayoutState()
 	m.outboxes = outbox.NewService(client, dir.Names, routeHost{m})
@@ -95,6 +98,7 @@ func (m *Manager) JoinPeers() {
 		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
 		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
 		m.Peers.ServeTurns(m.turns)
+		m.Peers.ServeBarriers(m.barriers)
 		m.Peers.Start()
 	}
 }

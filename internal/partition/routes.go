@@ -19,7 +19,7 @@ func (h routeHost) NewRoutes(q *queue.Queue) (routes []delivery.Route) {
 	}
 	return append(routes, m.newStarvationRoute(), q.NewSettlement(), isolation{m, q.Wake, map[*delivery.Pending]chan struct{}{}},
 		m.turns.NewRoute(q.Wake), m.outboxes.NewRoute(q.Start, q.Wake), m.outboxes.NewInboxRoute(q.Start, q.Wake),
-		direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.Start, q.Wake))
+		m.barriers.NewRoute(m.Store, m, q.Start, q.Wake, direct.NewRoute(m.Store, routeHost{m}, m.Objects, q.Start, q.Wake)))
 }
 
 // PrepareWrite announces a request to view's head that follows in about one round
@@ -88,6 +88,8 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 		h.outboxes.AssignGroup(next)
 	}
 }
+
+func (h routeHost) WatchPut(base *View) func() { return h.barriers.WatchPut(base) }
 
 func (h routeHost) RecordRevision(object objectstore.Object, earlier *View, sent Freshness, sentAt time.Time) (*View, error) {
 	view, err := h.heads.DecodeView(earlier.Keys.Start, object, earlier)

@@ -8,8 +8,6 @@ const (
 	UnattendedRequestTimeout = Timeout(3 * time.Second)
 	// BlockedCommitTimeout is how long an owner keeps a blocked Commit. A running blocker is resolved within that time.
 	BlockedCommitTimeout = Interval(300 * time.Millisecond)
-	// DeniedLockBackoff is the mean delay between the cuts of a reader whose PUTs the store rejects.
-	DeniedLockBackoff = Timeout(50 * time.Millisecond)
 )
 
 // MayWaitForFlush reports whether a call of age, with remaining until its deadline, repeats a wait for a full head that

@@ -4,8 +4,8 @@ import "time"
 
 // Reads.
 const (
-	// MaxUnlockedCutCount is the count of failed cuts after which a read takes locks.
-	MaxUnlockedCutCount = 2
+	// MinSharedLookupCount is the count of intents with one status object from which a read gets all statuses of that in one call.
+	MinSharedLookupCount = 3
 	// MaxHeadReadAhead bounds the heads that a scan loads before it reaches them.
 	MaxHeadReadAhead = 64
 	// ReadAheadCacheRatio is the cache size divided by the bytes that a scan reads ahead across heads.

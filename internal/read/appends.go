@@ -14,7 +14,7 @@ import (
 )
 
 // sealAppends makes sure that no append can later appear below one that the session has read,
-// where a consumer that continues from its last key would miss it. It returns a *changeError if
+// where a consumer that continues from its last key would miss it. It returns errChanged if
 // one has appeared. Only a prefix with an intent needs work: other appends are above the head's clock.
 func (s *Session) sealAppends(ctx context.Context) error {
 	var pins []*pin
@@ -34,7 +34,7 @@ func (s *Session) sealAppends(ctx context.Context) error {
 		err := s.sealTail(ctx, pins[index], tails[index])
 		if errors.Is(err, failure.ErrReclaimed) {
 			if _, err = s.reader.Partitions.ReplaceStaleView(ctx, pins[index].view, tails[index].Start, err); err == nil {
-				err = &changeError{tails[index].Start}
+				err = errChanged
 			}
 		}
 		return err
@@ -59,14 +59,14 @@ func (s *Session) sealTail(ctx context.Context, p *pin, keys keyrange.Range) err
 		return err
 	}
 	if hasMissed {
-		return &changeError{keys.Start}
+		return errChanged
 	}
 	intents := s.selectUnseenIntents(view, head.Read{Keys: keys, Observed: p.observed})
 	return background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
-		status, err := r.Resolver.PushAttempt(ctx, in.Attempt, last.Timestamp)
+		status, err := r.Resolver.PushAttemptFrom(ctx, s.findStatusSource(p, in.Attempt), in.Attempt, last.Timestamp)
 		if status.State == head.StateCommitted && in.ChangesRange(keys, status.Timestamp) {
-			return &changeError{in.PrimaryKey}
+			return errChanged
 		}
 		return err
 	})
@@ -105,7 +105,7 @@ func (r Reader) findLastValue(ctx context.Context, view *partition.View, keys ke
 func (r Reader) startPushingAppends(ctx context.Context, segment partition.Segment) {
 	for _, in := range selectIntents(segment.View, segment.Keys) {
 		// Where every write is an intent first, most are about to commit, and a push would race their flips.
-		if in.MinTimestamp > segment.View.MaxCommitTimestamp || hasNoFlips(segment.View) {
+		if _, isFinal := r.Resolver.FindFinalStatus(in.Attempt); isFinal || in.MinTimestamp > segment.View.MaxCommitTimestamp || hasNoFlips(segment.View) {
 			continue
 		}
 		for _, keys := range mergeRanges(in.GetAppendRanges(segment.Keys)) {
@@ -118,4 +118,9 @@ func (r Reader) startPushingAppends(ctx context.Context, segment partition.Segme
 			})
 		}
 	}
+}
+
+// hasNoFlips reports whether view shows that no commit has recently flipped on its head.
+func hasNoFlips(view *partition.View) bool {
+	return !view.IsPartial() && !slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return status.State == head.StateCommitted })
 }

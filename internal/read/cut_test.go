@@ -16,7 +16,7 @@ func newView(start, end string, revision uint64, live ...tree.Entry) *partition.
 // The cut knows two heads, which have since merged with a third.
 func TestCutComparesEachKeyWithItsFormerHead(t *testing.T) {
 	known := tree.TransactionID{1}
-	c := &cut{views: []*partition.View{newView("a", "c", 20), newView("c", "e", 5)}, committed: []tree.TransactionID{known}}
+	c := &cut{earlier: []*partition.View{newView("a", "c", 20), newView("c", "e", 5)}, committed: []tree.TransactionID{known}}
 	for name, test := range map[string]struct {
 		version tree.Entry
 		readEnd string

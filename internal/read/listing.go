@@ -59,12 +59,19 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 	}
 	if len(s.pins) == 0 || len(s.pins) == 1 && len(s.pins[0].observed) == 0 {
 		// The instant is that of the only GET.
-		if err := s.fixSnapshot(ctx); !errors.As(err, new(*changeError)) {
+		if err := s.fixSnapshot(ctx); !errors.Is(err, errChanged) {
 			return s, err
 		}
 	}
-	err = r.readAtCut(ctx, s.selectCut(ctx), []keyrange.Range{scan.Keys}, options, func(pinned *Session) error {
-		s = pinned
+	err = r.newCutSearch(ctx, s, options).readAtCut(ctx, func(atCut *Session) error {
+		s = atCut
+		segments, _ := s.cut.findSegments([]keyrange.Range{scan.Keys})
+		if err := s.pinSegments(ctx, segments); err != nil {
+			return err
+		}
+		if err := s.checkCut(ctx); err != nil {
+			return err
+		}
 		return s.fixSnapshot(ctx)
 	})
 	return s, err
@@ -120,7 +127,7 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 		snapshot.StableTimestamp = min(snapshot.StableTimestamp, excluded.minTimestamp-1)
 	}
 	if len(snapshot.Excluded) > maxExcludedCount {
-		return &changeError{s.pins[0].view.Keys.Start}
+		return errChanged
 	}
 	s.snapshot = snapshot
 	return nil

@@ -130,6 +130,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	w.lastTreeSize, w.lastEntryCount = p.view.LiveRoot.GetSummary().ByteCount, 0
 	entries := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
 	defer entries.closeScanners()
+	s.recordScan(p, keys)
 	committed, err := s.getCommittedEntries(ctx, p, keys)
 	if err != nil {
 		return err

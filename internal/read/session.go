@@ -81,8 +81,12 @@ type pin struct {
 	// isRetired means that a node of view was reclaimed. Later reads load the head again.
 	isRetired bool
 	reads     []keyrange.Range
-	statuses  map[tree.TransactionID]head.Status
-	observed  []tree.TransactionID
+	// scans has the keys of its scans, also beyond their limits.
+	scans    []keyrange.Range
+	statuses map[tree.TransactionID]head.Status
+	observed []tree.TransactionID
+	// statusObjects were requested after view was received.
+	statusObjects []sample
 	// observedSpans covers, for each of observed, the writes of its intent in view.
 	observedSpans [][]keyrange.Range
 	// loadedAt follows the GET, and settledAt also every lookup that found a commit.
@@ -151,6 +155,12 @@ func (s *Session) getPin(ctx context.Context, extent head.Extent) (*pin, error) 
 	s.mutex.Lock()
 	p, freshness := s.findPin(extent), s.freshness
 	s.mutex.Unlock()
+	// A retired pin has raised the freshness above the cut.
+	if p == nil && s.cut != nil && freshness.Sequence == s.cut.sequence {
+		if view := s.cut.findView(extent); view != nil {
+			p = s.addPin(ctx, extent, view)
+		}
+	}
 	if p == nil {
 		var err error
 		if p, err = s.loadSharedPin(ctx, extent, freshness); err != nil {
@@ -253,6 +263,14 @@ func (s *Session) usePinAt(ctx context.Context, getExtent func() head.Extent, re
 	}
 }
 
+func (s *Session) recordScan(p *pin, keys keyrange.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isReadOnly && s.snapshot == nil {
+		p.scans = append(p.scans, keys)
+	}
+}
+
 func (s *Session) recordRead(p *pin, keys keyrange.Range) { s.recordReadFrom(p, keys, unknownRevision) }
 
 // recordReadFrom is recordRead for a result that has held since the revision validFrom.
@@ -279,6 +297,9 @@ func (s *Session) listIntentEntries(ctx context.Context, p *pin, keys keyrange.R
 	if len(intents) == 0 {
 		return nil, nil
 	}
+	if err := s.loadStatusObjects(ctx, p, intents); err != nil {
+		return nil, err
+	}
 	groups := make([][]tree.Entry, len(intents))
 	err := background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
@@ -300,12 +321,8 @@ func (s *Session) getStatus(ctx context.Context, p *pin, in *head.Intent) (statu
 	case found || in.ID == s.own:
 		return status, nil
 	case s.snapshot == nil || slices.Contains(s.snapshot.Included, in.ID):
-		holder := p.view
-		if anchor := s.findAnchor(keyrange.ForKey(in.PrimaryKey)); anchor != nil {
-			holder = anchor
-		}
 		// The lookup is a round trip that most reads do not have, so it decides their tail.
-		status, err = s.reader.Resolver.GetStatus(storeio.WithDuplicateGets(ctx), holder, &in.Owner)
+		status, err = s.reader.Resolver.GetStatusFrom(storeio.WithDuplicateGets(ctx), s.findStatusSource(p, in.Attempt), p.view, &in.Owner)
 	case in.MinTimestamp <= s.snapshot.Timestamp && !slices.Contains(s.snapshot.Excluded, in.ID):
 		status, err = s.reader.Resolver.PushAttempt(ctx, in.Attempt, s.snapshot.Timestamp)
 		if status.IsPresumed {

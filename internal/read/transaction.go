@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -67,22 +68,20 @@ func (r Reader) RunTransaction(ctx context.Context, options Options, run func(*S
 	if first.failure != nil {
 		return runErr
 	}
-	c := first.findStatusCut(ctx) // It precedes the second pass, so the next run can use those heads.
-	err := first.confirmReads(ctx)
-	change, isChange := errors.AsType[*changeError](err)
-	if !isChange {
-		return cmp.Or(err, runErr)
+	var search *cutSearch
+	if slices.ContainsFunc(first.pins, (*pin).hasObservedRead) {
+		search = r.newCutSearch(ctx, first, options) // The second pass replaces the status objects in the cache.
 	}
-	r.Telemetry.CountEvent(telemetry.RetrySecondPass)
-	if c == nil {
-		if c, err = first.loadCut(ctx, change.key); err != nil {
-			return err
+	if search == nil || !slices.ContainsFunc(first.pins, (*pin).isBusy) {
+		if err := first.confirmReads(ctx); !errors.Is(err, errChanged) {
+			return cmp.Or(err, runErr)
 		}
 	}
-	err = r.readAtCut(ctx, c, first.addReadRanges(nil), options, func(s *Session) error {
-		for _, p := range s.pins {
-			p.reads = nil // Only what this run reads counts.
-		}
+	if r.Telemetry.CountEvent(telemetry.RetrySecondPass); search == nil {
+		search = r.newCutSearch(ctx, first, options)
+	}
+	search.addCachedHeads(ctx, first)
+	err := search.readAtCut(ctx, func(s *Session) error {
 		if runErr = s.runOnce(run); s.failure != nil {
 			return nil
 		}

@@ -60,25 +60,33 @@ func markObserved(reads []head.Read, id tree.TransactionID, span keyrange.Range)
 	return pieces
 }
 
+// hasObservedRead reports whether a read of p has returned a write of a committed intent.
+// A scan with a limit also looks up the intents beyond its last key.
+func (p *pin) hasObservedRead() bool {
+	return slices.ContainsFunc(p.observed, func(id tree.TransactionID) bool {
+		return slices.ContainsFunc(p.reads, p.view.FindIntent(id).HasWriteIn)
+	})
+}
+
+// isBusy reports whether p has so many running writers that a second pass would probably fail.
+func (p *pin) isBusy() bool {
+	return len(p.observed) > 0 && len(p.statuses)-len(p.observed) > 0 && len(p.statuses) > 2
+}
+
 // canAnchor reports whether the session can be serialized at the instant of
 // anchor's GET: its reads saw no commit after that, and all others ended before.
 func (s *Session) canAnchor(anchor *pin) bool {
-	return len(anchor.observed) == 0 && !slices.ContainsFunc(s.pins, func(p *pin) bool {
+	return !anchor.hasObservedRead() && !slices.ContainsFunc(s.pins, func(p *pin) bool {
 		return p != anchor && p.settledAt > anchor.view.Sequence
 	})
 }
 
-// changeError means that a session's reads may not be the state of one instant.
-type changeError struct {
-	// key belongs to the head that has the cause: a version, or the status of an intent.
-	key string
-}
-
-func (e *changeError) Error() string { return "a read is no longer current" }
+// errChanged means that a session's reads may not be the state of one instant.
+var errChanged = errors.New("a read is no longer current")
 
 // classifyCheck converts the result of a check to whether it passed.
 func classifyCheck(err error) (bool, error) {
-	if _, isChange := errors.AsType[*changeError](err); isChange {
+	if errors.Is(err, errChanged) {
 		return false, nil
 	}
 	return err == nil, err
@@ -90,7 +98,7 @@ func (s *Session) ValidateReads(ctx context.Context) (bool, error) {
 	return classifyCheck(s.confirmReads(ctx))
 }
 
-// confirmReads is ValidateReads that returns a *changeError instead of false.
+// confirmReads is ValidateReads that returns errChanged instead of false.
 func (s *Session) confirmReads(ctx context.Context) (err error) {
 	isAtCut := false
 	if s.cut != nil {
@@ -182,7 +190,7 @@ func (s *Session) selectUnseenIntents(view *partition.View, read head.Read) []*h
 	})
 }
 
-// checkRead returns a *changeError if view shows a commit that read did not see. It
+// checkRead returns errChanged if view shows a commit that read did not see. It
 // repeats status lookups, because a commit changes only the status object.
 func (s *Session) checkRead(ctx context.Context, view *partition.View, read head.Read) error {
 	if _, violated := view.FindViolatedFence(s.Fences); violated {
@@ -198,16 +206,15 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 	}
 	return background.RunParallel(ctx, len(intents)+1, func(ctx context.Context, index int) (err error) {
 		var changed bool
-		key := read.Keys.Start
 		if index == len(intents) {
 			changed, err = hasChanged(ctx, s.reader.Partitions.Objects, read)
 		} else {
 			var status head.Status
 			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)
-			changed, key = status.State == head.StateCommitted, intents[index].PrimaryKey
+			changed = status.State == head.StateCommitted
 		}
 		if changed {
-			return &changeError{key}
+			return errChanged
 		}
 		return err
 	})

@@ -105,7 +105,7 @@ func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 	}
 }
 
-// renewReads returns a *changeError if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
+// renewReads returns errChanged if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
 // cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
 func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) error {
 	s, reads, freshness := &Session{reader: r, Fences: w.fences, isAwaited: w.isAwaited}, w.reads, w.Freshness

@@ -27,6 +27,8 @@ type Swap struct {
 	DuplicatesGet bool
 	// IsShared means that other instances wait for the PUT. Its retries need no token, and back off little.
 	IsShared bool
+	// ReportAccepted, if set, is called when the reply to a copy of the PUT accepts it. It overrides PollsObject.
+	ReportAccepted func()
 }
 
 // SwapObject returns a state of the object that follows swap.ExpectedETag, so no
@@ -42,7 +44,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	x.isShared = swap.IsShared
 	var poll <-chan time.Time
 	pollInterval := c.GetDelay(policy.Interval(c.Settings.SwapPollInterval))
-	if swap.PollsObject && pollInterval > 0 && c.maySpeculate(swap.Name) {
+	if swap.PollsObject && swap.ReportAccepted == nil && pollInterval > 0 && c.maySpeculate(swap.Name) {
 		poll = time.After(pollInterval / 5) // Another writer's PUT has often been applied already.
 	}
 	pollCount, refusedCount := 0, 0
@@ -71,6 +73,9 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 				poll = time.After(pollInterval)
 			}
 		case result.isPut && result.err == nil:
+			if swap.ReportAccepted != nil {
+				swap.ReportAccepted()
+			}
 			return result.object, true, nil
 		case result.isPut:
 			if swap.DuplicatesGet && !isRefused && c.Settings.DuplicateDelay != 0 && c.maySpeculate(swap.Name) {

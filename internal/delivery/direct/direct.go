@@ -26,6 +26,8 @@ type Host interface {
 	GetCombineRate(h *head.Head) float64
 	// PrepareRevision completes next before it is stored.
 	PrepareRevision(next *head.Head)
+	// WatchPut precedes a PUT that replaces base, and returns its storeio.Swap.ReportAccepted.
+	WatchPut(base *delivery.View) (reportAccepted func())
 	// RecordRevision decodes and caches a revision after earlier that was current after sent.
 	RecordRevision(object objectstore.Object, earlier *delivery.View, sent delivery.Freshness, sentAt time.Time) (*delivery.View, error)
 	// NoticeOwnRevision reports a revision that this instance has written.
@@ -108,6 +110,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	}
 
 	swap := r.planSwap(view, next, applied, isWide)
+	swap.ReportAccepted = r.host.WatchPut(view)
 	sent, sentAt := r.host.RequireFresh(), time.Now()
 	object, isOwn, err := r.store.SwapObject(ctx, swap)
 	r.recordPut(sentAt, len(swap.Body), applied)

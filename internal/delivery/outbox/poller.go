@@ -43,13 +43,16 @@ func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pe
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt)
 		interval := max(policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip()), minInterval)
+		firstDelay := r.store.GetDelay(policy.FirstPollDelay)
 		switch request := p.Request; {
+		case request.Kind == head.KindAdvanceClock: // Any commit may advance the clock far enough.
+			firstDelay = 0
 		case request.Kind == head.KindResolve || request.Kind == head.KindHold || request.Kind == head.KindAbort: // A caller seldom waits for it.
 			interval = max(interval, r.store.GetDelay(policy.HeadRecheckInterval))
 		case request.Kind == head.KindPrewrite && len(request.Locks)+len(request.Owner.Participants) > 0:
 			interval = max(interval, r.store.GetDelay(policy.PrewritePollInterval))
 		}
-		delay = min(delay, max(r.store.GetDelay(policy.FirstPollDelay)-elapsed, interval-time.Since(r.polledAt)))
+		delay = min(delay, max(firstDelay-elapsed, interval-time.Since(r.polledAt)))
 	}
 	if delay > 0 {
 		return background.SleepUnless(ctx, delay, r.wake)

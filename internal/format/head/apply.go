@@ -126,6 +126,9 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 			h.Load.releaseClaim() // A sweep has no claim, and runs beside the next flush.
 		}
 	}
+	if outcome.Code == CodeDone {
+		h.updateBarriers(r, environment.WallTime)
+	}
 	return outcome, outcome.Code == CodeDone
 }
 

@@ -211,7 +211,7 @@ func (h *Contents) FindBlockers(r *Request) (blockers []Owner) {
 			}
 			in = in.selectItems(requested)
 		}
-		if in.ID != r.Owner.ID && in.conflictsWith(r, h.Clock+1) {
+		if in.ID != r.Owner.ID && !in.IsBarrier() && in.conflictsWith(r, h.Clock+1) {
 			blockers = append(blockers, in.Owner)
 		}
 	}

@@ -60,7 +60,7 @@ var modelMutations = []Mutation{
 		{"internal/format/head/intent.go", `if status.State == StateCommitted {`, `if status.State == StateCommitted && len(in.Writes) > 0 {`},
 	}},
 	{"accept-committed-intent-in-one-get", scenarios, "TestCommittedIntentInOneGetNeedsSecondPass", []Edit{
-		{"internal/read/validate.go", `len(anchor.observed) == 0 && `, ``},
+		{"internal/read/validate.go", `!anchor.hasObservedRead() && `, ``},
 	}},
 	{"open-snapshot-without-intents", scenarios, "TestWideListingHasExactlyTheEarlierCommits", []Edit{
 		{"internal/read/snapshot.go", `timestamps[index] = status.Timestamp`, ``},

@@ -1,5 +1,12 @@
 package mutation
 
+const (
+	readPackage  = "internal/read"
+	evidenceFile = readPackage + "/evidence.go"
+	barrierFile  = "internal/delivery/barrier/barrier.go"
+	cutModelTest = "TestEveryCutIsPrefixOfFlipOrder"
+)
+
 // readMutations break the strict serializability of reads, and the order of appends for their consumers.
 var readMutations = []Mutation{
 	{"cursor-includes-unseen-range-deletion", scenarios, "TestCursorExcludesLaterRangeDeletionBelowItsTimestamp", []Edit{
@@ -11,11 +18,43 @@ var readMutations = []Mutation{
 	{"cut-accepts-later-version", scenarios, "TestCutRejectsVersionThatFollowsIt", []Edit{
 		{"internal/read/cut.go", `if hasNewVersion ||`, `if hasNewVersion && false ||`},
 	}},
-	{"cut-accepts-later-flip", scenarios, "TestCutRejectsIntentThatCommitsDuringItsLookups", []Edit{
-		{"internal/read/cut.go", `&& !slices.Contains(s.cut.committed, in.ID)`, `&& false`},
+	{"cut-accepts-later-flip", readPackage, cutModelTest, []Edit{
+		{"internal/read/cut.go", `if !slices.Contains(c.committed, attempt.ID) {`, `if false {`},
+	}},
+	{"listing-accepts-committed-intent-without-cut", scenarios, "TestCutRejectsIntentThatCommitsDuringItsLookups", []Edit{
+		{"internal/read/listing.go", `len(s.pins) == 1 && len(s.pins[0].observed) == 0`, `true`},
 	}},
 	{"cut-accepts-unknown-head", scenarios, "TestRerunValidatesReadsOutsideItsCut", []Edit{
-		{"internal/read/cut.go", "if index < 0 {\n\t\t\treturn &changeError{keys.Start}", `if index < 0 { return nil`},
+		{"internal/read/cut.go", "if earlier == nil {\n\t\t\treturn errChanged", `if earlier == nil { return nil`},
+	}},
+	{"cut-reads-sample-beside-anchor", readPackage, cutModelTest, []Edit{
+		{evidenceFile, `sequence: instant.upper`, `sequence: instant.lower`},
+	}},
+	{"cut-trusts-version-beside-anchor", readPackage, cutModelTest, []Edit{
+		{evidenceFile, `known.receivedAt <= instant.lower`, `known.receivedAt <= instant.upper`},
+	}},
+	{"cut-trusts-status-beside-anchor", readPackage, cutModelTest, []Edit{
+		{evidenceFile, `e.knownAt[index] > instant.lower`, `e.knownAt[index] > instant.upper`},
+	}},
+	{"cut-precedes-its-call", readPackage, cutModelTest, []Edit{
+		{evidenceFile, `instant.lower < minSequence`, `false`},
+	}},
+	{"release-trusts-refused-put", scenarios, "TestReleaseConfirmsNoSupersededRevision", []Edit{
+		{barrierFile, `if c.isAccepted {`, `if true {`},
+	}},
+	{"release-trusts-earlier-put", scenarios, "TestReleaseIgnoresEarlierPut", []Edit{
+		{barrierFile, `confirmations, claimed []*confirmation`, `confirmations, claimed []*confirmation; base *delivery.View`},
+		{barrierFile, `}), append(s.confirmations, c)`, `}), nil; c.base, s.claimed = s.base, append(s.claimed, c)`},
+		{barrierFile, `if s.claimed, s.confirmations = s.confirmations, nil; len(s.claimed) > 0 {`, `if s.base = base; true {`},
+	}},
+	{"cut-reads-frozen-head-of-owner", scenarios, "TestOwnerBarrierIgnoresFrozenHead", []Edit{
+		{"internal/read/barriers.go", ` || !view.IsActive()`, ``},
+	}},
+	{"barriers-delay-write-repeatedly", scenarios, "TestOverlappingBarriersDelayWriteOnce", []Edit{
+		{"internal/delivery/barrier/route.go", `case !wasDelayed && delay > 0:`, `case delay > 0:`},
+	}},
+	{"push-trusts-clock-below-append", scenarios, "TestSampledStatusObjectIsPushedPastAppend", []Edit{
+		{"internal/conflict/status.go", `source.Clock >= timestamp && `, ``},
 	}},
 	// The rerun takes a head that a merge has extended for one that the first run has read, and reads
 	// the added keys at the last commit of the first run's heads.
@@ -23,7 +62,7 @@ var readMutations = []Mutation{
 		{"internal/read/session.go", `entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, s.snapshot)`, `snapshot := s.snapshot
 			if s.cut != nil {
 				timestamp, isHeadKnown, isKeyKnown := uint64(0), false, false
-				for _, view := range s.cut.views {
+				for _, view := range s.cut.earlier {
 					timestamp = max(timestamp, view.MaxCommitTimestamp)
 					isHeadKnown, isKeyKnown = isHeadKnown || view.Keys.Start == p.view.Keys.Start, isKeyKnown || view.Keys.ContainsKey(key)
 				}
@@ -31,17 +70,14 @@ var readMutations = []Mutation{
 			}
 			entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, snapshot)`},
 	}},
-	{"cut-ignores-anchor-statuses", scenarios, "TestPageBesideCommitsOfOneStatusObjectTakesNoLock", []Edit{
-		{"internal/read/session.go", `holder = anchor`, ``},
+	{"cut-ignores-anchor-statuses", scenarios, "TestPageBesideCommitsOfOneStatusObjectNeedsNoBarrier", []Edit{
+		{"internal/read/statuses.go", `if s.cut != nil {`, `if false {`},
 	}},
-	{"read-locks-outlast-closure", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
-		{"internal/read/cut.go", `if !keepsLocks {`, `if !keepsLocks && false {`},
+	{"read-stores-no-barrier", scenarios, "TestReadOfBusyHeadsStoresShortBarriers", []Edit{
+		{"internal/read/search.go", `b.startStoring(ctx, q.ranges)`, ``},
 	}},
-	{"read-takes-no-locks", scenarios, "TestReadOfBusyHeadsTakesShortLocks", []Edit{
-		{"internal/read/cut.go", `cutCount >= policy.MaxUnlockedCutCount &&`, `cutCount >= policy.MaxUnlockedCutCount && false &&`},
-	}},
-	{"locks-end-before-dependent-read", scenarios, "TestReadWhoseKeysDependOnBusyKeyEnds", []Edit{
-		{"internal/read/cut.go", `keepsLocks, ranges = true,`, `keepsLocks, ranges = false,`},
+	{"barriers-end-before-dependent-read", scenarios, "TestReadWhoseKeysDependOnBusyKeyEnds", []Edit{
+		{"internal/read/search.go", `failureCount > 0 {`, `false {`},
 	}},
 	{"cursor-includes-later-version", scenarios, "TestCursorExcludesLaterCommitsBelowItsTimestamp", []Edit{
 		{"internal/read/listing.go", `if view.MaxCommitTimestamp <= lower {`, `if view != nil {`},

@@ -226,13 +226,13 @@ func TestCutRejectsIntentThatCommitsDuringItsLookups(t *testing.T) {
 		release := c.openInstance(withLongExpiry).pauseBeforeFlip(putValues("a1="+absent, "b1=1", "b2=1"))
 		claim := c.openInstance(withLongExpiry).pauseBeforeFlip(putValues("a2=owner", "c1=1", "c2=1"))
 		reader := c.openInstance()
-		secondLookup := c.holdSecondGet(reader, "c")
+		slowLookup := reader.HoldRequests(c.matchHead(scenario.MethodGet, "c"))
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{End: "b0"})
-		c.waitForMatch(secondLookup)
+		c.waitForMatch(slowLookup)
 		release.resumeFlip().requireCommit()
 		c.requireValues("a1="+absent, "a2="+absent)
 		claim.resumeFlip().requireCommit()
-		secondLookup.ReleaseRequests()
+		slowLookup.ReleaseRequests()
 		requireEqual(c.t, "entries", formatEntries(waitForEntries()), "a2=owner")
 	})
 }
@@ -353,15 +353,16 @@ func (c *cluster) startMeasuringIntents(keys ...string) (stopMeasuring func() (m
 	}
 }
 
-func TestReadOfBusyHeadsTakesShortLocks(t *testing.T) {
+func TestReadOfBusyHeadsStoresShortBarriers(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		stopMeasuring := c.startMeasuringIntents("a", "b", "c")
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b", "c")
+		reader.DelayReplies(matchGet, scenario.RoundTrip) // Overlapping samples would otherwise find some gaps between the combiner's PUTs.
 		reader.scanDatabase()
-		requireEqual(c.t, "lockedReadCount", reader.getCounter("retries:snapshot"), 1)
-		// The locks do not last for the time of the closure.
+		requireEqual(c.t, "barrierReadCount", reader.getCounter("retries:snapshot"), 1)
+		// The barriers do not last for the time of the closure.
 		reader.readInTurn([]string{"a", "b", "c"}, func(int) { time.Sleep(400 * time.Millisecond) })
-		requireEqual(c.t, "lockedReadCount", reader.getCounter("retries:snapshot"), 2)
+		requireEqual(c.t, "barrierReadCount", reader.getCounter("retries:snapshot"), 2)
 		// Without a reader, the slowest commit takes 8 to 10 round trips.
 		requireAtMost(c.t, "maxCommitLatency", stopWriters(), reader.getResolver().Settings.IntentExpiry*3/4)
 		requireAtMost(c.t, "maxLockLifetime", stopMeasuring(), 10*scenario.RoundTrip)
@@ -370,7 +371,7 @@ func TestReadOfBusyHeadsTakesShortLocks(t *testing.T) {
 }
 
 // The heads of b and c change constantly, but not in the ranges that are read.
-func TestReadOfOneBusyRangeTakesNoLock(t *testing.T) {
+func TestReadOfOneBusyRangeNeedsNoBarrier(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b/other", "c/other")
 		defer stopWriters()
@@ -416,11 +417,11 @@ func TestPausedReaderDelaysWritersBrieflyAndReadsOneState(t *testing.T) {
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("c", "d")
 		matchA := c.matchHead(scenario.MethodGet, "a")
 		pause := reader.HoldRequests(scenario.MatchAfter(matchPut, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
-		// Each cut outlasts the interval between the combiner's PUTs, so that none succeeds without locks.
+		// Each cut outlasts the interval between the combiner's PUTs, so that none succeeds without barriers.
 		reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 3*scenario.RoundTrip)
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
 		c.waitForMatch(pause)
-		requireEqual(c.t, "lockCount", len(c.loadHead("a").Intents), 1)
+		requireEqual(c.t, "barrierCount", len(c.loadHead("a").Intents), 1)
 		startedAt := time.Now()
 		c.operator.commitTransaction(transfer)
 		requireAtMost(c.t, "transferLatency", time.Since(startedAt), 2*time.Second)
@@ -430,10 +431,11 @@ func TestPausedReaderDelaysWritersBrieflyAndReadsOneState(t *testing.T) {
 	}, withCombining)
 }
 
-func TestReaderWithoutWritePermissionRetriesWithoutLocks(t *testing.T) {
+func TestReaderWithoutWritePermissionRetriesWithoutBarriers(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b", "c")
 		reader.FailRequests(matchPut, objectstore.ErrRejected)
+		reader.DelayReplies(matchGet, 3*scenario.RoundTrip) // No gap between the combiner's PUTs is that long.
 		ctx, cancel := context.WithTimeout(c.t.Context(), 3*time.Second)
 		defer cancel()
 		_, err := reader.GetRange(ctx, ledger.Query{})
@@ -447,7 +449,7 @@ func TestReaderWithoutWritePermissionRetriesWithoutLocks(t *testing.T) {
 }
 
 // Every commit is an intent in a and flips in b, whose revisions therefore order all of them.
-func TestPageBesideCommitsOfOneStatusObjectTakesNoLock(t *testing.T) {
+func TestPageBesideCommitsOfOneStatusObjectNeedsNoBarrier(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer, reader := c.openInstance(), c.openInstance()
 		var calls []*call

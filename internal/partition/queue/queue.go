@@ -122,12 +122,17 @@ func (t *Table) OfferView(view *delivery.View) {
 // WakeQueues starts the next round of every queue that is waiting.
 func (t *Table) WakeQueues() {
 	for _, start := range t.states.ListKeys() {
-		t.updateState(start, func(s *state) {
-			if s.queue != nil {
-				background.NotifyChannel(s.queue.Wake)
-			}
-		})
+		t.WakeQueue(start)
 	}
+}
+
+// WakeQueue is WakeQueues for the head at start.
+func (t *Table) WakeQueue(start string) {
+	t.updateState(start, func(s *state) {
+		if s.queue != nil {
+			background.NotifyChannel(s.queue.Wake)
+		}
+	})
 }
 
 func (q *Queue) serveRequests(ctx context.Context) {

@@ -1,0 +1,108 @@
+package peer
+
+import (
+	"context"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/barrier"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+const (
+	methodPlaceBarrier mesh.Method = iota + 36
+	methodReleaseBarriers
+)
+
+// ServeBarriers lets the readers of all members place barriers. It must precede Start.
+func (s *Service) ServeBarriers(barriers *barrier.Table) {
+	server := barrierServer{s, barriers}
+	s.handleHeadMethod(methodPlaceBarrier, "peer.place_barrier", compressReplies(server.servePlacement))
+	s.handleHeadMethod(methodReleaseBarriers, "peer.release_barriers", compressReplies(server.serveRelease))
+}
+
+type barrierServer struct {
+	*Service
+	barriers *barrier.Table
+}
+
+// CanPlaceBarrier reports whether the head at start has an owner, and that serves barriers.
+func (s *Service) CanPlaceBarrier(start string) bool {
+	owner, hasOwner := s.Mesh.FindOwner(HashHead(start))
+	return hasOwner && !owner.IsLegacy()
+}
+
+// PlaceBarrier is barrier.Table.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.
+func (s *Service) PlaceBarrier(ctx context.Context, start string, b barrier.Barrier) (*delivery.View, error) {
+	var e codec.Encoder
+	e.PutString(start)
+	e.PutUint(b.ID)
+	codec.PutList(&e, b.Keys, (*codec.Encoder).PutRange)
+	e.PutBool(b.DelaysCommits)
+	e.PutInt(int64(b.Timeout))
+	return s.callForView(ctx, start, methodPlaceBarrier, e.Bytes)
+}
+
+func (s barrierServer) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start := d.GetString()
+	b := barrier.Barrier{ID: d.GetUint(), Keys: keyrange.NewSet(codec.GetList(d, getKeys)...), DelaysCommits: d.GetBool()}
+	b.Timeout = min(time.Duration(d.GetInt()), s.store.GetDelay(policy.MaxBarrierTimeout))
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.Telemetry.CountEvent(telemetry.OwnerBarrier)
+	if err := s.barriers.PlaceBarrier(ctx, start, b); err != nil {
+		return err
+	}
+	view, err := s.host.LoadStoredView(markRead(ctx), start, delivery.Freshness{})
+	if err != nil {
+		return err
+	}
+	var extent head.Extent
+	if !b.DelaysCommits && len(b.Keys) > 0 {
+		extent.Keys = b.Keys.GetSpan()
+	}
+	return s.encodeView(ctx, e, view, &extent)
+}
+
+// ReleaseBarriers is barrier.Table.ReleaseBarriers at the owner. The view has all intents and statuses.
+func (s *Service) ReleaseBarriers(ctx context.Context, start string, id uint64) (*delivery.View, error) {
+	var e codec.Encoder
+	e.PutString(start)
+	e.PutUint(id)
+	sent, sentAt := s.host.RequireFresh(), time.Now()
+	view, err := s.callForView(overload.WithPriority(ctx, overload.PriorityRunningCommit), start, methodReleaseBarriers, e.Bytes)
+	if err == nil {
+		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
+	}
+	return view, err
+}
+
+func (s barrierServer) serveRelease(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+	start, id := d.GetString(), d.GetUint()
+	if err := d.FinishDecoding(); err != nil {
+		return err
+	}
+	s.Mesh.RecordRead(HashHead(start), HashHead(start))
+	freshness := s.host.RequireFresh()
+	view, err := s.barriers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
+	if err != nil {
+		return err
+	}
+	return s.encodeView(ctx, e, view, &head.Extent{})
+}
+
+func (s *Service) callForView(ctx context.Context, start string, method mesh.Method, payload []byte) (*delivery.View, error) {
+	sentAt := time.Now()
+	d, err := decompressReply(s.CallOwner(ctx, HashHead(start), method, payload))
+	if err != nil {
+		return nil, err
+	}
+	return s.decodeView(d, start, sentAt)
+}

@@ -1,0 +1,185 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// maxSampleCount bounds the retained samples of one head. They cover three round trips.
+const maxSampleCount = 3 * policy.MaxRunningRoundCount
+
+// sample is a revision that was stored before receivedAt, and was current after view.Sequence.
+// Both are points in the instance's sequence, which orders its requests and replies without a clock.
+type sample struct {
+	view       *partition.View
+	receivedAt uint64
+}
+
+// candidate is an instant between two points of the sequence. If anchor is nil, they are equal.
+type candidate struct {
+	anchor       *partition.View
+	lower, upper uint64
+}
+
+// evidence is what one call has learned about some heads, and when.
+type evidence struct {
+	nodes       tree.Source
+	getSequence func() uint64
+
+	samples []sample
+	// commits[i] was known to have committed at knownAt[i], which is ascending.
+	commits []tree.TransactionID
+	knownAt []uint64
+	// states has the attempts that are final.
+	states map[tree.TransactionID]head.State
+	// candidates has the instants that have not been refuted.
+	candidates []candidate
+}
+
+func newEvidence(nodes tree.Source, getSequence func() uint64) evidence {
+	return evidence{nodes: nodes, getSequence: getSequence, states: map[tree.TransactionID]head.State{}}
+}
+
+// addStatus records a status that was known at sequence, which must not decrease from call to call.
+func (e *evidence) addStatus(status *head.Status, sequence uint64) {
+	if status.State == head.StatePending || e.isFinal(status.ID) {
+		return
+	}
+	if e.states[status.ID] = status.State; status.State == head.StateCommitted {
+		e.commits, e.knownAt = append(e.commits, status.ID), append(e.knownAt, sequence)
+	}
+}
+
+func (e *evidence) isFinal(id tree.TransactionID) bool { return e.states[id] != head.StatePending }
+
+// addSample records added at sequence. It proposes two instants: one at which that revision was current, and sequence.
+func (e *evidence) addSample(added sample, sequence uint64) {
+	view := added.view
+	sentAt, receivedAt, oldestIndex, count := view.Sequence, added.receivedAt, 0, 0
+	for index, other := range slices.Backward(e.samples) {
+		if other.view.Keys.Start == view.Keys.Start {
+			oldestIndex, count = index, count+1
+		}
+		if isSameRevision(other.view, view) {
+			sentAt, receivedAt = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt)
+		}
+	}
+	if count >= maxSampleCount {
+		e.samples = slices.Concat(e.samples[:oldestIndex], e.samples[oldestIndex+1:]) // A cut may share the slice.
+	}
+	for index := range view.Statuses {
+		e.addStatus(&view.Statuses[index], sequence)
+	}
+	e.samples = append(e.samples, added)
+	e.addCandidate(candidate{view, min(sentAt, receivedAt), receivedAt})
+	e.addCandidate(candidate{nil, sequence, sequence})
+}
+
+func (e *evidence) addCandidate(added candidate) {
+	e.candidates = append(slices.DeleteFunc(e.candidates, func(other candidate) bool {
+		return other == added || other.anchor != nil && added.anchor != nil && isSameRevision(other.anchor, added.anchor)
+	}), added)
+}
+
+// addPredecessors completes c with what precedes instant.
+func (e *evidence) addPredecessors(c *cut, instant candidate) {
+	c.committed = slices.Clip(e.commits[:sort.Search(len(e.knownAt), func(index int) bool { return e.knownAt[index] > instant.lower })])
+	for _, known := range e.samples {
+		isAnchor := instant.anchor != nil && isSameRevision(known.view, instant.anchor)
+		if isAnchor || known.receivedAt <= instant.lower {
+			c.earlier = append(c.earlier, known.view)
+		}
+		for index := 0; isAnchor && index < len(known.view.Statuses); index++ {
+			if status := &known.view.Statuses[index]; status.State == head.StateCommitted {
+				c.committed = append(c.committed, status.ID)
+			}
+		}
+	}
+}
+
+// listLatestViews returns the samples that have the highest revision of their head.
+func (e *evidence) listLatestViews() (views []*partition.View) {
+	revisions := map[string]uint64{}
+	for _, known := range e.samples {
+		revisions[known.view.Keys.Start] = max(revisions[known.view.Keys.Start], known.view.Revision)
+	}
+	for _, known := range e.samples {
+		if known.view.Revision == revisions[known.view.Keys.Start] {
+			views = append(views, known.view)
+		}
+	}
+	return views
+}
+
+// errTooFewSamples means that later samples may show a cut to be valid.
+var errTooFewSamples = errors.New("a head has no sample after the instant")
+
+// selectCut returns the cut of the last candidate from minSequence on that is valid for ranges, or nil. It drops those that are refuted.
+func (e *evidence) selectCut(ctx context.Context, ranges keyrange.Set, minSequence uint64) (*cut, error) {
+	e.candidates = slices.DeleteFunc(e.candidates, func(instant candidate) bool { return instant.lower < minSequence })
+	for index, instant := range slices.Backward(e.candidates) {
+		c, err := e.checkCandidate(ctx, instant, ranges)
+		if errors.Is(err, errChanged) {
+			e.candidates = slices.Delete(e.candidates, index, index+1)
+		} else if !errors.Is(err, errTooFewSamples) {
+			return c, err
+		}
+	}
+	return nil, nil
+}
+
+// checkCandidate is checkCut for the ranges, before any session has read them.
+func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges keyrange.Set) (*cut, error) {
+	c := &cut{anchor: instant.anchor, sequence: instant.upper, samples: e.samples}
+	segments, found := c.findSegments(ranges)
+	if !found {
+		return nil, errTooFewSamples
+	}
+	e.addPredecessors(c, instant)
+	for _, segment := range segments {
+		for _, in := range selectIntents(segment.View, segment.Keys) {
+			if err := e.checkIntent(ctx, c, in.Attempt); err != nil {
+				return nil, err
+			}
+		}
+	}
+	err := background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
+		return c.checkVersions(ctx, e.nodes, segments[index].View, segments[index].Keys)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// checkIntent returns nil if the samples show whether attempt had committed at c.
+func (e *evidence) checkIntent(ctx context.Context, c *cut, attempt head.Attempt) error {
+	if e.states[attempt.ID] == head.StateAborted || c.checkCommit(attempt) == nil {
+		return nil
+	}
+	view := c.findStatusView(attempt)
+	if view == nil && e.isFinal(attempt.ID) {
+		return errChanged
+	} else if view == nil {
+		return errTooFewSamples
+	}
+	status, err := view.GetStatus(ctx, e.nodes, attempt)
+	if errors.Is(err, failure.ErrReclaimed) {
+		return errChanged
+	}
+	if status.State == head.StateCommitted {
+		e.addStatus(&status, e.getSequence()) // It may be in the history tree only.
+		return errChanged
+	}
+	return err
+}
