@@ -12,5 +12,8 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, requests []*delivery.Pendin
 	if len(requests) == 0 || len(p.Request.Writes) == 0 || p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply && !p.IsForwarded {
 		return false
 	}
-	return overload.IsBacklogTooLong(len(requests), time.Since(requests[len(requests)/2].EnqueuedAt), t.store.GetRoundTrip(), time.Until(p.Deadline))
+	// Refusals of other kinds already answer the waits for an owner, and those for this instance's CPU.
+	median := requests[len(requests)/2]
+	age := time.Since(median.EnqueuedAt) - overload.GetLagTime(t.store.Overload.GetLag())
+	return (median.IsForwarded || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
 }
