@@ -116,7 +116,6 @@ func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Option
 }
 
 func (e *Engine) runOperation(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
-	background.GrowStack()
 	tasks := e.resolver.Tasks
 	defer tasks.EndTask()
 	if !tasks.BeginTask() {
@@ -156,6 +155,7 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 		return err
 	}
 	defer e.resolver.Overload.FinishCall(admittedAt)
+	background.GrowStack[[20 << 10]byte]() // A call that still waits for admission keeps its small stack.
 	return markRetryable(ctx, run(storeio.MarkStart(overload.WithPriority(ctx, priority))))
 }
 

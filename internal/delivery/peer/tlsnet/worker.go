@@ -40,7 +40,7 @@ func (t *Transport) startWorker(call receivedCall) {
 }
 
 func (c *receivedCall) serveCall() {
-	background.GrowStack()
+	background.GrowStack[[10 << 10]byte]()
 	if reply, isAuthorized := c.RunHandler(c.session.ctx, c.session.server); isAuthorized {
 		c.session.sendReply(c.tag, reply)
 	} else {
