@@ -72,7 +72,7 @@ type Freshness struct {
 	NeedsOwner bool
 	// SharesCalls makes a caller wait for a running call to an owner for the same partial view, before it makes its own.
 	SharesCalls bool
-	// SpeculativeSequence, if set, accepts the view in the last notification of a key too. The caller compares View.Sequence with it.
+	// SpeculativeSequence, if set, accepts the last view that a wait has received for a key too. The caller compares View.Sequence with it.
 	SpeculativeSequence uint64
 }
 

@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -26,7 +24,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -39,7 +36,7 @@ type Engine struct {
 	runner   *txn.Runner
 	sweeps   *sweep.Scheduler
 	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
-	newWaitSlots, wokenWaitSlots *semaphore.Weighted
+	newWaitSlots, wokenWaitSlots waitSlots
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 	callObserver    atomic.Pointer[func()]
@@ -70,7 +67,6 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
 		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper),
-		newWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount), wokenWaitSlots: semaphore.NewWeighted(policy.MaxWaitReadCount),
 	}, nil
 }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"errors"
+	"log/slog"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -60,15 +61,22 @@ func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run fun
 
 // runWaitStep calls run once it is admitted. An overload delays a wait, and does not end it.
 func (e *Engine) runWaitStep(ctx context.Context, isWoken bool, run func(context.Context) error) error {
-	slots := e.newWaitSlots
+	slots := &e.newWaitSlots
 	if isWoken {
-		slots = e.wokenWaitSlots
+		slots = &e.wokenWaitSlots
 	}
 	// Thousands queue here with shallow stacks. Close ends the running steps, and so each of the others in turn.
-	if err := slots.Acquire(ctx, 1); err != nil {
+	if err := slots.acquireSlot(ctx); err != nil {
 		return err
 	}
-	defer slots.Release(1)
+	defer slots.releaseSlot()
+	// A read would leave each idle wait with a stack of 16 KiB or more.
+	return background.RunOnOtherStack(func() error { return e.repeatShedStep(ctx, run) }, func(stack []byte) {
+		e.resolver.Settings.Logger.Error("the closure of a wait has panicked", slog.String("stack", string(stack)))
+	})
+}
+
+func (e *Engine) repeatShedStep(ctx context.Context, run func(context.Context) error) error {
 	return e.resolver.Tasks.RunUntilClosed(overload.WithPriority(ctx, overload.PriorityWait), func(ctx context.Context) error {
 		for {
 			if err := e.runAdmittedWait(ctx, run); !errors.Is(err, overload.ErrShed) {

@@ -34,7 +34,7 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 		return callOwner()
 	}
 	if needed.SpeculativeSequence != 0 {
-		if view := m.Peers.FindNotifiedView(start, needed.extent); view != nil {
+		if view := m.Peers.FindWaitView(start, needed.extent); view != nil {
 			return view, nil
 		}
 	}
@@ -50,6 +50,7 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 				return nil, nil // The other callers would each wait for the same timeout, in turn.
 			}
 			if err == nil {
+				m.Peers.StoreWaitView(view, needed.extent)
 				m.partialViews.recent.Store(id, view)
 				time.AfterFunc(m.Settings.PollInterval, func() { m.partialViews.recent.CompareAndDelete(id, view) })
 			}

@@ -1,5 +1,10 @@
 package background
 
+import (
+	"runtime"
+	"runtime/debug"
+)
+
 // StackFrame leads to a stack of 16 or 32 KiB.
 type StackFrame interface {
 	[10 << 10]byte | [20 << 10]byte
@@ -12,4 +17,29 @@ func GrowStack[Frame StackFrame]() { readFrame[Frame](0) }
 func readFrame[Frame StackFrame](index int) byte {
 	var frame Frame
 	return frame[index]
+}
+
+// RunOnOtherStack calls run in a new goroutine and waits for it, so that the caller's stack does not grow. A panic or a
+// runtime.Goexit continues in the caller. reportPanic first receives the stack of the panic, which that would not show.
+func RunOnOtherStack(run func() error, reportPanic func(stack []byte)) (err error) {
+	var panicValue any
+	var hasReturned bool
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer func() {
+			if panicValue = recover(); panicValue != nil {
+				reportPanic(debug.Stack())
+			}
+		}()
+		GrowStack[[20 << 10]byte]()
+		err = run()
+		hasReturned = true
+	}()
+	if <-done; panicValue != nil {
+		panic(panicValue)
+	} else if !hasReturned {
+		runtime.Goexit()
+	}
+	return err
 }

@@ -50,11 +50,11 @@ type subscriber struct {
 	dueGroups []*subscriptionGroup
 	isRunning bool
 	wake      chan struct{}
-	// notifiedViews has the partial view that came with the last notification of a single key.
-	notifiedViews map[keyrange.Range]notifiedView
+	// waitViews has the last partial view of a single key that a notification has carried, or a wait has read.
+	waitViews map[keyrange.Range]waitView
 }
 
-type notifiedView struct {
+type waitView struct {
 	*delivery.View
 	receivedAt time.Time
 }
@@ -101,7 +101,7 @@ func (l *listener) sendHint(isNotification bool) {
 func newSubscriber() *subscriber {
 	return &subscriber{
 		byKey: map[subscriptionKey]*sharedSubscription{}, byID: map[uint64]*sharedSubscription{}, groups: map[groupID]*subscriptionGroup{},
-		wake: make(chan struct{}, 1), notifiedViews: map[keyrange.Range]notifiedView{},
+		wake: make(chan struct{}, 1), waitViews: map[keyrange.Range]waitView{},
 	}
 }
 
@@ -138,8 +138,8 @@ func (s *Service) AddSubscription(start string, subscription *Subscription) (can
 
 // dropEarlierViewLocked keeps a listener that has received a hint from reading again a view before revision.
 func (b *subscriber) dropEarlierViewLocked(keys keyrange.Range, revision uint64) {
-	if view, found := b.notifiedViews[keys]; found && view.Revision < revision {
-		delete(b.notifiedViews, keys)
+	if view, found := b.waitViews[keys]; found && view.Revision < revision {
+		delete(b.waitViews, keys)
 	}
 }
 
@@ -148,23 +148,35 @@ func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotific
 	shared.leaveGroup()
 	delete(b.byKey, shared.subscriptionKey)
 	delete(b.byID, shared.id)
-	delete(b.notifiedViews, shared.keys)
+	delete(b.waitViews, shared.keys)
 	for _, l := range shared.listeners {
 		l.sendHint(isNotification)
 	}
 }
 
-// FindNotifiedView returns the partial view of extent that a recent notification has carried, or nil.
-func (s *Service) FindNotifiedView(start string, extent *head.Extent) *delivery.View {
+// FindWaitView returns the partial view of extent that a notification or a wait has recently received, or nil.
+// It returns none with intents, whose commits no subscription reports.
+func (s *Service) FindWaitView(start string, extent *head.Extent) *delivery.View {
 	if *extent != head.NewExtent(extent.Keys) {
 		return nil
 	}
 	s.subscriber.mutex.Lock()
 	defer s.subscriber.mutex.Unlock()
-	if view, found := s.subscriber.notifiedViews[extent.Keys]; found && view.Keys.Start == start {
+	if view, found := s.subscriber.waitViews[extent.Keys]; found && view.Keys.Start == start &&
+		!slices.ContainsFunc(view.Intents, func(in head.Intent) bool { return in.HasWriteIn(extent.Keys) }) {
 		return view.View
 	}
 	return nil
+}
+
+// StoreWaitView keeps the view that a wait has read. If the wait ends at once, its caller usually waits for the next change.
+func (s *Service) StoreWaitView(view *delivery.View, extent *head.Extent) {
+	s.subscriber.mutex.Lock()
+	defer s.subscriber.mutex.Unlock()
+	if known, found := s.subscriber.waitViews[extent.Keys]; extent.Keys.IsSingleKey() && *extent == head.NewExtent(extent.Keys) && (!found || known.Revision <= view.Revision) {
+		s.subscriber.waitViews[extent.Keys] = waitView{view, time.Now()}
+		s.startUpdatesLocked()
+	}
 }
 
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
@@ -203,7 +215,7 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 		}
 		shared.revision, shared.observed = changes.revision, nil
 		if b.dropEarlierViewLocked(shared.keys, changes.revision); view != nil && shared.keys.IsSingleKey() {
-			b.notifiedViews[shared.keys] = notifiedView{view, time.Now()}
+			b.waitViews[shared.keys] = waitView{view, time.Now()}
 		}
 		for _, l := range shared.listeners {
 			if l.revision < changes.revision {
@@ -215,7 +227,7 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 	for _, id := range changes.endedIDs {
 		if shared := b.byID[id]; shared != nil && shared.group != nil {
 			shared.leaveGroup()
-			delete(b.notifiedViews, shared.keys)
+			delete(b.waitViews, shared.keys)
 			ended = append(ended, shared)
 		}
 	}

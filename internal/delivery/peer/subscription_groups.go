@@ -82,13 +82,17 @@ func (s *Service) scheduleUpdateLocked(g *subscriptionGroup) {
 		g.isBusy, b.dueGroups = true, append(b.dueGroups, g)
 		background.NotifyChannel(b.wake)
 	}
-	if !b.isRunning {
-		b.isRunning = true
+	s.startUpdatesLocked()
+}
+
+func (s *Service) startUpdatesLocked() {
+	if !s.subscriber.isRunning {
+		s.subscriber.isRunning = true
 		s.Tasks.StartGoroutine(s.sendUpdates)
 	}
 }
 
-// sendUpdates runs while there are groups. Its calls have a bounded rate, so they carry more updates each when many waits start at once.
+// sendUpdates runs while there are groups or views. Its calls have a bounded rate, so they carry more updates each when many waits start at once.
 func (s *Service) sendUpdates(ctx context.Context) {
 	b := s.subscriber
 	for checkAt := time.Now().Add(policy.SubscriptionCheckInterval); ; {
@@ -103,7 +107,7 @@ func (s *Service) sendUpdates(ctx context.Context) {
 			b.dueGroups, delay, wake = b.dueGroups[1:], policy.SubscriptionCallInterval, nil
 			s.Tasks.StartGoroutine(func(ctx context.Context) { s.updateGroup(overload.WithPriority(ctx, overload.PriorityWait), g) })
 		}
-		isRunning := len(b.groups) > 0
+		isRunning := len(b.groups)+len(b.waitViews) > 0
 		b.isRunning = isRunning
 		b.mutex.Unlock()
 		if !isRunning || background.SleepUnless(ctx, delay, wake) != nil {
@@ -115,7 +119,7 @@ func (s *Service) sendUpdates(ctx context.Context) {
 // checkGroupsLocked drops what is unused, and schedules the calls for renewals and for moved slices.
 func (s *Service) checkGroupsLocked() {
 	b, expiry := s.subscriber, time.Now().Add(-policy.IdleSubscriptionTimeout)
-	maps.DeleteFunc(b.notifiedViews, func(_ keyrange.Range, view notifiedView) bool { return view.receivedAt.Before(expiry) })
+	maps.DeleteFunc(b.waitViews, func(_ keyrange.Range, view waitView) bool { return view.receivedAt.Before(expiry) })
 	for _, g := range slices.SortedFunc(maps.Values(b.groups), func(first, second *subscriptionGroup) int { return cmp.Compare(first.unit, second.unit) }) {
 		known := s.GetSliceMap(g.start)
 		for _, shared := range g.subscriptions {

@@ -173,3 +173,23 @@ func TestWaitsOnKeyThatKeepsChangingTakeNoReads(t *testing.T) {
 		}
 	})
 }
+
+// Each agent's first wait ends at once, and its second one lasts.
+func TestAgentsThatConnectAtOnceTakeOneReadEach(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		keys := formatKeys("a%04d", 50*policy.MaxWaitReadCount)
+		c.operator.commitValues(makePairs(keys, "1")...)
+		f := c.openReplicaFleet()
+		var agents []<-chan string
+		for _, key := range keys {
+			agents = append(agents, f.caller.followKey(key))
+		}
+		time.Sleep(12 * time.Second)
+		for _, values := range agents {
+			requireEqual(c.t, "wake-ups", len(values), 1)
+		}
+		if readCount := f.countReads(); readCount > uint64(len(keys)*11/10) {
+			c.t.Errorf("readCount=%d, expected about %d", readCount, len(keys))
+		}
+	})
+}
