@@ -22,6 +22,20 @@ reports and node announcements travel in the calls that it omits. The measured b
 
 Not built: changes of the whole head, which every replica could keep in its head cache. That is simpler, and multiplies 12 MB/s by the count of replicas.
 
+### The validator
+
+On 600 real instances an owner used half a core, twice the median. It sent about 100 GETs and answered about 270 calls of replicas per second.
+That work now goes to another member, the head's validator.
+
+| | The owner confirms | A validator confirms |
+| --- | --- | --- |
+| The run above: bill; bytes from the store; `poll` | $40,400; 0.7 GB/s; 122 | $41,000; 0.8 GB/s; 120 |
+| CPU seconds of the owner, in 27 s of real processes on a busy machine | 7.8, 8.1, 8.8 | 4.3, 4.9 |
+| Those of the validator | | 5.2, 6.0 |
+
+The second build also grows a call's stack in one step, which took the copies of stacks from 7% to 4% of the CPU time.
+A transaction's further reads remain calls of their own, 0.2 per operation, because the closure computes their keys from earlier results.
+
 ## What each change gains alone
 
 `-scale=0.02 -records=1000000 -warm-up=15s -duration=25s`, with a fixed layout of 150 heads per 600 instances and a cache that holds everything.
