@@ -34,7 +34,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 	elapsed, rate, minRequestCount := c.getTimeSince(window.StartedAt), c.getWindowRate(h, 0), c.getMinRequestCount(h)
 	threshold, isSaturated := c.getThreshold(h), c.isSaturated(h, rate)
 	if rate <= threshold && !isSaturated {
-		if elapsed < min(max(window.Credit, 2*settings.SplitWindow, head.CreditUnit), settings.LayoutWindow) || elapsed.Seconds()*threshold < float64(minRequestCount) {
+		if elapsed < min(max(window.Credit/creditWindowCount, 2*settings.SplitWindow, head.CreditUnit), settings.LayoutWindow) || elapsed.Seconds()*threshold < float64(minRequestCount) {
 			return window, h.Load.PeakDemand
 		}
 		next.Credit = min(window.Credit+elapsed, c.getMaxCredit())
@@ -49,6 +49,8 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 		spent *= 2
 	case isSaturated && c.getBufferShare(h) >= urgentBufferShare:
 		spent *= 2 * creditWindowCount
+	case !isSaturated && rate < splitRatio*threshold && window.RequestCount > 2*minRequestCount:
+		spent = min(spent, max(2*settings.SplitWindow, head.CreditUnit)) // A long window whose mean has just crossed the threshold was mostly below it.
 	}
 	// The idle time of a database that has hardly been written says nothing about its load.
 	credit := min(window.Credit, c.getMaxCredit(), time.Duration(min(h.Revision, math.MaxUint16))*c.SlowRoundTrip)

@@ -187,5 +187,5 @@ func (m *Manager) serveMerge(ctx context.Context, d *codec.Decoder, e *codec.Enc
 	if err != nil || view.Phase != head.PhaseFrozen {
 		return err
 	}
-	return m.finishMerge(ctx, view, true)
+	return m.waitForAbsorption(ctx, view, !view.Head.IsCopied) // A former owner may have prepared the merge, and be about to install it.
 }

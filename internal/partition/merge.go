@@ -150,10 +150,15 @@ func (m *Manager) hasCurrentTrees(ctx context.Context, views ...*View) (bool, er
 // finishMerge waits for a task that has frozen absorbed. The task outlives ctx, so that
 // callers with short deadlines make progress too. If it times out, the caller tries again.
 func (m *Manager) finishMerge(ctx context.Context, frozen *View, isOwn bool) error {
-	start := frozen.Keys.Start
-	if !isOwn && m.delegateMerge(ctx, start) {
+	if !isOwn && m.delegateMerge(ctx, frozen.Keys.Start) {
 		return nil
 	}
+	return m.waitForAbsorption(ctx, frozen, isOwn)
+}
+
+// waitForAbsorption is finishMerge within this instance.
+func (m *Manager) waitForAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
+	start := frozen.Keys.Start
 	m.merges.mutex.Lock()
 	task := m.merges.absorbing[start]
 	if task == nil {
