@@ -1,5 +1,7 @@
 # Starting empty under the full load
 
+The split triggers here have been replaced by [one layout rule](layout-rule.md).
+
 On real machines, `fleet` at full load made no progress on an empty database: all requests went to one head, half of the
 170,000 GETs/s were hedges and retries, and no publish or split succeeded in 110 s.
 

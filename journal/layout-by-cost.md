@@ -1,5 +1,7 @@
 # The size of owned partitions
 
+The rules here have been replaced by [one layout rule](layout-rule.md).
+
 An owner sends at most one PUT and five GETs of a head per round trip. At 50 ms, a head therefore costs at most $363 a month,
 whatever its load. Fewer heads are cheaper, until an owner runs out of CPU.
 

@@ -1,5 +1,7 @@
 # Splits that did not happen
 
+These triggers have been replaced by [one layout rule](layout-rule.md).
+
 ## Problem
 
 800 random keys of 4,000 bytes per second overloaded one partition for 15 s, and it never split.

@@ -25,7 +25,7 @@ const (
 	// From backlogBufferShare of its size limit, a head has a flush backlog. From urgentBufferShare, its credit lasts half a layout window.
 	backlogBufferShare, urgentBufferShare = 0.25, 0.6
 	// The peak demand of a head falls by TargetDemand in peakWindowCount layout windows. A fault lowers the demand for a shorter time.
-	peakWindowCount = 32
+	peakWindowCount = 40
 )
 
 // Conditions is what the instance that applies the rule knows besides the heads.

@@ -57,7 +57,7 @@ type capacity struct {
 func (c capacity) getDelay(rate float64) float64 { return math.Log2(1 + rate/c.delayRate) }
 
 // getMinGain returns the gain that a new boundary needs: that of halving a head slightly above the target.
-// Neighbors merge only below the target or at a loss, so a layout does not oscillate.
+// Neighbors merge only at a loss, or well below the threshold of a split, so a layout does not oscillate.
 func (c capacity) getMinGain() float64 {
 	rate := 1.125 * c.target
 	return rate * (c.getDelay(rate) - c.getDelay(rate/2))

@@ -12,6 +12,8 @@ import (
 const (
 	// minEvidenceCount divided transactions or crossing range reads must be in the sample of a boundary that counts as a loss.
 	minEvidenceCount = 8
+	// Neighbors merge for cost up to mergeRatio times TargetDemand. Merges of pairs then end at about the mean rate of new pieces.
+	mergeRatio = 1.15
 	// maxMergedRatio times TargetDemand is about what one process can apply to a head.
 	maxMergedRatio = 4
 	// A boundary is removed if it loses minLoss round trips per transaction, beyond the sampling error. That is maxLossError for a sample of one.
@@ -26,7 +28,7 @@ type MergeReason int
 // Reasons for a merge.
 const (
 	NoMerge MergeReason = iota
-	// MergeForCost means that the requests of both would share PUTs, and stay below the target.
+	// MergeForCost means that the requests of both would share PUTs, and stay well below the threshold of a split.
 	MergeForCost
 	// MergeForLatency means that their boundary loses more than it gains.
 	MergeForLatency
@@ -70,11 +72,16 @@ func (c *Conditions) getRecentRate(h *head.Head) float64 {
 	return c.getWindowRate(h, 0)
 }
 
+// FitsOneHead reports whether owned heads whose peak demands sum to demand may merge for cost.
+func (c *Conditions) FitsOneHead(demand float64) bool {
+	return demand < mergeRatio*c.Settings.TargetDemand
+}
+
 // savesPuts reports whether two heads with these demands fit in one that is cheaper, or closer to sharing
 // its PUTs. A merge of a busy head with an idle one would only interrupt the former.
 func (c *Conditions) savesPuts(lowerDemand, upperDemand float64) bool {
 	roundTrip := c.SlowRoundTrip.Seconds()
-	return lowerDemand+upperDemand < c.Settings.TargetDemand &&
+	return c.FitsOneHead(lowerDemand+upperDemand) &&
 		(min(lowerDemand, upperDemand)*roundTrip >= minSavedPutShare || max(lowerDemand, upperDemand)*roundTrip < 1)
 }
 

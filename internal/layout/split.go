@@ -84,7 +84,8 @@ func roundDemand(demand float64, revision uint64) uint64 {
 // decideSplit sets the separators of next, and the credit that delays the following step. Without credit, the split is due.
 func (c *Conditions) decideSplit(next *head.Window, s splitter) {
 	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
-		if next.Separators = s.confirmSeparators(proposed); len(next.Separators) > 0 {
+		next.Separators = s.confirmSeparators(proposed)
+		if count := len(next.Separators); count == len(proposed) || count > 0 && !s.mayHaveMoved(proposed) {
 			return
 		}
 		next.Generation++
@@ -175,6 +176,20 @@ func (s splitter) confirmSeparators(proposed []string) []string {
 		}
 	}
 	return nil
+}
+
+// mayHaveMoved reports whether most fresh transactions are beyond all of proposed. Late commits of
+// ascending keys may then be all that confirms a separator, so that needs another confirmation.
+func (s splitter) mayHaveMoved(proposed []string) bool {
+	var lowerCount, upperCount int
+	for _, sampled := range s.fresh {
+		if sampled.Keys[0] >= proposed[len(proposed)-1] {
+			upperCount++
+		} else if sampled.Keys[len(sampled.Keys)-1] < proposed[0] {
+			lowerCount++
+		}
+	}
+	return 2*max(lowerCount, upperCount) > len(s.fresh)
 }
 
 // listOperations treats the keys of wide attempts as independent. Those span many heads in any layout, and wait for the slowest.

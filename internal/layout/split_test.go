@@ -101,6 +101,20 @@ func TestAscendingKeysStopSplittingAtAnyReorderingDelay(t *testing.T) {
 	}
 }
 
+// For the first 1.5 s, every fourth commit has a key from the first 0.4 s.
+func TestLateCommitsOfAscendingKeysConfirmNoSplit(t *testing.T) {
+	runInBothModes(t, func(d *database) {
+		d.commitAtRate(400, 5*time.Second, func() []string {
+			position := d.WallTime
+			if position < 1_500_000 && d.random.IntN(4) == 0 {
+				position = d.random.Uint64N(min(position, 400_000))
+			}
+			return []string{fmt.Sprintf("k%016x", position) + d.drawID()}
+		})
+		d.requireHeadCount(1, 1)
+	})
+}
+
 func TestOnlyLastingLoadSplitsSteadyHead(t *testing.T) {
 	d := newDatabase(t, true)
 	d.commitAtRate(20, 45*time.Second, d.drawKey)

@@ -154,7 +154,8 @@ func (m *Manager) serveReservation(ctx context.Context, d *codec.Decoder, e *cod
 	if err != nil {
 		return err
 	}
-	isAccepted := view.Keys == keys && m.getLayoutConditions().GetPeakDemand(view.Head)+demand < m.Settings.TargetDemand && m.pauseFlushes(view, minRevision) != nil
+	conditions := m.getLayoutConditions()
+	isAccepted := view.Keys == keys && conditions.FitsOneHead(conditions.GetPeakDemand(view.Head)+demand) && m.pauseFlushes(view, minRevision) != nil
 	if isAccepted {
 		view, err = m.waitForLastFlush(ctx, view)
 	}

@@ -104,7 +104,7 @@ type Config struct {
 	SlicePlanInterval time.Duration
 	// CoarseLeafCount is the size, in leaves, from which an owned partition is coarse at any rate.
 	CoarseLeafCount uint64
-	// TargetDemand is the write requests per second up to which owned heads merge. See package layout.
+	// TargetDemand is the write requests per second that an owned head should stay below. See package layout.
 	TargetDemand float64
 	// LayoutWindow is the time over which a head averages a low rate. The delays of splits and merges are multiples of it.
 	LayoutWindow time.Duration
