@@ -18,6 +18,8 @@ const (
 	newPieceRatio = 1.2
 	// onlyHeadRatio replaces it for the only head of a namespace, if the owner is overloaded.
 	onlyHeadRatio = 0.25
+	// At saturationRatio times the target, an owner needs most of a core.
+	saturationRatio = 3
 	// racingDelayRate is the delayRate of racing writers on the reference store.
 	racingDelayRate = 4
 	// creditWindowCount layout windows bound the credit of a head. See AdvanceWindow.
@@ -25,7 +27,7 @@ const (
 	// From backlogBufferShare of its size limit, a head has a flush backlog. From urgentBufferShare, its credit lasts half a layout window.
 	backlogBufferShare, urgentBufferShare = 0.25, 0.6
 	// The peak demand of a head falls by TargetDemand in peakWindowCount layout windows. A fault lowers the demand for a shorter time.
-	peakWindowCount = 40
+	peakWindowCount = 48
 )
 
 // Conditions is what the instance that applies the rule knows besides the heads.
@@ -65,7 +67,7 @@ func (c *Conditions) getThreshold(h *head.Head) float64 {
 	return splitRatio * c.getCapacity(h).target
 }
 
-// isSaturated reports whether h probably completes less than its demand. rate is then only a lower bound.
+// isSaturated reports whether h is at the limit of its writer. rate is then only a lower bound of its demand.
 //
 // An overload of the owner counts only if h can be its cause. More heads would add work to a fleet that is overloaded as a
 // whole. The only head of a namespace can have any demand, however little it completes.
@@ -74,7 +76,8 @@ func (c *Conditions) isSaturated(h *head.Head, rate float64) bool {
 	if max(len(h.Keys.Start), len(h.Keys.End)) == len(keyrange.UserNamespace) {
 		minRate = onlyHeadRatio * c.Settings.TargetDemand
 	}
-	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate || c.HasOwners && c.IsOverloaded && rate > minRate
+	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate ||
+		c.HasOwners && (c.IsOverloaded && rate > minRate || rate > saturationRatio*c.Settings.TargetDemand)
 }
 
 // hasFlushBacklog reports whether the writes of h outpace its flushes, of which one runs at a time.

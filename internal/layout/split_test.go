@@ -55,6 +55,13 @@ func TestOverloadedOwnerSplitsBetweenKeyFamiliesAtLowRate(t *testing.T) {
 	}
 }
 
+func TestOwnerSplitsBetweenKeyFamiliesBeforeItIsOverloaded(t *testing.T) {
+	d := newDatabase(t, true)
+	d.commitAtRate(130, 5*time.Second, func() []string { return d.drawPublish(500) })
+	d.requireHeadCount(4, 24)
+	d.requireWholeOrgs()
+}
+
 func TestOverloadOfTheFleetSplitsNoHeadBelowTheThreshold(t *testing.T) {
 	d := newDatabase(t, true)
 	d.IsOverloaded = true

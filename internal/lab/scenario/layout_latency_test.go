@@ -145,7 +145,7 @@ func TestOwnerThatRefusesCallsSplitsHeadBelowTargetDemand(t *testing.T) {
 		for range 2048 {
 			startCall()
 		}
-		runOpenLoop([]*member{owner}, 20*time.Millisecond, 2*time.Second, func(index int) closure {
+		runOpenLoop([]*member{owner}, 20*time.Millisecond, 5*time.Second, func(index int) closure { // It must outlast the 3 s of credit.
 			startCall()
 			return putKeysBelow("a", "b")(index)
 		})
