@@ -12,7 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// KeyLocation is the result of [LocateKey]. Its JSON form omits the keys, which may not be UTF-8.
+// KeyLocation is the result of [LocateKey]. Its JSON form omits Start and End, which may not be UTF-8.
 type KeyLocation struct {
 	// ID identifies the partition in errors, spans and [WatchActivity].
 	ID string `json:"id"`
@@ -20,6 +20,8 @@ type KeyLocation struct {
 	Object string `json:"object"`
 	// The partition holds the keys [Start, End) of the namespace. An empty End is unbounded.
 	Start, End string `json:"-"`
+	// StartText is the readable form of the partition's first key, which may be in an earlier namespace.
+	StartText string `json:"start"`
 	// Owner is the address of the member that writes the partition, or empty if there is none.
 	Owner string `json:"owner"`
 	// Replicas has the addresses of the members that answer reads, or none if the owner does. Only members know how the replicas
@@ -28,15 +30,29 @@ type KeyLocation struct {
 }
 
 // LocateKey returns the partition of key, which need not exist, and the members that serve it.
-func LocateKey(ctx context.Context, db *ledger.DB, namespace Namespace, key string) (location KeyLocation, err error) {
+func LocateKey(ctx context.Context, db *ledger.DB, namespace Namespace, key string) (KeyLocation, error) {
+	locations, err := locateRange(ctx, db, namespace, key, keyrange.ForKey)
+	if err != nil {
+		return KeyLocation{}, err
+	}
+	return locations[0], nil
+}
+
+// LocatePrefix is [LocateKey] for each partition that can hold a key with prefix, in key order. It reads each of their heads.
+// The methods GetKeyPrefix of package table return the prefix of a tenant or of a record.
+func LocatePrefix(ctx context.Context, db *ledger.DB, namespace Namespace, prefix string) ([]KeyLocation, error) {
+	return locateRange(ctx, db, namespace, prefix, keyrange.ForPrefix)
+}
+
+func locateRange(ctx context.Context, db *ledger.DB, namespace Namespace, key string, getRange func(string) keyrange.Range) (locations []KeyLocation, err error) {
 	prefix, isKnown := namespacePrefixes[namespace]
 	if !isKnown {
-		return location, fmt.Errorf("%w: namespace %q is unknown", ledger.ErrInvalidArgument, namespace)
+		return nil, fmt.Errorf("%w: namespace %q is unknown", ledger.ErrInvalidArgument, namespace)
 	}
 	instance := engine.UnwrapHandle(db)
 	manager := instance.GetResolver().Partitions
 	err = instance.RunOperation(ctx, "inspect", func(ctx context.Context) error {
-		view, err := manager.LoadHead(ctx, prefix+key, manager.RequireFresh())
+		segments, err := manager.LoadRange(ctx, getRange(prefix+key), manager.RequireFresh())
 		if err != nil {
 			return err
 		}
@@ -44,24 +60,30 @@ func LocateKey(ctx context.Context, db *ledger.DB, namespace Namespace, key stri
 		if err != nil {
 			return err
 		}
-		start := view.Keys.Start
-		location = KeyLocation{ID: engine.GetPartitionID(start), Object: manager.GetHeadName(start), Owner: owners.findOwner(start).Address, Replicas: []string{}}
-		_, location.Start, location.End = splitRange(view.Keys.IntersectRange(keyrange.ForPrefix(prefix)))
-		for _, unit := range owners.listReplicas(manager.Peers, start, prefix+key) {
-			if address := owners.findMember(unit).Address; address != "" && !slices.Contains(location.Replicas, address) {
-				location.Replicas = append(location.Replicas, address)
+		for _, segment := range segments {
+			start := segment.View.Keys.Start
+			location := KeyLocation{
+				ID: engine.GetPartitionID(start), Object: manager.GetHeadName(start), StartText: instance.DescribeKey(start).String(),
+				Owner: owners.findOwner(start).Address, Replicas: []string{},
 			}
+			_, location.Start, location.End = splitRange(segment.View.Keys.IntersectRange(keyrange.ForPrefix(prefix)))
+			for _, unit := range owners.listReplicas(manager.Peers, start, segment.Keys) {
+				if address := owners.findMember(unit).Address; address != "" && !slices.Contains(location.Replicas, address) {
+					location.Replicas = append(location.Replicas, address)
+				}
+			}
+			slices.Sort(location.Replicas)
+			locations = append(locations, location)
 		}
 		return nil
 	})
-	slices.Sort(location.Replicas)
-	return location, err
+	return locations, err
 }
 
-// listReplicas returns the units that serve reads of key. peers is nil in a store-only instance.
-func (t *ownerTable) listReplicas(peers *peer.Service, start, key string) (units []uint64) {
-	if peers != nil {
-		if slice := peers.GetSliceMap(start).FindSlice(tree.SectionLive, keyrange.ForKey(key), false); slice != nil {
+// listReplicas returns the units that serve reads of keys. peers is nil in a store-only instance.
+func (t *ownerTable) listReplicas(peers *peer.Service, start string, keys keyrange.Range) (units []uint64) {
+	if peers != nil && keys.IsSingleKey() {
+		if slice := peers.GetSliceMap(start).FindSlice(tree.SectionLive, keys, false); slice != nil {
 			return slice.Units
 		}
 	}

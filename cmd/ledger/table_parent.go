@@ -31,21 +31,26 @@ func newParentCommand(command *cobra.Command, run func(*cobra.Command, parentOpe
 	command.GroupID, command.Args, command.ValidArgsFunction = dataGroupID, cobra.MinimumNArgs(2), cobra.NoFileCompletions
 	command.RunE = func(command *cobra.Command, operands []string) error {
 		return runWithDatabase(command, func(db *ledger.DB) error {
-			group, err := table.OpenGroup(command.Context(), db, operands[0])
-			if errors.Is(err, ledger.ErrNotFound) {
-				return fmt.Errorf(`the database has no group named %q; "ledger table list" shows each name as GROUP/NAME`, operands[0])
-			}
+			parent, err := openParent(command.Context(), db, operands[0], operands[1:])
 			if err != nil {
 				return err
 			}
-			key, err := parseKey(operands[1:], group.GetParentTypes())
-			if err != nil {
-				return err
-			}
-			return run(command, parentOperand{db, group, operands[0], key})
+			return run(command, parent)
 		}, ledger.WithoutCreate())
 	}
 	return command
+}
+
+func openParent(ctx context.Context, db *ledger.DB, groupName string, elements []string) (parentOperand, error) {
+	group, err := table.OpenGroup(ctx, db, groupName)
+	if errors.Is(err, ledger.ErrNotFound) {
+		err = fmt.Errorf(`the database has no group named %q; "ledger table list" shows each name as GROUP/NAME`, groupName)
+	}
+	if err != nil {
+		return parentOperand{}, err
+	}
+	key, err := parseKey(elements, group.GetParentTypes())
+	return parentOperand{db, group, groupName, key}, err
 }
 
 // describeRecords counts the records of p in the collections that "ledger table list" shows.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/activity"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -35,6 +36,7 @@ type Engine struct {
 	resolver *conflict.Resolver
 	runner   *txn.Runner
 	sweeps   *sweep.Scheduler
+	activity *activity.Reporter
 	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
 	newWaitSlots, wokenWaitSlots waitSlots
 	// extensionStates has what package table caches per instance.
@@ -66,7 +68,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	runner := txn.NewRunner(resolver)
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
-		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper),
+		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper), activity: activity.NewReporter(resolver.Partitions),
 	}, nil
 }
 

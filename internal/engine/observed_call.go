@@ -2,10 +2,13 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
+	"github.com/nuvola-fleet/ledger/internal/activity"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
@@ -34,6 +37,8 @@ func (e *Engine) endCall(name string, call observedCall, err error) error {
 	if call.span.IsRecording() {
 		e.annotateSpan(call, err)
 	}
+	hasFailed := err != nil && !errors.Is(err, context.Canceled) && (errors.Is(err, failure.ErrRetryable) || errors.Is(err, failure.ErrUnknownOutcome))
+	e.activity.RecordCall(activity.Call{Operation: name, Log: call.StepLog, StartedAt: call.startedAt, HasFailed: hasFailed})
 	return err
 }
 

@@ -32,6 +32,8 @@ const (
 	KindClockReports  Kind = 'K'
 	KindSweepSchedule Kind = 'G'
 	KindTableWriters  Kind = 'R'
+	KindViewers       Kind = 'U'
+	KindActivity      Kind = 'Y'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
 	KindTask          Kind = 'A'
