@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// PollInterval is the shortest time between two GETs of the viewers by an instance that is not reporting.
+	// PollInterval is the time between two GETs of the viewers by an instance that is not reporting.
 	PollInterval = 5 * time.Second
 	// ReportInterval is the window of a report.
 	ReportInterval = 3 * time.Second

@@ -25,17 +25,16 @@ const (
 
 // Reporter measures one instance while the database has a viewer.
 //
-// A member polls the viewers by a timer. A store-only instance must send no request while it is idle, so it polls only after calls
-// that have together taken PollInterval. That adds at most one GET to a hundred round trips, and slow calls reach it soonest.
+// A member polls the viewers every PollInterval. A store-only instance must send no request while it is idle, so it
+// skips a poll at which no call is in progress. The slower its calls are, the sooner it therefore reports.
 type Reporter struct {
 	objects
 	peers *peer.Service
 	// window is nil while there is no viewer.
-	window atomic.Pointer[window]
-	// callTime is the total duration of the calls since the last poll, which ended at the uptime polledAt.
-	callTime, polledAt atomic.Int64
-	// isRunning guards the fields below.
-	isRunning atomic.Bool
+	window           atomic.Pointer[window]
+	runningCallCount atomic.Int64
+	// isPolling means that the goroutine of pollViewers runs, which owns the fields below.
+	isPolling atomic.Bool
 
 	instanceID string
 	// slotName is that of the last report, or "". slotETag is objectstore.NoETag if the slot has to be read first.
@@ -47,13 +46,22 @@ type Reporter struct {
 func NewReporter(manager *partition.Manager) *Reporter {
 	r := &Reporter{objects: objects{manager.Store, manager.Directory.Names}, peers: manager.Peers, instanceID: rand.Text()}
 	if r.peers != nil {
-		r.Tasks.StartGoroutine(func(ctx context.Context) {
-			for background.SleepFor(ctx, PollInterval) == nil {
-				r.serveViewers(ctx)
-			}
-		})
+		r.startPolling()
 	}
 	return r
+}
+
+func (r *Reporter) startPolling() {
+	if !r.isPolling.Load() && !r.isPolling.Swap(true) {
+		r.Tasks.StartGoroutine(r.pollViewers)
+	}
+}
+
+func (r *Reporter) pollViewers(ctx context.Context) {
+	defer r.isPolling.Store(false)
+	for background.SleepFor(ctx, PollInterval) == nil && (r.peers != nil || r.runningCallCount.Load() > 0) {
+		r.serveViewers(ctx)
+	}
 }
 
 // Call is an application call that has just ended.
@@ -65,20 +73,19 @@ type Call struct {
 	HasFailed bool
 }
 
-// RecordCall does not block.
+// BeginCall counts an application call as in progress until EndCall.
+func (r *Reporter) BeginCall() {
+	r.runningCallCount.Add(1)
+	r.startPolling()
+}
+
+// EndCall ends a BeginCall.
+func (r *Reporter) EndCall() { r.runningCallCount.Add(-1) }
+
+// RecordCall adds call to the next report, if there is a viewer.
 func (r *Reporter) RecordCall(call Call) {
 	if w := r.window.Load(); w != nil {
 		w.addCall(call)
-	}
-	isDue := r.peers == nil && r.callTime.Add(int64(time.Since(call.StartedAt))) >= int64(PollInterval) &&
-		r.GetUptime()-time.Duration(r.polledAt.Load()) >= PollInterval
-	if isDue && r.isRunning.CompareAndSwap(false, true) {
-		r.Tasks.StartGoroutine(func(ctx context.Context) {
-			r.serveViewers(ctx)
-			r.callTime.Store(0)
-			r.polledAt.Store(int64(r.GetUptime()))
-			r.isRunning.Store(false)
-		})
 	}
 }
 

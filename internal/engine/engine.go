@@ -127,6 +127,8 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		}
 		startedAt := time.Now()
 		e.resolver.Store.CountCall()
+		e.activity.BeginCall()
+		defer e.activity.EndCall()
 		callContext, obligations := partition.TrackObligations(ctx)
 		callContext, call := beginCall(callContext, startedAt)
 		err := e.endCall(name, call, e.runAdmitted(callContext, name, getGroupName, run))

@@ -14,8 +14,9 @@ import (
 )
 
 // recordConflict tells the step log of ctx if err, the outcome of a run of the closure, is a conflict.
+// An abort proves none: a head also refuses a Commit that has lost races to the writers of other keys for too long.
 func recordConflict(ctx context.Context, err error) {
-	if retry, isRetry := errors.AsType[*retryError](err); isRetry && retry.cause != telemetry.RetrySplit {
+	if retry, isRetry := errors.AsType[*retryError](err); isRetry && (retry.cause == telemetry.RetryStaleRead || retry.cause == telemetry.CommitWaiting) {
 		telemetry.GetStepLog(ctx).RecordLostAttempt(cmp.Or(retry.staleKey, conflict.FindConflictKey(retry.blockers)))
 	}
 }
