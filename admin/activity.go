@@ -24,8 +24,8 @@ const (
 // WatchActivity asks all instances to measure themselves, and passes the result to receive every 3 s. It returns when
 // receive returns false, or ctx ends. The first result takes 10 s if all instances are members and have reported, and otherwise about 22 s.
 //
-// It contacts no instance, and needs write access to the store. A store-only instance notices the request only
-// while it has a call in progress, so one with few calls appears later, and an idle one never.
+// It contacts no instance, and needs write access to the store. An idle instance does not report. A store-only
+// instance notices the request only while it has a call in progress, so one with few calls appears later.
 func WatchActivity(ctx context.Context, db *ledger.DB, receive func(Activity) bool) error {
 	instance := engine.UnwrapHandle(db)
 	manager := instance.GetResolver().Partitions

@@ -50,8 +50,8 @@ func listFindings(a Activity) []Finding {
 	for _, row := range a.Instances {
 		// A process that waits for a CPU also receives the replies of the store late.
 		switch lag, latency := convertToDuration(row.CPUWaitMilliseconds), convertToDuration(row.Store.P50Milliseconds); {
-		case row.State == StateSilent:
-			addFinding(ledger.CauseSlowMember, row.Name, "%s does not report: it has ended, is paused, cannot write to the store or has a wrong clock", row.Name)
+		case row.State == StateSilent && row.Replies.Rate > 0:
+			addFinding(ledger.CauseSlowMember, row.Name, "%s receives calls and does not report: it has ended, is paused, cannot write to the store or has a wrong clock", row.Name)
 		case latency > placement.GetMaxStoreDelay(usualLatency, lag):
 			addFinding(ledger.CauseSlowStore, row.Name, "the store requests of %s take %v, and those of most instances %v", row.Name, latency, usualLatency)
 		case placement.IsDeniedCPU(lag, 0, minFindingLag, row.CoreCount):

@@ -50,7 +50,7 @@ const (
 	StateOK InstanceState = "ok"
 	// StateUnfit is a member that has given up its partitions and replicas, for lack of CPU time or of the store.
 	StateUnfit InstanceState = "unfit"
-	// StateSilent is a member without a recent report.
+	// StateSilent is a member without a recent report. It is idle, or cannot write to the store.
 	StateSilent InstanceState = "silent"
 )
 

@@ -167,10 +167,15 @@ func TestActivityFindsThrottledInstance(t *testing.T) {
 	})
 }
 
-func TestActivityListsMemberWithoutReportAsSilent(t *testing.T) {
+func TestActivityListsOwnerWithoutReportAsSilent(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := startObservedFleet(t, true)
 		f.instances[0].SetClockOffset(-10 * time.Minute) // It ignores the viewer, and stays in the roster.
+		for _, index := range []int{1, 2} {
+			if err := admin.DrainMember(t.Context(), f.instances[index].DB, f.getAddress(index)); err != nil {
+				t.Fatal(err)
+			}
+		}
 		if a := f.requireFinding(ledger.CauseSlowMember); a.Instances[0].State != admin.StateSilent || a.Instances[0].Name != f.getAddress(0) {
 			t.Errorf("instances=%+v, expected %s first, as silent", a.Instances, f.getAddress(0))
 		}

@@ -25,14 +25,14 @@ const (
 
 // Reporter measures one instance while the database has a viewer.
 //
-// A member polls the viewers every PollInterval. A store-only instance must send no request while it is idle, so it
-// skips a poll at which no call is in progress. The slower its calls are, the sooner it therefore reports.
+// It polls the viewers every PollInterval, except in an idle instance. A member polls if it has had any work since the last time, or is unfit.
+// A store-only instance has no fixed cost, so it polls only during a call. The slower its calls are, the sooner it therefore reports.
 type Reporter struct {
 	objects
 	peers *peer.Service
 	// window is nil while there is no viewer.
-	window           atomic.Pointer[window]
-	runningCallCount atomic.Int64
+	window                         atomic.Pointer[window]
+	begunCallCount, endedCallCount atomic.Uint64
 	// isPolling means that the goroutine of pollViewers runs, which owns the fields below.
 	isPolling atomic.Bool
 
@@ -59,8 +59,15 @@ func (r *Reporter) startPolling() {
 
 func (r *Reporter) pollViewers(ctx context.Context) {
 	defer r.isPolling.Store(false)
-	for background.SleepFor(ctx, PollInterval) == nil && (r.peers != nil || r.runningCallCount.Load() > 0) {
-		r.serveViewers(ctx)
+	for lastWorkCount := uint64(0); background.SleepFor(ctx, PollInterval) == nil; {
+		endedCount := r.endedCallCount.Load()
+		workCount := endedCount + r.countServedRequests()
+		if r.begunCallCount.Load() > endedCount || r.peers != nil && (workCount != lastWorkCount || !r.peers.Mesh.IsHealthy()) {
+			r.serveViewers(ctx)
+		} else if r.peers == nil {
+			return
+		}
+		lastWorkCount = workCount
 	}
 }
 
@@ -75,12 +82,12 @@ type Call struct {
 
 // BeginCall counts an application call as in progress until EndCall.
 func (r *Reporter) BeginCall() {
-	r.runningCallCount.Add(1)
+	r.begunCallCount.Add(1)
 	r.startPolling()
 }
 
 // EndCall ends a BeginCall.
-func (r *Reporter) EndCall() { r.runningCallCount.Add(-1) }
+func (r *Reporter) EndCall() { r.endedCallCount.Add(1) }
 
 // RecordCall adds call to the next report, if there is a viewer.
 func (r *Reporter) RecordCall(call Call) {
@@ -138,13 +145,16 @@ type totals struct {
 }
 
 func (r *Reporter) readTotals() totals {
-	t := totals{uptime: r.GetUptime(), cpuTime: background.GetCPUTime()}
+	return totals{r.GetUptime(), background.GetCPUTime(), r.countServedRequests()}
+}
+
+func (r *Reporter) countServedRequests() (count uint64) {
 	for _, counter := range []telemetry.Counter{
 		telemetry.OwnerRead, telemetry.OwnerRevisionRead, telemetry.OwnerSliceRead, telemetry.OwnerRequest, telemetry.ReplicaRead, telemetry.ReplicaRevisionRead,
 	} {
-		t.servedCount += r.Telemetry.GetCount(counter)
+		count += r.Telemetry.GetCount(counter)
 	}
-	return t
+	return count
 }
 
 func (r *Reporter) newReport(start, end totals) *Report {
