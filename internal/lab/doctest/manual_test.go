@@ -65,11 +65,11 @@ func startDevCluster(t *testing.T, binaryDirectory string) string {
 }
 
 func TestManualListsEveryCounter(t *testing.T) {
-	page := readRepositoryFile(t, "docs/operations.md")
+	page := readRepositoryFile(t, "docs/metrics.md")
 	for name := range ledgertest.OpenDatabase(t).GetStats().Counters {
 		metricName, typeName, _ := strings.Cut(name, ":")
 		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| `ledger.%s` \\|[^|]*`%s`", metricName, typeName)).MatchString(page) {
-			t.Errorf("docs/operations.md has no row for ledger.%s with type %s", metricName, typeName)
+			t.Errorf("docs/metrics.md has no row for ledger.%s with type %s", metricName, typeName)
 		}
 	}
 }
