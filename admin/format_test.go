@@ -75,6 +75,11 @@ func checkFixture(t *testing.T, version int) {
 		t.Fatalf("report=%+v, expected nodes and large values", report)
 	}
 	db := openDatabase(t, store)
+	if version == 1 { // Its PUT would finalize the upgrade.
+		if err := admin.WatchActivity(t.Context(), db, func(admin.Activity) bool { return false }); !errors.Is(err, ledger.ErrUpgradePending) {
+			t.Errorf("WatchActivity: err=%v, expected ErrUpgradePending", err)
+		}
+	}
 	expected := strings.Join(fixture.ExportRecords, "")
 	export := strings.Replace(removeDatabaseID(exportDatabase(t, db, admin.ExportOptions{History: true})), `"version":3`, `"version":2`, 1)
 	if version == 1 {

@@ -2,6 +2,9 @@ package mutation
 
 // libraryMutations break the optimizations, and the other checks that a promise depends on.
 var libraryMutations = []Mutation{
+	{"activity-report-has-plaintext", "admin", "TestActivityReportsEndWithTheViewerAndRevealNoKey", []Edit{
+		{"internal/activity/objects.go", `return copies, nil`, `return append(copies, sealedReport{"", string(plaintext)}), nil`},
+	}},
 	{"unlocked-read-skips-validation", scenarios, "TestUnlockedReadIsValidatedAfterPrewrites", []Edit{
 		{"internal/txn/unlocked.go", `if !isValid {`, `if !isValid && false {`},
 	}},
