@@ -259,7 +259,10 @@ func (p *planner) selectSpares() (spares []MemberID) {
 	for _, w := range p.workers {
 		headCount += w.headCount
 	}
-	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool { return !w.IsReady })
+	candidates := slices.DeleteFunc(slices.Clone(p.workers), func(w *worker) bool {
+		_, isSpare := slices.BinarySearch(p.table.Spares, w.ID)
+		return !w.IsReady || w.Slowdown > 2*maxSpareSlowdown || w.Slowdown > maxSpareSlowdown && !isSpare
+	})
 	slices.SortStableFunc(candidates, func(first, second *worker) int {
 		return cmp.Or(cmp.Compare(first.headCount, second.headCount), second.StartedAt.Compare(first.StartedAt))
 	})

@@ -105,8 +105,8 @@ func (m *Mesh) CheckSilentMember(id MemberID, maxSilence time.Duration) {
 // monitorMembers pings the next healthy member in order of ID, which finds failures in
 // an idle fleet. After a change of the roster it also pings a random one, which spreads the version.
 func (m *Mesh) monitorMembers(ctx context.Context) {
-	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(policy.IdlePingInterval), current.replaced) == nil; {
-		previous, maxSilence := current, policy.IdlePingInterval/2
+	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(m.getIdlePingInterval()), current.replaced) == nil; {
+		previous, maxSilence := current, m.getIdlePingInterval()/2
 		if current = m.view.Load(); !current.hasJoined {
 			continue
 		}
@@ -120,6 +120,14 @@ func (m *Mesh) monitorMembers(ctx context.Context) {
 			break
 		}
 	}
+}
+
+// getIdlePingInterval is shorter in an isolated instance, which has no calls to show the state of its network.
+func (m *Mesh) getIdlePingInterval() time.Duration {
+	if m.IsIsolated() {
+		return policy.IdlePingInterval / 4
+	}
+	return policy.IdlePingInterval
 }
 
 // iteratePeers yields the other members that are not down, in order of ID from the one after startIndex.
