@@ -22,11 +22,11 @@ const (
 	MaxBarrierRangeCount = 64
 )
 
-// GetSampleInterval returns the time between overlapping rounds that each read headCount heads.
-// With many changing heads an instant without a commit is rare, so the rate of requests is bounded instead.
-func GetSampleInterval(headCount int) Interval {
+// GetSampleInterval returns spacing times the least time between overlapping rounds that each read headCount heads, up to a
+// round trip. With many changing heads an instant without a commit is rare, so the rate of requests is bounded instead.
+func GetSampleInterval(headCount, spacing int) Interval {
 	const densestHeadCount = 6
-	return Interval(ReferenceRoundTrip / MaxRunningRoundCount * time.Duration(max(headCount, densestHeadCount)) / densestHeadCount)
+	return Interval(min(ReferenceRoundTrip/MaxRunningRoundCount*time.Duration(spacing*max(headCount, densestHeadCount))/densestHeadCount, ReferenceRoundTrip))
 }
 
 // GetStoredBarrierDelay returns for how long a stored barrier of age delays a write. The age

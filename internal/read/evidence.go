@@ -3,6 +3,7 @@ package read
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sort"
 
@@ -42,12 +43,14 @@ type evidence struct {
 	knownAt []uint64
 	// states has the attempts that are final.
 	states map[tree.TransactionID]head.State
+	// intents caches selectIntents, which every candidate repeats.
+	intents map[partition.Segment][]*head.Intent
 	// candidates has the instants that have not been refuted.
 	candidates []candidate
 }
 
 func newEvidence(nodes tree.Source, getSequence func() uint64) evidence {
-	return evidence{nodes: nodes, getSequence: getSequence, states: map[tree.TransactionID]head.State{}}
+	return evidence{nodes: nodes, getSequence: getSequence, states: map[tree.TransactionID]head.State{}, intents: map[partition.Segment][]*head.Intent{}}
 }
 
 // addStatus records a status that was known at sequence, which must not decrease from call to call.
@@ -75,6 +78,9 @@ func (e *evidence) addSample(added sample, sequence uint64) {
 		}
 	}
 	if count >= maxSampleCount {
+		maps.DeleteFunc(e.intents, func(segment partition.Segment, _ []*head.Intent) bool {
+			return segment.View == e.samples[oldestIndex].view
+		})
 		e.samples = slices.Concat(e.samples[:oldestIndex], e.samples[oldestIndex+1:]) // A cut may share the slice.
 	}
 	for index := range view.Statuses {
@@ -147,7 +153,7 @@ func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges
 	}
 	e.addPredecessors(c, instant)
 	for _, segment := range segments {
-		for _, in := range selectIntents(segment.View, segment.Keys) {
+		for _, in := range e.selectIntents(segment) {
 			if err := e.checkIntent(ctx, c, in.Attempt); err != nil {
 				return nil, err
 			}
@@ -160,6 +166,15 @@ func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges
 		return nil, err
 	}
 	return c, nil
+}
+
+func (e *evidence) selectIntents(segment partition.Segment) []*head.Intent {
+	intents, found := e.intents[segment]
+	if !found {
+		intents = selectIntents(segment.View, segment.Keys)
+		e.intents[segment] = intents
+	}
+	return intents
 }
 
 // checkIntent returns nil if the samples show whether attempt had committed at c.

@@ -39,15 +39,15 @@ type cutSearch struct {
 	isContended bool
 	barriers    barriers
 
-	replies           chan sampleReply
-	closed            chan struct{}
-	runningRoundCount int
+	replies                       chan sampleReply
+	closed                        chan struct{}
+	roundCount, runningRoundCount int
 }
 
 // sampleReply is a sample or, if that has no view, the end of round.
 type sampleReply struct {
 	sample
-	round *int
+	round int
 	err   error
 }
 
@@ -177,22 +177,24 @@ func (q *cutSearch) findCut(ctx context.Context) (c *cut, err error) {
 const isSequential = 0
 
 // runRound starts to sample all targets. It returns as soon as a cut is valid, or with nil once
-// the next round is due: at the end of this one, or after spacing times the sample interval.
-func (q *cutSearch) runRound(ctx context.Context, spacing time.Duration) (*cut, error) {
+// the next round is due: at the end of this one, or after policy.GetSampleInterval.
+func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 	r := q.reader
 	targets, err := q.listTargets(ctx, q.extents)
 	if err != nil {
 		return nil, err
 	}
 	var due <-chan time.Time
+	freshness := r.Partitions.RequireFresh()
 	if spacing != isSequential && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
-		due = time.After(spacing * r.Store.GetDelay(policy.GetSampleInterval(len(targets))))
+		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
+		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
 	}
-	for round := q.startRound(ctx, targets); ; {
+	for round := q.startRound(ctx, targets, freshness); ; {
 		select {
 		case reply := <-q.replies:
 			if reply.view == nil {
-				if q.runningRoundCount--; reply.err != nil || reply.round == round {
+				if q.runningRoundCount--; reply.err != nil || reply.round == round && due == nil {
 					return nil, reply.err
 				}
 				continue
@@ -210,9 +212,10 @@ func (q *cutSearch) runRound(ctx context.Context, spacing time.Duration) (*cut, 
 }
 
 // startRound sends the samples of targets to q.replies, and then the end of the round.
-func (q *cutSearch) startRound(ctx context.Context, targets []target) (round *int) {
+func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness partition.Freshness) (round int) {
 	partitions := q.reader.Partitions
-	round, freshness := new(int), partitions.RequireFresh()
+	q.roundCount++
+	round = q.roundCount
 	sendReply := func(reply sampleReply) {
 		select {
 		case q.replies <- reply:
