@@ -97,6 +97,7 @@ func (m *Manager) JoinPeers() {
 		m.Peers.HandleMethod(peer.MethodReserveMerge, "reserve_merge", m.serveReservation)
 		m.Peers.HandleMethod(peer.MethodFinishMerge, "finish_merge", m.serveMerge)
 		m.Peers.HandleMethod(peer.MethodCreateHead, "create_head", m.serveCreation)
+		m.Peers.HandleMethod(peer.MethodPrefetchHead, "prefetch_head", m.servePrefetch)
 		m.Peers.ServeTurns(m.turns)
 		m.Peers.ServeBarriers(m.barriers)
 		m.Peers.Start()

@@ -14,6 +14,8 @@ const (
 	MaxSkippedRecordCount = 32
 
 	PrefetchTimeout = 2 * time.Second
+	// MaxPrefetchedHeadCount is the count of heads up to which the first table call of an instance prefetches a namespace.
+	MaxPrefetchedHeadCount = 4
 	// MaxMissedWriteCount is how many writes a cached head may have missed for its trees to be probably current.
 	MaxMissedWriteCount = 4
 	// MaxPartialViewCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.

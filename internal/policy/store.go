@@ -74,6 +74,8 @@ const (
 	// MaxDuplicateLateness ends the duplication for an operation that is long by nature.
 	MaxDuplicateLateness = 4
 	MaxSwapPollCount     = 3
+	// StartupGetCount is how many of its first GETs a new instance duplicates.
+	StartupGetCount = 16
 	// A sample renews the estimate after EstimateInterval samples or MaxEstimateAge.
 	EstimateInterval = 16
 	MaxEstimateAge   = time.Second

@@ -6,6 +6,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -44,22 +45,23 @@ func (s *Session) startSecondPass(ctx context.Context) {
 	}
 }
 
-// PrefetchNamespace fetches, in the background, the first head of a namespace. That needs no directory
-// page. If the head is the only one, every read needs the inner nodes in its root, so it fetches those too.
+// PrefetchNamespace fetches, in the background, the first head of a namespace. That needs no directory page. If the namespace
+// has only a few heads, most reads need the inner nodes in their roots, so it fetches those heads and nodes too, or has their owners do so.
 func (r Reader) PrefetchNamespace(ctx context.Context, namespace string) {
-	if r.Partitions.Peers != nil {
-		return // The owners have them.
-	}
 	r.startPrefetch(ctx, func(ctx context.Context) error {
-		view, err := r.Partitions.LoadHeadByStart(ctx, namespace)
-		if err != nil || !view.Keys.ContainsRange(keyrange.ForPrefix(namespace)) {
-			return err
-		}
-		return background.RunParallel(ctx, len(view.LiveRoot), func(ctx context.Context, index int) (err error) {
-			if pointer := &view.LiveRoot[index]; pointer.Height > 0 {
-				_, err = r.Partitions.Objects.GetNode(ctx, pointer.ID)
+		var starts []string
+		err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
+			if index == 0 {
+				_, err = r.Partitions.Directory.FindStart(ctx, directory.Position{Key: namespace})
+				starts = append(r.Partitions.Directory.ListNextStarts(keyrange.ForPrefix(namespace), false, policy.MaxPrefetchedHeadCount), namespace)
+			} else if r.Partitions.Peers == nil {
+				_, err = r.Partitions.LoadHeadByStart(ctx, namespace)
 			}
 			return err
 		})
+		if err != nil || len(starts) > policy.MaxPrefetchedHeadCount {
+			return err
+		}
+		return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error { return r.Partitions.PrefetchHead(ctx, starts[index]) })
 	})
 }

@@ -24,8 +24,9 @@ import (
 // Client is one instance's access to the store, with the services that every layer above needs.
 type Client struct {
 	instance.Services
-	Requests  *telemetry.StoreRequests
-	callCount atomic.Int64
+	Requests        *telemetry.StoreRequests
+	callCount       atomic.Int64
+	startupGetCount atomic.Int64
 
 	store                               objectstore.Store
 	startedAt                           time.Time

@@ -29,5 +29,10 @@ func (c *Client) shouldDuplicate(ctx context.Context) bool {
 		return false
 	}
 	lateness := float64(time.Since(startedAt)) / float64(c.GetDelay(policy.Timeout(c.Settings.DuplicateDelay)))
-	return startedAt.IsZero() || lateness >= 1 && lateness < policy.MaxDuplicateLateness
+	return c.countStartupGet() || startedAt.IsZero() || lateness >= 1 && lateness < policy.MaxDuplicateLateness
+}
+
+// countStartupGet reports whether a GET is on the way to the instance's first answer: from the descriptor down to a leaf, one after the other.
+func (c *Client) countStartupGet() bool {
+	return c.startupGetCount.Load() < policy.StartupGetCount && c.startupGetCount.Add(1) <= policy.StartupGetCount && !c.IsLongLived()
 }

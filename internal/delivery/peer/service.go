@@ -35,6 +35,7 @@ const (
 	MethodReserveMerge
 	MethodFinishMerge
 	MethodCreateHead
+	MethodPrefetchHead
 )
 
 // A fleet uses these methods only if it has no member of an earlier release.

@@ -54,15 +54,16 @@ func TestPagesMergeEmptiedPartitions(t *testing.T) {
 			time.Sleep(time.Hour)
 			requireEqual(c.t, "idleRequestCount", len(reader.GetRequests(scenario.MatchAll)), 0)
 
-			// The directory page and two heads. No node has a deleted key.
+			// Two heads. No node has a deleted key.
 			cold := c.openInstance()
+			time.Sleep(scenario.RoundTrip) // For the directory page.
 			cold.ClearRequests()
 			cold.listQueue(reverse)
 			names := map[string]bool{}
 			for _, request := range cold.GetRequests(scenario.MatchAll) {
 				names[request.Name] = true
 			}
-			requireEqual(c.t, "objectCount", len(names), 3)
+			requireEqual(c.t, "objectCount", len(names), 2)
 			c.requireHistory(keys[9], "1", absent)
 			c.requireIntact()
 		})

@@ -26,13 +26,16 @@ const (
 // OpenDirectory reads the descriptor, after creating the database if the
 // settings allow that. It refuses a store that ignores conditional writes.
 func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, error) {
-	var descriptor listing
-	var isMissing bool
+	ctx = storeio.MarkStart(ctx)
+	var directory *Directory
 	format := &Format{client: client}
 	steps := []func(context.Context) error{
-		func(ctx context.Context) (err error) {
-			descriptor, err = findDescriptor(ctx, client)
-			if isMissing = errors.Is(err, failure.ErrDatabaseNotFound); isMissing && client.Settings.CreateIfMissing {
+		func(ctx context.Context) error {
+			descriptor, err := findDescriptor(ctx, client)
+			if err == nil {
+				directory = newDirectory(client, descriptor)
+				directory.prefetchOnlyPage()
+			} else if errors.Is(err, failure.ErrDatabaseNotFound) && client.Settings.CreateIfMissing {
 				return nil
 			}
 			return err
@@ -52,13 +55,16 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 	} else if err = background.RunParallel(ctx, len(steps)-1, runStep); err == nil {
 		err = runStep(ctx, len(steps)-1) // Not in parallel: the probe would write to a location that has no database.
 	}
-	if err == nil && isMissing {
-		descriptor, err = createEmptyDatabase(ctx, client)
-	}
 	if err != nil {
 		return nil, err
 	}
-	directory := newDirectory(client, descriptor)
+	if directory == nil {
+		descriptor, err := createEmptyDatabase(ctx, client)
+		if err != nil {
+			return nil, err
+		}
+		directory = newDirectory(client, descriptor)
+	}
 	directory.Format, format.names = format, directory.Names
 	if format.IsUpgradePending() {
 		client.SetWriteGate(format.checkPut)

@@ -263,6 +263,13 @@ func (d *Directory) addStartsLocked(starts []string) {
 	}
 }
 
+// prefetchOnlyPage starts to load the page of a directory that has only one, because every call needs that.
+func (d *Directory) prefetchOnlyPage() {
+	if len(d.pages) == 1 {
+		d.client.Tasks.StartGoroutine(func(ctx context.Context) { d.prefetchPages(storeio.MarkStart(ctx)) })
+	}
+}
+
 func (d *Directory) prefetchPages(ctx context.Context) {
 	pages := d.getUnloadedPages(keyrange.Range{})
 	for batch := range slices.Chunk(pages[:min(len(pages), maxPrefetchedPages)], prefetchBatchSize) {

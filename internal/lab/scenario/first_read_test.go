@@ -1,0 +1,62 @@
+package scenario_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+func TestOpeningLoadsOnlyDirectoryPage(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("c=1")
+		reader := c.openInstance()
+		time.Sleep(scenario.RoundTrip)
+		requireEqual(c.t, "roundTripCount", measureRoundTrips(func() { reader.requireValues("c=1") }), 1)
+	})
+}
+
+func TestOnlyFirstGetsOfInstanceAreDuplicated(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("c=1")
+		matchHead := c.matchHead(scenario.MethodGet, "c")
+		reader := c.openShortLivedInstance(func(settings *config.Config) { settings.DuplicateDelay = time.Second })
+		countGets := func() int {
+			reader.ClearRequests()
+			reader.requireValues("c=1")
+			return len(reader.GetRequests(matchHead))
+		}
+		requireEqual(c.t, "getCount of the first read", countGets(), 2)
+		for range policy.StartupGetCount {
+			countGets()
+		}
+		requireEqual(c.t, "getCount of a later read", countGets(), 1)
+	})
+}
+
+func TestPrefetchOfNamespaceSavesOneTreeLevelInEachHead(t *testing.T) {
+	for mode, openReader := range map[string]func(*cluster) *instance{
+		"store-only": func(c *cluster) *instance { return c.openInstance() },
+		"peers":      func(c *cluster) *instance { return c.openFleet(2).members[0].instance },
+	} {
+		roundTripCounts := map[bool]int{}
+		for _, prefetches := range []bool{false, true} {
+			runScenario(t, threePartitions, func(c *cluster) {
+				c.operator.commitValues(makePairs(formatKeys("c%03d", 300), "1")...)
+				c.compactDatabase()
+				reader := openReader(c)
+				if prefetches {
+					engine.UnwrapHandle(reader.DB).GetReader().PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
+				}
+				time.Sleep(4 * scenario.RoundTrip)
+				roundTripCounts[prefetches] = measureRoundTrips(func() { reader.requireValues("c100=1") })
+			}, withSmallNodes)
+		}
+		// The next level is then fetched beside the GET that confirms the head.
+		requireEqual(t, mode+": saved round trips", roundTripCounts[false]-roundTripCounts[true], 2)
+	}
+}
