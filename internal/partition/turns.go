@@ -2,7 +2,9 @@ package partition
 
 import (
 	"context"
+	"errors"
 
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -15,8 +17,8 @@ import (
 // Only an owner's grant has a partial view.
 func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) (turn.Grant, error) {
 	if start, err := m.Directory.FindStart(ctx, directory.Position{Key: request.GetFirstKey()}); err == nil && m.Peers != nil {
-		if grant, err := m.Peers.AcquireTurn(ctx, start, request); err == nil {
-			return grant, nil
+		if grant, err := m.Peers.AcquireTurn(ctx, start, request); !errors.Is(err, peer.ErrNoOwner) {
+			return grant, err
 		}
 	}
 	request.TurnTimeout = m.Store.GetDelay(policy.MaxTurnDuration) // A local closure cannot die alone.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
 // commitItems commits the items of one run of a closure. It returns nil if the attempt has committed.
@@ -80,7 +81,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.hasPrewrites {
 		a.lastPrewriteDuration.Store(int64(time.Since(a.lease.startedAt)))
 	}
-	result, err := a.waitForOutcome(ctx, submission, a.plan.commit)
+	result, err := a.waitForCommit(ctx, submission)
 	if err != nil {
 		if a.isInDoubt = submission.MayApply(); errors.As(err, new(*retryError)) || errors.Is(err, overload.ErrShed) || ctx.Err() == nil && errors.Is(err, context.DeadlineExceeded) {
 			return a.settleOutcome(ctx, err)
@@ -94,6 +95,16 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	a.isRejectionUnstored = !submission.MayApply() && !result.View.IsPartial() && result.Rejection.Reason == head.ReasonStaleRead &&
 		result.View.Head.FindOutcome(commit).Code == head.CodeNotApplied
 	return a.settleOutcome(ctx, a.explainOutcome(result.Outcome))
+}
+
+// waitForCommit is waitForOutcome for the Commit. One that may wait for others in a key's queue leaves time for an Abort.
+func (a *attempt) waitForCommit(ctx context.Context, submission *partition.Submission) (partition.Result, error) {
+	if a.turn.isGranted() {
+		var cancel context.CancelFunc
+		ctx, cancel = a.limitWait(ctx)
+		defer cancel()
+	}
+	return a.waitForOutcome(ctx, submission, a.plan.commit)
 }
 
 // settleOutcome aborts the attempt if it is in doubt. It returns nil if the attempt has committed, and otherwise cause.

@@ -34,7 +34,8 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 		for _, write := range p.writes[:min(len(p.writes), policy.MaxTurnKeyCount)] {
 			writesKey := func(b conflict.Blocker) bool {
 				in := p.view.FindIntent(b.ID)
-				return a.resolver.MayBeRunning(b) && in != nil && in.HasWriteIn(keyrange.ForKey(write.Key))
+				return a.resolver.MayBeRunning(b) && in != nil && (in.HasWriteIn(keyrange.ForKey(write.Key)) ||
+					slices.Contains(in.Locks, head.Lock{Keys: keyrange.ForKey(write.Key), IsExclusive: true, IsAdvisory: true}))
 			}
 			if !write.IsAbsenceCheck() && !isAppend(write) && slices.ContainsFunc(blockers, writesKey) {
 				a.contendedKeys.Add(strings.Clone(write.Key), time.Now())

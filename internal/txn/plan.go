@@ -149,13 +149,15 @@ func getUnwrittenPrimaryKey(key string, view *partition.View) string {
 	return max(head.CutIndexValue(key), view.Keys.Start)
 }
 
-// selectPrimary returns the part whose writes gain most from being in the Commit: one with a contended key, then one with a contended add,
+// selectPrimary returns the part whose writes gain most from being in the Commit: the first with a contended key, then one with a contended add,
 // then one with a busy key, then one that is slow to reach, then one with any add, then the one with most writes, then the busiest.
 func (a *attempt) selectPrimary(ctx context.Context, parts []*part) *part {
+	if index := slices.IndexFunc(parts, a.hasContendedWrite); index >= 0 {
+		return parts[index] // Rivals that chose different ones would block each other's Commits.
+	}
 	hasAdd := func(p *part) bool { return slices.ContainsFunc(p.writes, isAddOrMerge) }
 	for _, isPreferred := range []func(*part) bool{
 		func(p *part) bool { return len(p.writes) > 0 },
-		a.hasContendedWrite,
 		func(p *part) bool {
 			hasOtherAdd := slices.ContainsFunc(parts, func(other *part) bool { return other != p && hasAdd(other) })
 			return (!p.view.IsPartial() || hasOtherAdd) && a.hasContendedAdd(ctx, p)

@@ -115,14 +115,14 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
 		return false
 	}
-	if a.releaseTurn(); time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
+	if a.releaseTurn(); c.queue.lossCount >= policy.MaxRaceCount || time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
 		return false
 	}
-	if c.queue.recordStaleRead(retry.staleKey); c.selectTurnKey() == "" || !c.hasLostRace(ctx, retry.staleKey) {
+	if c.queue.recordStaleRead(retry.staleKey); c.selectTurnKey(ctx) == "" || !c.hasLostRace(ctx, retry.staleKey) {
 		return false
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
-	c.queue.key, c.queue.lossCount, a.status = c.selectTurnKey(), c.queue.lossCount+1, head.Status{}
+	c.queue.key, c.queue.lossCount, a.status = c.selectTurnKey(ctx), c.queue.lossCount+1, head.Status{}
 	a.retained = &repair{accepted: a.prewritten, rejected: []keyrange.Range{a.statusView.Keys}, fences: c.fences}
 	return true
 }

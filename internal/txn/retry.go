@@ -11,7 +11,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
-	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -79,12 +78,12 @@ func (q *queuePosition) recordStaleRead(key string) {
 
 // planTurn reports whether the attempt after a waits for a turn.
 func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool {
-	q, key := &c.queue, c.selectTurnKey()
+	q, key := &c.queue, c.selectTurnKey(ctx)
 	if key == "" {
 		return false
 	}
 	// A prediction fails through no fault of its reader, and the oldest call reads none after that.
-	isFairLoss := a.turn.isFromOwner() && slices.ContainsFunc(a.turn.Versions, func(version turn.Version) bool { return version.IsPredicted })
+	isFairLoss := a.turn.isFromOwner() && a.turn.hasPrediction()
 	if c.partitions.Peers == nil || a.turn.isGranted() && !a.turn.isFromOwner() {
 		// A Commit that falls below the watermark has only lost again. Its lock would make more of them do so.
 		isLate := retry.cause == telemetry.RetryAborted && q.lossCount > 0

@@ -229,7 +229,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 		return Commit{}, &retryError{cause: telemetry.CommitWaiting}
 	}
 	if !a.turn.isGranted() && !t.hasIntents {
-		if c.queue.key = c.selectTurnKey(); c.queue.key != "" {
+		if c.queue.key = c.selectTurnKey(ctx); c.queue.key != "" {
 			return Commit{}, errNeedsTurn
 		}
 	}

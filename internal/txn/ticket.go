@@ -40,9 +40,10 @@ func getWinnerQueueTime(version *tree.Entry) time.Duration {
 }
 
 // deferToOlderCalls reports whether t has rewritten a key that older calls are racing for. The next attempt then waits for them.
+// A run that follows another of this instance shares the PUT of that, and so need not wait.
 func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 	q := &c.queue
-	if c.partitions.Peers != nil || q.lossCount > 0 || t.hasIntents || t.readCount > policy.MaxTurnKeyCount {
+	if c.partitions.Peers != nil || q.lossCount > 0 || t.hasIntents || t.turn.hasPrediction() || t.readCount > policy.MaxTurnKeyCount {
 		return false
 	}
 	for index := range t.readEntries {

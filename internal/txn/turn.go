@@ -66,13 +66,17 @@ func (t *activeTurn) isGranted() bool { return t.View != nil }
 
 func (t *activeTurn) isFromOwner() bool { return t.isGranted() && t.View.IsPartial() }
 
+func (t *activeTurn) hasPrediction() bool {
+	return slices.ContainsFunc(t.Versions, func(version turn.Version) bool { return version.IsPredicted })
+}
+
 func (t *activeTurn) includesKey(key string) bool {
 	return t.isGranted() && (slices.Contains(t.request.RewrittenKeys, key) || slices.Contains(t.request.ReadKeys, key))
 }
 
 // selectTurnKey returns the lowest contended key that the last run has rewritten, or "". A key that is only
 // read counts from the second failure on: a record that all transactions read must not put them all in one queue.
-func (c *call) selectTurnKey() string {
+func (c *call) selectTurnKey(ctx context.Context) string {
 	t, staleCounts := c.queue.lastRun, c.queue.staleCounts
 	if t == nil || c.isLocking || t.readCount > policy.MaxTurnKeyCount || t.runDuration >= time.Duration(policy.MaxTurnDuration) {
 		return ""
@@ -87,7 +91,26 @@ func (c *call) selectTurnKey() string {
 			readKey = cmp.Or(readKey, key)
 		}
 	}
-	return cmp.Or(rewrittenKey, readKey)
+	return cmp.Or(rewrittenKey, readKey, c.selectOverwrittenKey(ctx))
+}
+
+// selectOverwrittenKey returns the lowest contended key that the last run has overwritten, if another is in a different head and so has to be an intent.
+func (c *call) selectOverwrittenKey(ctx context.Context) string {
+	if c.partitions.Peers == nil || len(c.queue.lastRun.writes)+c.queue.lastRun.readCount > policy.MaxTurnKeyCount {
+		return ""
+	}
+	var keys []string
+	for key, writes := range c.queue.lastRun.writes {
+		if writes[0].IsUnconditional() && c.isKeyContended(key) {
+			keys = append(keys, key)
+		}
+	}
+	if slices.Sort(keys); len(keys) > 1 {
+		if selected, err := c.partitions.SelectKeysInHead(ctx, keys[0], keys); err == nil && len(selected) < len(keys) {
+			return keys[0]
+		}
+	}
+	return ""
 }
 
 // newTurnRequest returns the request for the keys that the last run has read in the head of c.queue.key.
@@ -95,7 +118,11 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	c, q := a.call, &a.call.queue
 	q.priority = cmp.Or(q.priority, c.priority)
 	request := turn.Request{Transaction: a.owner.ID, Priority: q.priority, HasLost: q.lossCount > 0}
-	keys, err := a.partitions.SelectKeysInHead(ctx, q.key, q.lastRun.listReadKeys())
+	keys := q.lastRun.listReadKeys()
+	if !slices.Contains(keys, q.key) {
+		keys = append(keys, q.key)
+	}
+	keys, err := a.partitions.SelectKeysInHead(ctx, q.key, keys)
 	for _, key := range keys {
 		if len(q.lastRun.writes[key]) > 0 {
 			request.RewrittenKeys = append(request.RewrittenKeys, key)
@@ -108,7 +135,7 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	for key, count := range q.staleCounts {
 		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || q.lastRun.hasRangeRead)
 	}
-	for key := range q.lastRun.writes {
+	for _, key := range q.lastRun.ListWrittenKeys() {
 		if c.isKeyContended(key) && err == nil {
 			keys, err = a.partitions.SelectKeysInHead(ctx, q.key, []string{key})
 			request.ReadsStored = request.ReadsStored || len(keys) == 0

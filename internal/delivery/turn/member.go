@@ -82,6 +82,24 @@ func (q *keyQueue) findLastMember(end *member, isWriter bool) (last *member) {
 	return last
 }
 
+// findFailedAnnouncer returns a member that is not going to commit and has not noticed that yet, or nil.
+func (q *keyQueue) findFailedAnnouncer() *member {
+	for _, m := range q.members {
+		if m.hasEnded() && !m.announcedAt.IsZero() && !m.isCommitOver() && !background.IsClosed(m.getNextEvent()) {
+			return m
+		}
+	}
+	return nil
+}
+
+// getNextEvent returns a channel that is closed when the Commit of m arrives or, if it has, gets its outcome.
+func (m *member) getNextEvent() chan struct{} {
+	if m.commit == nil {
+		return m.arrived
+	}
+	return m.commit.Done
+}
+
 func (q *keyQueue) hasWriter() bool { return q.findLastMember(nil, true) != nil }
 
 func (t *Table) appendMemberLocked(m *member) {
@@ -93,7 +111,7 @@ func (t *Table) appendMemberLocked(m *member) {
 	}
 }
 
-// removeEndedMembersLocked keeps a failed member whose Commit is still queued, so that it overtakes no other.
+// removeEndedMembersLocked keeps a failed member whose Commit is still queued, so that it overtakes no other in its PUT.
 func (t *Table) removeEndedMembersLocked(q *keyQueue) {
 	q.members = slices.DeleteFunc(q.members, func(m *member) bool {
 		isRemoved := m.hasEnded() && (m.commit == nil || m.isCommitOver()) && q.running != m

@@ -74,7 +74,7 @@ func (t *Table) NoticeRequest(p *delivery.Pending, view *delivery.View) {
 		}
 	}
 	t.recordDelayLocked(m)
-	m.commit = p
+	m.commit, p.HasTurn = p, m.hasHadTurn()
 	close(m.arrived)
 	if t.setVersionsLocked(m, commit); !m.isPinned {
 		t.predictTimestampLocked(m, commit, view, 0)
@@ -151,17 +151,16 @@ func (t *Table) predictVersions(m *member) (versions []Version, awaited chan str
 	defer t.mutex.Unlock()
 	var sources []*member
 	for _, q := range m.queues {
+		if failed := q.findFailedAnnouncer(); failed != nil && t.getRecentDelayLocked(q) > t.getDelay(policy.PrewriteDuration) {
+			return nil, failed.getNextEvent() // Prewrites are late, so its intents probably block those of the closures that replace it.
+		}
 		source := q.findLastMember(m, true)
 		if source == nil {
 			continue
 		}
 		version := source.versions[q.key]
-		switch {
-		case !version.IsUnknown && !m.ReadsStored:
-		case source.commit == nil:
-			return nil, source.arrived
-		default:
-			return nil, source.commit.Done
+		if version.IsUnknown || m.ReadsStored {
+			return nil, source.getNextEvent()
 		}
 		if m.NeedsTimestamps {
 			q.pinTimestamps(source)

@@ -69,9 +69,12 @@ func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOt
 		return cmp.Compare(t.members[first.Request.Owner.ID].sequence, t.members[second.Request.Owner.ID].sequence)
 	})
 	isSelected, cursors := map[*member]bool{}, map[*keyQueue]int{}
+	// A Commit's attempt may have intents that block an earlier member's prewrites. So one that is going
+	// to fail waits for nobody, and none waits for a member that is known to conflict in other heads.
+	isPassed := func(m *member) bool { return m.hasEnded() || isSelected[m] || m.OutlastsCommit && m.commit == nil }
 	hasPredecessor := func(m *member) bool {
 		return slices.ContainsFunc(m.queues, func(q *keyQueue) bool {
-			for cursors[q] < len(q.members) && (q.members[cursors[q]].hasEnded() || isSelected[q.members[cursors[q]]]) {
+			for cursors[q] < len(q.members) && isPassed(q.members[cursors[q]]) {
 				cursors[q]++
 			}
 			return cursors[q] < len(q.members) && q.members[cursors[q]].sequence < m.sequence
@@ -79,7 +82,7 @@ func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOt
 	}
 	for _, p := range commits {
 		m := t.members[p.Request.Owner.ID]
-		isEarly := hasPredecessor(m) || !m.hasEnded() && time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp
+		isEarly := !m.hasEnded() && (hasPredecessor(m) || time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp)
 		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxTurnDuration) {
 			continue
 		}
@@ -99,6 +102,6 @@ func (m *member) applyTimestamp(p *delivery.Pending, clock uint64) uint64 {
 		commit.Timestamp, commit.MinTimestamp = min(commit.Timestamp, m.timestamp), max(commit.MinTimestamp, m.timestamp)
 	}
 	timestamp := max(min(commit.Timestamp, commit.MaxTimestamp), commit.MinTimestamp, clock+1)
-	p.Request, p.HasTurn, m.timestamp, m.isPinned = &commit, m.hasHadTurn(), timestamp, true
+	p.Request, m.timestamp, m.isPinned = &commit, timestamp, true
 	return timestamp
 }

@@ -229,6 +229,9 @@ func (t *Table) passTurnLocked(m *member) {
 	if m.timer != nil {
 		m.timer.Stop()
 	}
+	if len(m.queues) == 0 {
+		t.forgetMemberLocked(m)
+	}
 	for _, q := range m.queues {
 		if q.running == m {
 			q.running = nil

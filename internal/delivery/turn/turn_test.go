@@ -80,3 +80,14 @@ func TestTurnReadsStoredVersionAfterPredecessorFails(t *testing.T) {
 		})
 	}
 }
+
+// The intents of its attempt may be what delays the announced Commit.
+func TestStaleCommitWaitsForNoAnnouncement(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		f.announceValue("first")
+		stale := delivery.NewPending(&head.Request{Kind: head.KindCommit, Reads: []head.Read{{}}, Writes: []head.Write{{Key: "key"}}})
+		if f.NoticeRequest(stale, f.view); len(f.orderRequests(f.view, []*delivery.Pending{stale})) == 0 {
+			t.Error("the Commit waits")
+		}
+	})
+}

@@ -182,3 +182,17 @@ func TestPrewrittenAppendReadsEachStatusObjectOnce(t *testing.T) {
 		requireEqual(c.t, "lookupCount", writer.getCounter("intents:looked_up"), 1)
 	}, withLongExpiry)
 }
+
+// One of the two keys is an intent, so a commit takes two round trips. With advisory locks it takes five.
+func TestOverwritesInTwoPartitionsTakeTurns(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		members := c.openFleet(4).members
+		stopLoops := c.startClosedLoops(members, 2, putValues("a=1", "b=1"))
+		time.Sleep(5 * time.Second)
+		stopLoops() // Each member now knows both keys to be contended.
+		stopLoops = c.startClosedLoops(members, 2, putValues("a=2", "b=2"))
+		time.Sleep(5 * time.Second)
+		commitCount, _ := stopLoops()
+		requireAtMost(c.t, "minimum of commitCount", 35, commitCount)
+	})
+}

@@ -14,6 +14,12 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, requests []*delivery.Pendin
 	}
 	// Refusals of other kinds already answer the waits for an owner, and those for this instance's CPU.
 	median := requests[len(requests)/2]
+	for index := len(requests)/2 + 1; median.HasTurn; index++ { // Such a Commit waits for its predecessors, and not for the head.
+		if index == len(requests) {
+			return false
+		}
+		median = requests[index]
+	}
 	age := time.Since(median.EnqueuedAt) - overload.GetLagTime(t.store.Overload.GetLag())
 	return (median.IsForwarded || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
 }
