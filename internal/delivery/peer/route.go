@@ -57,7 +57,7 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 			declined = append(declined, p)
 		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
-		case c == nil && (p.IsForwarded && !(p.IsDeferrable && hasOtherOwner) || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !hasOwner || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true

@@ -104,7 +104,7 @@ func (m *Mesh) prepareMessage(outgoing message) []byte {
 	if !m.isServing() {
 		outgoing.flags |= flagResigned
 	}
-	if table := m.getTable(); m.service.isCPULimited.Load() || table.HasLegacyMembers() && (m.self.ID.IsClient() || table.IsDrained(m.self.ID)) {
+	if table := m.getTable(); m.isDegraded() || table.HasLegacyMembers() && (m.self.ID.IsClient() || table.IsDrained(m.self.ID)) {
 		outgoing.flags |= flagCPULimited
 	}
 	if m.Tasks.IsDraining() {

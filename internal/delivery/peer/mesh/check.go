@@ -44,11 +44,12 @@ func (m *Mesh) checkPeer(ctx context.Context, p *peer, requested chan struct{}) 
 		}
 		m.mutex.Lock()
 		isFinished := len(requested) == 0 && (p.getHealth() == placement.Healthy || m.peers[p.id] != p)
-		if isFinished {
+		switch {
+		case isFinished:
 			p.checkRequested = nil
-		} else if p.unreachableAt.IsZero() {
+		case p.unreachableAt.IsZero():
 			interval = m.Settings.AddJitter(policy.ResignedPingInterval)
-		} else if p.isLeaving || p.repliedAt.IsZero() && !p.hasTimedOut {
+		case p.isLeaving || p.repliedAt.IsZero() && !p.hasTimedOut:
 			// It has probably exited. After a restart of the fleet, that is half of the roster.
 			interval = m.Settings.AddJitter(2 * policy.MaxPingBackoff)
 		}

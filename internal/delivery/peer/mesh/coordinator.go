@@ -53,8 +53,8 @@ func (m *Mesh) sendReports(ctx context.Context) {
 			if _, err := m.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
 				m.recordRoundTrip(id, time.Since(measuredAt))
 			}
-		} else if m.recordReport(report); !m.coordinator.isRunning.Swap(true) {
-			m.Tasks.StartGoroutine(m.runCoordinator)
+		} else {
+			m.recordReport(report)
 		}
 	}
 }
@@ -86,6 +86,9 @@ func (m *Mesh) serveReport(d *codec.Decoder) error {
 func (m *Mesh) recordReport(report *placement.Report) {
 	for _, id := range report.Unreachable {
 		m.CheckSilentMember(id, policy.ReassignmentDelay)
+	}
+	if m.findCoordinator() == m.self.ID && !m.coordinator.isRunning.Swap(true) {
+		m.Tasks.StartGoroutine(m.runCoordinator)
 	}
 	if m.isUnreachable(report.Member) {
 		m.CheckMember(report.Member)

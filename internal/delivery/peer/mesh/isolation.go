@@ -19,7 +19,17 @@ type isolation struct {
 }
 
 // isolatedPeriod may start in the future. endsAt is zero until a member replies.
-type isolatedPeriod struct{ startsAt, endsAt time.Time }
+type isolatedPeriod struct {
+	startsAt, endsAt time.Time
+	isFlapping       bool
+}
+
+// isFlapping reports whether this instance has been isolated repeatedly. It then counts as degraded.
+// The coordinator cannot be relied on to notice that, as it may be this instance.
+func (m *Mesh) isFlapping() bool {
+	period := m.isolation.period.Load()
+	return period != nil && period.isFlapping && m.IsIsolated()
+}
 
 // IsIsolated reports whether this instance reaches no other member.
 func (m *Mesh) IsIsolated() bool {
@@ -34,7 +44,7 @@ func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 		i.firstLostAt = time.Now()
 	}
 	if m.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
-		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt})
+		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt, isFlapping: m.isFlapping()})
 	} else if i.lostCount == policy.IsolationPeerCount {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
 	}
@@ -53,7 +63,7 @@ func (m *Mesh) endIsolationLocked() {
 	case period.endsAt.IsZero():
 		m.forgetFailuresLocked(i.firstLostAt)
 		if period.startsAt.Sub(i.reconnectedAt) < policy.FlapMemory {
-			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory)})
+			i.period.Store(&isolatedPeriod{period.startsAt, now.Add(policy.FlapMemory), true})
 		} else {
 			i.period.Store(nil)
 		}

@@ -30,7 +30,7 @@ const (
 type messageFlags byte
 
 const (
-	// flagResigned and flagCPULimited describe the sender. The latter also keeps legacy members from sending work to one that takes none.
+	// flagResigned and flagCPULimited describe the sender. The latter stands for every reason to prefer another owner.
 	flagResigned messageFlags = 1 << iota
 	flagCPULimited
 	// flagSpan means that a span context follows the header. It exists only in the encoding.

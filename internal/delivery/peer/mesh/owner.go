@@ -47,12 +47,14 @@ func (m *Mesh) getHealth(id MemberID) placement.Health {
 		return placement.Down
 	case id != m.self.ID:
 		return current.getHealth(index)
-	case m.service.isCPULimited.Load():
+	case m.isDegraded():
 		return placement.Degraded
 	default:
 		return placement.Healthy
 	}
 }
+
+func (m *Mesh) isDegraded() bool { return m.service.isCPULimited.Load() || m.isFlapping() }
 
 // IsHealthy reports whether this instance is neither resigned, closing nor denied CPU time.
 func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimited.Load() }

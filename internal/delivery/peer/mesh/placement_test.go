@@ -131,6 +131,22 @@ func TestFaultOfWholeFleetMovesNothing(t *testing.T) {
 	}
 }
 
+func TestFlappingCoordinatorLosesItsRoleAndItsHead(t *testing.T) {
+	runFleet(t, 0, func(t *testing.T, f *testFleet) {
+		const headCount = 6
+		members, _ := f.startBusyFleet(headCount, headCount)
+		flapping, others := f.separateMember(members[0].getTable().Coordinator)
+		for step := range 16 {
+			flapping.node.SetCut(step%2 == 0, step%2 == 0)
+			go func() { _ = flapping.callSleep(others[0], 0) }() // It shows the cut.
+			time.Sleep(800 * time.Millisecond)
+		}
+		if table := others[0].getTable(); table.Coordinator == flapping.GetSelf() || slices.Contains(table.ListMembers(), flapping.GetSelf()) {
+			t.Errorf("assignment=%+v, expected one without %d", table.Assignment, flapping.GetSelf())
+		}
+	})
+}
+
 func TestBusyOwnerKeepsItsOnlyHead(t *testing.T) {
 	runFleet(t, 0, func(t *testing.T, f *testFleet) {
 		_, expected := f.startBusyFleet(5, 1)
