@@ -12,9 +12,6 @@ const (
 	InboxBypassTimeout = Timeout(400 * time.Millisecond)
 	// MaxOwnerLostRaceCount is how many races a request loses before an owner uses the inboxes of a second owner.
 	MaxOwnerLostRaceCount = 3
-	// InboxTimeoutFactor lengthens the leases and the retention of results where many commits go through inboxes. Those
-	// take about a second, and would otherwise each send a Hold, or be repeated because the watermark has passed them.
-	InboxTimeoutFactor = 4
 	// MaxInboxCount bounds the inboxes of one head.
 	MaxInboxCount = 64
 )

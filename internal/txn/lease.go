@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -65,7 +66,7 @@ func (a *attempt) getRenewalAge() time.Duration {
 
 func (d *dependencies) getMinExpiry() time.Duration {
 	if d.Overload.IsFallingBack() {
-		return policy.InboxTimeoutFactor * d.Settings.IntentExpiry
+		return config.InboxTimeoutFactor * d.Settings.IntentExpiry
 	}
 	return d.Settings.IntentExpiry
 }

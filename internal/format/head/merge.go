@@ -80,7 +80,8 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.Garbage = append(h.Garbage, upper.Garbage...)
 	h.raiseFences(upper.Fences)
 	h.Load.Window = Window{StartedAt: wallTime, SampleRevision: h.Revision, Credit: max(h.Load.Credit, upper.Load.Credit)}
-	h.Load.IsCoarse, h.Load.PeakDemand = h.Load.IsCoarse || upper.Load.IsCoarse, h.Load.PeakDemand+upper.Load.PeakDemand
+	h.Load.IsCoarse = h.Load.IsCoarse || upper.Load.IsCoarse
+	h.Load.PeakDemand = max(h.Load.PeakDemand, upper.Load.PeakDemand) + min(h.Load.PeakDemand, upper.Load.PeakDemand)/2 // Two peaks seldom coincide.
 
 	h.Live = append(h.Live, upper.Live...)
 	h.History = append(h.History, upper.History...)

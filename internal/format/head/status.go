@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // State is the state of an attempt. Committed and aborted are final.
@@ -185,7 +184,7 @@ func (h *Head) pruneRecords(wallTime uint64) {
 // GetResultRetention returns the least time for which the head's writer keeps results.
 func (l *Load) GetResultRetention(settings *config.Config) time.Duration {
 	if l.InboxCount > 1 {
-		return policy.InboxTimeoutFactor * settings.ResultRetention
+		return config.InboxTimeoutFactor * settings.ResultRetention
 	}
 	return settings.ResultRetention
 }

@@ -58,6 +58,9 @@ var removalMutations = []Mutation{
 	{"gc-leaves-compaction", removalTests, "TestGarbageCollectionFinishesPurgeOfDeadInstance", []Edit{
 		{"admin/gc.go", `view, err = c.remover.FinishCompaction(ctx, view)`, ``},
 	}},
+	{"start-key-holds-email-of-raw-key", "internal/format/head", "TestStartKeyHoldsNoRecognizableIdentifierOfUnstructuredKey", []Edit{
+		{"internal/format/head/separator.go", `match != nil`, `match != nil && false`},
+	}},
 	{"start-key-holds-index-value", removalTests, "TestSplitsLeaveNoIndexValueInStartKeys", []Edit{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
