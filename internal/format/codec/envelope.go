@@ -3,6 +3,7 @@
 package codec
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
@@ -36,7 +37,7 @@ const (
 	KindActivity      Kind = 'Y'
 	KindProbe         Kind = 'B'
 	KindImport        Kind = 'I'
-	KindTask          Kind = 'A'
+	KindTask          Kind = 'Q'
 	KindCursor        Kind = 'C'
 	KindFeedCursor    Kind = 'F'
 	KindToken         Kind = 'T'
@@ -57,19 +58,21 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // SealEnvelope returns magic, version, kind, the compressed payload and a CRC-32C of all four.
 func SealEnvelope(kind Kind, payload []byte) []byte {
-	return sealEnvelope(kind, payload, len(payload)*3/4, encoder.EncodeAll)
+	return sealEnvelope(kind, payload, encoder.EncodeAll)
 }
 
 // SealTransientEnvelope is SealEnvelope for an object that is soon replaced and seldom read.
 // It takes a sixth of the CPU time, and the result is 60% larger.
 func SealTransientEnvelope(kind Kind, payload []byte) []byte {
-	return sealEnvelope(kind, payload, len(payload), appendS2Block)
+	return sealEnvelope(kind, payload, appendS2Block)
 }
 
-func sealEnvelope(kind Kind, payload []byte, expectedSize int, compress compressor) []byte {
-	body := append(make([]byte, 0, expectedSize+minCompressedSize), magic...)
-	body = appendCompressed(append(body, FormatVersion, byte(kind)), payload, compress)
-	return binary.LittleEndian.AppendUint32(body, crc32.Checksum(body, checksumTable))
+func sealEnvelope(kind Kind, payload []byte, compress compressor) []byte {
+	return UseScratchEncoder(func(e *Encoder) []byte {
+		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), FormatVersion, byte(kind)), payload, compress)
+		e.Bytes = binary.LittleEndian.AppendUint32(e.Bytes, crc32.Checksum(e.Bytes, checksumTable))
+		return bytes.Clone(e.Bytes)
+	})
 }
 
 // OpenEnvelope verifies body and returns a Decoder for its payload. The error is
