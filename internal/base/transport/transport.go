@@ -21,6 +21,8 @@ var (
 	// ErrRefused is the ErrOverloaded of a request that has had no effect, and never will.
 	// A Transport that may deliver another copy of the request must not return it.
 	ErrRefused = fmt.Errorf("%w, and has not handled the request", ErrOverloaded)
+	// ErrUnsent is the ErrRefused of the sender's own queue. It says nothing about the receiver.
+	ErrUnsent = fmt.Errorf("%w, which was not sent", ErrRefused)
 )
 
 // Key is the public key of one Transport.

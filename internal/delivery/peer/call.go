@@ -98,6 +98,9 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		} else if !found {
 			break
 		}
+		if mayBeHandled && overload.GetPriority(ctx) == overload.PriorityRunningCommit {
+			ctx = overload.WithPriority(ctx, overload.PriorityInDoubt)
+		}
 		reply, err := s.CallMember(ctx, owner, method, payload)
 		if mayBeHandled = mayBeHandled || !errors.Is(err, transport.ErrRefused); errors.Is(err, mesh.ErrUnavailable) {
 			failedCount++

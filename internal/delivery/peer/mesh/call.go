@@ -89,6 +89,8 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 	if err == nil {
 		m.recordReply(p, reply, sentAt)
 		m.observeAssignment(p.id, reply.assignmentVersion)
+	} else if errors.Is(err, transport.ErrRefused) && !errors.Is(err, transport.ErrUnsent) {
+		m.recordRefusal(p)
 	} else if ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
 		m.markUnreachable(p, err)
 	}
@@ -120,4 +122,11 @@ func (m *Mesh) receiveMessage(encoded []byte) (message, error) {
 	incoming, err := decodeMessage(encoded)
 	m.observeVersion(incoming.rosterVersion)
 	return incoming, err
+}
+
+// recordRefusal keeps an overloaded member from counting as unreachable.
+func (m *Mesh) recordRefusal(p *peer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p.repliedAt = time.Now()
 }

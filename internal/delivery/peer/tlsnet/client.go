@@ -74,7 +74,7 @@ func (c *client) startCall(header transport.Header, request []byte, results chan
 	switch unansweredCount := c.callCount - c.replyCount; {
 	case c.readError != nil || unansweredCount >= maxCallCount:
 		defer c.mutex.Unlock()
-		return 0, cmp.Or(c.readError, transport.ErrRefused)
+		return 0, cmp.Or(c.readError, transport.ErrUnsent)
 	case unansweredCount == 0:
 		c.maxUnreadSize, c.progressAt = 0, time.Now()
 	}
@@ -84,7 +84,7 @@ func (c *client) startCall(header transport.Header, request []byte, results chan
 	c.calls[callTag] = results
 	c.mutex.Unlock()
 	if c.writer.sendMessage(callTag, request, mayBlock) != nil {
-		c.finishCall(callTag, callResult{err: transport.ErrRefused})
+		c.finishCall(callTag, callResult{err: transport.ErrUnsent})
 	}
 	return callTag, nil
 }
