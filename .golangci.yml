@@ -55,6 +55,11 @@ linters:
             - pkg: github.com/nuvola-fleet/ledger/internal/read
             - pkg: github.com/nuvola-fleet/ledger/internal/txn
             - pkg: github.com/nuvola-fleet/ledger/internal/engine
+        overload:
+          files: ["**/internal/overload/**", "!$test"]
+          allow:
+            - $gostd
+            - github.com/nuvola-fleet/ledger/internal/base
         format:
           files: ["**/internal/format/**", "!$test"]
           deny:

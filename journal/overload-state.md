@@ -56,6 +56,7 @@ The workload of `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` in peer m
 | Also: a relayed refusal stays final, and the simulated CPU does not look like a quota, 12 runs | 86-141 | 0-10 |
 | Also: the backlog rule in every queue, 3 runs | 20-28 | 4-5 |
 | The backlog rule only at the head's writer, less its lag, 24 runs | 50-139 | 0-44 |
+| Also: a refusal is a sign of life, and posted writes count as a backlog, 120 runs | At least 29 | 0-22 |
 
 The second row was mostly an error of the model: members saw no CPU time, considered themselves throttled, and passed their heads around. The two changes of the
 third row were not measured apart. In the fourth, callers counted their own refused calls as a backlog. The rule stays because of real machines, where a head

@@ -21,5 +21,5 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, requests []*delivery.Pendin
 		median = requests[index]
 	}
 	age := time.Since(median.EnqueuedAt) - overload.GetLagTime(t.store.Overload.GetLag())
-	return (median.IsForwarded || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
+	return (median.IsForwarded || median.WasSent || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
 }
