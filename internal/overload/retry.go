@@ -22,7 +22,7 @@ func getMaxWait(remaining time.Duration) time.Duration { return remaining / 2 }
 // Backoff paces the tries of one call that a peer refuses. The zero value is ready for use.
 type Backoff struct {
 	retryCount int
-	factor     time.Duration
+	factor     int
 	shedAt     time.Time
 }
 
@@ -36,7 +36,7 @@ func (s *State) WaitForRetry(ctx context.Context, b *Backoff, minDelay time.Dura
 	}
 	for {
 		b.factor = min(max(2*b.factor, 1), maxBackoffFactor)
-		delay := b.factor * minDelay
+		delay := time.Duration(b.factor) * minDelay
 		isLast := !b.shedAt.IsZero() && delay >= time.Until(b.shedAt)
 		if isLast {
 			delay = time.Until(b.shedAt)

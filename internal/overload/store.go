@@ -46,7 +46,7 @@ func (l *storeLoad) getPressure() float64 {
 func (l *storeLoad) addLatency(median, tail time.Duration, isLimited bool) {
 	l.median, l.minMedian = median, min(cmp.Or(l.minMedian, math.MaxInt64), max(median, 1))
 	switch inflation := l.getInflation(); {
-	case inflation < sparePressure && !(l.isQueueing && isLimited):
+	case inflation < sparePressure && (!l.isQueueing || !isLimited):
 		l.maxSlowMedian, l.isQueueing = 0, false
 	case l.maxSlowMedian == 0 && inflation >= 1:
 		l.maxSlowMedian = max(tail, median) * 3 / 2

@@ -10,19 +10,19 @@ import (
 
 func TestStoreIsOverloadedOnlyWhileItsLatencyKeepsGrowing(t *testing.T) {
 	for name, test := range map[string]struct {
-		milliseconds []time.Duration
+		milliseconds []int
 		isExpected   bool
 	}{
-		"queueing":      {[]time.Duration{50, 300, 500}, true},
-		"still queued":  {[]time.Duration{50, 300, 500, 300}, true},
-		"recovered":     {[]time.Duration{50, 300, 500, 50}, false},
-		"slowed":        {[]time.Duration{50, 900, 1100, 800}, false},
-		"distant store": {[]time.Duration{300, 600, 1100}, false},
-		"local store":   {[]time.Duration{1, 20, 100}, false},
+		"queueing":      {[]int{50, 300, 500}, true},
+		"still queued":  {[]int{50, 300, 500, 300}, true},
+		"recovered":     {[]int{50, 300, 500, 50}, false},
+		"slowed":        {[]int{50, 900, 1100, 800}, false},
+		"distant store": {[]int{300, 600, 1100}, false},
+		"local store":   {[]int{1, 20, 100}, false},
 	} {
 		var load storeLoad
 		for _, latency := range test.milliseconds {
-			load.addLatency(latency*time.Millisecond, latency*time.Millisecond, false)
+			load.addLatency(time.Duration(latency)*time.Millisecond, time.Duration(latency)*time.Millisecond, false)
 		}
 		if (load.getPressure() >= 1) != test.isExpected {
 			t.Errorf("%s: pressure=%g, expected an overload: %t", name, load.getPressure(), test.isExpected)

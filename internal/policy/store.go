@@ -50,14 +50,14 @@ func GetStoreBackoff(retryCount int, isShared bool) time.Duration {
 // EstimateWriteTime returns the time below which the outcome of a write is unlikely to be known. pacingInterval is between the GETs of its head.
 func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOverloaded bool) time.Duration {
 	const pacedGetCount = 6
-	count := time.Duration(1)
+	count := 1
 	if isCombined {
 		count = 5 // The outbox's PUT, LIST and GET, and the head's PUT and GET.
 	}
 	if isOverloaded {
 		count = 2*count + 4
 	}
-	return max(count*roundTrip, pacedGetCount*pacingInterval)
+	return max(time.Duration(count)*roundTrip, pacedGetCount*pacingInterval)
 }
 
 // GetMaxLag returns the scheduling delay from which an instance refuses work. In peer mode it first gives

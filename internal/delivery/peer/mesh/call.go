@@ -86,12 +86,13 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 	if err == nil {
 		reply, err = m.receiveMessage(encoded)
 	}
-	if err == nil {
+	switch {
+	case err == nil:
 		m.recordReply(p, reply, sentAt)
 		m.observeAssignment(p.id, reply.assignmentVersion)
-	} else if errors.Is(err, transport.ErrRefused) && !errors.Is(err, transport.ErrUnsent) {
+	case errors.Is(err, transport.ErrRefused) && !errors.Is(err, transport.ErrUnsent):
 		m.recordRefusal(p)
-	} else if ctx.Err() == nil && !errors.Is(err, ErrOverloaded) {
+	case ctx.Err() == nil && !errors.Is(err, ErrOverloaded):
 		m.markUnreachable(p, err)
 	}
 	return reply, err
