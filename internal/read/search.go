@@ -148,27 +148,34 @@ func (q *cutSearch) readAtCut(ctx context.Context, use func(*Session) error) err
 
 // findCut returns a cut at which the ranges pass checkCut.
 func (q *cutSearch) findCut(ctx context.Context) (c *cut, err error) {
-	r, b := q.reader, &q.barriers
-	isOpen := func() bool { return c == nil && err == nil }
-	if b.useTime > 0 {
+	if q.barriers.useTime > 0 {
 		err = q.placeLastingBarriers(ctx)
 	} else {
 		c, err = q.checkCandidates(ctx)
 	}
-	for count := 0; isOpen() && (!q.isContended || b.useTime > 0) && count < policy.SequentialRoundCount; count++ {
+	if c == nil && err == nil && !q.reader.Settings.StoresBarriersAtOnce {
+		c, err = q.findCutWithoutPuts(ctx)
+	}
+	for c == nil && err == nil {
+		q.barriers.startStoring(ctx, q.ranges)
+		c, err = q.runRound(ctx, policy.MaxRunningRoundCount/2)
+	}
+	return c, err
+}
+
+// findCutWithoutPuts takes the first three steps, and returns nil if they fail.
+func (q *cutSearch) findCutWithoutPuts(ctx context.Context) (c *cut, err error) {
+	isOpen, hasBarriers := func() bool { return c == nil && err == nil }, q.barriers.useTime > 0
+	for count := 0; isOpen() && (!q.isContended || hasBarriers) && count < policy.SequentialRoundCount; count++ {
 		c, err = q.runRound(ctx, isSequential)
 	}
-	for count, hasOwners := 0, b.useTime == 0; isOpen() && hasOwners && count < policy.OwnerBarrierCount; count++ {
+	for count, hasOwners := 0, true; isOpen() && hasOwners && !hasBarriers && count < policy.OwnerBarrierCount; count++ {
 		if hasOwners, err = q.sampleBehindOwnerBarriers(ctx); err == nil {
 			c, err = q.checkCandidates(ctx)
 		}
 	}
-	for endAt := time.Now().Add(r.Store.GetDelay(policy.SamplingDuration)); isOpen() && time.Now().Before(endAt); {
+	for endAt := time.Now().Add(q.reader.Store.GetDelay(policy.SamplingDuration)); isOpen() && time.Now().Before(endAt); {
 		c, err = q.runRound(ctx, 1)
-	}
-	for isOpen() {
-		b.startStoring(ctx, q.ranges)
-		c, err = q.runRound(ctx, policy.MaxRunningRoundCount/2)
 	}
 	return c, err
 }

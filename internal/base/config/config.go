@@ -143,6 +143,9 @@ type Config struct {
 	ErasureSweepDelay time.Duration
 	// SwapPollInterval is between the GETs of a head during a PUT that may lose a race. Zero disables them.
 	SwapPollInterval time.Duration
+	// StoresBarriersAtOnce makes a read that needs a cut skip the steps before stored barriers. Without owners that saves a fifth of
+	// the requests. It is off because it delays writers more, and the simulation turns it on. See journal/read-barriers.md.
+	StoresBarriersAtOnce bool
 }
 
 // NewConfig returns the defaults.

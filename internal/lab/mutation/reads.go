@@ -74,7 +74,7 @@ var readMutations = []Mutation{
 		{"internal/read/statuses.go", `if s.cut != nil {`, `if false {`},
 	}},
 	{"read-stores-no-barrier", scenarios, "TestReadOfBusyHeadsStoresShortBarriers", []Edit{
-		{"internal/read/search.go", `b.startStoring(ctx, q.ranges)`, ``},
+		{"internal/read/search.go", `q.barriers.startStoring(ctx, q.ranges)`, ``},
 	}},
 	{"barriers-end-before-dependent-read", scenarios, "TestReadWhoseKeysDependOnBusyKeyEnds", []Edit{
 		{"internal/read/search.go", `failureCount > 0 {`, `false {`},

@@ -90,6 +90,7 @@ func drawThresholds(r Random, c *config.Config) {
 	c.MaxOutboxAge = DrawElement(r, 100*millisecond, time.Hour, c.MaxOutboxAge)
 	c.DuplicateDelay = DrawElement(r, 0, 20*millisecond, c.DuplicateDelay)
 	c.SwapPollInterval = DrawElement(r, 0, 20*millisecond, c.SwapPollInterval)
+	c.StoresBarriersAtOnce = r.DrawBool(0.3)
 	c.MergeDelay = DrawElement(r, millisecond, 100*millisecond, c.MergeDelay)
 	c.RepairPartitionCount = DrawElement(r, 1, 2, c.RepairPartitionCount, c.RepairPartitionCount)
 	if c.MinReplicaReadRate = DrawElement(r, 0.01, 0.01, 1, c.MinReplicaReadRate); c.MinReplicaReadRate <= 1 {
