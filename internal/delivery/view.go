@@ -70,8 +70,6 @@ type Freshness struct {
 	MaxAge time.Duration
 	// NeedsOwner excludes replicas, whose last revision may be older than the owner's.
 	NeedsOwner bool
-	// NeedsOwnReply excludes a later revision than the one that the accepted GET has returned.
-	NeedsOwnReply bool
 	// SharesCalls makes a caller wait for a running call to an owner for the same partial view, before it makes its own.
 	SharesCalls bool
 	// SpeculativeSequence, if set, accepts the last view that a wait has received for a key too. The caller compares View.Sequence with it.

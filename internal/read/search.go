@@ -195,7 +195,7 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 	freshness := r.Partitions.RequireFresh()
 	if spacing != isSequential && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
 		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
-		due, freshness = time.After(interval), partition.Freshness{Sequence: freshness.Sequence, NeedsOwnReply: true}
+		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
 	}
 	for round := q.startRound(ctx, targets, freshness); ; {
 		select {

@@ -13,9 +13,6 @@ import (
 
 // LoadView returns a complete view of the head that starts at start, or objectstore.ErrNotFound.
 func (h *Heads) LoadView(ctx context.Context, start string, freshness delivery.Freshness) (*delivery.View, error) {
-	if freshness.NeedsOwnReply {
-		return storedHead{h, start}.getView(ctx, func() (uint64, time.Time) { return h.GetSequence(), time.Now() })
-	}
 	return h.fetches.LoadView(ctx, start, storedHead{h, start}, freshness, nil)
 }
 
@@ -54,14 +51,9 @@ func (h storedHead) GetFetchInterval(outstandingCount int) (interval time.Durati
 }
 
 func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, time.Time)) error {
-	_, err := h.getView(ctx, beginRequest)
-	return err
-}
-
-func (h storedHead) getView(ctx context.Context, beginRequest func() (uint64, time.Time)) (*delivery.View, error) {
 	start, name := h.start, h.getName(h.start)
 	if err := h.store.WaitUntilGetIsDue(ctx, name); err != nil {
-		return nil, err
+		return err
 	}
 	sequence, requestedAt := beginRequest()
 	cached := h.GetView(start)
@@ -76,19 +68,19 @@ func (h storedHead) getView(ctx context.Context, beginRequest func() (uint64, ti
 		h.store.Telemetry.CountEvent(telemetry.CacheHeadHit)
 		view = delivery.NewView(cached.Head, cachedETag, cached.MemorySize)
 	case err != nil:
-		return nil, err
+		return err
 	default:
 		h.store.Telemetry.CountEvent(telemetry.CacheHeadMiss)
 		if view, err = h.DecodeView(start, object, cached); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	view.Sequence, view.RequestedAt, view.IsCongested = sequence, requestedAt, h.store.IsCongested(name)
 	if cached == nil || view.Head != cached.Head || view.HasAbsorbed {
 		h.observer.NoticeFetchedLinks(view)
 	}
-	if view := h.StoreView(view); len(view.Intents) > 0 {
+	if view = h.StoreView(view); len(view.Intents) > 0 {
 		h.observer.NoticeFetchedIntents(view)
 	}
-	return view, nil
+	return nil
 }
