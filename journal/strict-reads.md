@@ -20,7 +20,7 @@ every other read sees commits in the order of their flips. The two orders differ
 | All reads follow timestamp order | It needs a clock bound, or a PUT for every read |
 | Wait for the intents in one revision, and order commits by their prewrites | Wrong: point reads do not wait, so they can see the flips in another order |
 | Two-phase read locks | Not built. A paused reader's locks must expire, so it has to validate anyway |
-| **Validate against revisions; lock only to make that succeed** | Chosen. A lost lock costs a retry. Advisory locks already existed |
+| **Validate against revisions; lock only to make that succeed** | Chosen. A lost lock costs a retry. [Barriers](read-barriers.md) later replaced the advisory locks |
 
 A second pass asks that nothing has changed. A **cut** asks less: everything is read after an instant, and everything that is
 seen was known to have committed before it. The instant can be the GET of one head, the anchor, whose own flips are then free.
