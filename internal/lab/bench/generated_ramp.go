@@ -21,9 +21,10 @@ const (
 	// timeoutRoundTrips replaces defaultTimeout where it is longer.
 	timeoutRoundTrips = 50
 
-	// The load is past capacity if, during a step, the answers of one kind fall
-	// below sustainedShare of its arrivals, and by at least minDeficit.
-	sustainedShare, minDeficit = 0.8, 10
+	// A kind lags if its answers are below sustainedShare of its arrivals. A rate at which one lags by
+	// minSuspectedDeficit is repeated, for up to maxRepeatCount steps or until it lags by minDeficit in those.
+	sustainedShare                                  = 0.8
+	minSuspectedDeficit, minDeficit, maxRepeatCount = 2, 10, 4
 )
 
 // loadStep is an interval with a constant arrival rate of the application.
@@ -37,14 +38,30 @@ type loadStep struct {
 	commitCount                 int
 }
 
-func (s *loadStep) isKindPastCapacity(kindIndex int) bool {
-	arrivalCount, answerCount := s.arrivalCounts[kindIndex], s.answerCounts[kindIndex]
-	return arrivalCount-answerCount >= minDeficit && float64(answerCount) < sustainedShare*float64(arrivalCount)
+// getMaxDeficit returns the most answers that a kind lacks in steps, among the kinds that lag.
+func getMaxDeficit(steps ...loadStep) (maxDeficit int) {
+	for kindIndex := range maxKindCount {
+		var arrivalCount, answerCount int
+		for _, step := range steps {
+			arrivalCount, answerCount = arrivalCount+step.arrivalCounts[kindIndex], answerCount+step.answerCounts[kindIndex]
+		}
+		if float64(answerCount) < sustainedShare*float64(arrivalCount) {
+			maxDeficit = max(maxDeficit, arrivalCount-answerCount)
+		}
+	}
+	return maxDeficit
 }
 
-func (s *loadStep) isPastCapacity() bool {
-	for kindIndex := range s.arrivalCounts {
-		if s.isKindPastCapacity(kindIndex) {
+// isPastCapacity calls runStep, whose rate is constant, until it can tell whether that rate is past the capacity of some kind.
+//
+// One step cannot tell. A rare kind has too few arrivals in it. And the first step at a rate also
+// lags by the growth of the running transactions, and by those that wait for a split or a combiner.
+func isPastCapacity(runStep func() loadStep) bool {
+	var repeats []loadStep
+	deficit := getMaxDeficit(runStep())
+	for deficit >= minSuspectedDeficit && len(repeats) < maxRepeatCount {
+		repeats = append(repeats, runStep())
+		if deficit = getMaxDeficit(repeats...); deficit >= minDeficit {
 			return true
 		}
 	}
@@ -95,37 +112,14 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 		defer d.endLoad()
 		rate := 1 / (initialRoundTrips * roundTrip).Seconds()
 		for index := 0; index < maxRisingStepCount; index, rate = index+1, 2*rate {
-			if step := runSteps(rate, stepSeconds); step.isPastCapacity() {
+			if firstIndex := len(r.steps); isPastCapacity(func() loadStep { return runSteps(rate, stepSeconds) }) {
 				runSteps(2*rate, max(minOverloadSeconds, 2*stepSeconds))
-				r.saturatedIndex, r.recoveryIndex = index, len(r.steps)
-				runSteps(r.getRecoveryRate(), minRecoverySeconds)
+				r.saturatedIndex, r.recoveryIndex = firstIndex, len(r.steps)
+				runSteps(rate/4, minRecoverySeconds) // Nothing that happens past the capacity lowers this load.
 				return
 			}
 		}
 	})
-}
-
-// getRecoveryRate returns half the rate of the last step below capacity. A rare kind can pass its capacity several
-// steps before its deficit reaches minDeficit. Its best step then shows the rate of which it answers sustainedShare.
-func (r *loadRamp) getRecoveryRate() float64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	saturated, totalWeight := r.steps[r.saturatedIndex], 0
-	for _, kind := range r.app.kinds {
-		totalWeight += kind.weight
-	}
-	sustainedRate := saturated.rate / 2
-	for kindIndex, kind := range r.app.kinds {
-		maxAnswerCount := 0
-		for _, step := range r.steps[:r.recoveryIndex] {
-			maxAnswerCount = max(maxAnswerCount, step.answerCounts[kindIndex])
-		}
-		if saturated.isKindPastCapacity(kindIndex) {
-			answerRate := float64(maxAnswerCount) / float64(saturated.end-saturated.start)
-			sustainedRate = min(sustainedRate, answerRate/sustainedShare*float64(totalWeight)/float64(kind.weight))
-		}
-	}
-	return max(sustainedRate, saturated.rate/4) / 2 // A starved kind must not lower the load further.
 }
 
 // runStep sends the Poisson arrivals of step, and returns it with its counts.

@@ -92,13 +92,27 @@ func TestGeneratedFiguresDescribeACollapse(t *testing.T) {
 	}
 }
 
-// The second kind has a quarter of the arrivals, and is past its capacity at 80 per second.
-func TestRecoveryRateIsBelowTheCapacityOfEachKind(t *testing.T) {
-	for answerCount, expectedRate := range map[int]float64{150: 20, 80: 20, 60: 15, 0: 10} {
-		ramp := &loadRamp{app: &application{kinds: []transactionKind{{weight: 3}, {weight: 1}}}, recoveryIndex: 1}
-		ramp.steps = []loadStep{{end: 10, rate: 80, arrivalCounts: [maxKindCount]int{600, 200}, answerCounts: [maxKindCount]int{600, answerCount}}}
-		if rate := ramp.getRecoveryRate(); rate != expectedRate {
-			t.Errorf("answerCount=%d: rate=%g, expected %g", answerCount, rate, expectedRate)
+// The first kind answers everything. The second has arrivalCount arrivals in each step.
+func TestRampRepeatsARateUntilItsCapacityIsClear(t *testing.T) {
+	for name, test := range map[string]struct {
+		arrivalCount int
+		answerCounts []int
+		isPast       bool
+	}{
+		"sustained":             {100, []int{80}, false},
+		"transient stall":       {100, []int{40, 160}, false},
+		"overload":              {100, []int{60, 60}, true},
+		"rare kind starves":     {4, []int{0, 0, 0, 0}, true},
+		"rare kind was unlucky": {4, []int{2, 5}, false},
+		"too few arrivals":      {2, []int{0, 0, 0, 0, 0}, false},
+	} {
+		stepCount := 0
+		isPast := isPastCapacity(func() loadStep {
+			stepCount++
+			return loadStep{arrivalCounts: [maxKindCount]int{900, test.arrivalCount}, answerCounts: [maxKindCount]int{900, test.answerCounts[stepCount-1]}}
+		})
+		if isPast != test.isPast || stepCount != len(test.answerCounts) {
+			t.Errorf("%s: isPast=%t after %d steps, expected %t after %d", name, isPast, stepCount, test.isPast, len(test.answerCounts))
 		}
 	}
 }
