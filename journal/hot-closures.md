@@ -1,6 +1,6 @@
 # Hot closures in peer mode
 
-All figures are from `TestVirtual` with `-peers`: the standard profile, 1 ms per message, no CPU cost.
+[Hot records](hot-records.md) has replaced parts of this design. All figures are from `TestVirtual` with `-peers`: the standard profile, 1 ms per message, no CPU cost.
 
 ## Problem
 

@@ -1,0 +1,78 @@
+# Hot records in ordinary transactions
+
+This follows [hot closures](hot-closures.md). All figures are from virtual time on a store of 20-80 ms, and from single runs unless a range is given.
+Open-loop figures use 16 instances and a timeout of 5 s.
+
+## Problem
+
+A turn helped only a closure whose first read was a raw `GetValue`, in one partition. At 10 calls per second:
+
+| Closure | Peers: p50, failed | Store-only | Cause |
+| --- | --- | --- | --- |
+| Raw key | 64 ms, 0 | 145 ms, 0 | |
+| `GetRecord` | 2,656 ms, 11% | 126 ms, 0 | It shows a timestamp, which a queued Commit lacked, so each turn waited for a PUT |
+| With an idempotency key | 4,768 ms, 47% | 5 s, 63% | The turn lasted through the prewrite. Without an owner, the calls took locks |
+| With a second read and an insert too | 4,929 ms, 55% | 5 s, 74% | The read was a store request inside the turn |
+
+## Roofline
+
+With an owner, a turn needs one message each way: 500 per second at 1 ms. Every store request must therefore be outside it. Without an owner, a winner
+needs a GET that follows the last commit, and a PUT. The fastest of eight racers gives about 30 per second. A prewrite between the two leaves at most 7.
+
+## With an owner
+
+| Obstacle | Chosen | Rejected on paper |
+| --- | --- | --- |
+| Other reads | A first run without the turn, whose reads the second reuses | Remembering the keys that followed the hot one: they differ between calls |
+| Prewrites | Announce the write, pass the turn on, and order the Commits at the owner | Prewriting before the turn: an insert can depend on the hot value |
+| Timestamps | The owner predicts one. The successor's read names a digest of transaction, value and timestamp | Returning 0 is a wrong answer. Equal timestamp bounds would fail the predecessor too. A new field would be ignored by the second release, which rejects a digest |
+| Errors after a predicted read | An anchored run | A Commit that cannot succeed and only validates. It was built first: in store-only mode it kept losing to the racers |
+
+The closures above now have a p50 of 60, 63, 211 and 236 ms, and none fails. `hot-closure --api table` commits 501 per second with a p99 of 689 ms.
+
+| Further change | Gain by itself, at 200 calls per second beside 50 publishes |
+| --- | --- |
+| The owner extends the time for prewrites to the slowest recent ones | p90 from 652-973 ms to 313-359 |
+| Anchored runs instead of validating Commits, when 4% of the calls fail | p50 from 486-603 ms to 298 |
+| A Commit that is going to fail waits for nobody | An insert named after the hot value lost 50-90% of its calls in 4 of 6 runs. Afterwards 3 of 12 runs lost 3-23% |
+| The next turn waits until failed members have noticed, if prewrites are late | None by itself. It was in place for both figures of the row above |
+
+Wrong guess: that a Commit without a turn should always wait behind the announced ones. Its intents can be what blocks them, and each such cycle lasted until a timeout.
+The remaining losses of the third row came with refused publishes. The overload rule took the waiting Commits for a backlog, and now skips them.
+
+## Without an owner
+
+An attempt whose Commit was rejected without a record is still pending, so it keeps its intents and sends another. That alone changed nothing at 10 calls per second (63% failed),
+because many first attempts made the hot key an intent. With the status object at the hot key, the p50 was about 450 ms, but some runs still collapsed. Aborts that
+lost races had turned combining on. Without that, 6 of 6 runs had no failure.
+
+With 300 writers, the old backoff shrank with age until everybody raced. Each row builds on the one above:
+
+| Rule | Raw: commits/s, longest wait, requests | `--api table` |
+| --- | --- | --- |
+| Backoff that shrinks with age | 31, 41-43 s, 24 | 7-10, timeouts, 187-580 |
+| Tickets that a backoff postpones ("Order the racers of a hot key by tickets that a backoff postpones") | 27, 59 s, 21 | 30, 50 s, 55 |
+| Tickets by age ("Count a backoff toward a racer's ticket") | 10, 49 s, 14 | 13, 42 s, 40 |
+| An admission age that each winner corrects by its losses, instead (not committed) | 28, timeouts, 23 | 7, timeouts, 128 |
+| **Tickets by age, admission from 90% of the winner's, and short backoffs in rounds** | 26, 27 s, 18 | 27, 31 s, 47 |
+
+Strict order leaves the key idle whenever the oldest calls are asleep. I chose the last rule in an event model of 40 lines, which reproduced the other rows' raw rates to within 10%.
+It costs raw keys 15% of their rate. At 10 calls per second it lowers their p99 from 2.3 s to 0.9. Tables miss the limit of 40 requests. In the model, 95% of the winner's age meets it at 22 commits per second.
+
+Advisory locks stay for what neither kind of turn serves: transactions on many heads, slow closures, and calls that lose to blind writers without an owner.
+
+## Writes without reads
+
+| Load | Before | After | Change |
+| --- | --- | --- | --- |
+| 10 overwrites per second of each of 4 keys, with more writes in another partition, 6 peers | 16% failed | p99 643 ms | An instance that was blocked makes that key's head the status object |
+| The same with 150 peers, each of which has to learn that | 21% failed | p99 523 ms | The first blocked Prewrite replans, and the owner keeps a blocked Commit until the Resolve |
+| 400 prewritten appends per second | 27% failed, 293 lookups each | p99 271 ms, 1.2 lookups | Read each status object's clock once |
+| 10 abandoned transactions of 100 KB per second, store-only | Publish p99 3,210 ms | 746 ms | Half of a head's intent space is for small requests |
+| Three rewrites of 20 keys in two combined heads | 1,630 ms | 1,545; 860-1,090 | A retry races beside the combiner; also, an invalidated attempt ends at once |
+
+Overwrites of contended keys in two partitions still conflict in one of them. Turns give them 8 to 10 commits per second, and locks about 3.
+Stacking their intents was rejected on paper. With two status objects, the lower timestamp can flip last, after a reader has seen the higher one without it. With one, the Resolves must apply
+in timestamp order, and the second release applies them as they arrive.
+
+With dedicated status, every contended key was an intent. Such transactions are now colocated, and `hot-closure` and `hot-counter` in peer mode match their colocated rates.
