@@ -10,6 +10,12 @@ middleware stack.
 the speed work that followed. Later figures of store-only mode are compared with it, because the first release saved time by those faults.
 Commits `2ffe668`, `295e254` and `64df7c0` add later fixes. They change only refused reads and failed calls with an idempotency key.
 
+## The corrected second release
+
+Commit `6a0a89f` has the fixes of the wrong answers and the data loss that were known in the second release, `ab1da0b`. It precedes
+placement by load, read replicas and the layout rule, and is the start of the speed comparisons for those. It already has the first
+fix of the split through an org's idempotency records, and a bounded peer server. The last leaks of erased values were fixed after it.
+
 ## Against `71252f5`
 
 `ledger bench fleet --scale 0.1 --duration 40s` ran three times at each commit, alternately, on an otherwise idle machine with
