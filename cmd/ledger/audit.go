@@ -31,6 +31,7 @@ The exit status is 1 if there is a violation; the record is then saved.`,
 	command.Flags().DurationVar(&options.Duration, "duration", time.Minute, "how long to run the load and the faults")
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the requests and the faults")
 	command.Flags().BoolVar(&options.UsesPeers, "peers", false, "run two thirds of the processes in peer mode")
+	command.Flags().BoolVar(&options.HasHotGroup, "hot", false, "add contended keys and waits, and lower the thresholds for replicas and splits")
 	command.AddCommand(&cobra.Command{
 		Use: "client", Short: "Run one client process of an audit", Hidden: true, Args: requireOperands(),
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -129,6 +129,11 @@ func (c client) callDatabase(ctx context.Context, request *Request, response *Re
 		commit, _, err = c.db.ResolveToken(ctx, request.Token)
 	case kindReadTransaction:
 		err = c.db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error { return executeReads(tx, request, response) }, options...)
+	case kindWait:
+		err = c.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
+			err := executeReads(tx, request, response)
+			return err == nil && response.Values[0].Value != request.KnownValue, err
+		})
 	case kindGet:
 		entry, err := c.db.GetEntry(ctx, request.Keys[0], options...)
 		return response.addValue(request.Keys[0], convertEntry(entry), err)

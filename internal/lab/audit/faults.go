@@ -37,7 +37,7 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 	random, target := r.newRandom(2+index), &r.processes[index]
 	sendFault := func(message clientMessage) error {
 		target.Load().sendMessage(message)
-		time.Sleep(message.StoreCutDuration + message.PeerCutDuration)
+		time.Sleep(message.StoreCutDuration + message.PeerCutDuration + message.LagDuration)
 		return nil
 	}
 	faults := faultSet{
@@ -48,9 +48,9 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 			return errors.Join(err, target.Load().Signal(syscall.SIGCONT))
 		},
 		"store_cut": func(duration time.Duration) error { return sendFault(clientMessage{StoreCutDuration: duration}) },
+		"cpu_lag":   func(duration time.Duration) error { return sendFault(clientMessage{LagDuration: duration}) },
 		"clock_offset": func(time.Duration) error {
-			maxOffset := drawElement(random, 300*time.Millisecond, 2*time.Second, 10*time.Second, time.Hour)
-			return sendFault(clientMessage{ClockOffset: time.Duration((2*random.Float64() - 1) * float64(maxOffset))})
+			return sendFault(clientMessage{ClockOffset: drawClockOffset(random)})
 		},
 	}
 	if r.isPeer(index) {
@@ -63,6 +63,11 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 		}
 	}
 	return r.injectFaults(loadContext, random, 20*time.Second, faults)
+}
+
+func drawClockOffset(random *rand.Rand) time.Duration {
+	maxOffset := drawElement(random, 300*time.Millisecond, 2*time.Second, 10*time.Second, time.Hour)
+	return time.Duration((2*random.Float64() - 1) * float64(maxOffset))
 }
 
 // injectStorageFaults starts faults until loadContext ends. ctx bounds their repair.
@@ -82,5 +87,13 @@ func (r *run) injectStorageFaults(ctx, loadContext context.Context) error {
 			return errors.Join(steps[0](ctx, nodeIndex), background.SleepFor(ctx, duration), steps[1](ctx, nodeIndex), cluster.WaitUntilReady(ctx))
 		}
 	}
-	return r.injectFaults(loadContext, random, 25*time.Second, faults)
+	faults["store_clock_offset"] = func(time.Duration) error {
+		offset := drawClockOffset(random)
+		r.storeClockOffset.Store(int64(offset))
+		for index := range processCount {
+			r.processes[index].Load().sendMessage(clientMessage{StoreClockOffset: offset})
+		}
+		return nil
+	}
+	return r.injectFaults(loadContext, random, 20*time.Second, faults)
 }

@@ -22,6 +22,8 @@ type process struct {
 
 	mutex     sync.Mutex
 	responses map[int]chan Response
+	// counters is the last report of the process. It is final once hasExited is closed.
+	counters map[string]uint64
 }
 
 // startProcess starts a client process that lasts until ctx ends. It calls reportCrash if the process exits by itself.
@@ -60,6 +62,10 @@ func (p *process) receiveResponses(decoder *gob.Decoder) {
 		var response Response
 		if decoder.Decode(&response) != nil {
 			return
+		}
+		if response.Counters != nil {
+			p.counters = response.Counters
+			continue
 		}
 		p.mutex.Lock()
 		p.responses[response.ID] <- response

@@ -24,6 +24,7 @@ const (
 	kindListPage        Kind = "list_page"
 	kindScan            Kind = "scan"
 	kindHistory         Kind = "history"
+	kindWait            Kind = "wait"
 	kindResolveToken    Kind = "resolve_token"
 	kindCollectGarbage  Kind = "collect_garbage"
 	kindVerify          Kind = "verify"
@@ -102,6 +103,8 @@ type Request struct {
 	Limit                 int              `json:",omitzero"`
 	AsOf                  ledger.Timestamp `json:",omitzero"`
 	MaxStaleness          time.Duration    `json:",omitzero"`
+	// KnownValue is the value of the first key during which a wait continues.
+	KnownValue string `json:",omitzero"`
 
 	Writes         []Write `json:",omitzero"`
 	FailsInClosure bool    `json:",omitzero"`
@@ -133,6 +136,8 @@ type Response struct {
 	Timestamp   ledger.Timestamp `json:",omitzero"`
 	Transaction string           `json:",omitzero"`
 	IsReplay    bool             `json:",omitzero"`
+	// Counters is set only in a process's periodic report, which answers no request.
+	Counters map[string]uint64 `json:"-"`
 }
 
 // Call is a request with its response. A paged listing is one Call, with the times of its first page.

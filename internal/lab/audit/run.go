@@ -39,6 +39,8 @@ type Options struct {
 	Seed              uint64
 	// UsesPeers gives two thirds of the processes ledger.WithPeers.
 	UsesPeers bool
+	// HasHotGroup adds the load and the settings of hot.go.
+	HasHotGroup bool
 }
 
 type run struct {
@@ -48,6 +50,9 @@ type run struct {
 	generator  generator
 	startTime  time.Time
 	lastCallID atomic.Int64
+	waits      sync.WaitGroup
+	// storeClockOffset is the time.Duration by which the store's time is wrong.
+	storeClockOffset atomic.Int64
 
 	mutex  sync.Mutex
 	record Record
@@ -100,8 +105,11 @@ func (r *run) recordCalls(ctx context.Context) error {
 	}
 	var recovery sync.WaitGroup
 	for index := range processCount {
-		recovery.Go(func() { r.checkRecovery(ctx, index) })
+		recovery.Go(func() {
+			r.overwriteRegisters(ctx, index, formatGroup(countGroups(r.Duration)-1-index%activeGroupCount))
+		})
 	}
+	recovery.Go(func() { r.finishWaits(ctx) })
 	recovery.Wait()
 	r.killProcesses()
 	time.Sleep(min(lateWriteTimeout, r.Duration/10))
@@ -126,6 +134,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	group, loadContext := errgroup.WithContext(ctx)
 	loadContext, cancel := context.WithTimeout(loadContext, r.Duration)
 	defer cancel()
+	if r.HasHotGroup {
+		r.startHotLoad(loadContext, group)
+	}
 	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
 	group.Go(func() error {
 		for background.SleepFor(loadContext, burstInterval) == nil {
@@ -159,25 +170,36 @@ func (r *run) isPeer(processIndex int) bool { return r.UsesPeers && processIndex
 
 func (r *run) restartProcess(ctx context.Context, index int, createsDatabase bool) error {
 	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
+	settings.HasLowThresholds, settings.StoreClockOffset = r.HasHotGroup, time.Duration(r.storeClockOffset.Load())
 	if createsDatabase {
-		settings.Boundaries = listBoundaries(countGroups(r.Duration))
+		settings.Boundaries = listBoundaries(countGroups(r.Duration) + 1)
 	}
 	started, err := startProcess(ctx, r.ClientCommandLine, r.cluster.GetEnvironment(), settings, func(message string) { r.addViolation(ruleError, message) })
 	if err != nil {
 		return err
 	}
-	if previous := r.processes[index].Swap(started); previous != nil {
-		previous.killProcess()
-	}
+	r.killProcess(r.processes[index].Swap(started))
 	return nil
 }
 
 func (r *run) killProcesses() {
 	for index := range processCount {
-		if p := r.processes[index].Load(); p != nil {
-			p.killProcess()
-		}
+		r.killProcess(r.processes[index].Load())
 	}
+}
+
+// killProcess kills p, which may be nil, and moves its counters to the report.
+func (r *run) killProcess(p *process) {
+	if p == nil {
+		return
+	}
+	p.killProcess()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for name, count := range p.counters {
+		r.report.Counts["library/"+name] += int(count)
+	}
+	p.counters = nil
 }
 
 func (r *run) addViolation(rule Rule, message string) {
@@ -260,10 +282,10 @@ func (r *run) repeatUntilOK(ctx context.Context, processIndex int, request Reque
 	}
 }
 
-// checkRecovery requires a process to commit to every register of an active group, after the faults have ended.
-func (r *run) checkRecovery(ctx context.Context, processIndex int) {
+// overwriteRegisters requires a process to commit to every register of group, after the faults have ended.
+func (r *run) overwriteRegisters(ctx context.Context, processIndex int, group string) {
 	request := Request{Kind: kindTransaction}
-	for _, key := range listKeys(formatGroup(countGroups(r.Duration)-1-processIndex%activeGroupCount) + familyRegister) {
+	for _, key := range listKeys(group + familyRegister) {
 		request.Writes = append(request.Writes, Write{Operation: operationPut, Key: key})
 	}
 	if _, err := r.repeatUntilOK(ctx, processIndex, request); err != nil {
@@ -290,7 +312,7 @@ func (r *run) readFinalState(ctx context.Context) (versionCount int, _ error) {
 			return nil
 		})
 	}
-	for groupIndex := range countGroups(r.Duration) {
+	for groupIndex := range countGroups(r.Duration) + 1 {
 		name := formatGroup(groupIndex)
 		startRead(r.record.Logs, name+familyLog, Request{Kind: kindScan, Prefix: name + familyLog})
 		for _, key := range slices.Concat(listKeys(name+familyRegister), listKeys(name+familyCounter), listKeys(name+familyMember)) {

@@ -18,10 +18,19 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/storeurl"
 )
 
+const (
+	// counterInterval is the time between the reports of a process's counters.
+	counterInterval = 250 * time.Millisecond
+	// injectedLag is the wait for a CPU that a process measures during a LagDuration.
+	injectedLag = 200 * time.Millisecond
+)
+
 // clientSettings is the first message to a client process.
 type clientSettings struct {
 	StoreURL                                       string
 	UsesPeers, UsesDedicatedStatus, HidesStoreTime bool
+	HasLowThresholds                               bool
+	StoreClockOffset                               time.Duration
 	// Boundaries, if set, makes the process create the database with these partitions.
 	Boundaries []string
 }
@@ -29,10 +38,11 @@ type clientSettings struct {
 // clientMessage is every later message. One field is set.
 type clientMessage struct {
 	Request                                        *Request
-	ClockOffset, StoreCutDuration, PeerCutDuration time.Duration
+	ClockOffset, StoreClockOffset                  time.Duration
+	StoreCutDuration, PeerCutDuration, LagDuration time.Duration
 }
 
-// outage is a period in which a connection transfers nothing.
+// outage is the period of a fault.
 type outage struct{ endTime atomic.Int64 }
 
 func (o *outage) setDuration(duration time.Duration) {
@@ -53,7 +63,8 @@ func (o *outage) waitUntilEnded(ctx context.Context) error {
 type interruptibleStore struct {
 	store objectstore.Store
 	outage
-	hidesTime bool
+	hidesTime   bool
+	clockOffset atomic.Int64
 }
 
 func (s *interruptibleStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
@@ -84,7 +95,8 @@ func (s *interruptibleStore) PutObject(ctx context.Context, name string, body []
 
 func (s *interruptibleStore) GetTimeBounds() (objectstore.TimeBounds, bool) {
 	bounds, isKnown := objectstore.GetTimeBounds(s.store)
-	return bounds, isKnown && !s.hidesTime
+	offset := time.Duration(s.clockOffset.Load())
+	return objectstore.TimeBounds{Earliest: bounds.Earliest.Add(offset), Latest: bounds.Latest.Add(offset)}, isKnown && !s.hidesTime
 }
 
 // interruptibleListener delays what its connections receive until the end of an outage.
@@ -124,13 +136,22 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 	if store.store, err = storeurl.OpenStore(ctx, settings.StoreURL); err != nil {
 		return err
 	}
+	store.clockOffset.Store(int64(settings.StoreClockOffset))
 	var clockOffset atomic.Int64
+	var lag outage
 	options := []ledger.Option{
 		ledger.WithLogger(slog.New(slog.DiscardHandler)),
-		// The only use of a private API: the operating system has no wall clock per process.
+		// This uses a private API: the operating system has no wall clock per process.
 		func(c *config.Config) {
 			c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
+			c.MeasureLag = func(ctx context.Context, interval time.Duration) time.Duration {
+				added := min(max(lag.getRemainingTime(), 0), injectedLag)
+				return added + background.MeasureSchedulingDelay(ctx, interval+added)
+			}
 		},
+	}
+	if settings.HasLowThresholds {
+		options = append(options, lowerThresholds)
 	}
 	listener := &interruptibleListener{}
 	if settings.UsesPeers {
@@ -153,6 +174,11 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return err
 	}
+	go func() {
+		for background.SleepFor(ctx, counterInterval) == nil {
+			_ = encoder.Encode(Response{Counters: db.GetStats().Counters}) // It fails only if the parent has exited.
+		}
+	}()
 	for {
 		var message clientMessage
 		switch err := decoder.Decode(&message); {
@@ -168,6 +194,10 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 			store.setDuration(message.StoreCutDuration)
 		case message.PeerCutDuration != 0:
 			listener.setDuration(message.PeerCutDuration)
+		case message.LagDuration != 0:
+			lag.setDuration(message.LagDuration)
+		case message.StoreClockOffset != 0:
+			store.clockOffset.Store(int64(message.StoreClockOffset))
 		default:
 			clockOffset.Store(int64(message.ClockOffset))
 		}

@@ -60,23 +60,32 @@ func (g *generator) drawRequest(elapsed time.Duration) Request {
 	defer g.mutex.Unlock()
 	oldestIndex, rank := int(elapsed/groupInterval), g.random.IntN(activeGroupCount)
 	group := formatGroup(oldestIndex + rank)
-	request := Request{Kind: kindTransaction, Timeout: requestTimeout}
-	if g.drawChance(15) {
-		request.Timeout = time.Duration(100+g.random.IntN(400)) * time.Millisecond
-	}
 	if g.drawChance(55) {
-		request.Kind = drawElement(g.random, kindReadTransaction, kindReadTransaction, kindListPage, kindListPage, kindGetRange, kindScan, kindGet, kindHistory)
+		return g.drawRead(group, formatGroup(oldestIndex+g.random.IntN(activeGroupCount)))
 	}
+	request := Request{Kind: kindTransaction, Timeout: g.drawTimeout()}
+	g.drawTransaction(&request, group, rank == emptiedGroupRank)
+	return request
+}
+
+func (g *generator) drawTimeout() time.Duration {
+	if g.drawChance(15) {
+		return time.Duration(100+g.random.IntN(400)) * time.Millisecond
+	}
+	return requestTimeout
+}
+
+// drawRead draws a read of group. A read transaction also reads a register of otherGroup.
+func (g *generator) drawRead(group, otherGroup string) Request {
+	request := Request{Timeout: g.drawTimeout()}
+	request.Kind = drawElement(g.random, kindReadTransaction, kindReadTransaction, kindListPage, kindListPage, kindGetRange, kindScan, kindGet, kindHistory)
 	switch request.Kind {
-	case kindTransaction:
-		g.drawTransaction(&request, group, rank == emptiedGroupRank)
-		return request
 	case kindHistory:
 		request.Keys, request.Limit = g.drawKeys(group+drawElement(g.random, familyRegister, familyCounter, familyMember), 1), 5
 		return request
 	case kindReadTransaction:
 		g.drawReads(&request, group)
-		request.Keys = append(request.Keys, g.drawKeys(formatGroup(oldestIndex+g.random.IntN(activeGroupCount))+familyRegister, 1)...)
+		request.Keys = append(request.Keys, g.drawKeys(otherGroup+familyRegister, 1)...)
 	case kindGet:
 		request.Keys = g.drawKeys(group+drawElement(g.random, familyRegister, familyCounter), 1)
 	case kindListPage:
@@ -166,6 +175,11 @@ func (g *generator) drawTransaction(request *Request, group string, isEmptied bo
 	if g.drawChance(25) || !slices.ContainsFunc(request.Writes, func(write Write) bool { return write.Operation != operationDelete }) {
 		request.Writes = append(request.Writes, Write{Operation: operationAppend, Key: group + familyLog})
 	}
+	g.drawTransactionOptions(request, group)
+}
+
+// drawTransactionOptions may add an increment, an error of the closure and an idempotency key.
+func (g *generator) drawTransactionOptions(request *Request, group string) {
 	if g.drawChance(20) {
 		request.Writes = append(request.Writes, Write{Operation: operationIncrement, Key: group + familyCounter + "0"})
 	}
