@@ -59,14 +59,19 @@ func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Ha
 	s.HandleMethod(method|relayedMethodFlag, spanName, serve)
 	serveLocally := s.handlers[method|relayedMethodFlag]
 	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
-		if owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString())); found && owner != s.Mesh.GetSelf() {
-			s.Telemetry.CountEvent(telemetry.OwnerRelayed)
-			s.Mesh.CheckSilentMember(owner, policy.MinPingTimeout) // The caller may have been the first to notice a failure.
-			if reply, err := s.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload); !errors.Is(err, mesh.ErrUnavailable) {
-				return reply, err
+		owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString()))
+		if !found || owner == s.Mesh.GetSelf() {
+			return serveLocally(ctx, payload)
+		}
+		s.Telemetry.CountEvent(telemetry.OwnerRelayed)
+		s.Mesh.CheckSilentMember(owner, policy.MinPingTimeout) // The caller may have been the first to notice a failure.
+		reply, err := s.Mesh.CallMember(ctx, owner, method|relayedMethodFlag, payload)
+		if errors.Is(err, mesh.ErrUnavailable) {
+			if reply, err = serveLocally(ctx, payload); errors.Is(err, transport.ErrRefused) {
+				return nil, mesh.ErrOverloaded // The owner may have handled its copy.
 			}
 		}
-		return serveLocally(ctx, payload)
+		return reply, err
 	})
 }
 

@@ -51,6 +51,9 @@ var ownerMutations = []Mutation{
 	{"owner-bypass-rejects-without-put", scenarios, "TestCallerRecordsRejectionOfRequestThatItHasForwarded", []Edit{
 		{peerPackage + "/route.go", `p.MayApply = true`, ``},
 	}},
+	{"relay-refuses-call-that-owner-has-handled", peerPackage, "TestRelayReportsRefusalOnlyIfOwnerHasNotHandledCall", []Edit{
+		{peerPackage + "/call.go", `mesh.ErrOverloaded // The owner`, `err // The owner`},
+	}},
 	{"owner-is-behind-caller", scenarios, "TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller", []Edit{
 		{peerPackage + "/submit.go", `view.Revision < f.minRevision`, `false`},
 	}},
