@@ -14,7 +14,8 @@ import (
 // With Options.HasHotGroup, one more group has contended closures, frequent reads and waits for the whole run.
 const (
 	hotWriterCount = 16
-	hotReaderCount = 32
+	hotReaderCount = 12
+	hotPollerCount = 48
 	hotWaiterCount = 8
 	// In each hotPeriod, its writers use the peers only, then all processes, and then pause, so that its partitions merge.
 	hotPeriod = 24 * time.Second
@@ -25,7 +26,7 @@ const (
 // lowerThresholds makes the hot group's load enough for replicas, validators and splits.
 func lowerThresholds(c *config.Config) {
 	c.MinReplicaReadRate, c.SlicePlanInterval = 1, time.Second
-	c.TargetDemand, c.LayoutWindow, c.SplitEntryCount = 15, time.Second, 4
+	c.TargetDemand, c.LayoutWindow, c.SplitEntryCount = 6, time.Second, 4
 }
 
 func (r *run) getHotGroup() string { return formatGroup(countGroups(r.Duration)) }
@@ -49,6 +50,11 @@ func (r *run) startHotLoad(ctx context.Context, group *errgroup.Group) {
 		}
 	})
 	startWorkers(hotReaderCount, func() { r.runRequest(rand.N(processCount), r.generator.drawHotRead(r.getHotGroup())) })
+	// A head gets more replicas if its reads far exceed those that its owner starts, so these all start in one process.
+	startWorkers(hotPollerCount, func() {
+		index := 1 + 3*int(r.getLoadTime()/hotPeriod)%processCount
+		r.runRequest(index, Request{Kind: kindGet, Timeout: requestTimeout, Keys: []string{listKeys(r.getHotGroup() + familyRegister)[rand.N(2)]}})
+	})
 	for range hotWaiterCount {
 		r.waits.Go(func() { r.runWaits(ctx) })
 	}
@@ -78,9 +84,6 @@ func (g *generator) drawHotTransaction(group string) Request {
 func (g *generator) drawHotRead(group string) Request {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.drawChance(60) {
-		return Request{Kind: kindGet, Timeout: requestTimeout, Keys: []string{drawElement(g.random, listKeys(group + familyRegister)[:2]...)}}
-	}
 	return g.drawRead(group, group)
 }
 

@@ -172,7 +172,7 @@ func (r *run) restartProcess(ctx context.Context, index int, createsDatabase boo
 	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
 	settings.HasLowThresholds, settings.StoreClockOffset = r.HasHotGroup, time.Duration(r.storeClockOffset.Load())
 	if createsDatabase {
-		settings.Boundaries = listBoundaries(countGroups(r.Duration) + 1)
+		settings.Boundaries = listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup)
 	}
 	started, err := startProcess(ctx, r.ClientCommandLine, r.cluster.GetEnvironment(), settings, func(message string) { r.addViolation(ruleError, message) })
 	if err != nil {

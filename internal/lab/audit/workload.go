@@ -25,8 +25,12 @@ func countGroups(duration time.Duration) int {
 }
 
 // listBoundaries gives each group four partitions of registers, and one for its log and counter.
-func listBoundaries(groupCount int) (boundaries []string) {
+// With needsSplits, half of the groups before the last share the partition of a lower one instead.
+func listBoundaries(groupCount int, needsSplits bool) (boundaries []string) {
 	for groupIndex := range groupCount {
+		if needsSplits && groupIndex%activeGroupCount >= activeGroupCount/2 && groupIndex < groupCount-1 {
+			continue
+		}
 		group := formatGroup(groupIndex)
 		boundaries = append(boundaries, group, group+familyRegister+"2", group+familyRegister+"4", group+familyRegister+"6", group+"/l")
 	}
