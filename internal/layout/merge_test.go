@@ -64,3 +64,13 @@ func TestBusyHeadDoesNotMergeWithIdleOne(t *testing.T) {
 	d.commitAtRate(25, 40*time.Second, d.drawKey)
 	d.requireMergeReason(NoMerge)
 }
+
+// The first windows of a head are short.
+func TestNewHeadsUnderSteadyLoadNeverMerge(t *testing.T) {
+	d := newDatabase(t, true)
+	d.splitHead("k8")
+	for range 60 {
+		d.commitAtRate(int(1.3*d.Settings.TargetDemand), time.Second, d.drawKey)
+		d.requireMergeReason(NoMerge)
+	}
+}

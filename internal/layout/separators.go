@@ -9,6 +9,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
+// Each side of a separator has at least one in maxImbalanceRatio of the operations that it divides.
+const maxImbalanceRatio = 8
+
 // sampledKey is one key of the operation at operationIndex.
 type sampledKey struct {
 	key            string
@@ -44,7 +47,7 @@ func divideKeys(keys []sampledKey, operationCount, pieceCount int) []string {
 		}
 	}
 	best, bestIndex, bestScore, bestShare := "", 0, math.Inf(1), 0.0
-	lowerCount, upperCount, minCount := 0, totalCount, max(totalCount/max(2*pieceCount, 8), 1)
+	lowerCount, upperCount, minCount := 0, totalCount, max(totalCount/maxImbalanceRatio, 1)
 	for index := 1; index < len(keys); index++ {
 		previous := keys[index-1]
 		if !isInLower[previous.operationIndex] {

@@ -38,7 +38,7 @@ func (c *Conditions) AdvanceWindow(h *head.Head) (head.Window, uint64) {
 			return window, h.Load.PeakDemand
 		}
 		next.Credit = min(window.Credit+elapsed, c.getMaxCredit())
-		return next, roundDemand(c.GetPeakDemand(h), h.Revision)
+		return next, roundDemand(max(c.GetPeakDemand(h), c.getWindowRate(h, settings.LayoutWindow/creditWindowCount)), h.Revision)
 	}
 	if elapsed < settings.SplitWindow || window.RequestCount < minRequestCount {
 		return window, h.Load.PeakDemand
@@ -86,6 +86,7 @@ func (c *Conditions) decideSplit(next *head.Window, s splitter) {
 	if proposed := s.head.Load.Separators; len(proposed) > 0 && s.head.Load.Credit > 0 {
 		next.Separators = s.confirmSeparators(proposed)
 		if count := len(next.Separators); count == len(proposed) || count > 0 && !s.mayHaveMoved(proposed) {
+			next.Separators = s.separateUnwrittenIndexes(next.Separators)
 			return
 		}
 		next.Generation++
@@ -176,6 +177,17 @@ func (s splitter) confirmSeparators(proposed []string) []string {
 		}
 	}
 	return nil
+}
+
+// separateUnwrittenIndexes adds a boundary below the indexes, if those would stay in a busy piece without
+// being written. It divides no transaction, and their readers then need not follow that piece's revisions.
+func (s splitter) separateUnwrittenIndexes(separators []string) []string {
+	const start = head.IndexEntryPrefix
+	if !s.head.Keys.ContainsKey(start) || separators[len(separators)-1] >= start ||
+		slices.ContainsFunc(s.transactions, func(sampled *transaction) bool { return sampled.Keys[len(sampled.Keys)-1] >= start }) {
+		return separators
+	}
+	return append(separators, start)
 }
 
 // mayHaveMoved reports whether most fresh transactions are beyond all of proposed. Late commits of

@@ -62,6 +62,16 @@ func TestOwnerSplitsBetweenKeyFamiliesBeforeItIsOverloaded(t *testing.T) {
 	d.requireWholeOrgs()
 }
 
+func TestSplitSeparatesIndexesThatAreNotWritten(t *testing.T) {
+	runInBothModes(t, func(d *database) {
+		d.heads[0] = head.NewHead(keyrange.Range{Start: keyrange.TableNamespace})
+		d.commitAtRate(300, 3*time.Second, func() []string { return []string{"tr" + d.drawID()} })
+		if last := d.heads[len(d.heads)-1]; last.Keys.Start != head.IndexEntryPrefix {
+			d.t.Errorf("the last head has keys=%q, expected only the indexes", last.Keys)
+		}
+	})
+}
+
 func TestOverloadOfTheFleetSplitsNoHeadBelowTheThreshold(t *testing.T) {
 	d := newDatabase(t, true)
 	d.IsOverloaded = true

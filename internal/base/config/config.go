@@ -184,7 +184,7 @@ func NewConfig() *Config {
 		MinReplicaReadRate: 40,
 		SlicePlanInterval:  2 * time.Second,
 		CoarseLeafCount:    2048,
-		TargetDemand:       130,
+		TargetDemand:       120,
 		LayoutWindow:       8 * time.Second,
 		MaxResolveDelay:    time.Minute,
 		DirectoryPageSize:  2048,

@@ -41,7 +41,13 @@ func (d *Dataset) groupOrgs() (groups [][]int) {
 		for d.OrgPartitionCount > 0 && count < len(orgs) && (weight+getWeight(count)*3/4)*(d.OrgPartitionCount-len(groups)) <= remainingWeight {
 			count, weight = count+1, weight+getWeight(count)
 		}
-		orgs, groups, remainingWeight = orgs[count:], append(groups, orgs[:count]), remainingWeight-weight
+		// Owners would merge a small group, such as one that ends before a large org.
+		if last := len(groups) - 1; last >= 0 && d.HasOwners && 5*weight*d.OrgPartitionCount < 3*totalWeight {
+			groups[last] = slices.Concat(groups[last], orgs[:count])
+		} else {
+			groups = append(groups, orgs[:count])
+		}
+		orgs, remainingWeight = orgs[count:], remainingWeight-weight
 	}
 	return groups
 }
