@@ -11,23 +11,32 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// Time is virtual, so every probe of the scheduler is late only if the maximum delay is 0.
+// withLag adds lag to each measurement of the scheduling delay, which is 0 in virtual time.
+func withLag(lag time.Duration) ledger.Option {
+	return func(settings *config.Config) {
+		settings.MeasureLag = func(ctx context.Context, interval time.Duration) time.Duration {
+			return background.MeasureSchedulingDelay(ctx, interval) + lag
+		}
+	}
+}
+
 func TestProcessThatIsShortOfCPURefusesFurtherCalls(t *testing.T) {
 	for name, test := range map[string]struct {
-		maxDelay, expectedWait time.Duration
-		expectedError          error
+		lag, expectedWait time.Duration
+		expectedError     error
 	}{
 		"with spare CPU": {time.Millisecond, 0, ledger.ErrNotFound},
-		"without":        {0, time.Second, ledger.ErrRetryable},
+		"without":        {100 * time.Millisecond, time.Second, ledger.ErrRetryable},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				db := openInstance(t, memstore.NewStore(), func(settings *config.Config) { settings.MaxSchedulingDelay = test.maxDelay })
+				db := openInstance(t, memstore.NewStore(), withLag(test.lag))
 				defer closeInstance(t, db)
 				var calls sync.WaitGroup
 				defer calls.Wait()

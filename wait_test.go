@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -58,11 +57,10 @@ func BenchmarkWaitMemory(b *testing.B) {
 	}
 }
 
-// With a maximum delay of 0, the process always counts as short of CPU.
 func TestOverloadDelaysWaitsWithoutEndingThem(t *testing.T) {
 	const waitCount = 1000
 	synctest.Test(t, func(t *testing.T) {
-		db := openInstance(t, memstore.NewStore(), ledger.WithOperationTimeout(time.Second), func(settings *config.Config) { settings.MaxSchedulingDelay = 0 })
+		db := openInstance(t, memstore.NewStore(), ledger.WithOperationTimeout(time.Second), withLag(100*time.Millisecond))
 		defer closeInstance(t, db)
 		var waits sync.WaitGroup
 		defer waits.Wait()

@@ -104,6 +104,20 @@ Pacing now starts at the third refusal instead of the first. Where a store refus
 
 The rule that refused the last retries of an overload for 2 s longer is gone. `TestOverloadedStoreGivesRetryableErrorsAndRecovers` passed 24 of 24 runs without it.
 
+## The limit for a moderate lag
+
+At twice the full load, a busy host had a lag just above the limit. Its instances fell to 24 calls and refused some. The table has the publishes and polls
+answered with `-scale=1 -top-orgs=1 -instances=12` in 8 s at four times the load (one run each), and the runs of
+`TestInstancesWithoutSpareCPUKeepCommittingAndRecover` that had too many unknown outcomes.
+
+| Lowest limit | Store-only, `-cores=0.25` | Peers, `-cores=0.35` | Failed runs, store-only | Peers |
+| --- | --- | --- | --- | --- |
+| Always 24 | 89%, 98.7% | 96%, 98.6% | **0 of 36** | 0 of 120 |
+| 384, and 24 from four times the lag limit | 96%, 99.0% | 99%, 96.1% | 2 of 30 | 1 of 30 |
+| 96, and 24 from twice the lag limit | Not run | Not run | 3 of 60 | **0 of 60** |
+
+Store-only mode keeps the first rule, since a combiner can shed only its own calls at once. Peer mode has the last. Its gain on real machines is not measured.
+
 ## Not done
 
 - A connection takes 18 to 35 KiB at each end. An owner of 3,000 members needs about 50 MiB for them (computed).

@@ -15,7 +15,7 @@ import (
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 )
 
-const operationDuration, maxSchedulingDelay = 100 * time.Millisecond, 8 * time.Millisecond
+const operationDuration, maxLag, severeLag = 100 * time.Millisecond, 8 * time.Millisecond, 64 * time.Millisecond
 
 const idleLatency = 50 * time.Millisecond
 
@@ -37,7 +37,7 @@ func runProcess(t *testing.T, delay time.Duration, script func(*testProcess)) {
 		tasks := background.NewGroup()
 		p := &testProcess{t: t}
 		p.capacity.Store(math.MaxInt64)
-		p.State = NewState(Environment{Tasks: tasks, MaxLag: maxSchedulingDelay * 3 / 4})
+		p.State = NewState(Environment{Tasks: tasks, MaxLag: maxLag, HasPeers: true})
 		p.RecordStoreLatency(idleLatency, idleLatency)
 		p.delay.Store(int64(delay))
 		p.environment.MeasureLag = func(_ context.Context, interval time.Duration) time.Duration {
@@ -87,14 +87,21 @@ func (p *testProcess) requireActiveCount(low, high int64) {
 }
 
 func TestProcessWithSpareCPUHasNoLimit(t *testing.T) {
-	runProcess(t, maxSchedulingDelay/2, func(p *testProcess) {
+	runProcess(t, maxLag/2, func(p *testProcess) {
 		p.startOperations(1000, time.Second)
 		p.requireActiveCount(99, 100)
 	})
 }
 
+func TestModerateLagLimitsOnlyManyCalls(t *testing.T) {
+	runProcess(t, maxLag*9/8, func(p *testProcess) {
+		p.startOperations(2000, time.Second)
+		p.requireActiveCount(3*minCPULimit, 4*minCPULimit)
+	})
+}
+
 func TestCPULimitedProcessRefusesExcessAndRecovers(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		p.startOperations(3000, time.Second)
 		p.requireActiveCount(minCPULimit, minCPULimit)
 		if refusedCount := p.refusedCount.Load(); refusedCount < 1500 {
@@ -156,7 +163,7 @@ func TestStoreThatIsSlowAtAnyLoadIsLimitedOnlyForAWhile(t *testing.T) {
 }
 
 func TestSheddingProcessPrefersNewOperationsWithEnoughTime(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		p.startOperations(4000, 4*time.Second)
 		for timeout, isExpected := range map[time.Duration]bool{4 * time.Second: true, 2 * operationDuration: false} {
 			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
@@ -183,7 +190,7 @@ func TestCPULimitedProcessCompletesOperationsThatCanWait(t *testing.T) {
 
 // Every admitted operation waits for a nested one, which is queued behind the outer ones.
 func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		var runOperation func(depth int) error
 		runOperation = func(depth int) error {
 			ctx, cancel := context.WithTimeout(p.t.Context(), 30*time.Second)
@@ -214,7 +221,7 @@ func TestNestedOperationsCompleteWhileOtherCodeUsesTheCPU(t *testing.T) {
 }
 
 func TestWriteIsAdmittedAheadOfExcessReads(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		p.startOperations(2000, time.Minute)
 		ctx, cancel := context.WithTimeout(p.t.Context(), 4*operationDuration)
 		defer cancel()
@@ -228,7 +235,7 @@ func TestWriteIsAdmittedAheadOfExcessReads(t *testing.T) {
 }
 
 func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		p.startOperations(1000, time.Minute)
 		admissions := make([]Admission, 200)
 		var members sync.WaitGroup
@@ -255,7 +262,7 @@ func TestOperationsOfOneGroupAreAdmittedTogetherAndCountOnce(t *testing.T) {
 }
 
 func TestSheddingProcessWithOnlyShortTimeoutsKeepsItsThroughput(t *testing.T) {
-	runProcess(t, maxSchedulingDelay, func(p *testProcess) {
+	runProcess(t, severeLag, func(p *testProcess) {
 		p.startOperations(10_000, 3*operationDuration)
 		if expected := int64(minCPULimit * 10 * time.Second / operationDuration); p.successCount.Load() < expected*9/10 {
 			p.t.Errorf("successCount=%d, expected about %d", p.successCount.Load(), expected)

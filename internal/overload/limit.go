@@ -19,8 +19,8 @@ const (
 
 // limitSample is what one sampleInterval has shown.
 type limitSample struct {
-	isShortOfCPU  bool
-	storePressure float64
+	cpuPressure, storePressure float64
+	hasPeers                   bool
 	// idleTime is the time since a call last ended.
 	idleTime                   time.Duration
 	runningCount, waitingCount int
@@ -51,12 +51,15 @@ func (l *callLimit) applySample(s limitSample, now time.Time) {
 	floor, step := float64(minCPULimit), cpuStep
 	if s.storePressure >= 1 {
 		floor, step = minStoreLimit, storeStep
+	} else if s.hasPeers {
+		// A member can also refuse its peers' calls and give up units, so a moderate lag, as on a busy host, limits its own calls less.
+		floor *= getServedShare(PriorityWait, 2*s.cpuPressure) / minServedShare
 	}
 	growth := 1 + min(l.step*calmTime.Seconds(), cpuStep)
 	switch {
 	case running == 0 || s.idleTime > stallTimeout:
 		l.value = math.Inf(1)
-	case s.storePressure >= 1 || s.isShortOfCPU && running >= minCPULimit:
+	case s.storePressure >= 1 || s.cpuPressure >= 1 && running >= math.Floor(floor):
 		l.value, l.step, l.decreasedAt = max(min(l.value, running)*(1-step), floor), step, now
 	case s.waitingCount == 0 && calmTime > signalMemory:
 		l.value = math.Inf(1)

@@ -65,6 +65,7 @@ type Environment struct {
 	MeasureLag func(ctx context.Context, interval time.Duration) time.Duration
 	MaxLag     time.Duration
 	AddJitter  func(mean time.Duration) time.Duration
+	HasPeers   bool
 }
 
 // NewState returns a State. Without an overload or WatchLag, it has no goroutine below minCPULimit calls.
@@ -144,8 +145,8 @@ func (s *State) applySample(lag time.Duration) bool {
 	defer s.mutex.Unlock()
 	now := time.Now()
 	s.limit.applySample(limitSample{
-		isShortOfCPU: s.IsShortOfCPU(), storePressure: s.store.getPressure(), idleTime: now.Sub(s.calls.progressAt),
-		runningCount: s.calls.runningCount, waitingCount: s.calls.countWaiters(),
+		cpuPressure: s.getPressureOf(s.GetLag()), storePressure: s.store.getPressure(), idleTime: now.Sub(s.calls.progressAt),
+		runningCount: s.calls.runningCount, waitingCount: s.calls.countWaiters(), hasPeers: s.environment.HasPeers,
 	}, now)
 	s.store.applyLimit(s.limit.value, now)
 	s.admitWaitersLocked()

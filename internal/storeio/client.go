@@ -61,7 +61,7 @@ func NewClient(store objectstore.Store, settings *config.Config) (*Client, error
 		return nil, err
 	}
 	tasks := background.NewGroup()
-	state := overload.NewState(overload.Environment{Tasks: tasks, MeasureLag: settings.MeasureLag, MaxLag: policy.GetMaxLag(settings), AddJitter: settings.AddJitter})
+	state := overload.NewState(overload.Environment{Tasks: tasks, MeasureLag: settings.MeasureLag, MaxLag: policy.GetMaxLag(settings), AddJitter: settings.AddJitter, HasPeers: settings.Peers != nil})
 	client := &Client{Services: instance.Services{Settings: settings, Tasks: tasks, Telemetry: recorder, Overload: state}, Requests: requests, store: store, startedAt: time.Now()}
 	client.installClockCorrection()
 	if settings.Peers != nil {
