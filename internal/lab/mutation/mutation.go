@@ -1,6 +1,7 @@
 // Package mutation shows that the protocol's tests can fail. Each mutation is a
 // plausible but wrong implementation of one step, and names the test that must
 // catch it in every run. Mutations reach the compiler through go test -overlay only.
+// A run of all mutations compiles them together: see CombinedBuild.
 //
 //	go test ./internal/lab/mutation -timeout 0 -args -mutate
 //	go test ./internal/lab/mutation -run TestMutations/NAME -args -mutate -runs=20
@@ -56,6 +57,10 @@ func (m Mutation) WriteOverlay(moduleRoot, outputDirectory string) (string, erro
 	if err != nil {
 		return "", err
 	}
+	return writeOverlay(contents, outputDirectory)
+}
+
+func writeOverlay(contents map[string]string, outputDirectory string) (string, error) {
 	replacements := map[string]string{}
 	for path, content := range contents {
 		replacements[path] = filepath.Join(outputDirectory, strconv.Itoa(len(replacements))+".go")

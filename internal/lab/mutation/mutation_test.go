@@ -4,11 +4,15 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
@@ -56,7 +60,12 @@ func TestMutations(t *testing.T) {
 	if *isMutating || *seedCount > 0 {
 		cache = createBuildCache(t)
 	}
-	for _, m := range slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, replicaMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations) {
+	mutations := slices.Concat(modelMutations, removalMutations, parentMutations, conflictMutations, meshMutations, reuseMutations, ownerMutations, replicaMutations, turnMutations, libraryMutations, readMutations, mergeMutations, tableMutations, clockMutations, backupMutations, storeMutations, idempotencyMutations, watchMutations, feedMutations)
+	var binaryPaths map[string]string
+	if *isMutating && cache != "" {
+		binaryPaths = buildCombinedTests(t, cache, mutations)
+	}
+	for _, m := range mutations {
 		t.Run(m.Name, func(t *testing.T) {
 			t.Parallel()
 			if _, err := m.ApplyEdits(getModuleRoot(t)); err != nil {
@@ -66,7 +75,7 @@ func TestMutations(t *testing.T) {
 				t.Fatalf("package %s has no %s", m.Package, m.Test)
 			}
 			if *isMutating {
-				requireDetection(t, cache, m)
+				requireDetection(t, cache, m, binaryPaths[m.Name])
 			}
 			if *seedCount > 0 {
 				t.Log("simulation: " + runSimulation(t, cache, m))
@@ -75,10 +84,65 @@ func TestMutations(t *testing.T) {
 	}
 }
 
-// requireDetection fails unless every run of the test of m fails. A panic ends the runs early.
-func requireDetection(t *testing.T, cache buildCache, m Mutation) {
+// buildCombinedTests returns the path of the test binary for each mutation that fits into a CombinedBuild, by name.
+func buildCombinedTests(t *testing.T, cache buildCache, mutations []Mutation) map[string]string {
 	t.Helper()
-	output := runMutated(t, cache, m, m.Package, "-v", "-timeout=2m", fmt.Sprintf("-count=%d", *runCount), "-run=^"+m.Test+"$")
+	build, outputDirectory := NewCombinedBuild(getModuleRoot(t)), t.TempDir()
+	binaryPaths, packages := map[string]string{}, map[string]string{}
+	for _, m := range mutations {
+		if isAdded, _ := build.AddMutation(m); isAdded { // The subtest reports an error.
+			binaryPaths[m.Name] = filepath.Join(outputDirectory, m.Package, "combined.test")
+			packages[filepath.Clean(m.Package)] = binaryPaths[m.Name]
+		}
+	}
+	overlay, err := build.WriteOverlay(outputDirectory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	runGo := func(arguments ...string) error {
+		if output, err := cache.newGoCommand(t, arguments...).CombinedOutput(); err != nil {
+			return fmt.Errorf("compile the combined mutations: %w\n%s", err, output)
+		}
+		return nil
+	}
+	// The parallel builds would each compile the packages that they share.
+	if err := runGo("build", "-overlay", overlay, "./admin", "./table", "./ledgertest"); err != nil {
+		t.Fatal(err)
+	}
+	var builds errgroup.Group
+	builds.SetLimit(runtime.GOMAXPROCS(0))
+	for directory, binaryPath := range packages {
+		builds.Go(func() error {
+			return runGo("test", "-c", "-vet=off", "-overlay", overlay, "-o", binaryPath, "./"+directory)
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	t.Logf("%d of %d mutations share one build", len(binaryPaths), len(mutations))
+	return binaryPaths
+}
+
+// runCombined returns the output of a binary of buildCombinedTests with m selected.
+func runCombined(t *testing.T, binaryPath string, m Mutation, arguments ...string) string {
+	t.Helper()
+	command := exec.CommandContext(t.Context(), binaryPath, arguments...)
+	command.Dir, command.Env = filepath.Join(getModuleRoot(t), m.Package), append(os.Environ(), "GOMAXPROCS=1", SelectorVariable+"="+m.Name)
+	output, _ := command.CombinedOutput() // The test is expected to fail.
+	return string(output)
+}
+
+// requireDetection fails unless every run of the test of m fails. A panic ends the runs early.
+// If binaryPath is empty, m gets its own build.
+func requireDetection(t *testing.T, cache buildCache, m Mutation, binaryPath string) {
+	t.Helper()
+	arguments := []string{"-test.v", "-test.timeout=2m", fmt.Sprintf("-test.count=%d", *runCount), "-test.run=^" + m.Test + "$"}
+	var output string
+	if binaryPath == "" {
+		output = runMutated(t, cache, m, m.Package, arguments...)
+	} else {
+		output = runCombined(t, binaryPath, m, arguments...)
+	}
 	passCount, failureCount := strings.Count(output, "--- PASS: "+m.Test+" "), strings.Count(output, "--- FAIL: "+m.Test+" ")
 	if t.Logf("%.1500s", output); passCount > 0 || failureCount == 0 {
 		t.Errorf("%s passed %d times and failed %d times, expected only failures", m.Test, passCount, failureCount)
