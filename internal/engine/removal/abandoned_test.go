@@ -156,6 +156,7 @@ func TestAbortedWriteLeavesNoIndexValue(t *testing.T) {
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 }
 
+// The pass has replaced the node with the entry, and no version of the record names that entry any more.
 func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		for _, email := range []string{"t", "m"} {
@@ -166,8 +167,11 @@ func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 		d.requireError(members.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
 		time.Sleep(2 * time.Hour)
 		d.requireIntact(0)
+		d.requireSecretCount(1)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
 		d.requireSecretCount(0)
+	}, func(settings *config.Config) {
+		settings.FlushSize, settings.ResidentSize, settings.ReclaimDelay = 1, 0, 3*time.Hour
 	})
 }
 

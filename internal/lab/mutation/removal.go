@@ -61,7 +61,7 @@ var removalMutations = []Mutation{
 	{"start-key-holds-email-of-raw-key", "internal/format/head", "TestStartKeyHoldsNoRecognizableIdentifierOfUnstructuredKey", []Edit{
 		{"internal/format/head/separator.go", `match != nil`, `match != nil && false`},
 	}},
-	{"start-key-holds-index-value", removalTests, "TestSplitsLeaveNoIndexValueInStartKeys", []Edit{
+	{"start-key-holds-index-value", heads, "TestStartKeyHoldsNoElementOfRecordKeyOrIndexEntry", []Edit{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
 	{"marker-has-bytes", removalTests, "TestStoredBytesLevelOffUnderRetention", []Edit{
@@ -155,7 +155,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > cutoff`, `entry.IsTombstone()`},
 	}},
 	{"trim-removes-tombstone-of-retained-value", removalTests, "TestTrimmingKeepsDeletionOfRetainedValue", []Edit{
-		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `false`},
+		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `current.key == retainedKey && false`},
 	}},
 	{"trim-removes-last-expired-event", removalTests, "TestFeedFailsOnlyIfItHasMissedAnExpiredEvent", []Edit{
 		{"internal/format/compaction/purge.go", `, s.isLastExpiredEvent(items[index:])`, ``},
