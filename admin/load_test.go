@@ -101,6 +101,7 @@ func TestLoadedUpdatedRecordIsReadWithOneGet(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db := openDatabase(t, store)
 		_, err := db.GetValue(t.Context(), "absent") // Loads the directory.
+		synctest.Wait()                              // A new instance duplicates its first GETs.
 		store.getCount.Store(0)
 		value, _ := db.GetValue(t.Context(), newRecord(50).Key)
 		if !errors.Is(err, ledger.ErrNotFound) || string(value) != "updated" || store.getCount.Load() != 1 {

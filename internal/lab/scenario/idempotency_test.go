@@ -133,6 +133,7 @@ func TestIdempotencyPrefixCostsNoRequest(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		measureCost := func(slug string, options ...ledger.TransactionOption) [2]int {
 			writer := c.openInstance()
+			time.Sleep(scenario.RoundTrip) // A new instance fetches the directory page in the background.
 			writer.ClearRequests()
 			roundTripCount := measureRoundTrips(func() {
 				writer.commitTransaction(joinClosures(putValues("a/config=1", "a/pointer=1"), insertValue(slug, "a")), options...)
