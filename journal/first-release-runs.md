@@ -316,3 +316,18 @@ the nodes that hold the busiest orgs. Ranges cover three runs, with 0 violations
 - A 60 s `large-transaction` run has fewer than 40 transactions of 200 keys, so their p99 is the slowest one. All its runs but one shared the machine with `churn`.
 - At 2% per minute, a 30 s phase kills at most one of the 60 instances. A short `abandoned` run takes few samples of the backlog.
 - In `churn`, a page from the deleted end takes 68 GETs on average, and its p50 is 590 ms.
+
+## The example service over HTTP
+
+`fleetapi load` with its defaults. These are the ranges of three 60 s runs, each from an empty database, with three instances and the standard store
+profile, on an otherwise idle virtual machine with 32 AMD EPYC cores. No request failed, and no answer was wrong.
+
+| Operation | Per second | p50 (ms) | p99 (ms) |
+| --- | --- | --- | --- |
+| Publish | 30 | 168-171 | 299-333 |
+| Poll | 320 | 52 | 83-96 |
+| Member lookup | 40 | 151-153 | 234-240 |
+| Audit listing | 36 | 55 | 136-141 |
+| History | 4 | 54-55 | 130-145 |
+
+The publish p99 met its target of 400 ms.
