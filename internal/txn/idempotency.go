@@ -147,7 +147,9 @@ func (c *call) checkRefusalPrecedesCall(ctx context.Context) error {
 	if <-state.hasFirstView; state.firstViewErr != nil {
 		return state.firstViewErr
 	}
-	if !state.firstView.HasWritesOf(state.refusal.Transaction) {
+	// Comparing revisions needs no tree, which the sender of a partial view may not have retained. An intent has no revision.
+	wasStored := state.refusal.Revision != 0 && state.refusal.Revision <= state.firstView.Revision
+	if !wasStored && !state.firstView.HasWritesOf(state.refusal.Transaction) {
 		first, found, err := state.firstView.FindVersion(ctx, c.partitions.Objects, state.RecordKey)
 		if errors.Is(err, failure.ErrReclaimed) || err == nil && (!found || first.Transaction != state.refusal.Transaction) {
 			return errSuperseded
