@@ -56,7 +56,6 @@ func TestPagesMergeEmptiedPartitions(t *testing.T) {
 
 			// Two heads. No node has a deleted key.
 			cold := c.openInstance()
-			time.Sleep(scenario.RoundTrip) // For the directory page.
 			cold.ClearRequests()
 			cold.listQueue(reverse)
 			names := map[string]bool{}

@@ -15,7 +15,6 @@ func TestOpeningLoadsOnlyDirectoryPage(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("c=1")
 		reader := c.openInstance()
-		time.Sleep(scenario.RoundTrip)
 		requireEqual(c.t, "roundTripCount", measureRoundTrips(func() { reader.requireValues("c=1") }), 1)
 	})
 }

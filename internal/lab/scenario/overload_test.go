@@ -93,9 +93,9 @@ func TestLateCombinerKeepsItsLease(t *testing.T) {
 				return background.MeasureSchedulingDelay(ctx, interval) + 100*time.Millisecond
 			}
 		})
+		writers := c.openInstances(3, withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = time.Second })
 		c.markHot("a")
 		combiner.commitValues("a/election=1")
-		writers := c.openInstances(3, withCombining, func(settings *config.Config) { settings.MaxSchedulingDelay = time.Second })
 		time.Sleep(500 * time.Millisecond)
 		combiner.DelayReplies(func(request scenario.Request) bool { return strings.Contains(request.Name, "/leases/") }, 600*time.Millisecond)
 		runIncrements(c, writers, 3*time.Second, func() {})

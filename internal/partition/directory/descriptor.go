@@ -34,7 +34,7 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 			descriptor, err := findDescriptor(ctx, client)
 			if err == nil {
 				directory = newDirectory(client, descriptor)
-				directory.prefetchOnlyPage()
+				directory.prefetchOnlyPage(ctx)
 			} else if errors.Is(err, failure.ErrDatabaseNotFound) && client.Settings.CreateIfMissing {
 				return nil
 			}

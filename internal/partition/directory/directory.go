@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -263,10 +264,12 @@ func (d *Directory) addStartsLocked(starts []string) {
 	}
 }
 
-// prefetchOnlyPage starts to load the page of a directory that has only one, because every call needs that.
-func (d *Directory) prefetchOnlyPage() {
+// prefetchOnlyPage loads the page of a directory that has only one, because every call needs that.
+func (d *Directory) prefetchOnlyPage(ctx context.Context) {
 	if len(d.pages) == 1 {
-		d.client.Tasks.StartGoroutine(func(ctx context.Context) { d.prefetchPages(storeio.MarkStart(ctx)) })
+		ctx, cancel := context.WithTimeout(ctx, policy.PrefetchTimeout)
+		defer cancel()
+		d.prefetchPages(ctx)
 	}
 }
 
