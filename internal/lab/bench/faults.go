@@ -102,11 +102,15 @@ func (d *driver) injectFault(ctx context.Context, slotIndex int, fault InstanceF
 const faultySuffix = "_at_faulty"
 
 // isAtFaultyInstance reports whether a call from arrival until now has met a fault that spares other
-// instances. A load balancer would avoid such an instance, but not one that is only throttled.
+// instances. An isolated instance counts during the next phase too, which shows whether its return hurts the others.
 func (d *driver) isAtFaultyInstance(slotIndex int, arrival time.Duration) bool {
 	start := d.options.WarmUp
-	for _, phase := range d.options.Phases {
-		if phase.Fault != FaultThrottle && phase.FaultPercent < 100 && d.hasFault(phase, slotIndex) && arrival < start+phase.Duration && time.Since(d.startTime) >= start {
+	for index, phase := range d.options.Phases {
+		end := start + phase.Duration
+		if phase.Fault == FaultIsolate && index+1 < len(d.options.Phases) {
+			end += d.options.Phases[index+1].Duration
+		}
+		if phase.FaultPercent < 100 && d.hasFault(phase, slotIndex) && arrival < end && time.Since(d.startTime) >= start {
 			return true
 		}
 		start += phase.Duration
