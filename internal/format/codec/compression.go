@@ -84,14 +84,8 @@ func decompressPayload(stored []byte) ([]byte, error) {
 
 // CompressMessage returns payload in the form for DecompressMessage. It has no envelope.
 func CompressMessage(payload []byte) []byte {
-	// Zstandard has a high fixed cost. In a small message, S2 removes the repeated prefixes of keys.
-	const minZstandardSize = 2048
-	compress := appendS2Block
-	if len(payload) >= minZstandardSize {
-		compress = encoder.EncodeAll
-	}
 	return UseScratchEncoder(func(e *Encoder) []byte {
-		e.Bytes = appendShorterForm(e.Bytes, payload, compress)
+		e.Bytes = appendShorterForm(e.Bytes, payload, appendS2Block)
 		return bytes.Clone(e.Bytes)
 	})
 }
