@@ -94,3 +94,16 @@ its operations seem to start at many keys. Such a cut now also needs that no sta
 
 What remains of the $76,000: $46,000 for commits, mostly the PUTs of heads, whose count the owners' CPU time sets; and $30,000 for reads. A cheaper read path in the owner
 would allow a higher target, and is the way to $72,000.
+
+## Tenants that share a partition
+
+`TestOneOrgRaisesP99OfItsNeighborsByHalfAtMost` has 100 commits per second to 99 orgs of one head, in virtual time with 50 ms round trips and uploads of 50 MB/s.
+
+| Another org of that head | p99 of the 99, in the next 5 s |
+| --- | --- |
+| Is idle | 100 ms |
+| Adds to one key 1,000 times per second | 101 ms |
+| Commits 16 MB. The head first splits around the transaction's common prefix, if it has one | 105 ms |
+| Commits 12 times 400 KB at once | 142 to 146 ms |
+| Has an index built on its 3,000 records, in a table that the others do not write | 101 ms |
+| Has a writer that dies with 800 KB of intents | 130 ms |
