@@ -7,8 +7,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
-// isBehindBacklog reports whether the new write p would wait too long behind requests, which are in order of arrival.
-func (t *Table) isBehindBacklog(p *delivery.Pending, requests []*delivery.Pending) bool {
+// isBehindBacklog reports whether the new write p would wait too long behind the requests of s, which are in order of arrival.
+func (t *Table) isBehindBacklog(p *delivery.Pending, s *state) bool {
+	requests := s.requests
 	if len(requests) == 0 || len(p.Request.Writes) == 0 || p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply && !p.IsForwarded {
 		return false
 	}
@@ -21,5 +22,5 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, requests []*delivery.Pendin
 		median = requests[index]
 	}
 	age := time.Since(median.EnqueuedAt) - overload.GetLagTime(t.store.Overload.GetLag())
-	return (median.IsForwarded || median.WasSent || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
+	return (median.IsForwarded || s.usesStore || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
 }

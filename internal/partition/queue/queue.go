@@ -52,6 +52,8 @@ type state struct {
 	// view is complete, or nil.
 	view     *delivery.View
 	requests []*delivery.Pending
+	// usesStore means that, at the start of the last round, some request had been sent through the store.
+	usesStore bool
 }
 
 // Queue is an instance's requests to one head. In each round, its goroutine offers them to the routes in order.
@@ -97,7 +99,7 @@ func (t *Table) EnqueueRequests(start string, view *delivery.View, requests ...*
 				p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 				continue
 			}
-			if t.isBehindBacklog(p, s.requests) {
+			if t.isBehindBacklog(p, s) {
 				p.SetError(overload.ErrBacklog)
 				continue
 			}
@@ -171,6 +173,7 @@ func (q *Queue) takeRequests() (view *delivery.View, requests []*delivery.Pendin
 		if len(s.requests) == 0 {
 			s.queue = nil
 		}
+		s.usesStore = slices.ContainsFunc(s.requests, func(p *delivery.Pending) bool { return p.WasSent })
 		view, requests = s.view, slices.Clone(s.requests)
 	})
 	return view, requests
