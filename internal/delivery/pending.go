@@ -54,7 +54,10 @@ type Pending struct {
 	HasTurn bool
 	// IsLatencyCritical justifies store requests that only save time.
 	IsLatencyCritical bool
-	EnqueuedAt        time.Time
+	// PostingLead is how long before EnqueuedAt a copy of the request was posted.
+	PostingLead time.Duration
+	// EnqueuedAt never changes.
+	EnqueuedAt time.Time
 
 	IsFinished bool
 	Result     Result

@@ -72,8 +72,11 @@ func (s *State) AdmitCall(ctx context.Context, priority Priority, getGroupName f
 	s.startSamplingLocked()
 	hasEnoughTime, maxWait := deadline.Sub(now) >= getRequiredTime(q.meanDurations[priority]), getMaxWait(deadline.Sub(now))
 	switch {
-	case !hasEnoughTime && now.Before(q.excludingUntil):
+	case !hasEnoughTime && now.Before(q.excludingUntil),
+		// The retries of refused calls arrive for a while longer, with less time each.
+		deadline.Sub(now) < 2*q.meanDurations[priority] && now.Before(q.sheddingUntil.Add(maxRequiredTime)):
 		s.sleepLocked(ctx, maxWait, nil)
+		s.refusal.raiseSignal()
 	case q.countWaiters() == 0 && s.hasCapacityLocked():
 		if q.runningCount++; q.runningCount == 1 {
 			q.progressAt = now

@@ -57,8 +57,8 @@ func (s *State) isTooLate(deadline time.Time, lag time.Duration) bool {
 }
 
 // ShouldShedFor makes the decisions of ReserveHandler and IsTooLate for another instance, which has
-// published its lag. deadline may be zero. drawFraction returns a random number in [0, 1).
+// published its lag. A posted request waits for its CPU twice as often as a call. deadline may be zero. drawFraction returns a random number in [0, 1).
 func (s *State) ShouldShedFor(lag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
-	share := getServedShare(priority, s.getPressureOf(lag)/2) // The lag is outdated, and other code may be its cause.
-	return s.isTooLate(deadline, lag) || share < 1 && !deadline.IsZero() && drawFraction() >= share
+	share := getServedShare(priority, s.getPressureOf(lag))
+	return s.isTooLate(deadline, 2*lag) || share < 1 && !deadline.IsZero() && drawFraction() >= share
 }

@@ -31,7 +31,7 @@ func (r *route) adoptConditionalCommit(view *delivery.View, p *delivery.Pending)
 	for _, posting := range r.getGroupLocked(view.Load.Group).outbox.postings {
 		if posting.request.Prerequisite.RequestID != 0 && posting.request.Owner.Attempt == p.Request.Owner.Attempt {
 			posting.hasOtherCopy = true
-			r.postings[p], p.WasSent, p.EnqueuedAt = posting, true, p.EnqueuedAt.Add(-r.store.GetDelay(policy.ConditionalCommitLead))
+			r.postings[p], p.WasSent, p.PostingLead = posting, true, r.store.GetDelay(policy.ConditionalCommitLead)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pend
 func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pending, minInterval time.Duration) error {
 	delay := policy.RoundTimeout / 2
 	for _, p := range requests {
-		elapsed := time.Since(p.EnqueuedAt)
+		elapsed := time.Since(p.EnqueuedAt) + p.PostingLead
 		interval := max(policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip()), minInterval)
 		firstDelay := r.store.GetDelay(policy.FirstPollDelay)
 		switch request := p.Request; {

@@ -13,7 +13,7 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, s *state) bool {
 	if len(requests) == 0 || len(p.Request.Writes) == 0 || p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply && !p.IsForwarded {
 		return false
 	}
-	// Refusals of other kinds already answer the waits for an owner, and those for this instance's CPU.
+	// Refusals of other kinds already answer the waits for an owner or a combiner, and those for this instance's CPU.
 	median := requests[len(requests)/2]
 	for index := len(requests)/2 + 1; median.HasTurn; index++ { // Such a Commit waits for its predecessors, and not for the head.
 		if index == len(requests) {
@@ -22,5 +22,5 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, s *state) bool {
 		median = requests[index]
 	}
 	age := time.Since(median.EnqueuedAt) - overload.GetLagTime(t.store.Overload.GetLag())
-	return (median.IsForwarded || s.usesStore || t.store.Settings.Peers == nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
+	return (median.IsForwarded || s.usesStore && t.store.Settings.Peers != nil) && overload.IsBacklogTooLong(len(requests), age, t.store.GetRoundTrip(), time.Until(p.Deadline))
 }
