@@ -37,6 +37,8 @@ The closures above now have a p50 of 60, 63, 211 and 236 ms, and none fails. `ho
 | A Commit that is going to fail waits for nobody | An insert named after the hot value lost 50-90% of its calls in 4 of 6 runs. Afterwards 3 of 12 runs lost 3-23% |
 | The next turn waits until failed members have noticed, if prewrites are late | None by itself. It was in place for both figures of the row above |
 
+At first only point reads were reused. A range read without a limit then loaded a head in each turn, and 36 writers committed 66-75 times in 3 s.
+
 Wrong guess: that a Commit without a turn should always wait behind the announced ones. Its intents can be what blocks them, and each such cycle lasted until a timeout.
 The remaining losses of the third row came with refused publishes. The overload rule took the waiting Commits for a backlog, and now skips them.
 

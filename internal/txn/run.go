@@ -186,7 +186,7 @@ func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
 		hasIntents: c.isLocking || a.repair != nil,
 	}
 	if a.turn.isGranted() {
-		t.keysWithTurns = c.queue.lastRun.keysWithTurns
+		t.keysWithTurns, t.knownRanges = c.queue.lastRun.keysWithTurns, c.collectKnownRanges()
 	}
 	if a.turn.isFromOwner() {
 		t.startSpeculation()

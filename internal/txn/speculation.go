@@ -2,6 +2,7 @@ package txn
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -11,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // A run on a contended key is speculative: it reads predicted versions, the results of an earlier run, and revisions
@@ -87,10 +89,49 @@ func (t *Transaction) findKnownRead(key string, needsTimestamp bool) (tree.Entry
 	if !found || needsTimestamp && known.entry.Timestamp == 0 && !known.entry.IsTombstone() {
 		return tree.Entry{}, false
 	}
-	if !slices.ContainsFunc(t.reusedReads, func(read head.Read) bool { return read.Keys.Start == key }) {
-		t.reusedReads = append(t.reusedReads, known.reads...)
-	}
+	t.reusedReads, t.knownReads[key] = append(t.reusedReads, known.reads...), knownRead{entry: known.entry} // A further read adds nothing.
 	return known.entry, true
+}
+
+// rangeResult is the entries that a scan has returned. reads validates them, once another run may reuse them.
+type rangeResult struct {
+	scan    read.Scan
+	entries []tree.Entry
+	reads   []head.Read
+}
+
+// collectKnownRanges returns the range reads of the last run that are probably still valid. Only a run in a turn
+// reuses them: an anchored run could not tell whether an append may still appear below one of their entries.
+func (c *call) collectKnownRanges() (known []rangeResult) {
+	t := c.queue.lastRun
+	for _, result := range t.rangeResults {
+		keys := result.scan.Keys
+		mayChange := slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool { return keys.ContainsKey(entry.Key) && c.mayChangeSoon(entry) }) ||
+			slices.ContainsFunc(slices.Collect(maps.Keys(c.queue.staleCounts)), keys.ContainsKey)
+		for _, covering := range t.getReads() {
+			if covering.Keys = covering.Keys.IntersectRange(keys); !covering.Keys.IsEmpty() {
+				result.reads, mayChange = append(result.reads, covering), mayChange || covering.IsChained
+			}
+		}
+		if !mayChange {
+			known = append(known, result)
+		}
+	}
+	return known
+}
+
+// readRange returns the committed entries of scan, from knownRanges or else from the session.
+func (t *Transaction) readRange(ctx context.Context, scan read.Scan) (entries []tree.Entry, err error) {
+	if index := slices.IndexFunc(t.knownRanges, func(known rangeResult) bool { return known.scan == scan }); index >= 0 {
+		known := &t.knownRanges[index]
+		entries, t.reusedReads, known.reads = slices.Clone(known.entries), append(t.reusedReads, known.reads...), nil
+	} else if entries, err = t.session.GetRange(ctx, scan); err != nil {
+		return nil, err
+	}
+	if t.readCount++; t.readCount <= policy.MaxTurnKeyCount {
+		t.rangeResults = append(t.rangeResults, rangeResult{scan: scan, entries: slices.Clone(entries)})
+	}
+	return entries, nil
 }
 
 // checkKnownCondition evaluates the condition that has failed in an earlier attempt. If it fails again, its key counts as read.

@@ -49,16 +49,17 @@ type Transaction struct {
 	err       error
 	attemptID tree.TransactionID
 	turn      activeTurn
-	// isSpeculative, knownReads and reusedReads, which are those of knownReads that the closure has made, belong to speculation.go.
+	// The next four fields belong to speculation.go. reusedReads validates the known reads that the closure has made.
 	isSpeculative bool
 	knownReads    knownReads
+	knownRanges   []rangeResult
 	reusedReads   []head.Read
 	// maySpeculate means that the session may read earlier revisions if the first key is contended.
 	maySpeculate bool
 	// readCount counts the distinct keys and the ranges that were read. readEntries has the versions of the first keys.
 	readCount    int
 	readEntries  []tree.Entry
-	hasRangeRead bool
+	rangeResults []rangeResult
 	// keysWithTimestamps and keysWithTurns are those of readEntries whose timestamps the closure has seen, and on which others take turns.
 	keysWithTimestamps, keysWithTurns []string
 	readDuration                      time.Duration
@@ -307,7 +308,6 @@ func (t *Transaction) getEntries(ctx context.Context, keys []string, needsTimest
 // applied, except its appends, whose keys are not known yet.
 func (t *Transaction) GetRange(ctx context.Context, scan read.Scan) ([]tree.Entry, error) {
 	defer t.addReadDuration(time.Now())
-	t.readCount, t.hasRangeRead = t.readCount+1, true
 	var writtenKeys []string
 	for key := range t.writes {
 		if scan.Keys.ContainsKey(key) {

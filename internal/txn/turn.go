@@ -133,7 +133,8 @@ func (a *attempt) newTurnRequest(ctx context.Context) (turn.Request, error) {
 	}
 	// Transactions that also conflict outside the turn's keys cannot overlap.
 	for key, count := range q.staleCounts {
-		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || q.lastRun.hasRangeRead)
+		isInRange := slices.ContainsFunc(q.lastRun.rangeResults, func(result rangeResult) bool { return result.scan.Keys.ContainsKey(key) })
+		request.ReadsStored = request.ReadsStored || count > 1 && (!slices.Contains(keys, key) || isInRange)
 	}
 	for _, key := range q.lastRun.ListWrittenKeys() {
 		if c.isKeyContended(key) && err == nil {

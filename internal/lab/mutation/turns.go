@@ -15,6 +15,9 @@ var turnMutations = []Mutation{
 		{"internal/delivery/turn/prediction.go", ` && write.Operation != head.OperationDelete`, ` && false`},
 		{"internal/format/head/chained.go", `if isPredicted {`, `if false {`},
 	}},
+	{"reused-range-skips-validation", scenarios, "TestRangeThatIsReusedInTurnIsValidated", []Edit{
+		{"internal/txn/speculation.go", `append(result.reads, covering)`, `nil`},
+	}},
 	{"digest-omits-value", heads, "TestChainedReadNamesEveryPredictedField", []Edit{
 		{"internal/format/head/chained.go", `e.PutString(version.Value)`, ``},
 	}},

@@ -42,9 +42,11 @@ func insertNewKey(prefix string) closure {
 
 // A commit takes two PUTs in sequence, so more than 30 commits in 3 s have overlapped.
 func TestRewritesOverlapTheirPrewrites(t *testing.T) {
+	readSecondKey := func(tx *ledger.Tx) error { _, err := tx.GetValue("b"); return err }
 	for name, run := range map[string]closure{
-		"second read first":       joinClosures(copyValue("b"), storeReadTimestamp("a"), insertNewKey("c")),
-		"second read last":        joinClosures(storeReadTimestamp("a"), copyValue("b"), insertNewKey("c")),
+		"second read first":       joinClosures(readSecondKey, storeReadTimestamp("a"), insertNewKey("c")),
+		"second read last":        joinClosures(storeReadTimestamp("a"), readSecondKey, insertNewKey("c")),
+		"range read last":         joinClosures(storeReadTimestamp("a"), copyValue("b"), insertNewKey("c")),
 		"two keys in a partition": joinClosures(storeReadTimestamp("a"), rewriteCounters("a2"), insertNewKey("c")),
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -194,5 +196,19 @@ func TestOverwritesInTwoPartitionsTakeTurns(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		commitCount, _ := stopLoops()
 		requireAtMost(c.t, "minimum of commitCount", 35, commitCount)
+	})
+}
+
+func TestRangeThatIsReusedInTurnIsValidated(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance()
+		first, put := startChain(c, writer)
+		interfere := runOnFirstRun(func() {
+			c.operator.commitValues("b=new")
+			put.ReleaseRequests()
+		})
+		writer.commitTransaction(joinClosures(appendSuffix("a", "2"), copyValue("b", "a2"), func(*ledger.Tx) error { interfere(); return nil }))
+		first.requireCommit()
+		c.requireValues("a=0x12", "a2=new")
 	})
 }
