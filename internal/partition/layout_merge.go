@@ -38,13 +38,21 @@ func (m *Manager) scheduleMergeCheck(start string, demand float64) {
 		return
 	}
 	m.Tasks.StartGoroutine(func(ctx context.Context) {
-		for isRepeated := true; isRepeated && background.SleepFor(ctx, m.Settings.AddJitter(policy.MergeWindowCount*m.Settings.LayoutWindow)) == nil; {
+		for isRepeated := true; isRepeated && m.waitForMergeCheck(ctx); {
 			isRepeated = m.runMergeCheck(ctx, start)
 		}
 		m.layout.mutex.Lock()
 		defer m.layout.mutex.Unlock()
 		delete(m.layout.demands, start)
 	})
+}
+
+// waitForMergeCheck reports whether a check is due after the delay. In store-only mode, an instance that has become idle sends no request.
+func (m *Manager) waitForMergeCheck(ctx context.Context) bool {
+	delay, maxIdleTime := m.Settings.AddJitter(policy.MergeWindowCount*m.Settings.LayoutWindow), m.Settings.LayoutWindow/4
+	_ = background.SleepFor(ctx, delay-maxIdleTime) // The next call reports a cancellation.
+	sequence := m.heads.GetLastSequence()
+	return background.SleepFor(ctx, maxIdleTime) == nil && (m.Peers != nil || m.heads.GetLastSequence() != sequence)
 }
 
 // runMergeCheck reports whether the head at start needs another check.

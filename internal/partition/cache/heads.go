@@ -53,6 +53,9 @@ func (h *Heads) LendSpace(borrowSpace func(size int)) {
 // GetSequence returns a number above those of all GETs and PUTs sent so far.
 func (h *Heads) GetSequence() uint64 { return h.sequence.Add(1) }
 
+// GetLastSequence returns the latest result of GetSequence.
+func (h *Heads) GetLastSequence() uint64 { return h.sequence.Load() }
+
 // GetSize returns the bytes of the cached views.
 func (h *Heads) GetSize() int { return h.views.GetSize() }
 
