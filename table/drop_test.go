@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -106,9 +107,13 @@ func TestWriteAfterDropFollowsCommittedReaderOfIndex(t *testing.T) {
 			runDeployment(t, 1, func(t *testing.T, d deployment) {
 				s, operator := newSchema("tag"), d.openDatabase()
 				s.insertAgents(t, operator, 1, 1)
-				slowStore := fixedLatency
-				slowStore.MinLatency, slowStore.MaxLatency = 40*roundTrip, 40*roundTrip
-				reader := d.openInstance(slowStore, withLongExpiry, withClockOffset(time.Minute))
+				var reader *ledgertest.Instance
+				reader = d.openInstance(fixedLatency, withLongExpiry, withClockOffset(time.Minute), func(c *config.Config) {
+					c.AfterFlip = func(context.Context) error {
+						reader.DisconnectStore()
+						return nil
+					}
+				})
 				retirement := requireResult(s.retireTag(t, reader.DB, func() {}))(t)
 				s.dropTagIndex(t, d, operator, isReclaimed)
 				if use := s.putTaggedAgent(t, operator); use.Timestamp <= retirement.Timestamp {

@@ -8,7 +8,7 @@ import (
 func TestOwnersKeepLoadedLayout(t *testing.T) {
 	t.Parallel()
 	options := newTestOptions("fleet")
-	options.UsesPeers, options.Scale, options.InstanceCount, options.ReadFactor, options.LoadFactor = true, 0.015, 4, 0.1, 1
+	options.UsesPeers, options.Scale, options.InstanceCount, options.ReadFactor, options.LoadFactor = true, 0.015, 4, 1, 1
 	options.RecordCount, options.Duration, options.Overrides = 1, 8*time.Second, []string{"LayoutWindow=1s", "TargetDemand=39"}
 	result := runVirtual(t, options, silentReporter{}, nil)
 	checkNoViolations(t, result)

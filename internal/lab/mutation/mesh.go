@@ -26,7 +26,7 @@ var meshMutations = []Mutation{
 	{"mesh-readmits-outdated-join-record", meshPackage, "TestNewRosterAdmitsNoEarlierJoinRecord", []Edit{
 		{meshPackage + "/join.go", `range outdated {`, `range outdated[:0] {`},
 	}},
-	{"move-leaves-queue-at-former-owner", scenarios, "TestMoveOfBusyHeadStartsNoLastingRace", []Edit{
+	{"move-leaves-queue-at-former-owner", scenarios, "TestFormerOwnerReturnsQueuedRequestToItsCaller", []Edit{
 		{peerPackage + "/route.go", `len(r.writes) > 0 || `, ``},
 	}},
 	{"move-ignores-legacy-owner", placementPackage, "TestLegacyMemberKeepsItsUnits", []Edit{
@@ -51,7 +51,7 @@ var meshMutations = []Mutation{
 	{"mesh-serves-evicted-caller", tlsnetPackage, "TestUnauthorizedKeyIsRefused", []Edit{
 		{"internal/base/transport/call.go", `if !server.AuthorizeKey(ctx, c.Caller) {`, `if false {`},
 	}},
-	{"refusal-hides-earlier-call", scenarios, "TestCommitInDoubtIsNotRetryableWhenItsOwnerRefusesEverything", []Edit{
+	{"refusal-hides-earlier-call", scenarios, "TestCallThatAnOwnerHasReceivedIsNeverReportedAsRefused", []Edit{
 		{peerPackage + "/call.go", `mayBeHandled = mayBeHandled || `, `mayBeHandled = `},
 	}},
 	{"any-overload-is-a-refusal", scenarios, "TestRefusedCommitWithAnotherCopyIsNotRetryable", []Edit{

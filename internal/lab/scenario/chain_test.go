@@ -85,6 +85,7 @@ func TestClosureErrorIsNotBasedOnChainedValue(t *testing.T) {
 			return appendSuffix("a", "2")(tx)
 		})
 		time.Sleep(2 * scenario.RoundTrip)
+		writer.requireEvent("attempts:chained")
 		c.operator.commitTransaction(appendSuffix("a", "y"))
 		put.ReleaseRequests()
 		first.requireCommit()

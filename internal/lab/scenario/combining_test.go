@@ -260,6 +260,16 @@ func TestDamagedOutboxesAndLeasesCostOnlyTime(t *testing.T) {
 	})
 }
 
+// An outbox keeps its last requests until its next use.
+func TestErasureRemovesRequestsOfIdleOutbox(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		var commit *call
+		c.postWithoutCombiner(func(writer *instance) { commit = writer.startTransaction(putValues("a=secret")) }).ReleaseRequests()
+		commit.requireCommit()
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+	})
+}
+
 func TestIdleDatabaseSendsNoRequests(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		instances := append(c.openInstances(4, withCombining), c.electCombiner())
@@ -272,7 +282,9 @@ func TestIdleDatabaseSendsNoRequests(t *testing.T) {
 		}
 		time.Sleep(time.Hour)
 		for _, i := range instances {
-			requireEqual(c.t, "requestCount", len(i.GetRequests(scenario.MatchAll)), 0)
+			for _, request := range i.GetRequests(scenario.MatchAll) {
+				c.t.Errorf("an idle instance sent %v %s with %d bytes", request.Method, request.Name, len(request.Body))
+			}
 			requireEqual(c.t, "IsCombiner", i.GetStats().IsCombiner, false)
 		}
 	})

@@ -140,14 +140,14 @@ func TestRejectedCommitDoesNotApplyFromEarlyCopyLater(t *testing.T) {
 			writer.beforeFlip <- func() {
 				time.Sleep(2 * scenario.RoundTrip) // The writer finds that there is no combiner.
 				<-startPointRead(writer, "a")      // A rejection without a PUT needs a current head.
-				heldPuts <- writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+				heldPuts <- writer.HoldRequests(matchPut)
 			}
 			claim = writer.startTransaction(joinClosures(insertValue("a", "rejected"), putValues("b=1")))
 		}, withEarlyCommit).ReleaseRequests()
 		put := <-heldPuts
 		c.waitForMatch(put)
 		select {
-		case <-claim.done: // The PUT is the abort in the background, which a crash would lose.
+		case <-claim.done: // The PUTs are the Abort and the Resolve in the background, which a crash would lose.
 		case <-time.After(scenario.RoundTrip):
 			put.ReleaseRequests()
 		}

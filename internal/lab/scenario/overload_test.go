@@ -12,7 +12,10 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
@@ -51,20 +54,48 @@ func TestRefusedCallsAreRetryableAndDoNotUseTheStore(t *testing.T) {
 
 // The owner refuses the first copies of a Commit, and has room again when their duplicates arrive.
 func TestRefusedCommitWithAnotherCopyIsNotRetryable(t *testing.T) {
+	for refusedPriority, expectedErr := range map[overload.Priority]error{overload.PriorityRunningCommit: nil, overload.PriorityInDoubt: ledger.ErrUnknownOutcome} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			f := c.openFleet(3)
+			owner, caller := f.selectRoles("a")
+			caller.commitValues("a=1")
+			f.network.SetConditions(memnet.Conditions{DuplicateRatio: 1, DuplicateDelay: 10 * time.Second})
+			release := owner.refuseCalls(refusedPriority)
+			ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+			defer cancel()
+			_, err := caller.RunTransaction(ctx, incrementValues("a"))
+			release()
+			f.network.SetConditions(memnet.Conditions{})
+			time.Sleep(11 * time.Second)
+			if requireErrorIs(c.t, err, expectedErr); err == nil {
+				c.requireValues("a=2")
+			}
+		})
+	}
+}
+
+// The first owner receives the call, and its reply is lost. Any substitute refuses the call.
+func TestCallThatAnOwnerHasReceivedIsNeverReportedAsRefused(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
-		owner, caller := f.selectRoles("a")
+		caller := f.openMember(ledger.WithoutPeerWork())
+		time.Sleep(joinTime)
 		caller.commitValues("a=1")
-		f.network.SetConditions(memnet.Conditions{DuplicateRatio: 1, DuplicateDelay: 10 * time.Second})
-		release := owner.refuseCalls(overload.PriorityRunningCommit)
-		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+		start, owner := c.loadHead("a").Keys.Start, f.findOwner(caller, "a")
+		for _, m := range f.members {
+			if m != owner {
+				defer m.refuseCalls(overload.PriorityInDoubt)()
+			}
+		}
+		owner.SetCut(false, true)
+		ctx, cancel := context.WithTimeout(overload.WithPriority(c.t.Context(), overload.PriorityRunningCommit), 2*time.Second)
 		defer cancel()
-		_, err := caller.RunTransaction(ctx, incrementValues("a"))
-		release()
-		f.network.SetConditions(memnet.Conditions{})
-		time.Sleep(11 * time.Second)
-		c.requireValues("a=2")
-		requireNoError(c.t, err)
+		var e codec.Encoder
+		e.PutString(start)
+		_, err := caller.getResolver().Partitions.Peers.CallOwner(ctx, peer.HashHead(start), peer.MethodFinishMerge, e.Bytes)
+		if !errors.Is(err, context.DeadlineExceeded) || errors.Is(err, transport.ErrRefused) {
+			c.t.Errorf("err=%v, expected DeadlineExceeded without ErrRefused", err)
+		}
 	})
 }
 

@@ -4,10 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -61,4 +66,30 @@ func TestFlappingOwnerDelaysNoCallerForLong(t *testing.T) {
 		requireAtMost(c.t, "p98 with the calls of the former owner", latencies[len(latencies)*98/100], 500*time.Millisecond)
 		requireRoundTrips(c.t, runOpenLoop(ranked[1:], 20*time.Millisecond, 6*time.Second, putKeysBelow("a")), 4)
 	}, withCombining)
+}
+
+// The owner's queue has a forwarded request at every instant, and so at that of the move.
+func TestFormerOwnerReturnsQueuedRequestToItsCaller(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		owner, _ := c.openFleet(4).selectRoles("a")
+		start, self := c.loadHead("a").Keys.Start, owner.getMesh().GetSelf()
+		route, drained := owner.getResolver().Partitions.Peers.NewRoute(start, make(chan struct{}, 1)), make(chan error, 1)
+		go func() { drained <- admin.DrainMember(c.t.Context(), c.operator.DB, fmt.Sprintf("%016x", self)) }()
+		for deadline := time.Now().Add(waitTimeout); ; {
+			queued := delivery.NewPending(&head.Request{Kind: head.KindCommit})
+			queued.IsForwarded, queued.EnqueuedAt = true, time.Now()
+			requireNoError(c.t, getError(route.DeliverRequests(c.t.Context(), nil, []*delivery.Pending{queued})))
+			time.Sleep(scenario.RoundTrip)
+			synctest.Wait()
+			if ownerID, _ := owner.getMesh().FindOwner(peer.HashHead(start)); ownerID != self || time.Now().After(deadline) {
+				requireEqual(c.t, "IsHealthy", owner.getMesh().IsHealthy(), true)
+				requireNoError(c.t, getError(route.DeliverRequests(c.t.Context(), nil, []*delivery.Pending{queued})))
+				requireErrorIs(c.t, queued.Err, mesh.ErrUnavailable)
+				break
+			}
+			queued.SetOutcome(head.Outcome{Code: head.CodeDone}, nil)
+			route.ReleaseRequest(queued)
+		}
+		requireNoError(c.t, waitForChannel(c.t, "drain", drained))
+	})
 }
