@@ -156,7 +156,6 @@ func TestAbortedWriteLeavesNoIndexValue(t *testing.T) {
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 }
 
-// The pass has replaced the node with the entry, and no version of the record names that entry any more.
 func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		for _, email := range []string{"t", "m"} {
@@ -167,11 +166,31 @@ func TestErasureReachesEntriesThatRetentionHasTrimmed(t *testing.T) {
 		d.requireError(members.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
 		time.Sleep(2 * time.Hour)
 		d.requireIntact(0)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireSecretCount(0)
+	})
+}
+
+// The pass has replaced the node with the entry, and no version of the record names that entry any more.
+func TestErasureReachesTrimmedEntryInReplacedNode(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		for _, email := range []string{"t", "m"} {
+			d.splitHead(makeEmailEntryRange(email).Start)
+			time.Sleep(time.Minute)
+		}
+		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
+		d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, memberKey{"acme", 1}) })
+		time.Sleep(time.Hour)
+		trimmer := d.OpenInstance(func(settings *config.Config) { settings.ReclaimDelay, settings.MergeDelay = time.Hour, 0 }).DB
+		manager := engine.UnwrapHandle(trimmer).GetResolver().Partitions
+		view, err := manager.LoadHead(t.Context(), makeEmailEntryRange("secret@test").Start, manager.RequireFresh())
+		d.requireError(err, nil)
+		d.requireError(manager.FlushHead(t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History}), nil)
+		d.requireError(errors.Join(members.DeclareRetention(trimmer, shortHistory), trimmer.ApplyRetention(t.Context())), nil)
 		d.requireSecretCount(1)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
 		d.requireSecretCount(0)
-	}, func(settings *config.Config) {
-		settings.FlushSize, settings.ResidentSize, settings.ReclaimDelay = 1, 0, 3*time.Hour
+		d.requireIntact(0)
 	})
 }
 

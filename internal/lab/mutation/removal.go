@@ -43,7 +43,7 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-unrelated-initial-state", removalTests, "TestErasureRemovesIntentsThatOtherHeadsHaveCopied", []Edit{
 		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
 	}},
-	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesEntriesThatRetentionHasTrimmed", []Edit{
+	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesTrimmedEntryInReplacedNode", []Edit{
 		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
@@ -133,7 +133,7 @@ var removalMutations = []Mutation{
 	{"reader-accepts-presumed-abort", scenarios, "TestPausedReaderDoesNotTakeErasedCommitRecordForAbort", []Edit{
 		{"internal/conflict/presumed.go", `return head.Status{}, errIntentOutdated`, ``},
 	}},
-	{"erasure-keeps-outboxes", removalTests, "TestErasureUnderLoadLeavesNothingInAnyObject", []Edit{
+	{"erasure-keeps-outboxes", scenarios, "TestErasureRemovesRequestsOfIdleOutbox", []Edit{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == owner && posted.serial <= lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
