@@ -13,6 +13,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -99,9 +100,9 @@ func TestLoadedUpdatedRecordIsReadWithOneGet(t *testing.T) {
 		return record
 	}))}
 	synctest.Test(t, func(t *testing.T) {
-		db := openDatabase(t, store)
+		// By default, a new instance sends its first GETs twice.
+		db := openDatabase(t, store, func(settings *config.Config) { settings.DuplicateDelay = 0 })
 		_, err := db.GetValue(t.Context(), "absent") // Loads the directory.
-		synctest.Wait()                              // A new instance duplicates its first GETs.
 		store.getCount.Store(0)
 		value, _ := db.GetValue(t.Context(), newRecord(50).Key)
 		if !errors.Is(err, ledger.ErrNotFound) || string(value) != "updated" || store.getCount.Load() != 1 {
