@@ -71,7 +71,7 @@ Appends:
 
 - I expected a barrier to suffice for Appends. Each page also made one call per pending intent, and the owner of the status object refused them as an overload.
 - The first stored barrier was removed by any write to its keys, including those later in its own PUT.
-- Each read sent its own overlapping rounds. With 16 status objects a page took 230 GETs. A round now accepts another read's GET that is younger than three quarters of the interval, which gave 119.
+- Each read sent its own overlapping rounds. With 16 status objects a page took 230 GETs. A round now accepts another read's GET that is younger than three quarters of the interval, which gave 119. Three later runs of Ranges had a write p90 of 693 to 761 ms without owners.
 - Polling a combined head at once for a posted clock advance lowered that step's median from 103 to 79 ms, and left its p90 at 190.
 
 ## Limits found

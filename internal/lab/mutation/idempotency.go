@@ -29,6 +29,9 @@ var idempotencyMutations = []Mutation{
 	{"commit-ignores-refusal", scenarios, "TestFailedRepetitionRejectsLateOutbox", []Edit{
 		{"internal/txn/idempotency.go", `= head.OperationCompareAndSet,`, `= head.OperationPut,`},
 	}},
+	{"call-commits-over-refusal-of-later-revision", scenarios, "TestFailedRepetitionRejectsCallPausedInClosure", []Edit{
+		{"internal/txn/idempotency.go", ` && state.refusal.Revision <= state.firstView.Revision`, ``},
+	}},
 	{"paused-call-ignores-first-view", scenarios, "TestFailedRepetitionRejectsCallPausedInClosure", []Edit{
 		{"internal/txn/idempotency.go", `state.firstView.HasWritesOf(state.refusal.Transaction)`, `true`},
 	}},
