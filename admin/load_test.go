@@ -103,6 +103,7 @@ func TestLoadedUpdatedRecordIsReadWithOneGet(t *testing.T) {
 		// By default, a new instance sends its first GETs twice.
 		db := openDatabase(t, store, func(settings *config.Config) { settings.DuplicateDelay = 0 })
 		_, err := db.GetValue(t.Context(), "absent") // Loads the directory.
+		synctest.Wait()                              // The start of an instance also sends GETs in the background.
 		store.getCount.Store(0)
 		value, _ := db.GetValue(t.Context(), newRecord(50).Key)
 		if !errors.Is(err, ledger.ErrNotFound) || string(value) != "updated" || store.getCount.Load() != 1 {

@@ -38,7 +38,7 @@ const (
 	JoinTimeout = Timeout(time.Second)
 	// JoinListDelay is the time between the LISTs of a member that admits others. It scales as JoinTimeout does.
 	JoinListDelay = JoinTimeout / 10
-	// Close makes up to MaxLeaveAttemptCount attempts to leave the roster, and stops after one that takes LeaveTimeout.
+	// LeaveTimeout bounds each of up to MaxLeaveAttemptCount attempts to leave the roster. Close stops after one that times out.
 	LeaveTimeout         = Timeout(400 * time.Millisecond)
 	MaxLeaveAttemptCount = 8
 	// EvictionDelay lets a live suspect poll the roster and clear the suspicion.
