@@ -24,7 +24,9 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 		for {
 			var isDone bool
 			err := e.runWaitStep(ctx, wait.IsOpen(), func(ctx context.Context) (err error) {
-				wait.Freshness.SpeculativeSequence = sequence
+				if !wait.HasSeveralReads() {
+					wait.Freshness.SpeculativeSequence = sequence
+				}
 				isDone, err = e.evaluateCondition(ctx, &wait, run)
 				return err
 			})
@@ -42,7 +44,7 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 // evaluateCondition calls run as a read transaction. If that returns false, it replaces wait.
 //
 // The view in a notification suffices to find that the caller must wait, because its subscription reports
-// every later change. It ends the wait only if it is known to have been current during the call.
+// every later change of its one key. It ends the wait only if it is known to have been current during the call.
 func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run func(*ReadTx) (bool, error)) (isDone bool, err error) {
 	var last *read.Session
 	err = e.RunReadTransaction(ctx, read.Options{Freshness: wait.Freshness}, func(tx *ReadTx) (err error) {

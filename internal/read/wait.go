@@ -68,6 +68,9 @@ func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited fun
 // IsOpen returns false for the zero value.
 func (w *Wait) IsOpen() bool { return w.isAwaited != nil }
 
+// HasSeveralReads reports whether w needs more than one subscription.
+func (w *Wait) HasSeveralReads() bool { return len(w.reads) > 1 }
+
 // ReplaceFences lets w continue after ErrFenced.
 func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 

@@ -193,3 +193,28 @@ func TestAgentsThatConnectAtOnceTakeOneReadEach(t *testing.T) {
 		}
 	})
 }
+
+// The view in the notification of a1 can answer for a2 too, but the change of a2 does not replace it.
+func TestWaitOnTwoKeysSeesChangeOfSecond(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const maxRunCount = 10
+		f, results, runCount := c.openReplicaFleet(), make(chan error, 1), 0
+		go func() {
+			results <- f.caller.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+				if _, err := readValue(tx, "a1"); err != nil {
+					return false, err
+				}
+				if runCount++; runCount > maxRunCount {
+					return false, fmt.Errorf("runCount=%d, expected at most %d", runCount, maxRunCount)
+				}
+				value, err := readValue(tx, "a2")
+				return value == "done", err
+			})
+		}()
+		for _, pair := range []string{"a1=first", "a2=done"} {
+			time.Sleep(time.Second)
+			c.operator.commitValues(pair)
+		}
+		requireNoError(c.t, waitForChannel(c.t, "wake-up", results))
+	})
+}
