@@ -52,6 +52,8 @@ type Config struct {
 	BeforeFlip func(ctx context.Context) error
 	// AfterFlip, if set, runs after a commit. It returns nil or ErrNoCommitReply.
 	AfterFlip func(ctx context.Context) error
+	// InjectBacklog, if set, runs when a head's queue receives a forwarded write. If it returns true, the queue refuses that.
+	InjectBacklog func() bool
 
 	Logger         *slog.Logger
 	MeterProvider  metric.MeterProvider

@@ -27,6 +27,8 @@ type faultProfile struct {
 	deleterKillRate float64
 	// remergeRate is per PUT of a head. It waits while its partition is merged and split again.
 	remergeRate float64
+	// backlogRate is per forwarded write. The receiver refuses it.
+	backlogRate float64
 
 	// maxDelay bounds pauses, disconnections and the delay of late requests.
 	maxDelay time.Duration
@@ -70,6 +72,7 @@ func drawFaultProfile(r workload.Random) faultProfile {
 		minLatency:        workload.DrawElement(r, time.Millisecond, 5*time.Millisecond, 50*time.Millisecond),
 		ignoresCachedETag: r.DrawBool(0.2),
 		reportsTime:       r.DrawBool(0.3),
+		backlogRate:       workload.DrawElement(r, 0, 0, 0.3, 0.9),
 	}
 }
 

@@ -88,7 +88,7 @@ func (s *simulation) startProcessLocked(instanceIndex int, options ...ledger.Opt
 		c.GetWallTime = p.getWallTime
 		c.ErasureSweepDelay = time.Second // The repeated sweeps then meet the faults, and end within maxBackgroundTime.
 		c.GetRandom = p.getRandom
-		c.BeforeFlip = p.delayFlip
+		c.BeforeFlip, c.InjectBacklog = p.delayFlip, p.drawBacklog
 		c.Logger = s.logger.With(slog.Int("process", p.number))
 	})...)
 	s.goroutines.Go(func() {
@@ -133,6 +133,14 @@ func (p *process) delayFlip(ctx context.Context) error {
 		_ = background.SleepFor(ctx, r.DrawDuration(p.meanLatency, s.faults.maxFlipDelay)) // The flip reports the end of ctx.
 	}
 	return nil
+}
+
+// drawBacklog reports whether the process refuses a forwarded write. No queue of a simulation is long enough for a real refusal.
+func (p *process) drawBacklog() bool {
+	s, r := p.simulation, workload.NewRandom(p.seed, p.getRandom())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isInjectingFaults && s.drawFaultLocked(r, s.faults.backlogRate, "backlog")
 }
 
 // drawTimerOffset separates timers that would otherwise fire in random order.

@@ -99,7 +99,7 @@ func (t *Table) EnqueueRequests(start string, view *delivery.View, requests ...*
 				p.SetOutcome(head.Outcome{Code: head.CodeOverloaded}, view)
 				continue
 			}
-			if t.isBehindBacklog(p, s) {
+			if inject := t.store.Settings.InjectBacklog; t.isBehindBacklog(p, s) || inject != nil && p.IsForwarded && len(p.Request.Writes) > 0 && inject() {
 				p.SetError(overload.ErrBacklog)
 				continue
 			}
