@@ -37,6 +37,8 @@ type testFleet struct {
 	instances []*testInstance
 	// putCount includes LISTs, which have the same price.
 	getCount, putCount atomic.Int64
+	// assignmentGetCount is the part of getCount that reads the stored assignment.
+	assignmentGetCount atomic.Int64
 }
 
 type testInstance struct {
@@ -154,7 +156,12 @@ func sendDelayed[T any](ctx context.Context, i *testInstance, counter *atomic.In
 }
 
 func (i *testInstance) GetObject(ctx context.Context, name string, etag objectstore.ETag) (objectstore.Object, error) {
-	return sendDelayed(ctx, i, &i.fleet.getCount, func() (objectstore.Object, error) { return i.fleet.store.GetObject(ctx, name, etag) })
+	return sendDelayed(ctx, i, &i.fleet.getCount, func() (objectstore.Object, error) {
+		if name == i.names.GetAssignmentName() {
+			i.fleet.assignmentGetCount.Add(1)
+		}
+		return i.fleet.store.GetObject(ctx, name, etag)
+	})
 }
 
 func (i *testInstance) PutObject(ctx context.Context, name string, body []byte, etag objectstore.ETag) (objectstore.ETag, error) {

@@ -166,7 +166,8 @@ func TestOnlyWritersOfTheDatabaseAreAuthorized(t *testing.T) {
 
 func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *testFleet) {
-		target, initialCount := (*server)(f.instances[0].Mesh), f.getCount.Load()
+		countGets := func() int64 { return f.getCount.Load() - f.assignmentGetCount.Load() } // A timer sends those of the assignment.
+		target, initialCount := (*server)(f.instances[0].Mesh), countGets()
 		var group sync.WaitGroup
 		for index := range 2000 {
 			group.Go(func() { target.AuthorizeKey(t.Context(), transport.Key{byte(index), byte(index >> 8)}) })
@@ -174,7 +175,7 @@ func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 			time.Sleep(time.Millisecond)
 		}
 		group.Wait()
-		if count := f.getCount.Load() - initialCount; count > 25 {
+		if count := countGets() - initialCount; count > 25 {
 			t.Fatalf("%d GETs in 2 s, expected at most 25", count)
 		}
 	})
