@@ -213,7 +213,7 @@ func TestHeadSplitsBehindLongPrefixes(t *testing.T) {
 }
 
 func TestLoneWriterSplitsOnlyForLastingFlushBacklog(t *testing.T) {
-	for _, test := range []struct{ firstValueSize, valueSize, minCount, maxCount int }{{10, 10, 1, 1}, {4000, 10, 1, 1}, {1000, 1000, 2, 8}} {
+	for _, test := range []struct{ firstValueSize, valueSize, minCount, maxCount int }{{10, 10, 1, 1}, {4000, 10, 1, 1}, {1000, 1000, 4, 8}} {
 		d := newDatabase(t, false)
 		d.hasRaces, d.Settings.MaxHeadSize, d.value = false, 1<<20, strings.Repeat("v", test.firstValueSize)
 		d.commitAtRate(300, 300*time.Millisecond, d.drawKey)
