@@ -35,12 +35,12 @@ type call struct {
 	hasOtherCopy bool
 }
 
-// NewRoute returns the route to the head at start, whose queue waits on wake. It needs no view.
+// NewRoute returns the route to the head at start, whose queue waits on wake.
 func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
 	return &route{s, start, wake, map[*delivery.Pending]*call{}, map[*delivery.Pending]struct{}{}}
 }
 
-func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
+func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) (declined []*delivery.Pending, err error) {
 	s, isWaiting := r.service, false
 	owner, hasOwner := s.Mesh.FindOwner(HashHead(r.start))
 	// A PUT that this instance is about to send carries its Resolves. A blocked request would otherwise overtake them.
@@ -55,6 +55,8 @@ func (r *route) DeliverRequests(ctx context.Context, _ *delivery.View, requests 
 			// The owner would post it to this instance again. A combiner also receives each
 			// posted request many times, and its own view settles those copies without a call.
 			declined = append(declined, p)
+		case isFormerOwner && c == nil && view != nil && view.Head != nil && view.Head.FindOutcome(p.Request).Code == head.CodeDone:
+			declined = append(declined, p) // The last PUT has applied it, and the next route reports that.
 		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
 		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !hasOwner || isWriting), isWriting && p.IsDeferrable:
