@@ -58,6 +58,9 @@ At full load on real machines, one owner whose host took 38% of its CPU time cau
 any threshold for giving up its work. Heads therefore leave an owner that lags twice as much as the other owners. The same run needed about 15 s to
 move replicas off the owners, at one move per 32 members and second. That is now one per 8.
 
+With those changes, and others to reads and the layout, the next run at full load had a `publish` p99 of 317 ms instead of 356, and 492 instead of 1,048 at
+twice the load. The slowest member's part of the slowest 1% fell from 102 to 13 ms. The changes were not measured one at a time.
+
 ## Access after a revocation
 
 | Option | Cost a month at 600 members (computed) |

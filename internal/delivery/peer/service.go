@@ -144,6 +144,7 @@ func HashHead(start string) uint64 { return xxhash.Sum64String(start) }
 func (s *Service) IsActingOwner(start string) bool {
 	const idleTimeout = 2 * time.Second
 	owner, found := s.Mesh.FindOwner(HashHead(start))
-	forwardedAt := time.Duration(s.forwardedAt.Load())
+	// Until its first call, a new owner would otherwise post its own requests to the inboxes of its predecessor.
+	forwardedAt := max(time.Duration(s.forwardedAt.Load()), s.Mesh.GetHandoverTime())
 	return found && owner == s.Mesh.GetSelf() && forwardedAt != 0 && (s.store.GetUptime()-forwardedAt < idleTimeout || s.Mesh.IsIsolated())
 }

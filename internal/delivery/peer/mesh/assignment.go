@@ -3,6 +3,8 @@ package mesh
 import (
 	"context"
 	"errors"
+	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -71,10 +73,17 @@ func (m *Mesh) storeViewLocked(current *view, assignment *placement.Assignment) 
 func (m *Mesh) installAssignment(assignment *placement.Assignment) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if assignment.Version > m.getTable().Version {
-		m.storeViewLocked(m.view.Load(), assignment)
+	if assignment.Version <= m.getTable().Version {
+		return
 	}
+	if _, moved := m.getTable().ListMoves(assignment); slices.ContainsFunc(moved, func(unit placement.Unit) bool { return unit.Member == m.self.ID }) {
+		m.handoverAt.Store(int64(m.store.GetUptime()))
+	}
+	m.storeViewLocked(m.view.Load(), assignment)
 }
+
+// GetHandoverTime returns the uptime at which this instance last gained a unit from another member, or 0.
+func (m *Mesh) GetHandoverTime() time.Duration { return time.Duration(m.handoverAt.Load()) }
 
 func (m *Mesh) receiveAssignment(encoded []byte) error {
 	assignment, err := placement.DecodeAssignment(encoded)

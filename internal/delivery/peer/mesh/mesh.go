@@ -61,6 +61,8 @@ type Mesh struct {
 	// isFetching is set during a fetch of the assignment from a peer. tableChanged has a value after a new roster or assignment.
 	isFetching   atomic.Bool
 	tableChanged chan struct{}
+	// handoverAt is the uptime at which this instance last gained a unit from another member, or 0.
+	handoverAt atomic.Int64
 	// Tests replace getLag and getCPUTime.
 	getLag, getCPUTime func() time.Duration
 	// pingTime and callTimes, which is indexed by Method, are measured over all members.
