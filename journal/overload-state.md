@@ -61,7 +61,7 @@ The workload of `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` in peer m
 The second row was mostly an error of the model: members saw no CPU time, considered themselves throttled, and passed their heads around. The two changes of the
 third row were not measured apart. In the fourth, callers counted their own refused calls as a backlog. The rule stays because of real machines, where a head
 of 430 KB took 4 PUTs per second and still accepted every Commit. At scale 0.1 and four times the load, 3.7% of all failures were unknown outcomes before the
-second to fourth rows, and 0.5% after them.
+second to fourth rows, and 0.5% after them. In store-only mode the election of a combiner looked like a backlog, so the rule applies only in peer mode.
 
 ## Combiners
 
@@ -102,7 +102,8 @@ Pacing now starts at the third refusal instead of the first. Where a store refus
 **85-94% of the publishes are answered, against 94-98% before**. For one hot head the two are equal only if slow replies lengthen the interval: `poll` p50 was 85 ms before,
 130 ms without that, and 86 ms with it.
 
-The rule that refused the last retries of an overload for 2 s longer is gone. `TestOverloadedStoreGivesRetryableErrorsAndRecovers` passed 24 of 24 runs without it.
+I removed the rule that refuses the last retries of an overload for 2 s longer, and `TestOverloadedStoreGivesRetryableErrorsAndRecovers` passed 36 runs. That was too few:
+it failed in 1 of the next 12. Most timeouts were retries with under 600 ms left. So that rule is back, and so is the one that ends prewrites early after a single refusal.
 
 ## The limit for a moderate lag
 

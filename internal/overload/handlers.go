@@ -60,5 +60,8 @@ func (s *State) isTooLate(deadline time.Time, lag time.Duration) bool {
 // published its lag. A posted request waits for its CPU twice as often as a call. deadline may be zero. drawFraction returns a random number in [0, 1).
 func (s *State) ShouldShedFor(lag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
 	share := getServedShare(priority, s.getPressureOf(lag))
+	if share < 1 {
+		s.peerRefusal.raiseSignal()
+	}
 	return s.isTooLate(deadline, 2*lag) || share < 1 && !deadline.IsZero() && drawFraction() >= share
 }

@@ -2,11 +2,13 @@ package storeio
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // IsCongested reports whether the store keeps refusing requests for name, or leaving them unanswered.
@@ -32,4 +34,10 @@ func (c *Client) WaitUntilGetIsDue(ctx context.Context, name string) error {
 		return background.SleepUnless(ctx, delay, c.Tasks.GetContext().Done())
 	}
 	return nil
+}
+
+// WasThrottled reports whether the store has just refused a request. That precedes an overload, and is none by itself.
+func (c *Client) WasThrottled() bool {
+	last := c.lastFailure.Load()
+	return last != nil && time.Since(last.receivedAt) < policy.MaxHedgeDelay && errors.Is(last.err, objectstore.ErrThrottled)
 }

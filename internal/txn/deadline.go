@@ -37,7 +37,7 @@ func (c *call) getContendedCommitTime(ctx context.Context) time.Duration {
 
 // runBeforeCommit calls run. In an overload, it ends that once too little time remains for the Commit.
 func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context) error) error {
-	if !a.Overload.HasMetOverload() {
+	if !a.Overload.HasMetOverload() && !a.store.WasThrottled() {
 		return run(ctx)
 	}
 	// Half of the time is always left to run, whose GETs correct an outdated estimate.
