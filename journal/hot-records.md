@@ -61,6 +61,9 @@ With 300 writers, the old backoff shrank with age until everybody raced. Each ro
 Strict order leaves the key idle whenever the oldest calls are asleep. I chose the last rule in an event model of 40 lines, which reproduced the other rows' raw rates to within 10%.
 It costs raw keys 15% of their rate. At 10 calls per second it lowers their p99 from 2.3 s to 0.9. Tables miss the limit of 40 requests. In the model, 95% of the winner's age meets it at 22 commits per second.
 
+A later run fell to 4 commits per second. A Prewrite that the watermark had refused was listed twice, so the call seemed to write something else in each run, and ended up taking a lock.
+One lock among 300 racers turns combining on, and they do not recover from that. With the list corrected, seeds 1 to 4 commit 21 to 25 per second in the 25 s after a warm-up of 10 s, at 65 to 97 requests each.
+
 Advisory locks stay for what neither kind of turn serves: transactions on many heads, slow closures, and calls that lose to blind writers without an owner.
 
 ## Writes without reads

@@ -123,7 +123,10 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 	}
 	a.Telemetry.CountEvent(telemetry.CommitRepaired)
 	c.queue.key, c.queue.lossCount, a.status = c.selectTurnKey(ctx), c.queue.lossCount+1, head.Status{}
-	a.retained = &repair{accepted: a.prewritten, rejected: []keyrange.Range{a.statusView.Keys}, fences: c.fences}
+	if a.retained == nil { // Unlike a.prewritten, the plan lists a part once, however often its Prewrite was repeated.
+		a.retained = &repair{accepted: a.plan.prewrites, fences: c.fences}
+	}
+	a.retained.rejected = []keyrange.Range{a.statusView.Keys}
 	return true
 }
 

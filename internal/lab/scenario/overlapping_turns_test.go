@@ -212,3 +212,19 @@ func TestRangeThatIsReusedInTurnIsValidated(t *testing.T) {
 		c.requireValues("a=0x12", "a2=new")
 	})
 }
+
+func TestRewriteKeepsIntentWhosePrewriteWasRepeated(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("a=0")
+		writer := c.openInstance()
+		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		rewrite := writer.startTransaction(joinClosures(appendSuffix("a", "1"), putValues("a2=1"), insertValue("b", "1")))
+		c.waitForMatch(prewrite)
+		c.advanceWatermark(c.loadHead("b"))
+		c.operator.commitTransaction(appendSuffix("a", "x"))
+		prewrite.ReleaseRequests()
+		rewrite.requireCommit()
+		requireEqual(c.t, "retries:stale_read", writer.getCounter("retries:stale_read"), 0)
+		c.requireValues("a=0x1", "b=1")
+	}, withLongExpiry)
+}
