@@ -1,6 +1,6 @@
 # Tenant operations and incremental exports
 
-[The manual](../docs/tenants.md) has the behaviour, and [task costs](../docs/task-costs.md) the method and the figures.
+[The manual](../docs/tenants.md) has the behaviour, and [task costs](../docs/task-costs.md) the method and the present figures.
 
 ## Deleting a parent
 
