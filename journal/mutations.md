@@ -15,8 +15,10 @@ exclusions, holds, rejections without a PUT, and early commits.
 | The random simulation as the only detector | 1,000 seeds catch 70 of 90, and the 100 seeds of CI catch 58 |
 | One scripted schedule per mutation (`internal/lab/scenario`, `internal/format/head`) | Chosen. They catch all 90, most in about 20 ms |
 
-Each mutation needs its own build, 8 to 14 s of CPU. That does not fit into CI's 15 minutes on 2 cores, so CI checks only the
-search texts. Run all of them after a change to the protocol:
+One build per mutation was too slow: 8 niced builds at a time finished 7 of 457 in four minutes on a busy machine. The overlay
+now puts each mutated body behind a branch at the start of its function, and an environment variable selects one. 455 of 458 fit
+into that one build. The others change a declaration or an import, and keep their own. Ten runs of each then took under four minutes on
+that machine. Run all of them after a change to the protocol:
 
 ```sh
 go test ./internal/lab/mutation -timeout 0 -args -mutate
@@ -183,6 +185,33 @@ commit in 20 s), which led to advisory locks. A transaction of exactly `MaxTrans
   reverse (`-version-count=1000000`, 120 s).
 - Twelve fuzz targets ran for 25 s or more each, 170,000 to 2.9 million inputs, without a finding. Pass `-fuzzminimizetime 1x`, or
   minimization takes most of a short run.
+
+## Mutations that one run did not catch
+
+One run of each hides a test that depends on chance. Ten runs of each (`-runs=10`) showed these. Each was then caught in all of at least 30 runs.
+
+| Mutation | Escapes | Cause | Now |
+| --- | --- | --- | --- |
+| `erasure-skips-trimmed-entries` | 10 of 10 | The passes had removed every copy before the erasure | A new test keeps the entry in a replaced node, and checks that first |
+| `any-overload-is-a-refusal` | 10 of 10 | A Commit in doubt gets a priority that the test's owner accepted | The owner refuses that priority too |
+| `reject-without-put-despite-early-copy` | 10 of 10 | The Resolve of the other head kept the early copy from applying | The simulated crash loses that PUT too |
+| `refusal-hides-earlier-call` | 7 of 10 | The error and the deadline arrive at one instant | A new test checks the error of `CallOwner` |
+| `move-leaves-queue-at-former-owner` | 5 of 10 | It needs a queued request at the instant of the move | A new test always has one |
+| `fence-ignores-committed-reader` | 3 of 10 | A slow Resolve takes effect at a random time | The reader is disconnected at its flip |
+| `erasure-keeps-outboxes` | 1 of 10 | It needs a secret among the last requests of an outbox | A new test has an idle outbox |
+
+`start-key-holds-index-value` depended on where a split cuts, and now names the unit test of separators.
+`trim-removes-tombstone-of-retained-value` did not compile.
+
+## Behavior that deleted tests required
+
+These three tests of the earlier split triggers fail when they are ported to package `layout`. The first two are open regressions in store-only mode.
+
+| Test | It required | Package `layout` |
+| --- | --- | --- |
+| `TestSplitsKeepEachEntityWhole` | No transaction of 500 orgs is divided, at 300 commits/s | 160 of 6,000 are, in 7 orgs |
+| `TestCongestedNewDatabaseSplitsAtLowRate` | A congested first head splits between two key families within 2.5 s, at 20 commits/s | Congestion is no input, and the split takes 13 s. `TestEmptyDatabaseSplitsUnderLoadBeyondCapacity` passes unchanged |
+| `TestBurstsLeaveLargePartitions` | Bursts cause at least one split | None, which is the intent of the credit |
 
 ## Bounds that had been widened
 
