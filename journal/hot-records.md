@@ -76,6 +76,9 @@ Advisory locks stay for what neither kind of turn serves: transactions on many h
 | 10 abandoned transactions of 100 KB per second, store-only | Publish p99 3,210 ms | 746 ms | Half of a head's intent space is for small requests |
 | Three rewrites of 20 keys in two combined heads | 1,630 ms | 1,545; 860-1,090 | A retry races beside the combiner; also, an invalidated attempt ends at once |
 
+In about 6% of the runs of the first row, the p99 is 1.1 to 1.7 s. In two traces the slow calls were those of the first 1.5 s, while the instances still chose different status objects.
+Applying blocked Commits before blocked Prewrites, and learning from blockers that had ended, gained nothing: 8 of 120 runs against 7.
+
 Overwrites of contended keys in two partitions still conflict in one of them. Turns give them 8 to 10 commits per second, and locks about 3.
 Stacking their intents was rejected on paper. With two status objects, the lower timestamp can flip last, after a reader has seen the higher one without it. With one, the Resolves must apply
 in timestamp order, and the second release applies them as they arrive.
