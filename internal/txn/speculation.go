@@ -89,8 +89,19 @@ func (t *Transaction) findKnownRead(key string, needsTimestamp bool) (tree.Entry
 	if !found || needsTimestamp && known.entry.Timestamp == 0 && !known.entry.IsTombstone() {
 		return tree.Entry{}, false
 	}
-	t.reusedReads, t.knownReads[key] = append(t.reusedReads, known.reads...), knownRead{entry: known.entry} // A further read adds nothing.
+	t.reuseReads(known.reads)
 	return known.entry, true
+}
+
+// reuseReads adds reads to t.reusedReads. Overlapping results share reads, so duplicates would multiply with each run.
+func (t *Transaction) reuseReads(reads []head.Read) {
+	for _, added := range reads {
+		if !slices.ContainsFunc(t.reusedReads, func(other head.Read) bool {
+			return other.Keys.ContainsRange(added.Keys) && other.Revision == added.Revision && other.IsChained == added.IsChained && slices.Equal(other.Observed, added.Observed)
+		}) {
+			t.reusedReads = append(t.reusedReads, added)
+		}
+	}
 }
 
 // rangeResult is the entries that a scan has returned. reads validates them, once another run may reuse them.
@@ -123,8 +134,8 @@ func (c *call) collectKnownRanges() (known []rangeResult) {
 // readRange returns the committed entries of scan, from knownRanges or else from the session.
 func (t *Transaction) readRange(ctx context.Context, scan read.Scan) (entries []tree.Entry, err error) {
 	if index := slices.IndexFunc(t.knownRanges, func(known rangeResult) bool { return known.scan == scan }); index >= 0 {
-		known := &t.knownRanges[index]
-		entries, t.reusedReads, known.reads = slices.Clone(known.entries), append(t.reusedReads, known.reads...), nil
+		entries = slices.Clone(t.knownRanges[index].entries)
+		t.reuseReads(t.knownRanges[index].reads)
 	} else if entries, err = t.session.GetRange(ctx, scan); err != nil {
 		return nil, err
 	}
