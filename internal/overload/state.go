@@ -117,8 +117,13 @@ func (s *State) IsOverloaded() bool {
 	return s.store.getPressure() >= sparePressure || s.IsShortOfCPU() || s.refusal.isRaised()
 }
 
-// HasMetOverload is IsOverloaded that also counts the overload of a peer. A commit then needs more time.
-func (s *State) HasMetOverload() bool { return s.peerRefusal.isRaised() || s.IsOverloaded() }
+// HasMetOverload is IsOverloaded that also counts the overload of a peer, and one that only the limit on calls holds off. A commit then needs more time.
+func (s *State) HasMetOverload() bool {
+	s.mutex.Lock()
+	isLimited := s.limit.isActive()
+	s.mutex.Unlock()
+	return isLimited || s.peerRefusal.isRaised() || s.IsOverloaded()
+}
 
 func (s *State) needsSamplesLocked() bool {
 	return s.watcherCount > 0 || s.limit.needsSamples(s.calls.runningCount, s.store.getPressure())
