@@ -72,7 +72,7 @@ var ownerMutations = []Mutation{
 	{"owner-adopts-presumed-abort", scenarios, "TestOwnerDoesNotAdoptPresumedAbort", []Edit{
 		{peerPackage + "/route.go", `p.Request.Status.IsPresumed`, `false`},
 	}},
-	{"owner-and-combiner-pass-request-back-and-forth", scenarios, "TestCombinerInPeerModeAppliesPostedRequestsItself", []Edit{
+	{"owner-and-combiner-pass-request-back-and-forth", scenarios, "TestCombinerForwardsNoPostedRequest", []Edit{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
 	}},
 	{"owner-partial-view-is-absorbed", scenarios, "TestWriterFinishesMergeOfWhichItHasOnlyAPartialView", []Edit{
