@@ -12,8 +12,8 @@ import (
 const (
 	// minFindingLag is the wait for a CPU from which a call is noticeably slower.
 	minFindingLag = 20 * time.Millisecond
-	// A key is contended if minConflictConcurrency transactions wait for it on average.
-	minConflictConcurrency = 1
+	// A key or a partition is a bottleneck if minWaiterCount transactions wait for it on average. One slow transaction is no queue.
+	minWaiterCount = 2
 	// A store link is faulty if more than maxFailureShare of its requests fail, and minFailureRate per second.
 	maxFailureShare, minFailureRate = 0.1, 1
 	// A partition is busy if its median write takes maxWriteRoundTrips times as long as the median store request.
@@ -38,7 +38,7 @@ func listFindings(a Activity) []Finding {
 		findings = append(findings, Finding{cause, subject, fmt.Sprintf(format, arguments...)})
 	}
 	for _, row := range a.Conflicts {
-		if row.Delay.Concurrency >= minConflictConcurrency {
+		if row.Delay.Concurrency >= minWaiterCount {
 			addFinding(ledger.CauseContention, row.Key, "%.1f transactions per second conflict on %s, and lose %v each", row.Delay.Rate, row.Key, convertToDuration(row.Delay.P50Milliseconds))
 		}
 	}
@@ -47,6 +47,7 @@ func listFindings(a Activity) []Finding {
 	if usualLatency > placement.GetMaxStoreDelay(0, usualLag) {
 		addFinding(ledger.CauseSlowStore, "", "the store requests of most instances take %v or more", usualLatency)
 	}
+	firstInstanceIndex := len(findings)
 	for _, row := range a.Instances {
 		// A process that waits for a CPU also receives the replies of the store late.
 		switch lag, latency := convertToDuration(row.CPUWaitMilliseconds), convertToDuration(row.Store.P50Milliseconds); {
@@ -62,9 +63,13 @@ func listFindings(a Activity) []Finding {
 			addFinding(ledger.CauseSlowStore, row.Name, "%.0f%% of the store requests of %s fail", 100*row.Store.FailureRate/row.Store.Rate, row.Name)
 		}
 	}
+	hasSlowInstance := len(findings) > firstInstanceIndex
 	for _, row := range a.Partitions {
+		if hasSlowInstance && row.Owner == "" {
+			continue // That instance may be the partition's combiner.
+		}
 		latency := convertToDuration(row.Writes.P50Milliseconds)
-		if row.Writes.Concurrency >= 1 && latency > max(maxWriteRoundTrips*usualLatency, placement.GetMaxStoreDelay(0, usualLag)) {
+		if row.Writes.Concurrency >= minWaiterCount && latency > max(maxWriteRoundTrips*usualLatency, placement.GetMaxStoreDelay(0, usualLag)) {
 			addFinding(ledger.CauseBusyPartition, row.ID, "the %.1f writes per second to partition %s take %v, and a store request %v", row.Writes.Rate, row.ID, latency, usualLatency)
 		}
 	}
