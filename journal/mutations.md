@@ -188,7 +188,7 @@ commit in 20 s), which led to advisory locks. A transaction of exactly `MaxTrans
 
 ## Mutations that one run did not catch
 
-One run of each hides a test that depends on chance. Ten runs of each (`-runs=10`) showed these. Each was then caught in all of at least 30 runs.
+One run of each hides a test that depends on chance. Ten and then thirty runs of each (`-runs=30`) showed these. Each was then caught in all of at least 30 runs.
 
 | Mutation | Escapes | Cause | Now |
 | --- | --- | --- | --- |
@@ -199,6 +199,9 @@ One run of each hides a test that depends on chance. Ten runs of each (`-runs=10
 | `move-leaves-queue-at-former-owner` | 5 of 10 | It needs a queued request at the instant of the move | A new test always has one |
 | `fence-ignores-committed-reader` | 3 of 10 | A slow Resolve takes effect at a random time | The reader is disconnected at its flip |
 | `erasure-keeps-outboxes` | 1 of 10 | It needs a secret among the last requests of an outbox | A new test has an idle outbox |
+| `owner-and-combiner-pass-request-back-and-forth` | 30 of 30, at a later commit | Not diagnosed | It names the test of the route |
+| `erasure-keeps-inherited-rejection` | 8 of 30 | The caller was sometimes the owner, which stores no rejection of its own request | The caller owns no head |
+| `erasure-skips-tentative-entries` | 1 of 30 | Probably a reader aborted the expired attempt first | The attempt expires during the erasure |
 
 `start-key-holds-index-value` depended on where a split cuts, and now names the unit test of separators.
 `trim-removes-tombstone-of-retained-value` did not compile.

@@ -207,7 +207,11 @@ func TestErasureRemovesEntriesOfDeadAttempt(t *testing.T) {
 		d.requireError(errors.Join(keyErr, err), nil)
 		_, err = manager.SubmitRequest(t.Context(), view, &head.Request{
 			Kind: head.KindPrewrite, BaseRevision: view.Revision, RoutingKey: keys.Start, Span: keys,
-			Owner:  head.Owner{Attempt: head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: keys.Start, BaseRevision: view.Revision}},
+			Owner: head.Owner{
+				Attempt: head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: keys.Start, BaseRevision: view.Revision},
+				// Any reader of the head would abort an expired attempt in the background.
+				CreatedAt: uint64(time.Now().UnixMicro()), Expiry: uint64(5 * time.Second.Microseconds()),
+			},
 			Writes: []head.Write{{Operation: head.OperationInsert, Key: keys.Start, Value: recordKey}},
 		})
 		d.requireError(err, nil)

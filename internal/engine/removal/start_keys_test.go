@@ -3,6 +3,7 @@ package removal_test
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -68,8 +69,9 @@ func TestErasureRemovesRejectionsThatOtherHeadsHaveInherited(t *testing.T) {
 	runInPeerMode(t, func(t *testing.T, d *database) {
 		d.putMember(memberKey{"acme", 1}, member{Email: "secret@test"})
 		d.splitHead(head.IndexEntryPrefix)
+		caller := d.OpenPeers(1, append(slices.Clip(d.options), ledger.WithoutPeerWork())...)[0].DB // An owner rejects its own request without a PUT.
 		time.Sleep(time.Minute)
-		_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+		_, err := caller.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 			members.InsertRecord(tx, memberKey{"acme", 2}, member{Email: "secret@test"})
 			return nil
 		})
