@@ -57,11 +57,12 @@ func (s *State) isTooLate(deadline time.Time, lag time.Duration) bool {
 }
 
 // ShouldShedFor makes the decisions of ReserveHandler and IsTooLate for another instance, which has
-// published its lag. A posted request waits for its CPU twice as often as a call. deadline may be zero. drawFraction returns a random number in [0, 1).
-func (s *State) ShouldShedFor(lag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
+// published its lag. A posted request waits for its CPU twice as often as a call, and the lag may
+// return to a recent peakLag. deadline may be zero. drawFraction returns a random number in [0, 1).
+func (s *State) ShouldShedFor(lag, peakLag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
 	share := getServedShare(priority, s.getPressureOf(lag))
 	if share < 1 {
 		s.peerRefusal.raiseSignal()
 	}
-	return s.isTooLate(deadline, 2*lag) || share < 1 && !deadline.IsZero() && drawFraction() >= share
+	return s.isTooLate(deadline, lag+max(lag, peakLag)) || share < 1 && !deadline.IsZero() && drawFraction() >= share
 }

@@ -24,7 +24,12 @@ func (g *group) watchLease(ctx context.Context) {
 			lease := decodeContent(codec.KindLease, current.Body)
 			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
 				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
-				g.updateState(func() { g.combinerLag, g.lagReadAt = lease.getLag(), time.Now() })
+				g.updateState(func() {
+					g.combinerLag, g.lagReadAt = lease.getLag(), time.Now()
+					if g.combinerLag >= g.getPeakLagLocked() {
+						g.peakLag, g.peakLagAt = g.combinerLag, g.lagReadAt
+					}
+				})
 			}
 			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.extendTimeout(g.number, policy.LeaseTimeout)
 			if err = nil; isStalled || lease.owner == 0 && !g.hasResigned() {
@@ -50,6 +55,14 @@ func (s *Service) getCombinerLag(number uint64) (lag time.Duration) {
 	return lag
 }
 
+// getPeakLagLocked returns the highest recent lag of any combiner. A head takes its load along to the next one, whose lease does not show that yet.
+func (s *Service) getPeakLagLocked() time.Duration {
+	if time.Since(s.peakLagAt) > s.store.GetDelay(policy.UnattendedRequestTimeout) {
+		return 0
+	}
+	return s.peakLag
+}
+
 // extendTimeout adds the time that a group's combiner waits for its CPU. Taking over from a combiner that is only
 // late, posting again or writing beside it would all add to its load, or to that of its successor.
 func (s *Service) extendTimeout(number uint64, timeout policy.Timeout) time.Duration {
@@ -58,7 +71,9 @@ func (s *Service) extendTimeout(number uint64, timeout policy.Timeout) time.Dura
 
 // shouldShed decides for a group's combiner whether it has room for a request, because it cannot refuse one itself.
 func (s *Service) shouldShed(number uint64, priority overload.Priority, deadline time.Time) bool {
-	return s.Overload.ShouldShedFor(s.getCombinerLag(number), priority, deadline, s.Settings.GetRandomFraction)
+	var peakLag time.Duration
+	s.updateState(func() { peakLag = s.getPeakLagLocked() })
+	return s.Overload.ShouldShedFor(s.getCombinerLag(number), peakLag, priority, deadline, s.Settings.GetRandomFraction)
 }
 
 func (s *Service) hasResigned() (hasResigned bool) {

@@ -50,6 +50,9 @@ type Service struct {
 
 	mutex  sync.Mutex
 	groups map[uint64]*group
+	// peakLag was read from some lease at peakLagAt.
+	peakLag   time.Duration
+	peakLagAt time.Time
 	// resignedAt is when the instance last resigned for lack of CPU.
 	resignedAt time.Time
 }
