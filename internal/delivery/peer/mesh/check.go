@@ -80,6 +80,9 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 			m.mutex.Lock()
 			lastRepliedAt := p.repliedAt
 			m.mutex.Unlock()
+			if time.Since(sentAt) < min(overload.GetLagTime(m.Overload.GetCurrentLag())/2, policy.MaxPingTimeout) {
+				continue // The reply may be waiting for the CPU of this instance.
+			}
 			if !lastRepliedAt.After(checkedAt) {
 				m.markUnreachable(p, errPingTimeout)
 				return
