@@ -121,6 +121,10 @@ Store-only mode keeps the first rule, since a combiner can shed only its own cal
 
 ## Not done
 
+- **In store-only mode, `TestInstancesWithoutSpareCPUKeepCommittingAndRecover` failed 1 of 100 runs**, with 50 unknown outcomes. Smaller bursts coincide with a change of
+  combiner. Remembering the peak lag of all combiners took the runs with over 10 from 3 of 40 to that one. In peer mode, bursts came from members that
+  blamed their own lag on their peers; 102 of 102 runs passed once the ping timeout included it.
+- A busy head whose combiner is throttled has most of its writes refused until that resigns, which takes up to 15 s.
 - A connection takes 18 to 35 KiB at each end. An owner of 3,000 members needs about 50 MiB for them (computed).
 - Handshakes were 11% of the CPU time of a full-load run with a restart. P-256 instead of the hybrid key exchange might save a third of that, and would give up its post-quantum security.
 - A caller does not remember refusals. An owner that is saturated at its normal load spends much of its CPU time on them.

@@ -98,6 +98,9 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 
 // shedRequests ends the new writes for which the combiner has no room, and reports whether there were any.
 func (r *route) shedRequests(view *delivery.View, requests []*delivery.Pending) (hasShed bool) {
+	if view.Load.GetRate() < policy.GetMinGroupRate(r.Settings, r.store.GetSlowRoundTrip()) && len(requests) <= policy.MaxSmallCount {
+		return false // So few writes are not the cause of a combiner's lag.
+	}
 	for _, p := range requests {
 		if !p.MayApply && !p.WasSent && len(p.Request.Writes) > 0 && r.shouldShed(view.Load.Group, p.GetPriority(), p.Deadline) {
 			p.SetError(overload.ErrShed)
