@@ -204,10 +204,22 @@ func (s splitter) mayHaveMoved(proposed []string) bool {
 	return 2*max(lowerCount, upperCount) > len(s.fresh)
 }
 
-// listOperations treats the keys of wide attempts as independent. Those span many heads in any layout, and wait for the slowest.
+// hasWideRewrites reports whether a wide attempt holds locks in the head, and most transactions rewrite a key that they have read.
+// Wide attempts that only insert, like those of an index build, do not wait for each other, and would pay a PUT for each new piece.
+func (s splitter) hasWideRewrites() bool {
+	rewriteCount := 0
+	for _, sampled := range s.transactions {
+		if sampled.MayConflict {
+			rewriteCount++
+		}
+	}
+	return s.head.HasWideLocks() && 2*rewriteCount > len(s.transactions)
+}
+
+// listOperations treats the keys of wide rewrites as independent. Those span many heads in any layout, and wait for the slowest.
 func (s splitter) listOperations(transactions []*transaction) (independent []Operation) {
 	operations := listOperations(transactions, s.rate)
-	if !s.head.HasWideLocks() {
+	if !s.hasWideRewrites() {
 		addReadKeys(operations, &s.head.Load.Window)
 		return operations
 	}
@@ -230,7 +242,7 @@ func (s splitter) selectSeparators(operations []Operation, assumed capacity, can
 		return p.selectSeparators(splitEntryCount / growingEntryRatio)
 	case totalCount < splitEntryCount:
 		return nil
-	case s.head.HasWideLocks():
+	case s.hasWideRewrites():
 		return p.selectSeparators(1)
 	case takesNewKeys(s.head):
 		return p.selectSeparators(splitEntryCount / pieceEntryRatio / 2)

@@ -184,12 +184,31 @@ func TestUpdatesDoNotFragmentSmallRange(t *testing.T) {
 	d.requireHeadCount(4, entryCount/32)
 }
 
+func (d *database) addWideLock() {
+	d.heads[0].Intents = []head.Intent{{Owner: head.Owner{Participants: make([]string, head.WideParticipantCount)}, Locks: []head.Lock{{Keys: keyrange.ForKey("k")}}}}
+}
+
+// Each transaction of an index build would write every piece.
+func TestWideAttemptsThatInsertRandomKeysSplitNoHead(t *testing.T) {
+	d := newDatabase(t, false)
+	d.addWideLock()
+	d.commitAtRate(4, 8*time.Second, func() (keys []string) {
+		for range 64 {
+			keys = append(keys, d.drawKey()...)
+		}
+		slices.Sort(keys)
+		return keys
+	})
+	d.requireHeadCount(1, 1)
+}
+
 // A batch job rewrites ascending keys. Splits behind it would divide no load.
 func TestHeadOfWideAttemptsSplitsBetweenTheirKeysUnlessThoseAscend(t *testing.T) {
 	for isAscending, expected := range map[bool][2]int{false: {4, 32}, true: {1, 1}} {
 		d, position := newDatabase(t, false), 0
 		d.addEntries(200)
-		d.heads[0].Intents = []head.Intent{{Owner: head.Owner{Participants: make([]string, head.WideParticipantCount)}, Locks: []head.Lock{{Keys: keyrange.ForKey("k")}}}}
+		d.addWideLock()
+		d.getReadKey = func(key string) string { return key }
 		d.commitAtRate(2, 8*time.Second, func() []string {
 			if position += 2; isAscending {
 				return []string{fmt.Sprintf("k%04d", position), fmt.Sprintf("k%04d", position+1)}
