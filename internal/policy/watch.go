@@ -6,7 +6,7 @@ import "time"
 const (
 	// SubscriptionRenewal is the least time between an instance's renewals of its subscriptions to one slice.
 	SubscriptionRenewal = 2 * time.Second
-	// minRenewalSpacing is the least mean time between two renewals of an instance, and SubscriptionCallInterval the least between any of its updates.
+	// minRenewalSpacing is the least mean time between two renewals of an instance, and SubscriptionCallInterval the least between any updates of its waits.
 	minRenewalSpacing        = 50 * time.Millisecond
 	SubscriptionCallInterval = 10 * time.Millisecond
 	// SubscriptionCheckInterval is how often an instance checks, without a call, whether a slice has moved.

@@ -33,7 +33,7 @@ const (
 type Subscription struct {
 	Read   head.Read
 	Fences []head.Fence
-	// MaxAge, if set, replaces PollInterval as the time within which the owner notices the write of another instance.
+	// MaxAge, which only a feed sets, replaces PollInterval as the time within which the owner notices the write of another instance.
 	MaxAge time.Duration
 	// Hints has a buffer. It receives true for a notification, and false if no member answers.
 	Hints chan bool

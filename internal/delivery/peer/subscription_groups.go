@@ -46,6 +46,8 @@ type subscriptionGroup struct {
 	renewAt time.Time
 	// isBusy means that the group is in subscriber.dueGroups, or that its call is outstanding.
 	isBusy bool
+	// isRateLimited means that a wait has joined the group. A feed has one subscription per head, so a delay would batch none of its updates.
+	isRateLimited bool
 }
 
 func (s *sharedSubscription) leaveGroup() {
@@ -71,16 +73,21 @@ func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map)
 		g = &subscriptionGroup{groupID: id, subscriptions: map[uint64]*sharedSubscription{}, mapVersion: known.Version}
 		s.subscriber.groups[id] = g
 	}
-	shared.group, shared.start = g, g.start
+	shared.group, shared.start, g.isRateLimited = g, g.start, g.isRateLimited || shared.maxAge == 0
 	g.subscriptions[shared.id], g.changedIDs = shared, append(g.changedIDs, shared.id)
 	s.scheduleUpdateLocked(g)
 }
 
 func (s *Service) scheduleUpdateLocked(g *subscriptionGroup) {
 	b := s.subscriber
-	if !g.isBusy {
+	switch {
+	case g.isBusy:
+	case g.isRateLimited:
 		g.isBusy, b.dueGroups = true, append(b.dueGroups, g)
 		background.NotifyChannel(b.wake)
+	default:
+		g.isBusy = true
+		s.startGroupUpdate(g)
 	}
 	s.startUpdatesLocked()
 }
@@ -105,7 +112,7 @@ func (s *Service) sendUpdates(ctx context.Context) {
 		if len(b.dueGroups) > 0 {
 			g := b.dueGroups[0]
 			b.dueGroups, delay, wake = b.dueGroups[1:], policy.SubscriptionCallInterval, nil
-			s.Tasks.StartGoroutine(func(ctx context.Context) { s.updateGroup(overload.WithPriority(ctx, overload.PriorityWait), g) })
+			s.startGroupUpdate(g)
 		}
 		isRunning := len(b.groups)+len(b.waitViews) > 0
 		b.isRunning = isRunning
@@ -136,6 +143,10 @@ func (s *Service) checkGroupsLocked() {
 			s.scheduleUpdateLocked(g)
 		}
 	}
+}
+
+func (s *Service) startGroupUpdate(g *subscriptionGroup) {
+	s.Tasks.StartGoroutine(func(ctx context.Context) { s.updateGroup(overload.WithPriority(ctx, overload.PriorityWait), g) })
 }
 
 // updateGroup makes one call for g.
