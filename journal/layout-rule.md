@@ -61,6 +61,27 @@ The default is 90, or 132 heads, which spends part of the remaining budget on he
 | 2,000 store-only partitions under owners | | Merged in 2 minutes, with a p99 of 277 ms at most |
 | Bill per commit 5 minutes after 45 s at three times the load | | 3.03, from 2.77 just before it and 2.43 at the start |
 
+## Index builds
+
+The rule first treated the keys of all wide attempts as independent. A backfill is wide, but each of its transactions writes every piece of a split, so the
+rate of a piece did not fall and it split again. An index of 300,000 records got more than 2,600 heads instead of 8.
+
+`BenchmarkMigration` with a unique index of that size, in real time on a busy machine. The last three rows ran with debug output.
+
+| Variant | Time | PUTs |
+| --- | --- | --- |
+| Second release | 22 s | 10,000 |
+| Independent keys beside any wide attempt | 30 s | 26,500 |
+| Except in a coarse head | 28 s | 11,600 |
+| A coarse head beside a wide attempt splits only if saturated | 32 s | 12,200 |
+| **Independent keys only if most transactions rewrite a key that they have read** | 28 s | 11,500 |
+
+The chosen variant does not depend on the shape, and the second release had a similar condition. Two later runs took 22 s, with 10,100 and 10,600 PUTs.
+With 1 million records, the PUTs fell from 349,000 to 43,000 and 44,000 in two runs.
+
+A third large build ended after five overload refusals of one step. Refusals now count only after five operation timeouts.
+Concurrent updates are still refused at times, probably for the scheduling lag of a combiner.
+
 ## Wrong guesses
 
 - An overloaded owner should split its head at any rate. With 16 processes that were all short of CPU, 3,000 publishes per second got 77 heads instead of 40. An overload now counts only above the threshold, or in a new database.

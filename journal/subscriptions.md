@@ -59,6 +59,7 @@ A long poll per slice would give the same proof. I did not build it: each replic
 | Notifications repeat key prefixes | S2 | In that run, 4.0 to 2.7 MB/s between peers |
 | A merge made all waits of a head read again: `notify` p99 3.4 s for 7 s | Subscriptions move to the new head | No closure runs again. The latency was not measured again |
 | 480 slices, renewed every 2 s, would take 144,000 calls per second | An instance renews 20 slices per second at most | Calculated: 12,000 |
+| At one call per 10 ms, a feed of 1,800 heads needed 18 s to subscribe, and did not poll meanwhile | Only groups with a wait have that rate limit | The longest lag of `TestMeasureIdlePartitions` fell from 2.9 and 9.4 s in two runs to 0.6 s |
 | On real machines an agent made about 2.3 reads. Its first wait ends at once, and the second queued behind thousands | A wait's own read serves the next wait, and the queue is mostly newest first | In a scenario, under 1.1 reads per agent |
 | Idle waits kept 16 KiB of stack, which left the heap 10 MB below its goal. The collector took a third of the CPU time | Each read runs in another goroutine, which I had rejected above | The collector takes 13%. While agents connect, `publish` p99 1,338 to 301 ms and `notify` p99 1,699 to 388 ms, on a machine whose other load varied |
 
