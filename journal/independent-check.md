@@ -7,7 +7,10 @@ was written by a model that had written none of the code, from the requirements 
 a separate Go module of about 1,400 lines, which is not in this repository. They use only the public packages and the command
 line, and nothing of `internal/lab/checker`.
 
-**Result at 8809aaa: no violation in 184,561 calls, 464 faults and 845 merges.** The review before those runs found
+**Result at 51ef673: no violation in 261,930 calls and 404 faults.** [That check](#results-at-51ef673) used `ledger audit` and `ledger chaos`.
+Its review found two faults in the library, which are fixed. The sections after it are about earlier commits.
+
+At 8809aaa there was no violation in 184,561 calls, 464 faults and 845 merges. The review before those runs found
 [four faults in the library](#review-of-merges-trees-and-overload-control), which are fixed.
 
 At 6fabe8f there was no violation in 136,556 calls and 561 faults. That check found one fault in the stand-in, which
@@ -16,6 +19,58 @@ Two runs were repeated at 7840205, without a violation in 66,925 calls and 233 f
 
 An earlier check, at d66aa76, had no violation in 91,299 calls and 361 faults. It led to one fault in the library, the order of
 appends. The model that found it wrote the fix. Another model extended the client and made the runs below.
+
+## Results at 51ef673
+
+A model that had written none of the library extended `ledger audit`. [audit.md](audit.md#promises-and-rules) lists the promises and their rules.
+Waits are new: the result of one must fit the serial order like a read transaction, and none may outlast a change of its key by 90 s.
+
+The audit printed no counters of the library. With them, its default load shows no replica read, no notification and no split. `--hot` adds contended
+closures with prewrites, readers and waits, and lowers the thresholds. Its first version still reached no validator: a head gets three replicas only if
+its reads far exceed those that its owner starts, so most now start in one process. The new faults are a measured CPU lag of 200 ms and a wrong store clock.
+
+| 8 cores for three runs at a time | `--peers --hot`, 180 s | `--peers`, 100 s | `--hot`, 60 s | `--peers --hot` beside ab1da0b, 80 s |
+| --- | --- | --- | --- | --- |
+| Calls / commits | 129,320 / 9,869 | 17,390 / 4,001 | 42,420 / 2,405 | 64,023 / 4,194 |
+| Faults / of those, steps of the store's clock | 145 / 2 | 86 / 0 | 54 / 1 | 60 / 1 |
+| Transactions with a retryable error / an unknown outcome | 2,566 / 503 | 999 / 171 | 1,007 / 74 | 1,014 / 189 |
+| Replica reads / validations / hedges | 48,549 / 9,224 / 315 | 0 | 0 | 1,639 / 451 / 22 |
+| Placement moves | 578 | 391 | 0 | 85 |
+| Barriers at owners / reads that stored barriers | 3,688 / 12 | 7,015 / 12 | 0 / 13 | 373 / 15 |
+| Runs in a turn | 4,762 | 466 | 1,063 | 1,308 |
+| Calls refused by peers / by admission | 1,995 / 200 | 600 / 44 | 0 / 76 | 126 / 56 |
+| Notifications / finished waits | 2,799 / 1,048 | 0 | 0 / 79 | 1,118 / 1,152 |
+| Splits / merges | 21 / 108 | 0 / 75 | 8 / 6 | 8 / 46 |
+| Violations | 0 | 0 | 0 | 0 |
+
+For the last column, a temporary patch started 9 of the processes from a binary of ab1da0b. Those report no counters and get neither of the new faults.
+They answer a wait at once and without a value, which the count of finished waits includes.
+
+On the same commit, `ledger chaos --fleet mixed` had no violation in 8,777 calls, 2,573 commits and 59 faults, and none of 1,000 simulation seeds from 3300000 failed.
+At 8b603e7, `--peers --hot` had none in 64,080 calls and 55 faults. At a5a31f0, a build with the race detector reported no race in 30,195 calls.
+
+`--peers --hot` caught each of four planted bugs in one run of 30 s: a replica's read that the owner answers from its cache, a chained read
+that is not validated, a wait that ends on the view of an earlier notification, and a cut that accepts samples from before its instant.
+
+### Review of the changes since ab1da0b
+
+The review read the commit path, the search for a cut, replicas, notifications and the changes to heads. No run above found these faults.
+Each has a test that failed before its fix.
+
+| Fault | Fix |
+| --- | --- |
+| **An applied commit could be reported as not applied.** A relay that lost the owner's reply served the call itself, and its backlog could refuse that as unhandled. A caller whose retries were refused too would roll back its intents | The relay reports an overload with an unknown effect. `TestRelayReportsRefusalOnlyIfOwnerHasNotHandledCall` |
+| **A transaction with 7 reads failed with `ErrTooLarge`.** A rerun reused each range with all reads that overlap it, so six overlapping ranges became 46,656 reads | Reused reads are distinct. `TestRerunsWithOverlappingReadsStayWithinReadLimit` |
+
+The simulation now refuses 30% or 90% of the forwarded writes in half of its seeds. With a caller that forgets its earlier copies,
+10 of 149 seeds of a peer fleet fail. The relay's fault needs more coincidences: 600 such seeds missed it.
+
+### Not checked at 51ef673
+
+- The two fixes, which the model that found the faults wrote, and no other has read.
+- Which clock the instances selected, for which there is no counter. The rule `timestamp-order` held across the steps of the store's clock.
+- Replicas of deep trees on real processes: the hot partitions are small, and replicas prefetched 3 nodes in all.
+- Unlocked reads, removals and backups in the audit. The simulation has them.
 
 ## Method
 
@@ -260,7 +315,7 @@ A Go panic would have printed. The client now reports any such exit with its sta
 | A unique index may repeat a value after an own write | Accepted. It applies after any own write, even to another table, which is wider than needed. Each entry must still be a version or an own write, and `checkUniqueIndexes` checks the committed states |
 | A later write that changes no result may lie below a snapshot's timestamp | Accepted. Only versions that match the response and directly follow a valid candidate qualify, so the response is still the state at one timestamp. The staleness bound is unchanged |
 
-## Not checked
+## Not checked at 8809aaa
 
 - Commits after 8809aaa. The model that found the faults of f65cea3 and 8809aaa wrote those fixes, and no other has read them.
 - Merges with read-only credentials, and repeated splits and merges of an empty range whose reads the store refuses.
