@@ -81,6 +81,22 @@ With replicas placed by hash, four members held nearly all slices, and the bill 
 - The target rate of a replica grows with the load of the fleet. A constant target would divide every slice at twice the load, and empty half the caches just then.
 - A further read of a transaction goes to the replica of its own key. Staying at the first replica would fill its cache with the keys of all others.
 
+## Absence checks of a head without readers
+
+Before a Commit with an insert into a large tree, the caller searched for the key. Those searches counted as reads, so the head of `hot-counter` got
+replicas. They fetched the nodes that the owner had just written and still cached, and the writers missed the next PUT: the call to the replica was 123 ms of the slowest 1%.
+
+Without replicas, a Commit that has no reads and no prewrites is now sent at once. The owner searches when it applies the request.
+Loading the nodes before the request is enqueued gave 5,689 commits per second and a p99 of 81, in a run whose closure lost no race. It was removed: the queue's node GETs already delay no other commit.
+
+| `-workload=hot-counter -scale=0.1 -peers -warm-up=3s -duration=4s`, default API and tick | Commits/s | p50 / p99 | Calls per commit |
+| --- | --- | --- | --- |
+| Subtree holders (ab1da0b) | 5,166 | 59 / 130 | 2 |
+| The caller searches, at replicas | 3,572 | 70 / 237 | 2 |
+| **The owner searches** | 5,571 | 52 / 127 | 1 |
+
+A hot counter in a head that has replicas for its readers still takes the path of the second row.
+
 ## What remains
 
 - Each replica loads the whole new top node after a flush, and needs a tenth of it. That is probably most of the 0.8 GB/s. The owner could send that part, at the price of peer bytes.

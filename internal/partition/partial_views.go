@@ -153,5 +153,10 @@ func (m *Manager) FindRevisionBefore(keys keyrange.Range, sequence uint64) (revi
 
 // MayLackNodes reports whether the owner of view's head probably has to fetch nodes in order to search its tree.
 func (m *Manager) MayLackNodes(view *View) bool {
-	return m.Peers != nil && (view.GetTreeSize() >= uint64(m.Settings.CacheSize) || len(m.Peers.GetSliceMap(view.Keys.Start).Slices) > 0)
+	return m.Peers != nil && (view.GetTreeSize() >= uint64(m.Settings.CacheSize) || m.HasReplicas(view))
+}
+
+// HasReplicas reports whether this instance knows of replicas of view's head.
+func (m *Manager) HasReplicas(view *View) bool {
+	return m.Peers != nil && len(m.Peers.GetSliceMap(view.Keys.Start).Slices) > 0
 }

@@ -14,6 +14,12 @@ import (
 
 var errAbsenceUnknown = errors.New("the key has a value, or belongs to another head")
 
+// needsAbsenceSearch reports whether commit, which follows no Prewrite, waits for findAbsenceRevision. Without replicas that
+// is a second call to the owner, which can search when it applies commit. One with reads may hold a turn, and would delay the next ones.
+func (a *attempt) needsAbsenceSearch(commit *head.Request) bool {
+	return a.partitions.MayLackNodes(a.statusView) && (len(commit.Reads) > 0 || a.partitions.HasReplicas(a.statusView))
+}
+
 // findAbsenceRevision returns a recent revision of view's head in which no key of checks has a value, or 0.
 //
 // An owner caches few leaves, so its own search would add a round trip to the request. This one overlaps the

@@ -15,7 +15,7 @@ import (
 // values of that and loads what it will need meanwhile, so that it takes one round trip.
 func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err error) {
 	if len(a.plan.prewrites) == 0 {
-		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.partitions.MayLackNodes(a.statusView) {
+		if commit, err = a.prepareCommit(ctx, a.plan.commit); err == nil && a.needsAbsenceSearch(commit) {
 			commit.AbsenceRevision = a.findAbsenceRevision(ctx, a.plan.commit.view, selectAbsenceChecks(a.plan.commit.writes))
 		}
 		return commit, err

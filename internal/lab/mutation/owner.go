@@ -14,6 +14,9 @@ var ownerMutations = []Mutation{
 	{"absence-revision-ignores-value", scenarios, "TestOwnerRejectsInsertOfKeyInTree", []Edit{
 		{"internal/txn/absence.go", `found && !entry.IsTombstone()`, `found && entry.IsTombstone()`},
 	}},
+	{"insert-searches-at-owner", scenarios, "TestInsertWithoutReplicasSendsNoRead", []Edit{
+		{"internal/txn/absence.go", `len(commit.Reads) > 0 ||`, `true ||`},
+	}},
 	{"earlier-version-ignores-revision", scenarios, "TestReadOfLaterChangeTakesSecondPass", []Edit{
 		{"internal/read/unchanged.go", `p.validFrom > revision`, `revision == 0`},
 	}},

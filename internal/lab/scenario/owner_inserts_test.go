@@ -40,6 +40,39 @@ func TestAbsenceCheckWithoutPrewriteUsesCacheOfReplica(t *testing.T) {
 	})
 }
 
+// runWithUncachedLeaves runs script on a partition without replicas whose tree has "a-10", and is as large as CacheSize.
+func runWithUncachedLeaves(t *testing.T, script func(c *cluster, owner, caller *member)) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.openInstance().commitValues(makePairs(formatKeys("a-%02d", 400), string(make([]byte, 300)))...)
+		c.flushHead("a-10")
+		treeSize := int(c.loadHead("a").GetTreeSize())
+		owner, caller := c.openFleet(2, func(settings *config.Config) { settings.CacheSize = treeSize }).selectRoles("a")
+		caller.commitValues("a=0")
+		script(c, owner, caller)
+	})
+}
+
+func TestInsertWithoutReplicasSendsNoRead(t *testing.T) {
+	runWithUncachedLeaves(t, func(c *cluster, owner, caller *member) {
+		readCount := owner.getCounter("owner:read")
+		caller.commitTransaction(insertValue("a-10x", "new"))
+		requireEqual(c.t, "reads at the owner", owner.getCounter("owner:read")-readCount, 0)
+		c.requireValues("a-10x=new")
+	})
+}
+
+func TestNodeGetOfInsertDelaysNoOtherCommit(t *testing.T) {
+	runWithUncachedLeaves(t, func(c *cluster, owner, caller *member) {
+		nodeGet := owner.HoldRequests(matchObjectGet)
+		insert := caller.startTransaction(insertValue("a-10", "second"))
+		<-nodeGet.GetMatched()
+		caller.requireCommitWithin(2, putValues("a=1"))
+		nodeGet.ReleaseRequests()
+		_, err := insert.waitForResult()
+		requireErrorIs(c.t, err, ledger.ErrKeyExists)
+	})
+}
+
 func TestOwnerRejectsInsertOfKeyInTree(t *testing.T) {
 	runWithReplicatedLeaves(t, func(c *cluster, f *fleet) {
 		_, caller := f.selectRoles("a", "b")
