@@ -80,9 +80,10 @@ func (q Queue) estimateDuration(roundTrip time.Duration) time.Duration {
 	return time.Duration(q.TurnCount*turnRoundTrips) * roundTrip
 }
 
-// GetQueueBackoff returns the mean time until a transaction of age, which has not joined queue, checks it again.
-func GetQueueBackoff(queue Queue, age, expiry, roundTrip time.Duration) time.Duration {
-	return min(max(2*age, queue.Delay, queue.estimateDuration(roundTrip), time.Millisecond), maxLeaseFactor*expiry)
+// GetQueueBackoff returns the mean time until a transaction that has not joined queue checks it again. totalBackoff is the
+// sum of its earlier backoffs. Time that it or the queue's members have spent otherwise does not predict when the queue ends.
+func GetQueueBackoff(queue Queue, totalBackoff, expiry, roundTrip time.Duration) time.Duration {
+	return min(max(totalBackoff, queue.estimateDuration(roundTrip), time.Millisecond), maxLeaseFactor*expiry)
 }
 
 // The polls and the cleanup of intents.

@@ -30,3 +30,19 @@ func TestFewerTransactionsJoinALongerQueue(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueBackoffGrowsOnlyWithTurnsAndEarlierBackoffs(t *testing.T) {
+	for _, test := range []struct {
+		queue                  Queue
+		totalBackoff, expected time.Duration
+	}{
+		{Queue{TurnCount: 1, Delay: 2 * time.Second}, 0, 200 * time.Millisecond},
+		{Queue{TurnCount: 3}, 0, 600 * time.Millisecond},
+		{Queue{TurnCount: 3}, time.Second, time.Second},
+		{Queue{TurnCount: 3}, time.Minute, 4 * time.Second},
+	} {
+		if backoff := GetQueueBackoff(test.queue, test.totalBackoff, time.Second, 50*time.Millisecond); backoff != test.expected {
+			t.Errorf("%+v: backoff=%v", test, backoff)
+		}
+	}
+}

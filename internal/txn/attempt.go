@@ -102,7 +102,7 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 
 func (a *attempt) newSubmission(request *head.Request) *partition.Submission {
 	submission := a.partitions.NewAttemptSubmission(request, a.conditionFreshness, a.statusView)
-	if a.call.failureCount > 0 || a.call.hasYielded {
+	if a.call.failureCount > 0 || a.call.hasYielded || a.call.expectsRace {
 		submission.MarkContended()
 	}
 	return submission

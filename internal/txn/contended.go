@@ -63,6 +63,14 @@ func (a *attempt) hasBusyWrite(p *part) bool {
 	})
 }
 
+// isRacingWithoutTurn reports whether t has too many reads for a turn, and rewrites a key that a closure has just rewritten.
+// Through a combiner alone it would lose to each rival that is retrying, because those send their own PUTs.
+func (d *dependencies) isRacingWithoutTurn(t *Transaction) bool {
+	return t.readCount > policy.MaxTurnKeyCount && slices.ContainsFunc(t.readEntries, func(entry tree.Entry) bool {
+		return d.isRecentRewrite(&entry) && len(t.writes[entry.Key]) > 0
+	})
+}
+
 func (d *dependencies) isRecentRewrite(version *tree.Entry) bool {
 	return version.Flags&head.FlagReadModifyWrite != 0 &&
 		version.Timestamp+uint64(d.store.GetDelay(policy.ContentionMemory).Microseconds()) > d.partitions.GetMaxWallMicros()

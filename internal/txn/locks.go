@@ -99,7 +99,9 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 	defer step.EndStep()
 	// It then counts as a new call, so that it overtakes no member of the queue.
 	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
-	return false, background.SleepBeforeRetry(ctx, c.Settings.AddJitter(policy.GetQueueBackoff(queue, age, expiry, roundTrip)))
+	backoff := c.Settings.AddJitter(policy.GetQueueBackoff(queue, c.totalBackoff, expiry, roundTrip))
+	c.totalBackoff += backoff
+	return false, background.SleepBeforeRetry(ctx, backoff)
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.

@@ -85,6 +85,8 @@ type call struct {
 	failureCount int
 	// hasYielded means that the call has waited for the writer of a key before reading it.
 	hasYielded bool
+	// expectsRace is the result of isRacingWithoutTurn for the last run.
+	expectsRace bool
 	// hasReplanned means that an attempt has ended in favor of one with a contended key in its Commit.
 	hasReplanned bool
 	// hasVaryingPrewrites means that two runs have differed outside the status object.
@@ -96,6 +98,8 @@ type call struct {
 	queueCount int
 	// queueDraw is the random fraction that policy.MayJoinQueue takes, or 0. Each backoff renews it.
 	queueDraw float64
+	// totalBackoff is the sum of the backoffs outside a queue.
+	totalBackoff time.Duration
 	// locksBlindWrites is set once a write without a read has been blocked.
 	locksBlindWrites bool
 	// ordersAppends is set after head.ReasonAppendOrder. The flip's appends are then always ordered first.
@@ -238,6 +242,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 
 // commitRun tries to commit the writes of t as part of a.
 func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commit, error) {
+	c.expectsRace = c.isRacingWithoutTurn(t)
 	err := a.commitItems(ctx, t, items{reads: t.getReads(), writes: t.getWrites()})
 	var condition *ConditionError
 	switch {

@@ -43,7 +43,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 // transaction. Its rivals wait for it, and a combiner takes four round trips instead of one.
 func (r *route) shouldRace(requests []*delivery.Pending) (isRacing bool) {
 	for _, p := range requests {
-		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
+		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
 			posting.raceCount++
 			p.IsLatencyCritical, isRacing = true, true
 		}
