@@ -97,6 +97,30 @@ Loading the nodes before the request is enqueued gave 5,689 commits per second a
 
 A hot counter in a head that has replicas for its readers still takes the path of the second row.
 
+Real processes on a busy machine, with `--warm-up 4s --duration 6s`, made 1,675 and 2,336 commits per second, with a p99 of 289 and 227. Between those runs ab1da0b
+made 1,531, with 536. **All three miss 2,500**, and no quiet machine has run the change. In the profile of the second run, TLS handshakes between the 300 instances were 47% of the CPU time.
+
+## The latency of `publish`
+
+It rose by about 4 ms at p50 and 15 ms at p99 between 6a0a89f and ceaf1d9. I suspected the absence checks at replicas, and measured an unsafe build that omits every check.
+All runs have `-warm-up=10s -set=MergeDelay=0`.
+
+| `-scale=0.025 -records=500000 -duration=30s`, seeds 2 to 4 | p50 | p99 | Head PUTs, seeds 2 and 3 |
+| --- | --- | --- | --- |
+| 6a0a89f, where reads split heads | 159 to 162 | 260 to 279 | 2,200 |
+| Replicas | 167 to 169 | 284 to 289 | 1,140 |
+| Replicas, no absence checks | 166 to 171 | 271 to 287 | 1,130 |
+
+| `-scale=0.1 -duration=15s` | p50 / p99 | Bill |
+| --- | --- | --- |
+| The default layout, 15 partitions | 166 / 275 | $56,900 |
+| The same, no absence checks | 163 / 268 | $57,400 |
+| `-org-partitions=9 -slug-partitions=7`, 21 partitions | 166 / 272 | $68,600 |
+| `-org-partitions=12 -slug-partitions=7`, 24 partitions | 163 / 265 | $79,300 |
+
+All absence checks together cost up to 3 ms at p50 and about 7 ms at p99, and 6a0a89f had such checks too. The likely cause of the rest is that there are fewer and busier heads,
+so a request waits for the PUT in progress more often. More heads gain 3 ms for $22,000 a month, which is within the noise of single runs. Nothing was changed.
+
 ## What remains
 
 - Each replica loads the whole new top node after a flush, and needs a tenth of it. That is probably most of the 0.8 GB/s. The owner could send that part, at the price of peer bytes.
