@@ -6,3 +6,6 @@
 // crashes when two threads fire such timers at once (https://go.dev/issue/78156).
 // The detector compares happens-before order, so it needs no second processor.
 package racetest
+
+// SlowdownFactor is a lower bound of the factor by which the race detector slows this binary down.
+var SlowdownFactor = 1

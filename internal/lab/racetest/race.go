@@ -4,4 +4,7 @@ package racetest
 
 import "runtime"
 
-func init() { runtime.GOMAXPROCS(1) }
+func init() {
+	runtime.GOMAXPROCS(1)
+	SlowdownFactor = 5
+}

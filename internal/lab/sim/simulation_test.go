@@ -24,6 +24,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
+	"github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
 )
 
@@ -252,7 +253,8 @@ func serveSeeds(t *testing.T) {
 		if _, err := fmt.Scanln(&seed); err != nil {
 			return
 		}
-		watchdog := time.AfterFunc(seedTimeout, func() { panic(fmt.Sprintf("seed %d did not end within %v", seed, seedTimeout)) })
+		timeout := seedTimeout * time.Duration(racetest.SlowdownFactor)
+		watchdog := time.AfterFunc(timeout, func() { panic(fmt.Sprintf("seed %d did not end within %v", seed, timeout)) })
 		encoded, err := json.Marshal(buildReport(t, seed))
 		if err != nil {
 			t.Fatal(err)
