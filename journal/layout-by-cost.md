@@ -23,7 +23,7 @@ The first comparison had one run each of `fleet --peers`, with 2,000 records per
 At 500, the busiest owner used a whole core, and its queueing added 50 ms. Virtual time had suggested that 500 was better in
 every figure. No option selects another point: 35 ms for four times the bill is not worth one.
 
-[A later comparison](../docs/performance.md#operating-points) of six points shows why no point in between is worth having. A head whose PUTs follow each other
+[A later comparison](#operating-points-of-the-second-release) of six points shows why no point in between is worth having. A head whose PUTs follow each other
 adds half a round trip to each request. Nearly all do from a target of 60, so the latency is flat from there while the bill falls to under a third.
 
 What remains of the bill at 250, in virtual time: 0.44 PUTs per commit ($34,000), GETs, mostly of nodes that no cache has
@@ -107,3 +107,20 @@ would allow a higher target, and is the way to $72,000.
 | Commits 12 times 400 KB at once | 142 to 146 ms |
 | Has an index built on its 3,000 records, in a table that the others do not write | 101 ms |
 | Has a writer that dies with 800 KB of intents | 130 ms |
+
+## Operating points of the second release
+
+![Publish latency against the monthly bill](images/operating-points.svg)
+
+`scripts/plot-operating-points.sh` of `ab1da0b` measured and drew these, with one run each at `-scale=0.05` in virtual time.
+
+| Target demand | `publish` p50 / p99, ms | Per month at full load |
+| --- | --- | --- |
+| No merges | 110 / 196 | $256,000 |
+| 30 | 138 / 241 | $214,000 |
+| 60 | 149 / 253 | $159,000 |
+| 125 | 156 / 256 | $108,000 |
+| 250, the library's | 160 / 259 | $75,000 |
+| 500 | 164 / 260 | $45,000 |
+
+Virtual time has no CPU cost. On real machines, a target of 500 overloaded the owners. No option selects another point: those that gain over 10 ms cost more than DynamoDB on demand.
