@@ -41,3 +41,7 @@ version.
 
 A transaction without a lock costs one more round trip and one more PUT, so a head offers this only once most of its
 requests are contended read locks. Table schemas do not use it: a fence in each head refuses old versions at no cost.
+
+Read locks are contended if the head has lost a race recently, or holds 16 intents. Lost races alone missed a head that only
+its owner writes: its readers kept their locks, which delayed the writer. With peers at scale 0.05 in virtual time, the second
+condition cut the slower of two writes from 2,426 ms to 630 ms, and raised `publish` from 227 / 509 ms to 295 / 698 ms (p50 / p99).

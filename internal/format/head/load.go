@@ -52,6 +52,10 @@ const (
 	maxSharedScore     = 48
 	sharedWritePenalty = 4
 
+	// contendedIntentCount is the count of intents from which read locks raise SharedScore
+	// although ConflictScore is 0, as it is in a head that only its owner writes.
+	contendedIntentCount = 16
+
 	// SharedClockHeadroom is the count of timestamps that a shared head reserves above a new version.
 	SharedClockHeadroom = 5000
 )
@@ -86,7 +90,7 @@ func (h *Head) recordLoad(r *Request, environment *Environment) {
 	switch {
 	case len(r.Writes) > 0:
 		load.addSharedScore(-sharedWritePenalty)
-	case r.Kind == KindPrewrite && len(r.Reads) > 0 && load.ConflictScore > 0:
+	case r.Kind == KindPrewrite && len(r.Reads) > 0 && (load.ConflictScore > 0 || len(h.Intents) >= contendedIntentCount):
 		load.addSharedScore(1)
 	}
 	if len(r.Locks) > 0 || h.IsSerialUpdate(r) {
