@@ -37,7 +37,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Dependencies point down the table in docs/architecture.md.
+      # Dependencies point down the table in docs/internals/architecture.md.
       rules:
         library:
           files: ["!$test", "!**/internal/lab/**", "!**/cmd/**"]

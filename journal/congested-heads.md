@@ -3,7 +3,7 @@
 ## Problem
 
 At full load, the busiest orgs kept failing long after an overload, and never recovered from an empty start. The runs here are those under
-"The busiest orgs at full load" in `docs/benchmarks.md`. Each figure is one run.
+"The busiest orgs at full load" in `docs/benchmarks/workloads.md`. Each figure is one run.
 
 ## Twice the load on the busiest org
 

@@ -99,5 +99,5 @@ any process can apply, and combines many requests into one PUT.
 3. CockroachDB design document, transaction sections: `cockroachdb/cockroach`, `docs/design.md`, commit 001c6af. An early version.
 4. "Parallel commit" RFC, first half: `cockroachdb/cockroach`, `docs/RFCS/20180324_parallel_commit.md`, commit 152bdf8.
 5. "Consensus Commit Protocol": `scalar-labs/docs-scalardb`, `docs/consensus-commit.mdx`, commit 22aba95.
-6. GlassDB architecture: `mbrt/glassdb`, `docs/architecture.md`, commit 62dab6f.
+6. GlassDB architecture: `mbrt/glassdb`, `docs/internals/architecture.md`, commit 62dab6f.
 7. GlassDB bug log: `mbrt/glassdb`, `docs/bugs.md`, commit 62dab6f.

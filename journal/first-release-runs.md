@@ -123,7 +123,7 @@ reads of large orgs and the overload, which [one machine](#one-machine) and [vir
 
 The machines are AMD EPYC virtual machines on shared hosts: 60 clients of 6 cores and 80 storage nodes of 4. Their network adds
 about 4 ms to every request, on top of the store's profile. The database is preloaded with 80 million records, not the target's 2
-billion. The figures are from one run at commit `52947d3`, with [the command for several machines](../docs/benchmarks.md#several-machines):
+billion. The figures are from one run at commit `52947d3`, with [the command for several machines](../docs/benchmarks/workloads.md#several-machines):
 
 ```sh not-run
 ledger --store "$URL" bench fleet --scale 1 --instance-cpus 1 --combiner-cpus 3 --warm-up 24s \
@@ -207,7 +207,7 @@ took 4 minutes and about 13 GB on each of 7 storage nodes. **2 billion records h
 
 ## Virtual time
 
-[Virtual time](../docs/benchmarks.md#virtual-time) runs the real library with the store's latency profile and with no CPU
+[Virtual time](../docs/benchmarks/workloads.md#virtual-time) runs the real library with the store's latency profile and with no CPU
 cost. It shows what the protocol can reach; **it is not a measurement of machines**. With `-network-delay=6ms` it matches the medians of the 140
 machines within 5 ms, and their `publish` p99 was 31 to 106 ms higher. All runs use `-workload=fleet -tick=1ms`, and none had a violation.
 
@@ -310,7 +310,7 @@ the nodes that hold the busiest orgs. Ranges cover three runs, with 0 violations
 | | | Live objects per MiB of versions | ≤ 256 | 117 |
 
 - A million commits cost $21.86 with Zipf 0.99,
-  $23.88 in `abandoned` and $31.11 in `shared-read`. Short runs [understate the cost of flushes](../docs/benchmarks.md#data).
+  $23.88 in `abandoned` and $31.11 in `shared-read`. Short runs [understate the cost of flushes](../docs/benchmarks/workloads.md#data).
 - `fleet` meets every target up to 1.5 times its rates. At twice the rates, the machine is saturated.
 - `fleet` needs about 17 cores. Most workloads miss their targets on a host that withholds 15 to 33% of the CPU time.
 - A 60 s `large-transaction` run has fewer than 40 transactions of 200 keys, so their p99 is the slowest one. All its runs but one shared the machine with `churn`.

@@ -1,7 +1,7 @@
 # Migration speed
 
 Problem: typed loads ran at 3,500-9,900 records/s, an index of a million records took about 550 s, and a page of 1,000 parents 12 s or more.
-[The manual](../docs/task-costs.md#migration) has the current figures.
+[The manual](../docs/benchmarks/task-costs.md#migration) has the current figures.
 
 ## Bulk load
 

@@ -4,7 +4,7 @@
 
 At full load, several faults outlasted their cause. An owner reached 320,000 goroutines and 5.4 GiB, a cut of all peer traffic stopped 99.9% of the
 publishes, and combiners received 6.5 requests for each one posted. The controllers also misfired: a slow store got reads refused, and 3% of random
-refusals tripled the read latency. `docs/overload.md` has the resulting rules.
+refusals tripled the read latency. `docs/internals/overload.md` has the resulting rules.
 
 | Before | Now |
 | --- | --- |

@@ -51,7 +51,7 @@ be polled by instances that have none.
 
 ## Figures
 
-[The manual](../docs/task-costs.md#removals-and-tenant-operations) has the method and the current figures. For a parent of 100,000 records:
+[The manual](../docs/benchmarks/task-costs.md#removals-and-tenant-operations) has the method and the current figures. For a parent of 100,000 records:
 
 | Variant | `DeleteParent` | `EraseParent` | Beside 8 writers |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Task costs of the second release
 
-These runs are from the second release. [Task costs](../docs/task-costs.md) has the present figures, mostly at smaller sizes. Unless stated otherwise, the store has the standard profile.
+These runs are from the second release. [Task costs](../docs/benchmarks/task-costs.md) has the present figures, mostly at smaller sizes. Unless stated otherwise, the store has the standard profile.
 
 ## Feeds beside the `fleet` workload
 
@@ -45,7 +45,7 @@ go test ./table -run '^$' -bench Migration -benchtime 1x -cpu 8 -timeout 0 -args
 
 ## Tenant commands
 
-Each command ran once, on 4 cores of a busy AMD EPYC machine and a [stand-in](../docs/store-stand-in.md) with the standard profile.
+Each command ran once, on 4 cores of a busy AMD EPYC machine and a [stand-in](../docs/benchmarks/store-stand-in.md) with the standard profile.
 The tenant is an org of `examples/tables -orgs 2 -members N`, in one partition.
 
 | Time and peak memory | 100,000 records | 1,000,000 records |

@@ -1,6 +1,6 @@
 # Tenant operations and incremental exports
 
-[The manual](../docs/tenants.md) has the behaviour, and [task costs](../docs/task-costs.md) the method and the present figures.
+[The manual](../docs/tenants.md) has the behaviour, and [task costs](../docs/benchmarks/task-costs.md) the method and the present figures.
 
 ## Deleting a parent
 
@@ -74,7 +74,7 @@ unique index, a publish takes the same requests and round trips (`TestPublishCos
 
 ## Cost at commit ab1da0b
 
-The commands run against a [stand-in](../docs/store-stand-in.md) of three nodes with the standard profile, with 4 cores of a heavily loaded AMD EPYC machine; one run each.
+The commands run against a [stand-in](../docs/benchmarks/store-stand-in.md) of three nodes with the standard profile, with 4 cores of a heavily loaded AMD EPYC machine; one run each.
 The database is a restored export of `examples/tables -orgs 2 -members N`, so its tables are in one partition.
 
 | Time and peak memory, for N members | 100,000 | 1,000,000 |

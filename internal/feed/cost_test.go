@@ -17,7 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
 
-var isMeasuring = flag.Bool("feed.measure", false, "print the costs of docs/task-costs.md")
+var isMeasuring = flag.Bool("feed.measure", false, "print the costs of docs/benchmarks/task-costs.md")
 
 func requireNoError(t *testing.T, err error) {
 	t.Helper()

@@ -2,7 +2,7 @@
 // instance has measured. They affect latency and cost only. Each file covers one layer.
 //
 // A delay is declared with its duration on the reference store, whose round trip is
-// ReferenceRoundTrip. Its type says how it follows another store. See docs/tuning.md.
+// ReferenceRoundTrip. Its type says how it follows another store. See docs/internals/tuning.md.
 package policy
 
 import "time"

@@ -73,7 +73,7 @@ func CutIdentifier(key string) string {
 }
 
 // findApplicationOffset returns the length of the namespace, the schema names and the parent key in key.
-// hasElements means that tuple elements follow those. docs/storage-format.md specifies the keys.
+// hasElements means that tuple elements follow those. docs/internals/storage-format.md specifies the keys.
 func findApplicationOffset(key string) (offset int, hasElements bool) {
 	rest, isTable := strings.CutPrefix(key, keyrange.TableNamespace)
 	if !isTable {

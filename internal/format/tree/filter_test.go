@@ -58,7 +58,7 @@ func TestVerifyTreeDetectsKeyOutsideFilter(t *testing.T) {
 	}
 }
 
-// Stored filters depend on these bits, which docs/storage-format.md specifies.
+// Stored filters depend on these bits, which docs/internals/storage-format.md specifies.
 func TestFilterBitsAreStable(t *testing.T) {
 	const expected = Filter("\xd68\x86q")
 	if filter := defaultLimits.newFilter(&Node{Entries: []Entry{{Key: "a"}, {Key: "b"}, {Key: "c"}, {Key: "d"}}}); filter != expected {

@@ -1,4 +1,4 @@
-// Package bench runs the workloads of docs/benchmarks.md and checks every answer.
+// Package bench runs the workloads of docs/benchmarks/workloads.md and checks every answer.
 //
 // A driver on each machine acts as the clients and the load balancer. It sends
 // operations to instances, which are child processes that use the public API.

@@ -139,7 +139,7 @@ func (app *application) hasDeletes(tableIndex int) bool {
 	})
 }
 
-// String returns the shape on one line, in the notation of docs/benchmarks.md.
+// String returns the shape on one line, in the notation of docs/benchmarks/workloads.md.
 func (app *application) String() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "store %v-%v, %d instances", app.minLatency, app.maxLatency, app.instanceCount)

@@ -3,7 +3,7 @@
 //
 //	go test ./internal/lab/sim -args -seeds=100000 -first-seed=1
 //
-// docs/testing.md describes the flags and how to replay a failure.
+// docs/internals/testing.md describes the flags and how to replay a failure.
 package sim
 
 import (

@@ -28,7 +28,7 @@ type (
 	Usage = control.Usage
 )
 
-// The profiles, described in docs/store-stand-in.md.
+// The profiles, described in docs/benchmarks/store-stand-in.md.
 const (
 	ProfileNone      = control.ProfileNone
 	ProfileStandard  = control.ProfileStandard

@@ -1,6 +1,6 @@
 // Package storenode is one node of the store stand-in: a replicated object store
 // that speaks the part of S3 that Ledger uses, and injects S3's latency and
-// faults. See docs/store-stand-in.md.
+// faults. See docs/benchmarks/store-stand-in.md.
 package storenode
 
 import (

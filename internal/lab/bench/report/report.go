@@ -113,7 +113,7 @@ type BillSource string
 // The store's counts are used if it has any and if every machine measured its commits.
 const BillSourceStore, BillSourceInstances BillSource = "store", "instances"
 
-// Report is the result of a run. docs/benchmarks.md describes its JSON form.
+// Report is the result of a run. docs/benchmarks/workloads.md describes its JSON form.
 type Report struct {
 	Settings
 	IsCheckComplete  bool     `json:"is_check_complete"`

@@ -19,7 +19,7 @@ const (
 )
 
 // Profile selects the latency and faults that a node injects: a name, and then
-// modifiers separated by commas. docs/store-stand-in.md describes them.
+// modifiers separated by commas. docs/benchmarks/store-stand-in.md describes them.
 type Profile string
 
 // The profiles without modifiers.
