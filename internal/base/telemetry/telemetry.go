@@ -129,7 +129,7 @@ var counterNames = [counterCount]string{
 	CombineBypassed: "combining:bypassed", CombineMoved: "combining:moved", CombineEarly: "combining:early",
 	CombineOutdated: "combining:outdated", CombineCPULimited: "combining:starved",
 	OwnerRead: "owner:read", OwnerSliceRead: "owner:slice_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
-	OwnerBypassed: "owner:bypassed", OwnerPartialViewExpired: "owner:excerpt_expired", OwnerRevisionRead: "owner:revision_read", OwnerBarrier: "owner:barrier",
+	OwnerBypassed: "owner:bypassed", OwnerPartialViewExpired: "owner:partial_view_expired", OwnerRevisionRead: "owner:revision_read", OwnerBarrier: "owner:barrier",
 	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
 	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaValidated: "replica:validated", ReplicaHedged: "replica:hedged",
 	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",

@@ -146,6 +146,6 @@ func TestReadRestartsIfOwnerOfItsPartialViewDies(t *testing.T) {
 			c.operator.commitValues("a1=2", "a2=2")
 		})
 		requireEqual(c.t, "values", values, [2]string{"2", "2"})
-		caller.requireEvent("owner:excerpt_expired")
+		caller.requireEvent("owner:partial_view_expired")
 	})
 }

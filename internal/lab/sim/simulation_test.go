@@ -70,7 +70,7 @@ var requiredCounters = map[uint64][]string{
 		"fault/backlog", "fault/peer_isolation", "fault/peer_link_cut", counterTwoOwners, counterCoarseTree, counterInboxes, "library/peer.health:unreachable", "library/peer.health:resigned",
 		"library/peer.health:moved", "library/peer.health:probed",
 		"library/owner:barrier", "library/owner:read", "library/owner:request", "library/owner:relayed", "library/owner:bypassed",
-		"library/owner:merge", "library/owner:split", "library/owner:revision_read", "library/owner:slice_read", "library/owner:excerpt_expired",
+		"library/owner:merge", "library/owner:split", "library/owner:revision_read", "library/owner:slice_read", "library/owner:partial_view_expired",
 		"library/replica:read", "library/replica:revision_read", "library/replica:hedged", "library/replica:notified", "library/replica:validated", "library/replica:owner_bypassed", "library/replica:slices_changed",
 	},
 	1000: {
