@@ -124,6 +124,7 @@ func (d *driver) runLoad(ctx context.Context, w workload) error {
 	sleepFor(ctx, time.Until(d.startTime))
 	d.load, d.cancelLoad = context.WithCancel(ctx)
 	defer d.cancelLoad()
+	d.faultSpans = d.planFaultSpans()
 	w.startLoad(ctx, d)
 	d.startFaults(ctx)
 	d.startMonitors(ctx)

@@ -49,6 +49,7 @@ type driver struct {
 	load              context.Context
 	cancelLoad        context.CancelFunc
 	shortenedDuration time.Duration
+	faultSpans        []*faultSpan
 
 	tasks       sync.WaitGroup
 	streamCount atomic.Uint64

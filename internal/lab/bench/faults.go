@@ -3,6 +3,11 @@ package bench
 import (
 	"context"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/lab/bench/dataset"
 )
 
 // getRestartOffset returns the delay that lets the operations of the previous phase end before a restart.
@@ -11,7 +16,10 @@ func (p Phase) getRestartOffset() time.Duration { return min(time.Second, p.Dura
 // startFaults kills instances and storage nodes, and steps clocks, as the options prescribe.
 func (d *driver) startFaults(ctx context.Context) {
 	acceptAll := func(*member) bool { return true }
-	boundaries := d.options.getBoundaries()
+	for _, span := range d.faultSpans {
+		d.startTicker(ctx, max(span.start-workWindow, 0), 0, func(ctx context.Context, _ arrival) { d.injectFault(ctx, span) })
+	}
+	boundaries, firstRolledPosition := d.options.getBoundaries(), 0
 	for index, phase := range d.options.Phases {
 		start, end := boundaries[index], boundaries[index+1]
 		d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
@@ -28,23 +36,17 @@ func (d *driver) startFaults(ctx context.Context) {
 				}
 			})
 		}
+		if phase.HasOwnerKill {
+			d.startTicker(ctx, max(start-time.Second, 0), 0, func(ctx context.Context, _ arrival) { d.killBusiestOwner(ctx, d.startTime.Add(start)) })
+		}
+		rolledCount := d.countInstances(phase.RollPercent)
 		for slotIndex := range d.pool.slots {
-			if d.hasFault(phase, slotIndex) {
-				faultEnd := end
-				for next := index + 1; next < len(d.options.Phases) && d.options.Phases[next].hasFaultOf(phase); next++ {
-					faultEnd = boundaries[next+1]
-				}
-				if index == 0 || !d.options.Phases[index-1].hasFaultOf(phase) {
-					d.startTicker(ctx, start, 0, func(ctx context.Context, _ arrival) {
-						d.injectFault(ctx, slotIndex, phase.Fault, d.startTime.Add(faultEnd))
-					})
-				}
-			}
-			if phase.HasRollout {
-				offset := phase.Duration * time.Duration(d.getInterleavedIndex(slotIndex)) / time.Duration(d.instanceCount)
+			if position := d.getInterleavedPosition(slotIndex, firstRolledPosition); position < rolledCount {
+				offset := phase.Duration * time.Duration(position) / time.Duration(rolledCount)
 				d.startTicker(ctx, start+offset, 0, func(ctx context.Context, _ arrival) { d.pool.replaceInstance(ctx, slotIndex) })
 			}
 		}
+		firstRolledPosition += rolledCount
 		if phase.PausePercent > 0 {
 			d.startPauses(ctx, phase.PausePercent/100, start, end)
 		}
@@ -67,53 +69,28 @@ func (d *driver) startFaults(ctx context.Context) {
 	}
 }
 
-// getInterleavedIndex numbers the slots of all machines so that consecutive ones are on different machines.
-func (d *driver) getInterleavedIndex(slotIndex int) int {
-	return slotIndex*d.options.MachineCount + d.options.MachineIndex
-}
+// ownerCheckOperation sets Response.IsOwner if the instance owns the head of Key.
+type ownerCheckOperation struct{ Key string }
 
-func (p Phase) hasFaultOf(other Phase) bool {
-	return p.Fault == other.Fault && p.FaultPercent == other.FaultPercent
-}
-
-// hasFault reports whether the fault of phase applies to a slot. FaultIsolate takes whole machines.
-func (d *driver) hasFault(phase Phase, slotIndex int) bool {
-	position := float64(d.getInterleavedIndex(slotIndex)) / float64(d.instanceCount)
-	if phase.Fault == FaultIsolate {
-		position = (float64(d.options.MachineIndex) + float64(slotIndex)/float64(len(d.pool.slots))) / float64(d.options.MachineCount)
-	}
-	return position < phase.FaultPercent/100
-}
-
-func (d *driver) injectFault(ctx context.Context, slotIndex int, fault InstanceFault, end time.Time) {
-	switch fault {
-	case FaultThrottle:
-		d.throttleSlot(ctx, slotIndex, end)
-	case FaultFreeze:
-		for target, _ := d.pool.slots[slotIndex].getMember(); target != nil && time.Now().Before(end) && ctx.Err() == nil; sleepFor(ctx, faultInterval) {
-			target.pauseFor(ctx, faultInterval)
+func (o ownerCheckOperation) executeOperation(ctx context.Context, s *server, response *Response) error {
+	ctx, steps := telemetry.WithStepLog(ctx)
+	err := firstReadOperation(o).executeOperation(ctx, s, response)
+	peers := engine.UnwrapHandle(s.db).GetResolver().Partitions.Peers
+	for _, step := range steps.GetCriticalPath() {
+		if step.Kind == telemetry.StepReadHead && peers != nil {
+			owner, _ := peers.Mesh.FindOwner(peer.HashHead(step.HeadStart))
+			response.IsOwner = owner == peers.Mesh.GetSelf()
+			break
 		}
-	default:
-		d.pool.sendOperation(ctx, slotIndex, linkFaultOperation{fault, time.Now(), end}, end)
 	}
+	return err
 }
 
-// faultySuffix ends the name of an operation that an instance with a fault of its own has received.
-const faultySuffix = "_at_faulty"
-
-// isAtFaultyInstance reports whether a call from arrival until now has met a fault that spares other
-// instances. An isolated instance counts during the next phase too, which shows whether its return hurts the others.
-func (d *driver) isAtFaultyInstance(slotIndex int, arrival time.Duration) bool {
-	start := d.options.WarmUp
-	for index, phase := range d.options.Phases {
-		end := start + phase.Duration
-		if phase.Fault == FaultIsolate && index+1 < len(d.options.Phases) {
-			end += d.options.Phases[index+1].Duration
-		}
-		if phase.FaultPercent < 100 && d.hasFault(phase, slotIndex) && arrival < end && time.Since(d.startTime) >= start {
-			return true
-		}
-		start += phase.Duration
-	}
-	return false
+// killBusiestOwner kills the present owner of the busiest org's pointers, if it runs on this machine.
+// It waits until killAt, so that no machine finds the successor.
+func (d *driver) killBusiestOwner(ctx context.Context, killAt time.Time) {
+	d.pool.killSlots(func(m *member) bool {
+		response, _ := m.sendRequest(ctx, Request{Operation: ownerCheckOperation{dataset.GetPointerKey(0, 0)}, Timeout: defaultTimeout})
+		return response.IsOwner && sleepFor(ctx, time.Until(killAt))
+	})
 }

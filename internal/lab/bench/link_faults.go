@@ -24,17 +24,21 @@ const (
 	FaultNoPut InstanceFault = "no-put"
 	// FaultSlowStore adds slowStoreDelay to every store request.
 	FaultSlowStore InstanceFault = "slow-store"
-	// FaultPeerCut holds back all peer traffic, and FaultIsolate all store requests too.
-	FaultPeerCut InstanceFault = "peer-cut"
-	FaultIsolate InstanceFault = "isolate"
+	// FaultPeerCut blocks all peer traffic, FaultStoreCut all store requests, and FaultIsolate both.
+	FaultStoreCut InstanceFault = "store-cut"
+	FaultPeerCut  InstanceFault = "peer-cut"
+	FaultIsolate  InstanceFault = "isolate"
 )
 
 const faultInterval, slowStoreDelay = time.Second, 500 * time.Millisecond
 
 var (
-	instanceFaults = []InstanceFault{FaultThrottle, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultPeerCut, FaultIsolate}
+	instanceFaults = []InstanceFault{FaultThrottle, FaultFreeze, FaultFlap, FaultNoPut, FaultSlowStore, FaultPeerCut, FaultStoreCut, FaultIsolate}
 	errInjected    = errors.New("injected store failure")
 )
+
+// takesMachines reports whether f applies to whole machines, as the failure of a zone does.
+func (f InstanceFault) takesMachines() bool { return f == FaultStoreCut || f == FaultIsolate }
 
 // linkFaultOperation replaces the fault of the instance's links to the store and to its peers.
 type linkFaultOperation struct {
@@ -82,7 +86,7 @@ func (f *linkFaults) waitForStoreLink(ctx context.Context, isPut bool) error {
 	switch fault, remaining := f.getFault(); {
 	case fault == FaultSlowStore:
 		sleepFor(ctx, slowStoreDelay)
-	case fault == FaultIsolate:
+	case fault == FaultIsolate || fault == FaultStoreCut:
 		sleepFor(ctx, remaining)
 		return errInjected
 	case fault == FaultNoPut && isPut:

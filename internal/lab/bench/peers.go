@@ -19,30 +19,6 @@ func (s *server) configurePeers(settings *config.Config) {
 	}
 }
 
-// throttlePeriod is the default period of a Linux CPU quota.
-const throttlePeriod = 100 * time.Millisecond
-
-// throttleSlot limits a slot's process to a quarter of the CPU that it uses in the next second, until end.
-// As under a CPU quota, all its threads stop for the rest of each period.
-func (d *driver) throttleSlot(ctx context.Context, slotIndex int, end time.Time) {
-	target, _ := d.pool.slots[slotIndex].getMember()
-	if target == nil {
-		return
-	}
-	if _, isProcess := target.instance.(*processInstance); !isProcess {
-		d.recorder.RecordViolation("a phase with throttle needs instance processes")
-		return
-	}
-	cpuSeconds := target.refreshStatus(ctx).CPUSeconds
-	sleepFor(ctx, time.Second)
-	share := (target.refreshStatus(ctx).CPUSeconds - cpuSeconds) / 4
-	runTime := time.Duration(share * float64(throttlePeriod) / float64(d.options.InstanceCPUCount))
-	for time.Now().Before(end) && ctx.Err() == nil {
-		target.pauseFor(ctx, throttlePeriod-runTime)
-		sleepFor(ctx, runTime)
-	}
-}
-
 func (m *member) pauseFor(ctx context.Context, duration time.Duration) {
 	m.setPaused(true)
 	sleepFor(ctx, duration)

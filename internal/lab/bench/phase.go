@@ -25,11 +25,14 @@ type Phase struct {
 	HasRestart bool
 	// HasNodeLoss kills a storage node at the start of the phase. An empty one replaces it at the end.
 	HasNodeLoss bool
-	// HasRollout closes and replaces each instance once, evenly spaced over the phase.
-	HasRollout bool
-	// Fault applies to FaultPercent of the instances.
-	Fault        InstanceFault
-	FaultPercent float64
+	// HasOwnerKill kills the owner of the busiest org at the start of the phase.
+	HasOwnerKill bool
+	// RollPercent of the instances are replaced and closed, evenly spaced over the phase. A later phase continues with the next ones.
+	RollPercent float64
+	// Fault applies to FaultPercent of the instances. With TargetsOwners, each machine selects those that write most for their peers.
+	Fault         InstanceFault
+	FaultPercent  float64
+	TargetsOwners bool
 	// PausePercent is the share of the time for which each instance is paused.
 	PausePercent float64
 }
@@ -44,8 +47,8 @@ func (*Phases) Type() string { return "phase" }
 func (*Phases) String() string { return "" }
 
 // phaseSyntax is the value of one --phase.
-const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,roll][,node-loss]" +
-	"[,throttle|freeze|flap|no-put|slow-store|peer-cut|isolate[=PERCENT]]"
+const phaseSyntax = "DURATION[,name=N][,load=F][,kill=PERCENT][,skew=D][,pause=PERCENT][,restart][,kill-owner][,roll[=PERCENT]][,node-loss]" +
+	"[,throttle|freeze|flap|no-put|slow-store|peer-cut|store-cut|isolate[=PERCENT]][,owners]"
 
 // Set appends a phase in phaseSyntax.
 func (p *Phases) Set(text string) (err error) {
@@ -67,8 +70,10 @@ func (p *Phases) Set(text string) (err error) {
 		return errors.New("load must be from 0.001 to 100")
 	case phase.KillPercentPerMinute != 0 && !isInRange(phase.KillPercentPerMinute, 0.001, maxKillPercentPerMinute):
 		return errors.New("kill must be 0, or from 0.001 to 6000")
-	case !isInRange(phase.FaultPercent, 0, 100) || !isInRange(phase.PausePercent, 0, 100):
-		return errors.New("the percentage of pause or of a fault must be from 0 to 100")
+	case !isInRange(phase.FaultPercent, 0, 100) || !isInRange(phase.PausePercent, 0, 100) || !isInRange(phase.RollPercent, 0, 100):
+		return errors.New("the percentage of pause, roll or a fault must be from 0 to 100")
+	case phase.TargetsOwners && (phase.Fault == "" || phase.Fault.takesMachines()):
+		return errors.New("owners requires a fault of single instances, such as freeze")
 	case phase.ClockSkew < 0:
 		return errors.New("skew must not be negative")
 	}
@@ -96,7 +101,13 @@ func (p *Phase) setField(field string) (err error) {
 	case key == "pause":
 		p.PausePercent, err = strconv.ParseFloat(value, 64)
 	case field == "roll":
-		p.HasRollout = true
+		p.RollPercent = 100
+	case key == "roll":
+		p.RollPercent, err = strconv.ParseFloat(value, 64)
+	case field == "kill-owner":
+		p.HasOwnerKill = true
+	case field == "owners":
+		p.TargetsOwners = true
 	case field == "restart":
 		p.HasRestart = true
 	case field == "node-loss":

@@ -35,6 +35,8 @@ type instance interface {
 	killInstance()
 	stopInstance()
 	setPaused(isPaused bool)
+	// limitCPU leaves the instance coreCount cores, and returns at end.
+	limitCPU(ctx context.Context, coreCount float64, end time.Time) error
 }
 
 // member is one lifetime of an instance in a slot.

@@ -69,3 +69,31 @@ func TestInstanceFaultsAffectOnlyTheirInstances(t *testing.T) {
 	}
 	findTarget(t, result.Targets, "recovery_s after the isolate of 4")
 }
+
+func TestFaultsSelectOwnersAndReportRecovery(t *testing.T) {
+	t.Parallel()
+	options := newClusterOptions(t, "3s", "2s,kill-owner", "2s,roll=33", "6s,store-cut=33", "1s,skew=3m", "1s")
+	options.UsesPeers = true
+	result := runVirtual(t, options, silentReporter{}, nil)
+	checkNoViolations(t, result)
+	if count := result.Totals[report.SumKilledInstances]; count != 3 {
+		t.Errorf("%v instances were killed or replaced, expected the owner and 2 others", count)
+	}
+	for _, event := range []string{"kill-owner in 2", "roll in 3", "store-cut in 4", "skew in 5", "skew of 5"} {
+		findTarget(t, result.Targets, "recovery_s after the "+event)
+	}
+}
+
+func TestEachFaultTakesOtherInstances(t *testing.T) {
+	options := newClusterOptions(t, "1s,freeze=20", "1s,freeze=20", "1s,no-put=20", "1s,store-cut=30", "1s,flap=20")
+	expected := [][][]int{{{0}, {1}, nil, nil}, {{0}, nil, nil, {1}}, {nil, {0}, {0, 1}, {1}}}
+	for options.MachineIndex = range options.MachineCount {
+		var slotIndexes [][]int
+		for _, span := range (&driver{options: &options, instanceCount: 6, pool: &pool{slots: make([]*slot, 2)}}).planFaultSpans() {
+			slotIndexes = append(slotIndexes, *span.slotIndexes.Load())
+		}
+		if !slices.EqualFunc(slotIndexes, expected[options.MachineIndex], slices.Equal) {
+			t.Errorf("machineIndex=%d: slotIndexes=%v, expected %v", options.MachineIndex, slotIndexes, expected[options.MachineIndex])
+		}
+	}
+}

@@ -54,7 +54,7 @@ func registerOperations() {
 		abandonOperation{}, settingReadOperation{}, usageOperation{}, incrementOperation{}, chargeOperation{},
 		appendOperation{}, scanOperation{}, bareGetOperation{}, deviceInsertOperation{},
 		churnOperation{}, churnPageOperation{}, clockOperation{}, openOperation{}, generatedOperation{}, linkFaultOperation{}, watchOperation{},
-		feedOperation{},
+		feedOperation{}, ownerCheckOperation{},
 	} {
 		gob.RegisterName(fmt.Sprint(index), value)
 	}
@@ -100,6 +100,7 @@ type Response struct {
 	FeedParts     []feedPart
 	// VersionSize is the size of the keys and values that a commit wrote.
 	VersionSize int
+	IsOwner     bool
 	Status      *instanceStatus
 	Steps       []telemetry.Step
 }

@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"sync"
 	"time"
@@ -30,6 +32,8 @@ type virtualCPU struct {
 	mutex     sync.Mutex
 	busyUntil time.Time
 	usedTime  time.Duration
+	// quotaCoreCount is that of limitCPU, or 0.
+	quotaCoreCount float64
 }
 
 // queueWork returns the time until work of cpuTime, on size bytes, is complete.
@@ -41,8 +45,24 @@ func (c *virtualCPU) queueWork(cpuTime time.Duration, size int) time.Duration {
 	defer c.mutex.Unlock()
 	cpuTime += time.Duration(size) * byteCPUTime
 	c.usedTime += cpuTime
-	c.busyUntil = getLaterTime(c.busyUntil, time.Now()).Add(time.Duration(float64(cpuTime) / c.coreCount))
+	c.busyUntil = getLaterTime(c.busyUntil, time.Now()).Add(time.Duration(float64(cpuTime) / cmp.Or(c.quotaCoreCount, c.coreCount)))
+	if c.quotaCoreCount > 0 {
+		return time.Until(roundUpTime(c.busyUntil, throttlePeriod))
+	}
 	return time.Until(c.busyUntil)
+}
+
+func (c *virtualCPU) limitCPU(ctx context.Context, coreCount float64, end time.Time) error {
+	if c.coreCount == 0 {
+		return errors.New("virtual time has no CPU without -cores")
+	}
+	for _, quotaCoreCount := range []float64{coreCount, 0} {
+		c.mutex.Lock()
+		c.quotaCoreCount, c.busyUntil = quotaCoreCount, time.Now()
+		c.mutex.Unlock()
+		sleepFor(ctx, time.Until(end))
+	}
+	return nil
 }
 
 // runWork sleeps for whole milliseconds, because each distinct wake-up time slows a run.

@@ -123,6 +123,9 @@ type Report struct {
 	Phases       []PhaseReport     `json:"phases,omitempty"`
 	ErrorSamples map[string]string `json:"error_samples,omitempty"`
 	Timeline     []TimelinePoint   `json:"timeline"`
+
+	// period is set while targets are evaluated.
+	period *Period
 }
 
 // SummarizeMeasurements computes the report of a run and compares its window
@@ -191,9 +194,11 @@ func (r *Report) summarizePeriod(p *Period, targets []Target) {
 		operationCount += operation.Count
 	}
 	r.CPUMicroseconds = computeRatio(p.Sums[SumInstanceCPUSeconds]*1e6, float64(operationCount))
+	r.period = p
 	for _, target := range targets {
 		r.Targets = append(r.Targets, target.evaluateTarget(r))
 	}
+	r.period = nil
 }
 
 func (t *OperationTotals) summarizeOperation(durationSeconds float64) Operation {

@@ -53,6 +53,23 @@ func NewOperationTarget(name string, metric Metric, limit float64) Target {
 	}
 }
 
+// NewCombinedTarget is NewOperationTarget for the operations name and name+suffix together.
+func NewCombinedTarget(name, suffix string, metric Metric, limit float64) Target {
+	target := NewOperationTarget(name, metric, limit)
+	return Target{Name: target.Name + " at all instances", Limit: limit, IsMinimum: target.IsMinimum, GetValue: func(r *Report) (float64, bool) {
+		var sums map[string]*OperationTotals
+		for _, part := range []string{name, name + suffix} {
+			if totals := r.period.Operations[part]; totals != nil {
+				addOperations(&sums, map[string]*OperationTotals{name: totals})
+			}
+		}
+		if sums == nil {
+			return 0, false
+		}
+		return target.GetValue(&Report{Figures: Figures{Operations: map[string]Operation{name: sums[name].summarizeOperation(r.DurationSeconds)}}})
+	}}
+}
+
 // NewMaximumTarget limits a figure that every run measures.
 func NewMaximumTarget(name string, limit float64, getValue func(*Report) float64) Target {
 	return Target{Name: name, Limit: limit, GetValue: func(r *Report) (float64, bool) { return getValue(r), true }}
