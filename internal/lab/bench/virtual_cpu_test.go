@@ -13,7 +13,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
-var virtualCoreCount = flag.Float64("cores", 0, "give each instance this many cores in virtual time; 0 means no limit")
+var (
+	virtualCoreCount     = flag.Float64("cores", 0, "give each instance this many cores in virtual time; 0 means no limit")
+	virtualHandshakeTime = flag.Duration("handshake-time", 0, "with -cores, the CPU time of a new peer connection at each end")
+)
 
 // The CPU times of a saturated instance process.
 const (
@@ -34,6 +37,21 @@ type virtualCPU struct {
 	usedTime  time.Duration
 	// quotaCoreCount is that of limitCPU, or 0.
 	quotaCoreCount float64
+	// handshakes has a function for each connection, which waits for its handshake.
+	handshakes sync.Map
+}
+
+type connectionID struct {
+	key        transport.Key
+	isIncoming bool
+}
+
+func (c *virtualCPU) waitForHandshake(id connectionID) {
+	if *virtualHandshakeTime == 0 {
+		return
+	}
+	wait, _ := c.handshakes.LoadOrStore(id, sync.OnceFunc(func() { c.runWork(*virtualHandshakeTime, 0) }))
+	wait.(func())()
 }
 
 // queueWork returns the time until work of cpuTime, on size bytes, is complete.
@@ -102,6 +120,11 @@ type meteredTransport struct {
 func (t meteredTransport) SendRequest(ctx context.Context, target transport.Endpoint, request []byte) ([]byte, error) {
 	t.cpu.queueWork(messageCPUTime, len(request))
 	reply, err := t.Transport.SendRequest(ctx, target, request)
+	if id := (connectionID{key: target.Key}); err == nil {
+		t.cpu.waitForHandshake(id)
+	} else if ctx.Err() == nil && !errors.Is(err, transport.ErrOverloaded) {
+		t.cpu.handshakes.Delete(id)
+	}
 	t.cpu.runWork(messageCPUTime, len(reply))
 	return reply, err
 }
@@ -113,6 +136,15 @@ func (t meteredTransport) ServeRequests(ctx context.Context, server transport.Se
 type meteredServer struct {
 	transport.Server
 	cpu *virtualCPU
+}
+
+func (s meteredServer) AuthorizeKey(ctx context.Context, key transport.Key) bool {
+	s.cpu.waitForHandshake(connectionID{key, true})
+	isAuthorized := s.Server.AuthorizeKey(ctx, key)
+	if !isAuthorized {
+		s.cpu.handshakes.Delete(connectionID{key, true})
+	}
+	return isAuthorized
 }
 
 func (s meteredServer) ReserveHandler(priority overload.Priority, size int) bool {
