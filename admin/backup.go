@@ -142,7 +142,7 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 }
 
 // exportParts returns the sum of their trailers.
-func (j *backupJob) exportParts(ctx context.Context, passIndex int, header exportHeader) (exportTrailer, error) {
+func (j *backupJob) exportParts(ctx context.Context, passIndex int, header exportHeader) (transfer.Trailer, error) {
 	tasks := j.getPartTasks(j.plan, passIndex)
 	err := runPass(ctx, j.engine, header, func(pass *exportPass) error {
 		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (part exportedPart, err error) {
@@ -154,12 +154,12 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 		})
 	})
 	if err != nil {
-		return exportTrailer{}, err
+		return transfer.Trailer{}, err
 	}
-	return j.getEndTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (sum exportTrailer, err error) {
+	return j.getEndTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (sum transfer.Trailer, err error) {
 		parts, err := tasks.loadResults(ctx)
 		for _, part := range parts {
-			sum = exportTrailer{sum.RecordCount + part.Trailer.RecordCount, sum.Continues || part.Trailer.Continues}
+			sum = transfer.Trailer{RecordCount: sum.RecordCount + part.Trailer.RecordCount, Continues: sum.Continues || part.Trailer.Continues}
 		}
 		return sum, err
 	})

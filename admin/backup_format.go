@@ -27,8 +27,8 @@ type passStart struct {
 
 // exportedPart is the export of one part in one pass.
 type exportedPart struct {
-	Stream  transfer.Stream `json:"stream"`
-	Trailer exportTrailer   `json:"trailer"`
+	Stream  transfer.Stream  `json:"stream"`
+	Trailer transfer.Trailer `json:"trailer"`
 }
 
 func (b backupStore) getPlanTask() typedTasks[backupPlan] {
@@ -46,8 +46,8 @@ func (b backupStore) getPartTasks(plan backupPlan, passIndex int) typedTasks[exp
 const passEndPrefix = "ends/"
 
 // getEndTask returns the task whose result sums up the trailers of a complete pass.
-func (b backupStore) getEndTask(passIndex int) typedTasks[exportTrailer] {
-	return newTasks[exportTrailer](b.client, 1, fmt.Sprintf("%s%06d/", passEndPrefix, passIndex))
+func (b backupStore) getEndTask(passIndex int) typedTasks[transfer.Trailer] {
+	return newTasks[transfer.Trailer](b.client, 1, fmt.Sprintf("%s%06d/", passEndPrefix, passIndex))
 }
 
 func (b backupStore) countCompletePasses(ctx context.Context) (passCount int, err error) {

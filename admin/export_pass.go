@@ -1,16 +1,13 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -48,14 +45,6 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 	return run(pass)
 }
 
-// chunk is consecutive lines of an export.
-type chunk struct {
-	bytes.Buffer
-	recordCount int64
-	// removals is set in the last chunk of a partition.
-	removals
-}
-
 // removals is what a scan has found to be missing.
 type removals struct {
 	floors head.HistoryFloors
@@ -69,34 +58,29 @@ func (r *removals) addRemovals(other removals) {
 }
 
 // writeExport writes the lines of keys, from the header to the trailer.
-func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (trailer exportTrailer, err error) {
-	encoder := jsonl.NewEncoder(output)
-	if err := encoder.Encode(exportLine{Header: &p.header}); err != nil {
-		return trailer, err
-	}
-	var found removals
-	err = p.scanRange(ctx, keys, func(lines *chunk) error {
-		if found.addRemovals(lines.removals); found.isOvertaken && p.isFinal {
-			return fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
-		}
-		trailer.RecordCount += lines.recordCount
-		p.progress.addCount(lines.recordCount)
-		_, err := lines.WriteTo(output)
-		return err
-	})
-	if err == nil && p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
-		err = p.requireEarlierCommit(ctx)
-	}
+func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (transfer.Trailer, error) {
+	starts, err := p.reader.Partitions.Directory.ListStarts(ctx, keys)
 	if err != nil {
-		return trailer, err
+		return transfer.Trailer{}, err
 	}
-	trailer.Continues = found.isOvertaken
-	for _, line := range append(p.listRemovalLines(found), exportLine{Trailer: &trailer}) {
-		if err := encoder.Encode(line); err != nil {
-			return trailer, err
-		}
-	}
-	return trailer, nil
+	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
+	return transfer.Export[exportLine]{
+		Header: &exportLine{Header: &p.header}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
+		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
+			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
+			return err
+		},
+		ListLastLines: func(trailer *transfer.Trailer) (lines []exportLine, err error) {
+			var found removals
+			for _, next := range foundByRange {
+				found.addRemovals(next)
+			}
+			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
+				err = p.requireEarlierCommit(ctx)
+			}
+			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
+		},
+	}.WriteLines(ctx, output)
 }
 
 func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
@@ -118,26 +102,18 @@ func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
 // requireEarlierCommit returns ErrHistoryUnavailable unless the database has a version at
 // or below the timestamp. An empty backup from before that is a mistake in the time or its unit.
 func (p *exportPass) requireEarlierCommit(ctx context.Context) error {
-	errVersionFound, timestamp := errors.New("found a version"), p.header.Timestamp
-	search := &exportPass{reader: p.reader, header: exportHeader{Timestamp: timestamp, History: true}}
-	err := search.scanRange(ctx, allExportedKeys, func(lines *chunk) error {
-		if lines.recordCount > 0 {
-			return errVersionFound
+	ctx, stopSearch := context.WithCancel(ctx)
+	defer stopSearch()
+	timestamp := p.header.Timestamp
+	search := &exportPass{reader: p.reader, header: exportHeader{Timestamp: timestamp, History: true}, progress: &progressCounter{report: func(progress Progress) {
+		if progress.Count > 0 {
+			stopSearch()
 		}
-		return nil
-	})
-	if errors.Is(err, errVersionFound) {
+	}}}
+	trailer, err := search.writeExport(ctx, allExportedKeys, io.Discard)
+	if trailer.RecordCount > 0 {
 		return nil
 	}
 	return cmp.Or(err, fmt.Errorf("%w: timestamp %d (%s) is before the first commit; the unit is microseconds",
 		ledger.ErrHistoryUnavailable, timestamp, ledger.Timestamp(timestamp).GetTime().UTC().Format(time.RFC3339)))
-}
-
-// scanRange passes the lines of keys to write, in order.
-func (p *exportPass) scanRange(ctx context.Context, keys keyrange.Range, write func(*chunk) error) error {
-	starts, err := p.reader.Partitions.Directory.ListStarts(ctx, keys)
-	if err != nil {
-		return err
-	}
-	return transfer.ScanRanges(ctx, transfer.CutRange(keys, starts), p.scanPartition, write)
 }

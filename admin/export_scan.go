@@ -3,58 +3,43 @@ package admin
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
+	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
-
-const chunkSize = 128 << 10
 
 // partitionScan encodes the records of one partition for a pass.
 type partitionScan struct {
 	*exportPass
-	send    func(*chunk) error
-	found   removals
-	lines   *chunk
-	encoder *json.Encoder
-	sendErr error
+	encoder   *transfer.Encoder[exportLine]
+	found     removals
+	encodeErr error
 }
 
-func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, send func(*chunk) error) error {
-	s := &partitionScan{exportPass: p, send: send}
-	s.beginChunk()
+func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, encoder *transfer.Encoder[exportLine]) (removals, error) {
+	s := &partitionScan{exportPass: p, encoder: encoder}
 	scan := s.scanVersions
 	if !p.header.History && p.header.Since == 0 {
 		scan = s.scanValues
 	}
-	if err := scan(ctx, keys); err != nil || s.sendErr != nil {
-		return cmp.Or(s.sendErr, err)
+	err := scan(ctx, keys)
+	if err == nil && s.found.isOvertaken && p.isFinal {
+		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
-	s.lines.removals = s.found
-	return send(s.lines)
-}
-
-func (s *partitionScan) beginChunk() {
-	s.lines = &chunk{}
-	s.encoder = jsonl.NewEncoder(s.lines)
+	return s.found, cmp.Or(s.encodeErr, err)
 }
 
 func (s *partitionScan) encodeVersion(version tree.Entry) {
-	if s.sendErr != nil {
-		return
-	}
-	s.lines.recordCount++
-	line := encodeRecord(version)
-	line.Legacy = s.legacyImports.MayBeRecord(version)
-	if s.sendErr = s.encoder.Encode(line); s.sendErr == nil && s.lines.Len() >= chunkSize {
-		s.sendErr = s.send(s.lines)
-		s.beginChunk()
+	if s.encodeErr == nil {
+		line := encodeRecord(version)
+		line.Legacy = s.legacyImports.MayBeRecord(version)
+		s.encodeErr = s.encoder.EncodeRecord(line)
 	}
 }
 
@@ -64,7 +49,7 @@ func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) err
 	err := s.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.header.Timestamp)}, func(value tree.Entry) bool {
 		s.encodeVersion(value)
 		lastKey = value.Key
-		return s.sendErr == nil
+		return s.encodeErr == nil
 	})
 	if !errors.Is(err, ledger.ErrHistoryUnavailable) || s.isFinal {
 		return err
@@ -80,7 +65,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 			s.encodeVersion(last)
 		}
 		last = next
-		return s.sendErr == nil
+		return s.encodeErr == nil
 	}
 	reader := s.reader
 	reader.IgnoresFloors = !s.isFinal

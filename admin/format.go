@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -20,9 +21,9 @@ const exportVersion = 3
 
 // exportLine is one line of an export: a header, a record, a history floor, replaced keys, an erased key or a trailer.
 type exportLine struct {
-	Header  *exportHeader  `json:"ledger_export,omitempty"`
-	Trailer *exportTrailer `json:"ledger_export_end,omitempty"`
-	Floor   *exportFloor   `json:"ledger_history_floor,omitempty"`
+	Header  *exportHeader     `json:"ledger_export,omitempty"`
+	Trailer *transfer.Trailer `json:"ledger_export_end,omitempty"`
+	Floor   *exportFloor      `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
 	// ErasedKey names values that the exports before an incremental one may still have.
@@ -90,10 +91,18 @@ func decodeFloor(line *exportFloor) head.HistoryFloor {
 	}
 }
 
-type exportTrailer struct {
-	RecordCount int64 `json:"record_count"`
-	// Continues means that the export is complete only with the incremental one that follows it.
-	Continues bool `json:"continues,omitempty"`
+var exportFormat = &transfer.Format[exportLine]{
+	Name: "ledger_export", MaxVersion: exportVersion, IsSequence: true,
+	GetVersion: func(line *exportLine) int { return line.Header.Version },
+	GetTrailer: func(line *exportLine) *transfer.Trailer { return line.Trailer },
+	Fields: []transfer.Field[exportLine]{
+		{Name: "key", Kind: transfer.KindRecord, IsSet: func(line *exportLine) bool { return line.Key != nil || line.KeyBase64 != nil }},
+		{Name: "ledger_export", Kind: transfer.KindHeader, IsSet: func(line *exportLine) bool { return line.Header != nil }},
+		{Name: "ledger_history_floor", Kind: transfer.KindMetadata, IsSet: func(line *exportLine) bool { return line.Floor != nil }},
+		{Name: "ledger_replaced_keys", Kind: transfer.KindMetadata, IsSet: func(line *exportLine) bool { return line.Replaced != nil }},
+		{Name: "ledger_erased_key", Kind: transfer.KindMetadata, IsSet: func(line *exportLine) bool { return line.ErasedKey != nil }},
+		{Name: "ledger_export_end", Kind: transfer.KindTrailer, IsSet: func(line *exportLine) bool { return line.Trailer != nil }},
+	},
 }
 
 func encodeRecord(entry tree.Entry) *exportLine {

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -15,16 +14,19 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
-// The size of a window of the input. It decides which records the stored progress
-// counts, so changing it needs a new progressKeyPrefix.
+// windowBatcher divides the input into windows of consecutive records. It decides which
+// records the stored progress counts, so changing it needs a new progressKeyPrefix.
+var windowBatcher = transfer.Batcher[tree.Entry]{
+	MaxCount: 4000, MaxSize: 4 << 20, Parallelism: 1,
+	MaxInlineSize: 384 << 10, // A transaction's intents stay well below the size limit of a head.
+	GetSizes:      func(entry *tree.Entry) (int, int) { return entry.GetSize(), min(entry.GetSize(), maxInlineRecordSize) },
+}
+
 const (
-	maxWindowRecordCount = 4000
-	maxWindowSize        = 4 << 20
-	// maxWindowInlineSize keeps a transaction's intents well below the size limit of a head.
-	maxWindowInlineSize = 384 << 10
 	maxInlineRecordSize = 4 << 10
 
 	// The stored progress counts records in the order of the input, or in key order.
@@ -100,52 +102,33 @@ func parseProgress(entry tree.Entry) (int64, error) {
 	return count, nil
 }
 
-// window is consecutive records of the input. A transaction writes one version of a key,
-// so the nth record of a key is in rounds[n].
-type window struct {
-	rounds                        [][]tree.Entry
-	occurrenceCounts              map[string]int
-	recordCount, size, inlineSize int
-}
-
-// addRecord reports whether w is full.
-func (w *window) addRecord(entry tree.Entry) bool {
-	round := w.occurrenceCounts[entry.Key]
-	if w.occurrenceCounts[entry.Key]++; round == len(w.rounds) {
-		w.rounds = append(w.rounds, nil)
+// divideWindow puts the nth record of each key in rounds[n], because a transaction writes one version of a key.
+func divideWindow(window []tree.Entry) (rounds [][]tree.Entry) {
+	occurrenceCounts := map[string]int{}
+	for _, entry := range window {
+		round := occurrenceCounts[entry.Key]
+		if occurrenceCounts[entry.Key]++; round == len(rounds) {
+			rounds = append(rounds, nil)
+		}
+		rounds[round] = append(rounds[round], entry)
 	}
-	w.rounds[round] = append(w.rounds[round], entry)
-	w.recordCount, w.size, w.inlineSize = w.recordCount+1, w.size+entry.GetSize(), w.inlineSize+min(entry.GetSize(), maxInlineRecordSize)
-	return w.recordCount >= maxWindowRecordCount || w.size >= maxWindowSize || w.inlineSize >= maxWindowInlineSize
+	return rounds
 }
 
 // visitBatches reads the input again and passes its batches to visit. It reports progress in unit.
-func (j *importJob) visitBatches(ctx context.Context, readInput func(context.Context, func(tree.Entry) error) error, unit string, visit func(context.Context, batch) error) error {
-	progress := newProgressCounter(j.options.OnProgress, unit, j.recordCount)
-	current, offset := window{occurrenceCounts: map[string]int{}}, int64(0)
-	var visitErr error
-	visitWindow := func() error {
-		for _, records := range current.rounds {
+func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[tree.Entry], unit string, visit func(context.Context, batch) error) error {
+	progress, offset := newProgressCounter(j.options.OnProgress, unit, j.recordCount), int64(0)
+	return windowBatcher.VisitBatches(ctx, readInput, func(ctx context.Context, window []tree.Entry) error {
+		for _, records := range divideWindow(window) {
 			// A refusal concerns calls to another database, and must not replace the record of a commit in this one.
-			if visitErr = visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), txn.IsRefusal), offset, offset + int64(len(records))}); visitErr != nil {
-				return visitErr
+			if err := visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), txn.IsRefusal), offset, offset + int64(len(records))}); err != nil {
+				return err
 			}
 			offset += int64(len(records))
 			progress.addCount(int64(len(records)))
 		}
-		current = window{occurrenceCounts: map[string]int{}}
-		return nil
-	}
-	err := readInput(ctx, func(entry tree.Entry) error {
-		if current.addRecord(entry) {
-			return visitWindow()
-		}
 		return nil
 	})
-	if err != nil {
-		return cmp.Or(visitErr, err) // err would name the window's last line, which is not the cause.
-	}
-	return visitWindow()
 }
 
 // runWithRetries repeats an idempotent operation after a transient error.
@@ -204,10 +187,8 @@ func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, record
 		}
 	}
 	for _, entry := range records {
-		write := head.Write{Operation: head.OperationPut, Key: entry.Key, Value: entry.Value, IsLegacyInsert: entry.Flags&tree.FlagLegacyInsert != 0}
-		if entry.IsTombstone() {
-			write.Operation = head.OperationDelete
-		}
+		write := transfer.NewWrite(&entry)
+		write.IsLegacyInsert = entry.Flags&tree.FlagLegacyInsert != 0
 		if format := c.engine.GetResolver().Partitions.Directory.Format; write.IsLegacyInsert && !format.MayHaveLegacyValues() {
 			if err := format.RecordLegacyValues(ctx); err != nil {
 				return err

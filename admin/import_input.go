@@ -1,13 +1,11 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -18,8 +16,6 @@ import (
 // maxFutureTime is how far a timestamp that no export header covers may be ahead of the
 // wall clock. It becomes the clock of its partition, which never goes back.
 const maxFutureTime = 12 * time.Hour
-
-var exportFrame = transfer.Frame{Name: "ledger_export", MaxVersion: exportVersion, Remedy: `; to import it as it is, remove the lines that start with {"ledger_`}
 
 // historyBounds is the interval of timestamps whose states an input holds completely.
 type historyBounds struct {
@@ -41,38 +37,28 @@ type section struct {
 	skippedLineCount int64
 }
 
-var errSectionEnd = errors.New("the section has ended")
-
-// inputParser checks the sequence of an input's lines.
+// inputParser decodes the lines of an input.
 type inputParser struct {
 	visit       func(tree.Entry) error
 	wallTime    uint64
 	isIncrement bool
 
+	reader transfer.Reader[exportLine]
 	bounds historyBounds
 	// header is that of the export whose trailer is next, or nil.
 	header *exportHeader
-	frame  transfer.Frame
 	// maxPlainTimestamp is the highest timestamp of the records outside an export.
 	maxPlainTimestamp uint64
 }
 
-// readRecords passes each record of s to visit. A header must have a trailer that
-// counts the records between them, and the input must have a line, so an export that is
-// truncated at any byte is an error.
+// readRecords passes each record of s to visit.
 func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.Entry) error) (historyBounds, error) {
-	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement, frame: exportFrame}
-	switch err := jsonl.ReadLinesAfter(s.newReader(), s.skippedLineCount, p.parseLine); {
-	case errors.Is(err, errSectionEnd):
-	case err != nil:
+	p := &inputParser{visit: visit, wallTime: wallTime, isIncrement: isIncrement}
+	p.reader = transfer.Reader[exportLine]{Format: exportFormat, SkippedLineCount: s.skippedLineCount, ParseLine: p.parseLine}
+	if err := p.reader.ReadLines(s.newReader()); err != nil {
 		return historyBounds{}, err
-	case p.header != nil:
-		return historyBounds{}, p.frame.RequireTrailer()
-	case p.bounds.lineCount == 0 && s.skippedLineCount > 0:
-		return historyBounds{}, fmt.Errorf("%w: the export is truncated, its last line says that it continues", ledger.ErrInvalidArgument)
-	case p.bounds.lineCount == 0:
-		return historyBounds{}, fmt.Errorf("%w: the input is empty; even an export of no records has two lines", ledger.ErrInvalidArgument)
 	}
+	p.bounds.continues, p.bounds.lineCount = p.reader.Continues, p.reader.LineCount
 	// Only a header declares that no version is missing. A listing, for example, has none.
 	p.addFloor(head.HistoryFloor{Timestamp: p.maxPlainTimestamp})
 	return p.bounds, nil
@@ -83,29 +69,19 @@ func (p *inputParser) addFloor(floor head.HistoryFloor) {
 }
 
 func (p *inputParser) parseLine(line *exportLine) error {
-	if p.bounds.lineCount == 0 {
+	if p.reader.LineCount == 0 {
 		p.bounds.onlyHeader = line.Header
 	} else if p.header == nil {
 		p.bounds.onlyHeader = nil
 	}
-	p.bounds.lineCount++
-	kindCount := 0
-	for _, isSet := range []bool{line.Header != nil, line.Floor != nil, line.Replaced != nil, line.ErasedKey != nil, line.Trailer != nil, line.Key != nil || line.KeyBase64 != nil} {
-		if isSet {
-			kindCount++
-		}
-	}
 	switch {
 	case line.ParentHeader != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
-	case kindCount > 1:
-		return fmt.Errorf("%w: the line has more than one of key, ledger_export, ledger_history_floor, ledger_replaced_keys, ledger_erased_key and ledger_export_end", ledger.ErrInvalidArgument)
 	case line.Header != nil:
 		return p.parseHeader(line.Header)
-	case line.Floor == nil && line.Replaced == nil && line.ErasedKey == nil && line.Trailer == nil:
-		return p.parseRecord(line)
-	case p.header == nil:
-		return p.frame.RequireHeader()
+	case line.Trailer != nil:
+		p.header = nil
+		return nil
 	case line.Floor != nil:
 		return p.parseFloor(line.Floor)
 	case line.Replaced != nil:
@@ -114,13 +90,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.ErasedKey != nil:
 		return p.parseErasedKey(line.ErasedKey)
 	}
-	if err := p.frame.EndExport(line.Trailer.RecordCount); err != nil {
-		return err
-	}
-	if p.header, p.bounds.continues = nil, line.Trailer.Continues; p.bounds.continues {
-		return errSectionEnd
-	}
-	return nil
+	return p.parseRecord(line)
 }
 
 func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
@@ -132,9 +102,7 @@ func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
 }
 
 func (p *inputParser) parseHeader(header *exportHeader) error {
-	switch err := p.frame.BeginExport(header.Version); {
-	case err != nil:
-		return err
+	switch {
 	case header.Since != 0 && !p.isIncrement:
 		return fmt.Errorf("%w: the export has only the changes since timestamp %d; import a full export together with its increments, each in a file of its own", ledger.ErrInvalidArgument, header.Since)
 	case !header.History:
@@ -176,6 +144,5 @@ func (p *inputParser) parseRecord(line *exportLine) error {
 			p.maxPlainTimestamp = max(p.maxPlainTimestamp, entry.Timestamp)
 		}
 	}
-	p.frame.CountRecord()
 	return p.visit(entry)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -63,7 +64,7 @@ func (j *restoreJob) selectPasses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ends := make([]exportTrailer, completeCount)
+	ends := make([]transfer.Trailer, completeCount)
 	starts, err := collectParallel(ctx, completeCount, func(ctx context.Context, index int) (start passStart, err error) {
 		if ends[index], err = j.source.getEndTask(index).loadResult(ctx, 0); err != nil {
 			return start, err

@@ -70,17 +70,17 @@ func (r *recordRange) writeExport(ctx context.Context, db *ledger.DB, output io.
 	if err != nil {
 		return err
 	}
-	encoder := newParentEncoder(output, r.parent)
-	err = encoder.writeHeader(timestamp, options.Exclude)
-	for _, part := range keys {
-		if err == nil {
-			err = snapshot.visitRecords(ctx, part, encoder.writeRecord)
-		}
-	}
-	if *report = (ExportReport{ledger.Timestamp(timestamp), encoder.recordCount}); err != nil {
-		return err
-	}
-	return encoder.writeTrailer()
+	header := &parentHeader{parentExportVersion, r.parent.groupName, formatTuple(describeKey(r.parent.key)), r.parent.types, timestamp, options.Exclude}
+	trailer, err := transfer.Export[parentLine]{
+		Header: &parentLine{Header: header}, RangeCount: len(keys),
+		EncodeRange: func(ctx context.Context, index int, lines *transfer.Encoder[parentLine]) error {
+			scan := *snapshot // Each concurrent scan needs its own finder.
+			return scan.visitRecords(ctx, keys[index], (&parentEncoder{lines: lines, parent: r.parent}).writeRecord)
+		},
+		ListLastLines: func(trailer *transfer.Trailer) ([]parentLine, error) { return []parentLine{{Trailer: trailer}}, nil },
+	}.WriteLines(ctx, output)
+	*report = ExportReport{ledger.Timestamp(timestamp), trailer.RecordCount}
+	return err
 }
 
 // getCurrentTimestamp returns a timestamp that includes all acknowledged commits in r.keys, and all complete index builds.

@@ -1,11 +1,8 @@
 package table
 
 import (
-	"bufio"
 	"bytes"
-	"cmp"
 	"encoding/json"
-	"io"
 	"strconv"
 	"strings"
 	"time"
@@ -17,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -27,7 +25,7 @@ const parentExportVersion = 1
 type parentLine struct {
 	Header     *parentHeader     `json:"ledger_parent_export,omitempty"`
 	Collection *collectionHeader `json:"ledger_collection,omitempty"`
-	Trailer    *parentTrailer    `json:"ledger_parent_export_end,omitempty"`
+	Trailer    *transfer.Trailer `json:"ledger_parent_export_end,omitempty"`
 
 	// Key lacks the elements of the parent. IdempotencyKey is a tuple of one string.
 	Key            json.RawMessage `json:"key,omitempty"`
@@ -54,8 +52,17 @@ type collectionHeader struct {
 	Indexes  []indexIdentity `json:"indexes,omitempty"`
 }
 
-type parentTrailer struct {
-	RecordCount int64 `json:"record_count"`
+var parentFormat = &transfer.Format[parentLine]{
+	Name: "ledger_parent_export", MaxVersion: parentExportVersion,
+	GetVersion: func(line *parentLine) int { return line.Header.Version },
+	GetTrailer: func(line *parentLine) *transfer.Trailer { return line.Trailer },
+	Fields: []transfer.Field[parentLine]{
+		{Name: "key", Kind: transfer.KindRecord, IsSet: func(line *parentLine) bool { return line.Key != nil }},
+		{Name: "idempotency_key", Kind: transfer.KindRecord, IsSet: func(line *parentLine) bool { return line.IdempotencyKey != nil }},
+		{Name: "ledger_parent_export", Kind: transfer.KindHeader, IsSet: func(line *parentLine) bool { return line.Header != nil }},
+		{Name: "ledger_collection", Kind: transfer.KindMetadata, IsSet: func(line *parentLine) bool { return line.Collection != nil }},
+		{Name: "ledger_parent_export_end", Kind: transfer.KindTrailer, IsSet: func(line *parentLine) bool { return line.Trailer != nil }},
+	},
 }
 
 // eventSuffix follows the stream in the exported key of an event. ID orders the events of one commit time.
@@ -83,25 +90,13 @@ func formatTuple(elements tuple.Tuple) json.RawMessage {
 	return text.Bytes()
 }
 
-// parentEncoder writes an export from ascending records.
+// parentEncoder encodes the ascending records of whole collections.
 type parentEncoder struct {
-	output  *bufio.Writer
-	encoder *json.Encoder
-	parent  *parentScope
+	lines  *transfer.Encoder[parentLine]
+	parent *parentScope
 	// The keys of the current collection start with prefix.
-	kind        Kind
-	prefix      string
-	recordCount int64
-}
-
-func newParentEncoder(output io.Writer, parent *parentScope) *parentEncoder {
-	buffered := bufio.NewWriter(output)
-	return &parentEncoder{output: buffered, encoder: jsonl.NewEncoder(buffered), parent: parent}
-}
-
-func (e *parentEncoder) writeHeader(timestamp uint64, excluded []string) error {
-	p := e.parent
-	return e.encoder.Encode(parentLine{Header: &parentHeader{parentExportVersion, p.groupName, formatTuple(describeKey(p.key)), p.types, timestamp, excluded}})
+	kind   Kind
+	prefix string
 }
 
 func (e *parentEncoder) writeRecord(record parentRecord) error {
@@ -125,12 +120,7 @@ func (e *parentEncoder) writeRecord(record parentRecord) error {
 			line.Indexes[index.Name] = append(line.Indexes[index.Name], formatTuple(describeKey(value)))
 		}
 	}
-	e.recordCount++
-	return e.encoder.Encode(line)
-}
-
-func (e *parentEncoder) writeTrailer() error {
-	return cmp.Or(e.encoder.Encode(parentLine{Trailer: &parentTrailer{e.recordCount}}), e.output.Flush())
+	return e.lines.EncodeRecord(&line)
 }
 
 // beginCollection writes the header of the collection of record, if that is its first.
@@ -140,7 +130,7 @@ func (e *parentEncoder) beginCollection(record *parentRecord) error {
 	}
 	info, prefix := parseCollectionKey(record.Key)
 	e.kind, e.prefix = info.Kind, prefix
-	return e.encoder.Encode(parentLine{Collection: &collectionHeader{info.Name, info.Kind, info.KeyTypes[info.ParentLength:], record.indexes}})
+	return e.lines.EncodeMetadata(&parentLine{Collection: &collectionHeader{info.Name, info.Kind, info.KeyTypes[info.ParentLength:], record.indexes}})
 }
 
 func (e *parentEncoder) decodeKey(key string) tuple.Tuple {

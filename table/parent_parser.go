@@ -2,7 +2,6 @@ package table
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
@@ -28,9 +26,7 @@ type parentParser struct {
 	addTable func(CollectionInfo) error
 	visit    func(parentRecord) error
 
-	frame                 transfer.Frame
-	hasHeader, hasTrailer bool
-	collection            *collectionHeader
+	collection *collectionHeader
 	// The keys of collection start with prefix, and its indexes have valueTypes.
 	prefix     string
 	valueTypes [][]string
@@ -45,37 +41,24 @@ func newInputError(format string, arguments ...any) error {
 }
 
 func (p *parentParser) readInput(input io.Reader) error {
-	p.frame = transfer.Frame{Name: "ledger_parent_export", MaxVersion: parentExportVersion}
-	err := jsonl.ReadLines(input, p.parseLine)
-	if !p.hasHeader && (err == nil || errors.Is(err, ledger.ErrInvalidArgument)) {
-		return fmt.Errorf("the input does not start as the export of a parent does: %w", cmp.Or(err, newInputError("it is empty")))
-	}
-	return cmp.Or(err, p.frame.RequireTrailer())
+	return (&transfer.Reader[parentLine]{Format: parentFormat, ParseLine: p.parseLine}).ReadLines(input)
 }
 
 func (p *parentParser) parseLine(line *parentLine) error {
-	isSet := []bool{line.Header != nil, line.Collection != nil, line.Trailer != nil, line.Key != nil, line.IdempotencyKey != nil}
 	switch {
-	case len(slices.DeleteFunc(isSet, func(isSet bool) bool { return !isSet })) != 1:
-		return newInputError("expected exactly one of key, idempotency_key, ledger_collection, ledger_parent_export and ledger_parent_export_end")
-	case p.hasTrailer || p.hasHeader == (line.Header != nil):
-		return newInputError("expected one export, with ledger_parent_export in its first line and ledger_parent_export_end in its last")
 	case line.Header != nil:
 		return p.parseHeader(line.Header)
 	case line.Collection != nil:
 		return p.parseCollection(line.Collection)
-	case line.Trailer == nil:
-		return p.parseRecord(line)
+	case line.Trailer != nil:
+		return nil
+	case line.Key == nil && line.IdempotencyKey == nil:
+		return newInputError(`field "key" is missing`)
 	}
-	p.hasTrailer = true
-	return p.frame.EndExport(line.Trailer.RecordCount)
+	return p.parseRecord(line)
 }
 
 func (p *parentParser) parseHeader(header *parentHeader) error {
-	p.hasHeader = true
-	if err := p.frame.BeginExport(header.Version); err != nil {
-		return err
-	}
 	if !isValidName(header.Group) {
 		return newInputError("%.200q is not the name of a group", header.Group)
 	}
@@ -126,7 +109,6 @@ func (p *parentParser) parseRecord(line *parentLine) (err error) {
 			return err
 		}
 	}
-	p.frame.CountRecord()
 	p.lastKey, p.hasCollectionRecord = record.Key, p.hasCollectionRecord || line.Key != nil
 	return p.visit(record)
 }

@@ -12,12 +12,12 @@ import (
 	"strings"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // Declaration is a *Table of any types.
@@ -33,8 +33,8 @@ type ChangeReport struct {
 	ErasedCount int64 `json:"erased_count"`
 }
 
-// changeSource passes the new states of ascending keys to visit. Each call passes the same.
-type changeSource func(ctx context.Context, visit func(parentRecord) error) error
+// changeSource passes the new states of ascending keys to visit.
+type changeSource = transfer.Source[parentRecord]
 
 // parentWriter applies changes to a parent through the ordinary maintenance of indexes.
 type parentWriter struct {
@@ -149,39 +149,39 @@ func hasSameValue(first, second *tree.Entry) bool {
 }
 
 // visitBatches passes batches of the size of those of deleteInBatches to visit, as many at once.
-// After an error it lets the running calls finish, so that none commits later.
 func (w *parentWriter) visitBatches(ctx context.Context, source changeSource, visit func(context.Context, []tableChange) error) (report ChangeReport, err error) {
 	settings := w.engine.GetResolver().Settings
-	group, sourceContext := errgroup.WithContext(ctx)
-	group.SetLimit(batchWidth)
-	var batch []tableChange
-	size, inlineSize := 0, 0
-	startBatch := func() {
-		full := batch
-		group.Go(func() error {
-			if err := w.bindTables(full); err != nil {
-				return err
-			}
-			return visit(ctx, full)
-		})
-		batch, size, inlineSize = nil, 0, 0
+	batcher := transfer.Batcher[parentRecord]{
+		MaxCount: txn.MaxKeyCount, MaxSize: maxBatchReadSize, MaxInlineSize: settings.MaxHeadSize / headSizeRatio, Parallelism: batchWidth,
+		GetSizes: func(record *parentRecord) (int, int) {
+			return record.GetSize(), min(record.GetSize(), len(record.Key)+settings.MaxInlineValueSize)
+		},
 	}
-	err = source(sourceContext, func(record parentRecord) error {
-		if record.IsTombstone() {
-			report.DeletedCount++
-		} else {
-			report.WrittenCount++
+	err = batcher.VisitBatches(ctx, report.countChanges(source), func(ctx context.Context, records []parentRecord) error {
+		batch := make([]tableChange, len(records))
+		for position, record := range records {
+			batch[position].parentRecord = record
 		}
-		batch, size, inlineSize = append(batch, tableChange{parentRecord: record}), size+record.GetSize(), inlineSize+min(record.GetSize(), len(record.Key)+settings.MaxInlineValueSize)
-		if size >= maxBatchReadSize || inlineSize >= settings.MaxHeadSize/headSizeRatio {
-			startBatch()
+		if err := w.bindTables(batch); err != nil {
+			return err
 		}
-		return sourceContext.Err()
+		return visit(ctx, batch)
 	})
-	if err == nil && len(batch) > 0 {
-		startBatch()
+	return report, err
+}
+
+// countChanges returns a source that adds the changes of source to r.
+func (r *ChangeReport) countChanges(source changeSource) changeSource {
+	return func(ctx context.Context, visit func(parentRecord) error) error {
+		return source(ctx, func(record parentRecord) error {
+			if record.IsTombstone() {
+				r.DeletedCount++
+			} else {
+				r.WrittenCount++
+			}
+			return visit(record)
+		})
 	}
-	return report, cmp.Or(group.Wait(), err)
 }
 
 // bindTables sets the tables of batch. One without a declaration takes its index values from batch.
@@ -307,10 +307,7 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 		if hasSameValue(&change.Entry, &stored[position]) {
 			continue
 		}
-		write := head.Write{Operation: head.OperationPut, Key: change.Key, Value: change.Value}
-		if change.IsTombstone() {
-			write.Operation = head.OperationDelete
-		}
+		write := transfer.NewWrite(&change.Entry)
 		if change.table == nil {
 			state.Transaction.AddWrite(write)
 		} else {

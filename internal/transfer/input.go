@@ -1,5 +1,3 @@
-// Package transfer has the steps that the exports and imports of a database and of a parent share:
-// the ordered scan of a snapshot, the framing of an export, and the repeated reading of an input.
 package transfer
 
 import (

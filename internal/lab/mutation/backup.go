@@ -51,7 +51,10 @@ var backupMutations = []Mutation{
 		{"admin/export_pass.go", `err = p.requireEarlierCommit(ctx)`, ``},
 	}},
 	{"import-of-empty-file", "admin", "TestExportTruncatedAtAnyByteIsRefused", []Edit{
-		{"admin/import_input.go", `case p.bounds.lineCount == 0:`, `case false:`},
+		{"internal/transfer/reader.go", `case r.LineCount == 0:`, `case false:`},
+	}},
+	{"batch-follows-failed-batch", "internal/transfer", "TestNoBatchStartsAfterFailedBatch", []Edit{
+		{"internal/transfer/batch.go", `err := sourceContext.Err(); err != nil`, `err := ctx.Err(); err != nil`},
 	}},
 	{"import-checks-conflicts-only-in-advance", "admin", "TestLiveImportKeepsValueCommittedAfterItsCheck", []Edit{
 		{"admin/import_commit.go", `if c.conflicts != nil {`, `if false {`},
