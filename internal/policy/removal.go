@@ -8,20 +8,18 @@ const (
 	// After PurgeTakeoverDelay without a step, a waiter writes the head, which takes over an expired claim.
 	PurgeTakeoverDelay = time.Second
 	PurgeStallTimeout  = 10 * time.Minute
-	// A policy is applied RetentionPassesPerAge times in its shorter age, within these intervals.
+	// A policy is applied RetentionPassesPerAge times in its shorter age, at intervals from MinRetentionInterval to MaxRemovalDelay.
 	RetentionPassesPerAge = 16
 	MinRetentionInterval  = time.Second
-	MaxRetentionInterval  = 24 * time.Hour
+	// MaxRemovalDelay is how long each of these can keep versions beyond their policy: the wait for the
+	// next pass, a feed that makes no progress, and a protection whose expiry no clock of a store confirms.
+	MaxRemovalDelay = 24 * time.Hour
 	// RetentionLeaseDuration is how long after the death of its instance a pass is taken over.
 	RetentionLeaseDuration = time.Minute
 
 	// ProtectionDuration is how long a protected timestamp outlasts its last renewal.
 	ProtectionDuration        = 15 * time.Minute
 	ProtectionRenewalInterval = ProtectionDuration / 5
-	// MaxFeedTrimDelay is how long a feed can keep versions beyond their policy.
-	MaxFeedTrimDelay = 24 * time.Hour
-	// UnconfirmedExpiryDelay is the clock error that protections tolerate on a store that reports no time.
-	UnconfirmedExpiryDelay = 24 * time.Hour
 )
 
 // GetRegistryBackoff returns the delay after lossCount lost races for the registry, the last of which took attemptTime.

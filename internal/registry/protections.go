@@ -28,7 +28,7 @@ type protection struct {
 func (p protection) limitCutoff(cutoff uint64) uint64 {
 	limit := p.timestamp
 	if p.isFeed {
-		limit = max(limit, cutoff-min(cutoff, uint64(policy.MaxFeedTrimDelay.Microseconds())))
+		limit = max(limit, cutoff-min(cutoff, uint64(policy.MaxRemovalDelay.Microseconds())))
 	}
 	return min(cutoff, limit)
 }
@@ -49,7 +49,7 @@ func (r Registry) expireProtections(s *state) {
 	now, isKnown := r.store.GetConfirmedTime()
 	if !isKnown {
 		// Such a store has no retention, and nothing confirms the instance's clock.
-		now = r.store.Settings.GetWallTime().Add(-policy.UnconfirmedExpiryDelay)
+		now = r.store.Settings.GetWallTime().Add(-policy.MaxRemovalDelay)
 	}
 	s.protections = slices.DeleteFunc(s.protections, func(p protection) bool { return p.expiryTime < now.UnixMicro() })
 	for index := 0; index < len(s.protections) && isKnown; index++ {

@@ -123,7 +123,7 @@ func TestFailingConsumerDelaysRetentionForBoundedTime(t *testing.T) {
 		first := d.putValue("a/1", "first")
 		d.putValue("a/1", "second")
 		for _, expected := range []error{nil, ledger.ErrHistoryUnavailable} {
-			time.Sleep(policy.MaxFeedTrimDelay * 3 / 5)
+			time.Sleep(policy.MaxRemovalDelay * 3 / 5)
 			for _, err := range d.db.FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{}) {
 				d.requireError(err, nil)
 				break

@@ -40,7 +40,7 @@ type Policy struct {
 
 func (p *Policy) getPassInterval() time.Duration {
 	age := min(cmp.Or(p.MaxAge, p.HistoryAge), cmp.Or(p.HistoryAge, p.MaxAge))
-	return min(max(age/policy.RetentionPassesPerAge, policy.MinRetentionInterval), policy.MaxRetentionInterval)
+	return min(max(age/policy.RetentionPassesPerAge, policy.MinRetentionInterval), policy.MaxRemovalDelay)
 }
 
 func (p *Policy) getScope() registry.Scope { return registry.Scope{Keys: p.Keys, Pattern: p.Pattern} }
