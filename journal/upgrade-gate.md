@@ -6,8 +6,8 @@ fleet's commits fail, and an export converted every head, because it advances th
 | Option | Verdict |
 | --- | --- |
 | Write format 1 until the operator finalizes | Not built. It needs a second encoder for every object, and format 2 features cannot be expressed |
-| Refuse while the first release is writing; otherwise a write finalizes | Built first, and removed. The first release leaves no trace of an idle instance. So one write of a canary, or one `gc`, ended the rollback of any fleet that had been idle for 5 s |
-| **Refuse all writes until the operator finalizes** | Chosen. A deployment that skips the step comes up unable to write, but its error names the command, and running instances recover without a restart. The other mistake cannot be undone |
+| Refuse all writes until the operator finalizes | Not built. A deployment that follows the second release's manual, which says to replace all instances at once, would come up unable to write |
+| **Refuse while the first release is writing; otherwise a write finalizes** | Chosen. The first release leaves no trace of an idle instance, so a fleet that is idle for 5 s is not protected |
 
 The version of the creation marker is the database's format. The second release left that marker in format 1, so one head in format 2 also counts as finalized.
 

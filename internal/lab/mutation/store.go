@@ -8,9 +8,6 @@ var storeMutations = []Mutation{
 	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
 		{"internal/partition/directory/upgrade.go", `current.eTags[name] == eTag`, `name+string(eTag) != ""`},
 	}},
-	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
-		{"internal/txn/clock.go", `Format.PrepareWrite(ctx)`, `Format.FinalizeUpgrade(ctx)`},
-	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},
 	}},

@@ -20,7 +20,7 @@ import (
 //
 //   - No PUT reaches an object that the first release reads.
 //   - A read that would advance a head's clock instead reads a state that has lasted for quietPeriod after its timestamp.
-//   - Every write fails. Only an operator finalizes the upgrade, because an idle instance of the first release leaves no trace.
+//   - A write finalizes the upgrade only if no head has changed for quietPeriod.
 //   - A head in a later format means that the second release has already converted the database.
 
 // quietPeriod is how long all heads must stay unchanged to show that no instance is writing.
@@ -63,10 +63,13 @@ func (f *Format) FinalizeUpgrade(ctx context.Context) error {
 
 // checkPut is the client's write gate. It passes the side objects that an export needs.
 func (f *Format) checkPut(ctx context.Context, name string) error {
-	if name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
+	if !f.IsUpgradePending() || name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
 		return nil
 	}
-	return f.PrepareWrite(ctx)
+	if err := f.RefreshState(ctx); err != nil || !f.IsUpgradePending() {
+		return err
+	}
+	return errUpgradePending
 }
 
 // RefreshState notices that another instance has finalized the upgrade or, once per instance, converted a head.
@@ -84,15 +87,20 @@ func (f *Format) RefreshState(ctx context.Context) error {
 	})
 }
 
-// PrepareWrite must precede a write. It returns ErrUpgradePending until the upgrade is finalized.
+// PrepareWrite must precede an application's write. It returns ErrUpgradePending while the first release is writing.
 func (f *Format) PrepareWrite(ctx context.Context) error {
 	if !f.IsUpgradePending() {
 		return nil
 	}
-	if err := f.RefreshState(ctx); err != nil || !f.IsUpgradePending() {
+	current, err := f.getObservation(ctx, func(last *observation) bool { return time.Since(last.endedAt) < quietPeriod })
+	switch {
+	case err != nil || !f.IsUpgradePending():
 		return err
+	case current.eTags == nil:
+		return errUpgradePending
 	}
-	return errUpgradePending
+	f.client.Settings.Logger.WarnContext(ctx, "no instance of the first release is writing, so this write finalizes the upgrade of the storage format")
+	return f.FinalizeUpgrade(ctx)
 }
 
 // ConfirmUnchanged reports whether a read may treat the clock of a head as timestamp. It is false
