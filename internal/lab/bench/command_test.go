@@ -51,16 +51,23 @@ func TestVirtual(t *testing.T) {
 	}
 	result := runVirtual(t, *virtualOptions, printingReporter{operationNames}, func(c *virtualCluster) { c.profiled.tick = *virtualTick })
 	fmt.Print(result.FormatText())
-	if *virtualOutput != "" {
-		encoded, err := json.Marshal(result)
-		if err == nil {
-			err = os.WriteFile(*virtualOutput, encoded, 0o644)
-		}
-		if err != nil {
-			t.Error(err)
-		}
-	}
+	writeReport(t, result)
 	if result.Violations != 0 {
 		t.Errorf("violations=%d, expected 0", result.Violations)
+	}
+}
+
+// writeReport writes result to the file of -report, if that is set.
+func writeReport(t *testing.T, result *report.Report) {
+	t.Helper()
+	if *virtualOutput == "" {
+		return
+	}
+	encoded, err := json.Marshal(result)
+	if err == nil {
+		err = os.WriteFile(*virtualOutput, encoded, 0o644)
+	}
+	if err != nil {
+		t.Error(err)
 	}
 }

@@ -18,11 +18,22 @@ import (
 
 var generatedSeedCount = flag.Uint64("seeds", 0, "TestGeneratedSeeds runs this many seeds from -seed")
 
+// stepLogger logs the steps of a run, which have the arrivals and the answers at each rate.
+type stepLogger struct {
+	silentReporter
+	t *testing.T
+}
+
+func (l stepLogger) ReportStep(description string) {
+	cpuSeconds, _ := processHost{}.getResourceUsage()
+	l.t.Logf("%s (%.0f s of CPU)", description, cpuSeconds)
+}
+
 func runGenerated(t *testing.T, seed uint64, wrapOperation func(operation) operation) *report.Report {
 	t.Helper()
 	options := *virtualOptions
 	options.Workload, options.Seed = "generated", seed
-	return runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.wrapOperation = wrapOperation })
+	return runVirtual(t, options, stepLogger{t: t}, func(c *virtualCluster) { c.wrapOperation = wrapOperation })
 }
 
 // TestGeneratedSeeds prints one line for each seed that misses a property or has a violation:
@@ -43,6 +54,7 @@ func TestGeneratedSeeds(t *testing.T) {
 			result := runGenerated(t, seed, nil)
 			mutex.Lock()
 			defer mutex.Unlock()
+			writeReport(t, result)
 			var failures []string
 			if result.Violations > 0 {
 				failures = append(failures, fmt.Sprintf("VIOLATION %.300q", result.ViolationSamples[0]))
