@@ -205,13 +205,16 @@ func (h *Contents) FindBlockers(r *Request) (blockers []Owner) {
 	var requested keyrange.Set
 	for index := range h.Intents {
 		in := &h.Intents[index]
-		if min(len(in.Writes)+len(in.Locks), len(r.Writes)+len(r.Reads)) > maxPairwiseCount && in.ID != r.Owner.ID {
+		if in.ID == r.Owner.ID || in.IsBarrier() || in.isQueuedBehind(&r.Owner) {
+			continue
+		}
+		if len(r.Writes)+len(r.Reads) > maxPairwiseCount {
 			if requested == nil {
 				requested = r.getKeys()
 			}
 			in = in.selectItems(requested)
 		}
-		if in.ID != r.Owner.ID && !in.IsBarrier() && in.conflictsWith(r, h.Clock+1) {
+		if in.conflictsWith(r, h.Clock+1) {
 			blockers = append(blockers, in.Owner)
 		}
 	}
@@ -221,8 +224,13 @@ func (h *Contents) FindBlockers(r *Request) (blockers []Owner) {
 	return blockers
 }
 
-// maxPairwiseCount is the count of items up to which comparing all pairs is faster than sorting.
-const maxPairwiseCount = 32
+// isQueuedBehind reports whether the intent has only advisory locks, and is younger than owner.
+func (in *Intent) isQueuedBehind(owner *Owner) bool {
+	return len(in.Writes) == 0 && !in.HasPriorityOver(owner) && !slices.ContainsFunc(in.Locks, func(lock Lock) bool { return !lock.IsAdvisory })
+}
+
+// maxPairwiseCount is the count of a request's items up to which comparing all pairs is faster than sorting.
+const maxPairwiseCount = 16
 
 // getKeys returns the keys that r reads or may write.
 func (r *Request) getKeys() keyrange.Set {
@@ -244,8 +252,8 @@ func (w *Write) getTarget() TentativeWrite {
 
 // selectItems returns the intent without the writes and locks that are outside selected.
 func (in Intent) selectItems(selected keyrange.Set) *Intent {
-	writes, rest := in.Writes, selected
-	in.Writes = nil
+	writes, locks, rest := in.Writes, in.Locks, selected
+	in.Writes, in.Locks = nil, nil
 	for index := range writes {
 		w := &writes[index]
 		if index > 0 && w.Key < writes[index-1].Key {
@@ -258,7 +266,11 @@ func (in Intent) selectItems(selected keyrange.Set) *Intent {
 			in.Writes = append(in.Writes, *w)
 		}
 	}
-	in.Locks = slices.DeleteFunc(slices.Clone(in.Locks), func(lock Lock) bool { return !selected.OverlapsRange(lock.Keys) })
+	for _, lock := range locks {
+		if selected.OverlapsRange(lock.Keys) {
+			in.Locks = append(in.Locks, lock)
+		}
+	}
 	return &in
 }
 
