@@ -16,3 +16,13 @@ func TestOwnersKeepLoadedLayout(t *testing.T) {
 		t.Errorf("mergeCount=%v splitCount=%v, expected owners that change no partition", mergeCount, splitCount)
 	}
 }
+
+func TestOrgPartitionCountChangesNoOtherPartOfPeerLayout(t *testing.T) {
+	options := newTestOptions("fleet")
+	options.UsesPeers, options.Scale = true, 0.1
+	expected := getOrgDataset(&options, 0)
+	options.OrgPartitionCount, expected.OrgPartitionCount = 3, 3
+	if parameters := getOrgDataset(&options, 0); parameters != expected {
+		t.Errorf("parameters=%+v, expected %+v", parameters, expected)
+	}
+}

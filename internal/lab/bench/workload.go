@@ -99,9 +99,9 @@ func getOrgDataset(o *Options, recordsPerOrg int) dataset.Parameters {
 		RecordCount:        max(cmp.Or(o.RecordCount, recordsPerOrg*orgCount), dataset.SteadyOrgRecordCount*orgCount),
 		SlugPartitionCount: cmp.Or(o.SlugPartitionCount, o.scaleCount(int(slugPartitionsPerPublish*fullPublishRate*o.getLoadShare()))),
 	}
-	if o.UsesPeers && o.OrgPartitionCount == 0 { // Each publish sends one request to an org and one to a slug.
+	if o.UsesPeers && o.OrgPartitionCount >= 0 { // Each publish sends one request to an org and one to a slug.
 		headCount := layout.CountOwnedHeads(fullPublishRate*o.Scale*o.getLoadShare(), o.getSettings())
-		parameters.HasOwners, parameters.OrgPartitionCount, parameters.SlugPartitionCount = true, headCount, cmp.Or(o.SlugPartitionCount, headCount)
+		parameters.HasOwners, parameters.OrgPartitionCount, parameters.SlugPartitionCount = true, cmp.Or(o.OrgPartitionCount, headCount), cmp.Or(o.SlugPartitionCount, headCount)
 	}
 	if 0 < o.TopOrgCount && o.TopOrgCount < orgCount {
 		parameters = parameters.SelectTopOrgs(o.TopOrgCount)
