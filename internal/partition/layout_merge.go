@@ -115,7 +115,8 @@ func (m *Manager) checkBoundary(ctx context.Context, start string, retryCount in
 
 // mergeOwnedHead merges view's head into lower, if the owner of that has room for demand.
 func (m *Manager) mergeOwnedHead(ctx context.Context, lower, view *View, demand float64) error {
-	start, revision, deadline := view.Keys.Start, max(lower.Revision, view.Revision), time.Now().Add(m.Store.GetDelay(policy.MergePreparationTimeout))
+	start, revision := view.Keys.Start, max(lower.Revision, view.Revision)
+	deadline := time.Now().Add(m.Store.GetDelay(policy.FlushPauseTimeout - policy.OverloadTimeout)) // The rest of the pause is for the Freeze and the Absorb.
 	resumeFlushes := m.pauseFlushes(view, revision)
 	if resumeFlushes == nil {
 		return nil

@@ -72,8 +72,8 @@ func (m *Manager) ProposeMerge(view *View) {
 	start := strings.Clone(view.Keys.Start)
 	m.merges.mutex.Lock()
 	defer m.merges.mutex.Unlock()
-	if m.merges.proposed[start] || len(m.merges.proposed) >= maxProposalCount || time.Since(m.merges.failedAt) < policy.MergeProposalBackoff {
-		return
+	if m.merges.proposed[start] || len(m.merges.proposed) >= maxProposalCount || time.Since(m.merges.failedAt) < policy.MaintenanceTimeout {
+		return // A merge may have failed because the credentials are read-only.
 	}
 	m.merges.proposed[start] = true
 	m.startLoggedTask("merge", view, func(ctx context.Context) (err error) {
@@ -197,14 +197,14 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 			return err
 		}
 	}
-	takeoverAt := time.Now().Add(m.Store.GetDelay(policy.Timeout(m.Settings.AddJitter(policy.MergeTakeoverDelay))))
+	takeoverAt := time.Now().Add(m.Settings.AddJitter(m.Store.GetDelay(policy.OverloadTimeout)))
 	for hasLost := false; !m.merges.absorbed.Contains(start); {
 		lower, err := m.LoadHeadAt(ctx, position, m.RequireFresh())
 		switch {
 		case err != nil || lower.Keys.End != start:
 			return err
 		case !isOwn && time.Now().Before(takeoverAt):
-			err = background.SleepFor(ctx, policy.MergePollInterval)
+			err = background.SleepFor(ctx, m.Store.GetDelay(policy.HeadRecheckInterval))
 		case frozen.IsPartial():
 			if frozen, err = m.LoadHeadByStart(ctx, start); err == nil && frozen.Phase != head.PhaseFrozen {
 				return nil

@@ -6,14 +6,10 @@ import "time"
 const (
 	// FlushPauseTimeout bounds the time for which an owner postpones the flushes of a head for a split or a merge.
 	FlushPauseTimeout = Timeout(4 * time.Second)
-	// MergePreparationTimeout leaves the rest of FlushPauseTimeout for the Freeze and the Absorb.
-	MergePreparationTimeout = Timeout(3 * time.Second)
 	// RerouteDelay is how long the owner of a new head waits for more requests before its first PUT.
 	RerouteDelay = Interval(4 * time.Millisecond)
 	// OwnerLossTimeout is how long an instance in peer mode has no owner before it lays out heads for racing writers.
 	OwnerLossTimeout = 5 * time.Minute
 	// MergeWindowCount is the mean count of layout windows between the checks of a boundary.
 	MergeWindowCount = 2
-	// MaxSampledCallAge is how long a range read counts against a boundary.
-	MaxSampledCallAge = time.Minute
 )

@@ -29,7 +29,7 @@ func (d *Directory) PublishStarts(starts []string) {
 	}
 	if !d.isPublishing {
 		d.isPublishing = true
-		d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, d.publishStarts)
+		d.client.Tasks.StartTask(policy.MaintenanceTimeout, d.publishStarts)
 	}
 }
 
@@ -84,7 +84,7 @@ func (d *Directory) publishGroup(ctx context.Context, starts []string) error {
 			starts = starts[count:]
 			continue
 		}
-		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(policy.DirectoryPublishBackoff<<tryCount)); err != nil {
+		if err := background.SleepFor(ctx, d.client.Settings.AddJitter(d.client.GetSlowRoundTrip()<<tryCount)); err != nil {
 			return err
 		}
 		tryCount++

@@ -23,7 +23,7 @@ func (d *Directory) AddStarts(starts ...string) {
 	if owner := d.findPageLocked(Position{Key: start}); !owner.isRefreshing {
 		owner.isRefreshing = true
 		delay := time.Until(owner.loadedAt.Add(d.client.Settings.AddJitter(policy.DirectoryRefreshInterval)))
-		d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.refreshPage(ctx, owner, start, delay)) })
+		d.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) { d.logFailure(ctx, d.refreshPage(ctx, owner, start, delay)) })
 	}
 }
 

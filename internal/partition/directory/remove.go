@@ -32,7 +32,7 @@ func (d *Directory) RemoveStarts(keys keyrange.Range) {
 		}
 		if owner.starts = excludeStarts(owner.starts, merged); !owner.isPruning {
 			owner.isPruning = true
-			d.client.Tasks.StartTask(policy.DirectoryPublishTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
+			d.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
 		}
 	}
 }

@@ -101,7 +101,7 @@ func (s *Sweeper) SweepEpochs(ctx context.Context, view *partition.View) (uint64
 	}
 	p := &pass{Sweeper: s, view: view, sweptRevision: end, checkedRevision: view.SweptRevision}
 	if view.IsActive() {
-		p.deadline = time.Now().Add(s.manager.Store.GetDelay(policy.SweepDuration))
+		p.deadline = time.Now().Add(s.manager.Store.GetDelay(policy.ObligationTimeout))
 	}
 	err := p.sweepRevisions(ctx, view.SweptRevision, end)
 	if err != nil {
