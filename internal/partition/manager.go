@@ -74,12 +74,13 @@ type Manager struct {
 
 // NewManager returns a Manager for an open directory.
 func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
-	headBudget := client.Settings.CacheSize / 3
+	headBudget, nodeBudget := divideCacheBudget(client.Settings.CacheSize)
 	m := &Manager{
-		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, client.Settings.CacheSize-headBudget),
+		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, nodeBudget),
 	}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
 	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
+	cache.FollowMemoryLimit(m.Tasks.GetContext(), m.Settings.CacheSize, m.GetCacheSize, m.setCacheBudget)
 	m.replies = cache.NewReplies(m.heads)
 	m.queues = queue.NewTable(client, routeHost{m})
 	m.barriers = barrier.NewTable(m.queues.WakeQueue)
@@ -114,6 +115,14 @@ func (m *Manager) RequireFresh() Freshness { return Freshness{Sequence: m.GetSeq
 // GetCacheSize returns the bytes in both caches.
 func (m *Manager) GetCacheSize() int {
 	return m.heads.GetSize() + m.Objects.nodes.GetSize()
+}
+
+func divideCacheBudget(budget int) (headBudget, nodeBudget int) { return budget / 3, budget - budget/3 }
+
+func (m *Manager) setCacheBudget(budget int) {
+	headBudget, nodeBudget := divideCacheBudget(budget)
+	m.heads.SetBudget(headBudget)
+	m.Objects.nodes.SetBudget(nodeBudget)
 }
 
 // GetHeadName returns the object name of the head that starts at start.

@@ -105,6 +105,14 @@ func (c *Cache[K, V]) SetValue(key K, value V) {
 	c.evictValuesLocked()
 }
 
+// SetBudget replaces the budget of c.
+func (c *Cache[K, V]) SetBudget(budget int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.budget = budget
+	c.evictValuesLocked()
+}
+
 // BorrowSpace sets the bytes that c may use beyond its budget.
 func (c *Cache[K, V]) BorrowSpace(size int) {
 	c.mutex.Lock()

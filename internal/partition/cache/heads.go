@@ -50,6 +50,9 @@ func (h *Heads) LendSpace(borrowSpace func(size int)) {
 	borrowSpace(h.views.budget)
 }
 
+// SetBudget replaces the budget of h.
+func (h *Heads) SetBudget(budget int) { h.views.SetBudget(budget) }
+
 // GetSequence returns a number above those of all GETs and PUTs sent so far.
 func (h *Heads) GetSequence() uint64 { return h.sequence.Add(1) }
 
