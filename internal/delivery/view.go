@@ -74,6 +74,8 @@ type Freshness struct {
 	SharesCalls bool
 	// SpeculativeSequence, if set, accepts the last view that a wait has received for a key too. The caller compares View.Sequence with it.
 	SpeculativeSequence uint64
+	// MayDefer lets the read of a wait fail with a peer.DeferredReadError.
+	MayDefer bool
 }
 
 // AcceptsRequest reports whether a store request with that sequence and time is recent enough.

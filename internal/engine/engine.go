@@ -69,6 +69,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
 		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper), activity: activity.NewReporter(resolver.Partitions),
+		newWaitSlots: newWaitSlots(), wokenWaitSlots: newWaitSlots(),
 	}, nil
 }
 

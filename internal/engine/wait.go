@@ -3,114 +3,85 @@ package engine
 import (
 	"context"
 	"errors"
-	"log/slog"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/overload"
-	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 // An instance has thousands of idle waits. They retain no session, and no context but their caller's.
 
-// WaitUntil calls run as a read transaction, and again whenever what it read may have changed, until it returns true or an error.
-func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
-	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
-		sequence := e.resolver.Partitions.GetSequence()
-		wait := read.Wait{Freshness: partition.Freshness{Sequence: sequence, SharesCalls: true}}
-		for {
-			var isDone bool
-			err := e.runWaitStep(ctx, wait.IsOpen(), func(ctx context.Context) (err error) {
-				if !wait.HasSeveralReads() {
-					wait.Freshness.SpeculativeSequence = sequence
-				}
-				isDone, err = e.evaluateCondition(ctx, &wait, run)
-				return err
-			})
-			if err != nil || isDone {
-				return err
-			}
-			// The next run meets a raised fence too, and its Extension replaces the schema.
-			if err := e.GetReader().WaitForChange(ctx, &wait); err != nil && !errors.Is(err, failure.ErrFenced) {
-				return err
-			}
-		}
-	})
+// condition is the state of one call of WaitUntil.
+type condition struct {
+	engine *Engine
+	run    func(*ReadTx) (bool, error)
+	// sequence is the instance's at the start of the call.
+	sequence uint64
+	wait     read.Wait
+	isDone   bool
+	// deferred is set if it has ended the last run.
+	deferred *peer.DeferredReadError
 }
 
-// evaluateCondition calls run as a read transaction. If that returns false, it replaces wait.
+// WaitUntil calls run as a read transaction, and again whenever what it read may have changed, until it returns true or an error.
+func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error)) error {
+	c := &condition{engine: e, run: run, sequence: e.resolver.Partitions.GetSequence()}
+	c.wait.Freshness.Sequence, c.wait.Freshness.SharesCalls = c.sequence, true
+	return e.traceUnboundedOperation(ctx, "wait", c.waitUntilDone)
+}
+
+func (c *condition) waitUntilDone(ctx context.Context) error {
+	for slots := c.engine.newWaitSlots; ; {
+		if err := c.engine.runWaitStep(ctx, slots, c.runStep); err != nil || c.isDone {
+			return err
+		}
+		if c.deferred != nil {
+			select {
+			case <-c.deferred.Done:
+				continue
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		// The next run meets a raised fence too, and its Extension replaces the schema.
+		if err := c.wait.WaitForChange(ctx); err != nil && !errors.Is(err, failure.ErrFenced) {
+			return err
+		}
+		slots = c.engine.wokenWaitSlots
+	}
+}
+
+// runStep may be deferred, unless the step before it was.
+func (c *condition) runStep(ctx context.Context) error {
+	if freshness := &c.wait.Freshness; !c.wait.HasSeveralReads() {
+		freshness.SpeculativeSequence, freshness.MayDefer = c.sequence, c.deferred == nil
+	}
+	return c.evaluateCondition(ctx)
+}
+
+// evaluateCondition calls c.run as a read transaction. If that returns false, it replaces c.wait.
 //
 // The view in a notification suffices to find that the caller must wait, because its subscription reports
 // every later change of its one key. It ends the wait only if it is known to have been current during the call.
-func (e *Engine) evaluateCondition(ctx context.Context, wait *read.Wait, run func(*ReadTx) (bool, error)) (isDone bool, err error) {
+func (c *condition) evaluateCondition(ctx context.Context) error {
 	var last *read.Session
-	err = e.RunReadTransaction(ctx, read.Options{Freshness: wait.Freshness}, func(tx *ReadTx) (err error) {
+	err := c.engine.RunReadTransaction(ctx, read.Options{Freshness: c.wait.Freshness}, func(tx *ReadTx) (err error) {
 		last = tx.session
-		isDone, err = run(tx)
+		c.isDone, err = c.run(tx)
 		return err
 	})
-	if err == nil && !isDone {
-		*wait = last.NewWait()
-	} else if last != nil && last.HasViewBefore(wait.Freshness.SpeculativeSequence) {
-		wait.Freshness.SpeculativeSequence = 0
-		return e.evaluateCondition(ctx, wait, run)
+	switch c.deferred, _ = errors.AsType[*peer.DeferredReadError](err); {
+	case c.deferred != nil:
+		c.isDone, err = false, nil
+	case err == nil && !c.isDone:
+		c.wait = last.NewWait(ctx)
+	case last != nil && last.HasViewBefore(c.wait.Freshness.SpeculativeSequence):
+		c.wait.Freshness.SpeculativeSequence = 0
+		return c.evaluateCondition(ctx)
 	}
-	return isDone, err
-}
-
-// runWaitStep calls run once it is admitted. An overload delays a wait, and does not end it.
-func (e *Engine) runWaitStep(ctx context.Context, isWoken bool, run func(context.Context) error) error {
-	slots := &e.newWaitSlots
-	if isWoken {
-		slots = &e.wokenWaitSlots
-	}
-	// Thousands queue here with shallow stacks. Close ends the running steps, and so each of the others in turn.
-	if err := slots.acquireSlot(ctx); err != nil {
-		return err
-	}
-	defer slots.releaseSlot()
-	// A read would leave each idle wait with a stack of 16 KiB or more.
-	return background.RunOnOtherStack(func() error { return e.repeatShedStep(ctx, run) }, func(stack []byte) {
-		e.resolver.Settings.Logger.Error("the closure of a wait has panicked", slog.String("stack", string(stack)))
-	})
-}
-
-func (e *Engine) repeatShedStep(ctx context.Context, run func(context.Context) error) error {
-	return e.resolver.Tasks.RunUntilClosed(overload.WithPriority(ctx, overload.PriorityWait), func(ctx context.Context) error {
-		for {
-			if err := e.runAdmittedWait(ctx, run); !errors.Is(err, overload.ErrShed) {
-				return err
-			}
-			if err := background.SleepFor(ctx, e.resolver.Settings.PollInterval); err != nil {
-				return err
-			}
-		}
-	})
-}
-
-func (e *Engine) runAdmittedWait(ctx context.Context, run func(context.Context) error) error {
-	admitted, err := e.admitWait(ctx)
-	if err != nil {
-		return err
-	}
-	defer e.resolver.Overload.FinishCall(admitted)
-	return run(ctx)
-}
-
-func (e *Engine) admitWait(ctx context.Context) (overload.Admission, error) {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, e.resolver.Settings.OperationTimeout)
-		admitted, err := e.resolver.Overload.AdmitCall(attemptContext, overload.PriorityWait, nil)
-		if cancel(); err == nil {
-			return admitted, nil
-		}
-		if err := background.SleepFor(ctx, overload.MinRefusalTime); err != nil {
-			return admitted, err
-		}
-	}
+	return err
 }
 
 // WaitForChange waits as read.Reader.OpenWait describes. wait is the zero value, or that of a call with
@@ -119,12 +90,12 @@ func (e *Engine) WaitForChange(ctx context.Context, wait *read.Wait, keys keyran
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		if wait.IsOpen() {
 			wait.ReplaceFences(fences)
-		} else if err := e.runWaitStep(ctx, false, func(ctx context.Context) (err error) {
+		} else if err := e.runWaitStep(ctx, e.newWaitSlots, func(ctx context.Context) (err error) {
 			*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
 			return err
 		}); err != nil {
 			return err
 		}
-		return e.GetReader().WaitForChange(ctx, wait)
+		return wait.WaitForChange(ctx)
 	})
 }

@@ -25,13 +25,8 @@ type sharedPartialViews struct {
 
 // loadOwnerPartialView calls the owner. The waits that one commit wakes make one call per instance.
 func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed demand) (*View, error) {
-	isOwn := false
-	callOwner := func() (*View, error) {
-		isOwn = true
-		return m.Peers.LoadPartialView(ctx, start, needed.Freshness, needed.extent)
-	}
 	if !needed.SharesCalls {
-		return callOwner()
+		return m.Peers.LoadPartialView(ctx, start, needed.Freshness, needed.extent)
 	}
 	if needed.SpeculativeSequence != 0 {
 		if view := m.Peers.FindWaitView(start, needed.extent); view != nil {
@@ -44,13 +39,14 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 				return view, nil
 			}
 		}
+		isOwn := false
 		view, err := m.partialViews.calls.ShareCall(ctx, id, func() (*View, error) {
-			view, err := callOwner()
+			isOwn = true
+			view, err := m.Peers.LoadWaitView(ctx, start, needed.Freshness, needed.extent)
 			if errors.Is(err, peer.ErrNoOwner) {
 				return nil, nil // The other callers would each wait for the same timeout, in turn.
 			}
 			if err == nil {
-				m.Peers.StoreWaitView(view, needed.extent)
 				m.partialViews.recent.Store(id, view)
 				time.AfterFunc(m.Settings.PollInterval, func() { m.partialViews.recent.CompareAndDelete(id, view) })
 			}

@@ -2,26 +2,20 @@ package policy
 
 import "time"
 
-// Subscriptions. See journal/subscriptions.md.
+// Waits and subscriptions. See journal/subscriptions.md.
 const (
-	// SubscriptionRenewal is the least time between an instance's renewals of its subscriptions to one slice.
+	// SubscriptionRenewal is the least time between an instance's renewals of its subscriptions to one slice. It is the delay that a
+	// failure may add to a wake-up, so it also bounds the other steps of a subscription, and how long an unused one lasts.
 	SubscriptionRenewal = 2 * time.Second
-	// minRenewalSpacing is the least mean time between two renewals of an instance, and SubscriptionCallInterval the least between any updates of its waits.
-	minRenewalSpacing        = 50 * time.Millisecond
-	SubscriptionCallInterval = 10 * time.Millisecond
-	// SubscriptionCheckInterval is how often an instance checks, without a call, whether a slice has moved.
-	SubscriptionCheckInterval = 250 * time.Millisecond
-	// IdleSubscriptionTimeout is how long a subscription and its last version outlast their use. A caller that has been woken usually waits again.
-	IdleSubscriptionTimeout = 2 * time.Second
-	// RelocationTimeout is how long subscriptions wait for the end of a merge.
-	RelocationTimeout = Timeout(time.Second)
-	// MaxWaitReadCount bounds the first reads of an instance's waits that run at once, and separately the reads of its woken waits.
-	MaxWaitReadCount = 48
-	// NotificationInterval is the shortest time between two comparisons of a slice with its subscriptions.
+	// minRenewalSpacing is the least mean time between two renewals of an instance.
+	minRenewalSpacing = 50 * time.Millisecond
+	// MaxWaitRunCount bounds the closures of an instance's new waits that run at once, and separately those of its woken waits. One call reads as many keys for them.
+	MaxWaitRunCount = 32
+	// MaxWaitReadCount bounds those calls, and the closures that block until one ends.
+	MaxWaitReadCount = MaxWaitRunCount / 2
+	// NotificationInterval is the time for which one slice's changes, or one instance's new subscriptions to it, are collected for one message.
 	NotificationInterval = 50 * time.Millisecond
-	// NotificationReplyDelay is how long an instance holds the reply to a notification. The next one from that slice waits for it.
-	NotificationReplyDelay = 40 * time.Millisecond
-	// NotificationTimeout is the time after which a failed notification is repeated, also in the reply to a renewal.
+	// NotificationTimeout is the time after which a notification or a read counts as stalled. An instance checks as often, without a call, whether a slice has moved.
 	NotificationTimeout = 500 * time.Millisecond
 )
 

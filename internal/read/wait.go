@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -18,8 +19,9 @@ import (
 
 // Wait is the reads of a session, without its revisions.
 type Wait struct {
-	reads  []head.Read
-	fences []head.Fence
+	resolver *conflict.Resolver
+	reads    []head.Read
+	fences   []head.Fence
 	// isAwaited selects the keys whose changes end the wait.
 	isAwaited func(key string) bool
 	// trustsHint lets a notification end the wait without validation.
@@ -28,20 +30,26 @@ type Wait struct {
 	hasPendingIntent bool
 	// Freshness accepts the requests that follow the reads, so the waits that one commit ends can share theirs.
 	Freshness partition.Freshness
+	// hints is set while the reads have subscriptions, which cancels end.
+	hints   chan bool
+	cancels []func()
 }
 
 // NewWait returns a wait after which the caller repeats the session's reads. It may end although they are unchanged.
-func (s *Session) NewWait() Wait {
+// WaitForChange must follow. NewWait subscribes for it, so that the stack of its goroutine need not grow.
+func (s *Session) NewWait(ctx context.Context) Wait {
 	reads := s.GetReads()
 	for index, read := range reads {
 		reads[index].Keys = read.Keys.CloneBounds()
 	}
 	hasPendingIntent := slices.ContainsFunc(s.pins, func(p *pin) bool { return len(p.statuses) > len(p.observed) })
 	isActive := !slices.ContainsFunc(s.pins, func(p *pin) bool { return !p.view.IsActive() })
-	return Wait{
-		reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: isActive && !hasPendingIntent, hasPendingIntent: hasPendingIntent,
+	w := Wait{
+		resolver: s.reader.Resolver, reads: reads, fences: s.Fences, isAwaited: head.IsVisibleKey, trustsHint: isActive && !hasPendingIntent, hasPendingIntent: hasPendingIntent,
 		Freshness: partition.Freshness{Sequence: s.reader.Partitions.GetSequence(), MaxAge: s.reader.Settings.PollInterval * 3 / 4, SharesCalls: true},
 	}
+	w.addSubscriptions(ctx)
+	return w
 }
 
 // HasViewBefore reports whether the session has read from a request that was sent before sequence.
@@ -60,7 +68,7 @@ func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited fun
 	if err != nil {
 		return Wait{}, err
 	}
-	w := s.NewWait()
+	w := s.NewWait(ctx)
 	w.isAwaited, w.trustsHint = isAwaited, false
 	return w, nil
 }
@@ -75,18 +83,23 @@ func (w *Wait) HasSeveralReads() bool { return len(w.reads) > 1 }
 func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 
 // WaitForChange returns when a read of w is stale, or ctx ends, or the instance is closed.
+func (w *Wait) WaitForChange(ctx context.Context) error {
+	isNotified := w.waitForNotification(ctx)
+	if isNotified && w.trustsHint {
+		return nil
+	}
+	return w.validateUntilChanged(ctx, isNotified)
+}
+
+// validateUntilChanged continues WaitForChange after its first hint.
 //
 // Without an owner it polls. All waiters then wake at multiples of the interval
 // and accept each other's GETs, so a process polls each head once per interval.
-func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
-	interval := r.Settings.PollInterval
+func (w *Wait) validateUntilChanged(ctx context.Context, isNotified bool) error {
+	r := NewReader(w.resolver)
+	interval, subscribedAt := r.Settings.PollInterval, time.Now()
 	// A pending intent and a frozen head count as a notification in each round, so the pauses between those grow.
-	for pause := time.Duration(0); ; pause = min(max(2*pause, policy.NotificationInterval), interval) {
-		subscribedAt := time.Now()
-		isNotified := r.waitForNotification(ctx, w)
-		if isNotified && w.trustsHint {
-			return nil
-		}
+	for pause := time.Duration(0); !isNotified || !w.trustsHint; pause = min(max(2*pause, policy.NotificationInterval), interval) {
 		delay := interval - r.Store.GetUptime()%interval
 		if isNotified {
 			if delay = pause - time.Since(subscribedAt); delay < -interval {
@@ -105,7 +118,10 @@ func (r Reader) WaitForChange(ctx context.Context, w *Wait) error {
 		if isNotified {
 			w.Freshness.Sequence = r.Partitions.GetSequence() // A shared request may have preceded the change.
 		}
+		subscribedAt = time.Now()
+		isNotified = w.waitForNotification(ctx)
 	}
+	return nil
 }
 
 // renewReads returns errChanged if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
@@ -137,24 +153,43 @@ func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) erro
 	return err
 }
 
-// waitForNotification returns true for a possible change in the reads of w, and false if no member answers for one of them.
-func (r Reader) waitForNotification(ctx context.Context, w *Wait) bool {
-	if r.Partitions.Peers == nil || w.hasPendingIntent {
-		return r.Partitions.Peers != nil
+// addSubscriptions subscribes to the reads of w, unless it has to poll.
+func (w *Wait) addSubscriptions(ctx context.Context) {
+	partitions := w.resolver.Partitions
+	if partitions.Peers == nil || w.hasPendingIntent {
+		return
 	}
-	hints := make(chan bool, 1)
+	w.hints = make(chan bool, 1)
 	for _, read := range w.reads {
-		start, err := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: read.Keys.Start})
+		start, err := partitions.Directory.FindStart(ctx, directory.Position{Key: read.Keys.Start})
 		if err != nil {
-			return false
+			w.cancelSubscriptions()
+			return
 		}
-		defer r.Partitions.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: w.fences, Hints: hints})()
+		w.cancels = append(w.cancels, partitions.Peers.AddSubscription(start, &peer.Subscription{Read: read, Fences: w.fences, Hints: w.hints}))
+	}
+}
+
+func (w *Wait) cancelSubscriptions() {
+	for _, cancel := range w.cancels {
+		cancel()
+	}
+	w.hints, w.cancels = nil, nil
+}
+
+// waitForNotification returns true for a possible change in the reads of w, and false if no member answers for one of them.
+func (w *Wait) waitForNotification(ctx context.Context) (isNotified bool) {
+	if w.hints == nil {
+		w.addSubscriptions(ctx)
+	}
+	if w.hints == nil {
+		return w.hasPendingIntent && w.resolver.Partitions.Peers != nil
 	}
 	select {
-	case isNotified := <-hints:
-		return isNotified
+	case isNotified = <-w.hints:
 	case <-ctx.Done():
-	case <-r.Tasks.GetContext().Done():
+	case <-w.resolver.Tasks.GetContext().Done():
 	}
-	return false
+	w.cancelSubscriptions()
+	return isNotified
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -116,7 +115,7 @@ func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
 		e.PutUint(member.confirmedSequence)
 		putNotification(e, changes)
 		s.Tasks.StartGoroutine(func(ctx context.Context) {
-			ctx = overload.WithPriority(markRead(ctx), overload.PriorityWait)
+			ctx = overload.WithPriority(markRead(ctx), overload.PriorityRead)
 			s.encodeChangedKeys(ctx, e, h.groupID, view, keys)
 			s.sendNotification(ctx, h, member, changes, e.Bytes)
 		})
@@ -128,11 +127,9 @@ func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id gr
 	const maxViewSize = 256 << 10
 	if size := len(e.Bytes); view != nil && len(keys) > 0 && len(keys) <= policy.MaxPartialViewCount {
 		s.recordNotification(id, view, keys[0])
-		extent := head.NewExtent(keyrange.ForKey(keys[0]))
-		extent.BatchKeys = head.EncodeKeys(keys[1:])
 		ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)))
 		defer cancel()
-		if e.PutBool(true); s.encodePartialView(ctx, e, view, &extent, fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
+		if e.PutBool(true); s.encodePartialView(ctx, e, view, newBatchExtent(keys), fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
 			return
 		}
 		e.Bytes = e.Bytes[:size]

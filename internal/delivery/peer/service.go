@@ -96,6 +96,7 @@ type Service struct {
 	turns           *turn.Table
 	subscriber      *subscriber
 	notifier        notifier
+	waitReads       waitReads
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.

@@ -46,10 +46,8 @@ type subscriber struct {
 	byKey  map[subscriptionKey]*sharedSubscription
 	byID   map[uint64]*sharedSubscription
 	groups map[groupID]*subscriptionGroup
-	// dueGroups wait for their next call, in order. isRunning means that sendUpdates serves them.
-	dueGroups []*subscriptionGroup
-	isRunning bool
-	wake      chan struct{}
+	// isChecking means that checkGroups runs.
+	isChecking bool
 	// waitViews has the last partial view of a single key that a notification has carried, or a wait has read.
 	waitViews map[keyrange.Range]waitView
 }
@@ -101,7 +99,7 @@ func (l *listener) sendHint(isNotification bool) {
 func newSubscriber() *subscriber {
 	return &subscriber{
 		byKey: map[subscriptionKey]*sharedSubscription{}, byID: map[uint64]*sharedSubscription{}, groups: map[groupID]*subscriptionGroup{},
-		wake: make(chan struct{}, 1), waitViews: map[keyrange.Range]waitView{},
+		waitViews: map[keyrange.Range]waitView{},
 	}
 }
 
@@ -157,7 +155,7 @@ func (b *subscriber) endSubscriptionLocked(shared *sharedSubscription, isNotific
 // FindWaitView returns the partial view of extent that a notification or a wait has recently received, or nil.
 // It returns none with intents, whose commits no subscription reports.
 func (s *Service) FindWaitView(start string, extent *head.Extent) *delivery.View {
-	if *extent != head.NewExtent(extent.Keys) {
+	if !isKeyExtent(extent) {
 		return nil
 	}
 	s.subscriber.mutex.Lock()
@@ -169,14 +167,21 @@ func (s *Service) FindWaitView(start string, extent *head.Extent) *delivery.View
 	return nil
 }
 
-// StoreWaitView keeps the view that a wait has read. If the wait ends at once, its caller usually waits for the next change.
-func (s *Service) StoreWaitView(view *delivery.View, extent *head.Extent) {
+// storeWaitViews keeps the view that waits have read. If a wait ends at once, its caller usually waits for the next change.
+func (s *Service) storeWaitViews(view *delivery.View, keys []string) {
 	s.subscriber.mutex.Lock()
 	defer s.subscriber.mutex.Unlock()
-	if known, found := s.subscriber.waitViews[extent.Keys]; extent.Keys.IsSingleKey() && *extent == head.NewExtent(extent.Keys) && (!found || known.Revision <= view.Revision) {
-		s.subscriber.waitViews[extent.Keys] = waitView{view, time.Now()}
-		s.startUpdatesLocked()
+	for _, key := range keys {
+		s.subscriber.storeViewLocked(keyrange.ForKey(key), view)
 	}
+	s.startChecksLocked()
+}
+
+func (b *subscriber) storeViewLocked(keys keyrange.Range, view *delivery.View) {
+	if known, found := b.waitViews[keys]; found && known.Keys.Start == view.Keys.Start {
+		view = delivery.SelectLaterView(known.View, view)
+	}
+	b.waitViews[keys] = waitView{view, time.Now()}
 }
 
 // serveNotification delays its reply. That batches the next notification, and lets the woken callers wait
@@ -198,7 +203,7 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 	}
 	s.sliceMaps.startedCount.Add(1)
 	s.receiveNotification(changes, view)
-	err = background.SleepUnless(ctx, policy.NotificationReplyDelay, s.Tasks.GetDraining())
+	err = background.SleepUnless(ctx, policy.NotificationInterval, s.Tasks.GetDraining())
 	e.PutUint(s.host.RequireFresh().Sequence)
 	return err
 }
@@ -215,7 +220,7 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 		}
 		shared.revision, shared.observed = changes.revision, nil
 		if b.dropEarlierViewLocked(shared.keys, changes.revision); view != nil && shared.keys.IsSingleKey() {
-			b.waitViews[shared.keys] = waitView{view, time.Now()}
+			b.storeViewLocked(shared.keys, view)
 		}
 		for _, l := range shared.listeners {
 			if l.revision < changes.revision {
@@ -239,7 +244,7 @@ func (s *Service) receiveNotification(changes notification, view *delivery.View)
 // relocateSubscriptions moves the subscriptions that a split or a merge has ended to their new
 // heads, so that thousands of listeners need not read again. The listeners of all others do.
 func (s *Service) relocateSubscriptions(ctx context.Context, ended []*sharedSubscription) {
-	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.RelocationTimeout))
+	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.Timeout(policy.SubscriptionRenewal)))
 	defer cancel()
 	slices.SortFunc(ended, func(first, second *sharedSubscription) int {
 		return strings.Compare(first.keys.Start, second.keys.Start)

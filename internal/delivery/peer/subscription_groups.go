@@ -44,10 +44,8 @@ type subscriptionGroup struct {
 	// The next call is due at renewAt, or once the unit has left member.
 	member  mesh.MemberID
 	renewAt time.Time
-	// isBusy means that the group is in subscriber.dueGroups, or that its call is outstanding.
+	// isBusy means that a call is scheduled or outstanding.
 	isBusy bool
-	// isRateLimited means that a wait has joined the group. A feed has one subscription per head, so a delay would batch none of its updates.
-	isRateLimited bool
 }
 
 func (s *sharedSubscription) leaveGroup() {
@@ -57,12 +55,18 @@ func (s *sharedSubscription) leaveGroup() {
 	}
 }
 
-// joinGroupLocked moves shared to the group that known selects. Of a slice's replicas, that is the same for all keys of an instance.
-func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map) {
-	id := getOwnerGroupID(shared.start)
-	if slice := known.FindSlice(tree.SectionLive, shared.keys, false); slice != nil && slice.Keys.ContainsRange(shared.keys) {
+// selectGroup returns the group of keys in the head at start. Of a slice's replicas, that is the same for all keys of an instance.
+func (s *Service) selectGroup(start string, keys keyrange.Range, known slicing.Map) groupID {
+	id := getOwnerGroupID(start)
+	if slice := known.FindSlice(tree.SectionLive, keys, false); slice != nil && slice.Keys.ContainsRange(keys) {
 		id.bounds, id.unit = slice.Keys, slice.SelectUnit(uint64(s.Mesh.GetSelf()))
 	}
+	return id
+}
+
+// joinGroupLocked moves shared to the group that known selects.
+func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map) {
+	id := s.selectGroup(shared.start, shared.keys, known)
 	if shared.group != nil && shared.group.groupID == id {
 		return
 	}
@@ -73,59 +77,45 @@ func (s *Service) joinGroupLocked(shared *sharedSubscription, known slicing.Map)
 		g = &subscriptionGroup{groupID: id, subscriptions: map[uint64]*sharedSubscription{}, mapVersion: known.Version}
 		s.subscriber.groups[id] = g
 	}
-	shared.group, shared.start, g.isRateLimited = g, g.start, g.isRateLimited || shared.maxAge == 0
+	shared.group, shared.start = g, g.start
 	g.subscriptions[shared.id], g.changedIDs = shared, append(g.changedIDs, shared.id)
 	s.scheduleUpdateLocked(g)
 }
 
+// scheduleUpdateLocked delays the call, so that the waits that one batch of reads has served share it.
 func (s *Service) scheduleUpdateLocked(g *subscriptionGroup) {
-	b := s.subscriber
-	switch {
-	case g.isBusy:
-	case g.isRateLimited:
-		g.isBusy, b.dueGroups = true, append(b.dueGroups, g)
-		background.NotifyChannel(b.wake)
-	default:
-		g.isBusy = true
-		s.startGroupUpdate(g)
+	if s.startChecksLocked(); g.isBusy {
+		return
 	}
-	s.startUpdatesLocked()
+	g.isBusy = true
+	s.Tasks.StartGoroutine(func(ctx context.Context) {
+		if background.SleepFor(ctx, policy.NotificationInterval) == nil {
+			s.updateGroup(overload.WithPriority(ctx, overload.PriorityRead), g)
+		}
+	})
 }
 
-func (s *Service) startUpdatesLocked() {
-	if !s.subscriber.isRunning {
-		s.subscriber.isRunning = true
-		s.Tasks.StartGoroutine(s.sendUpdates)
+func (s *Service) startChecksLocked() {
+	if !s.subscriber.isChecking {
+		s.subscriber.isChecking = true
+		s.Tasks.StartGoroutine(s.checkGroups)
 	}
 }
 
-// sendUpdates runs while there are groups or views. Its calls have a bounded rate, so they carry more updates each when many waits start at once.
-func (s *Service) sendUpdates(ctx context.Context) {
-	b := s.subscriber
-	for checkAt := time.Now().Add(policy.SubscriptionCheckInterval); ; {
+// checkGroups runs while there are groups or views.
+func (s *Service) checkGroups(ctx context.Context) {
+	for b, isChecking := s.subscriber, true; isChecking && background.SleepFor(ctx, policy.NotificationTimeout) == nil; {
 		b.mutex.Lock()
-		if !time.Now().Before(checkAt) {
-			s.checkGroupsLocked()
-			checkAt = time.Now().Add(policy.SubscriptionCheckInterval)
-		}
-		delay, wake := time.Until(checkAt), b.wake
-		if len(b.dueGroups) > 0 {
-			g := b.dueGroups[0]
-			b.dueGroups, delay, wake = b.dueGroups[1:], policy.SubscriptionCallInterval, nil
-			s.startGroupUpdate(g)
-		}
-		isRunning := len(b.groups)+len(b.waitViews) > 0
-		b.isRunning = isRunning
+		s.checkGroupsLocked()
+		isChecking = len(b.groups)+len(b.waitViews) > 0
+		b.isChecking = isChecking
 		b.mutex.Unlock()
-		if !isRunning || background.SleepUnless(ctx, delay, wake) != nil {
-			return
-		}
 	}
 }
 
 // checkGroupsLocked drops what is unused, and schedules the calls for renewals and for moved slices.
 func (s *Service) checkGroupsLocked() {
-	b, expiry := s.subscriber, time.Now().Add(-policy.IdleSubscriptionTimeout)
+	b, expiry := s.subscriber, time.Now().Add(-policy.SubscriptionRenewal)
 	maps.DeleteFunc(b.waitViews, func(_ keyrange.Range, view waitView) bool { return view.receivedAt.Before(expiry) })
 	for _, g := range slices.SortedFunc(maps.Values(b.groups), func(first, second *subscriptionGroup) int { return cmp.Compare(first.unit, second.unit) }) {
 		known := s.GetSliceMap(g.start)
@@ -143,10 +133,6 @@ func (s *Service) checkGroupsLocked() {
 			s.scheduleUpdateLocked(g)
 		}
 	}
-}
-
-func (s *Service) startGroupUpdate(g *subscriptionGroup) {
-	s.Tasks.StartGoroutine(func(ctx context.Context) { s.updateGroup(overload.WithPriority(ctx, overload.PriorityWait), g) })
 }
 
 // updateGroup makes one call for g.
@@ -189,7 +175,8 @@ func (s *Service) encodeUpdate(g *subscriptionGroup, nextVersion uint64) []byte 
 	}
 	ids := g.changedIDs[:min(len(g.changedIDs), maxUpdateCount)]
 	renewalInterval := policy.GetRenewalInterval(len(s.subscriber.groups))
-	g.changedIDs, g.renewAt = g.changedIDs[len(ids):], time.Now().Add(renewalInterval)
+	// The jitter spreads the renewals of many groups that were created at once.
+	g.changedIDs, g.renewAt = g.changedIDs[len(ids):], time.Now().Add(policy.SubscriptionRenewal+s.Settings.AddJitter(renewalInterval-policy.SubscriptionRenewal))
 	g.member, _ = s.Mesh.FindOwner(g.unit)
 	var e codec.Encoder
 	e.PutString(g.start)

@@ -30,7 +30,7 @@ var watchMutations = []Mutation{
 		{"internal/format/head/watch.go", ` || h.Keys != base.keys`, ``},
 	}},
 	{"wait-returns-speculative-read", scenarios, "TestWaitAfterWakeUpTakesNoReadAndReturnsNoStaleValue", []Edit{
-		{"internal/engine/wait.go", `last.HasViewBefore(wait.Freshness.SpeculativeSequence)`, `false`},
+		{"internal/engine/wait.go", `last.HasViewBefore(c.wait.Freshness.SpeculativeSequence)`, `false`},
 	}},
 	{"subscription-version-is-a-count", scenarios, "TestReturningOwnerLearnsSubscriptionsOfItsSubstitute", []Edit{
 		{peerPackage + "/subscription_groups.go", `max(s.Settings.GetRandom(), 1)`, `g.version + 1`},

@@ -91,7 +91,7 @@ func TestLateViewOfReplicaEndsNoWaitWithReplacedValue(t *testing.T) {
 		c.operator.commitValues("a1=replaced")
 		results := make(chan error, 1)
 		go func() { results <- <-f.caller.startWaiting("a1") }()
-		time.Sleep(policy.SubscriptionRenewal + 2*policy.SubscriptionCheckInterval)
+		time.Sleep(policy.SubscriptionRenewal + 2*policy.NotificationTimeout)
 		reply.releaseCalls()
 		c.requireWakeUps(results, 0, time.Second)
 	})

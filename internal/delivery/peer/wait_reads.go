@@ -1,0 +1,150 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// waitReads batches the reads of single keys that an instance's waits make in one slice. The count of
+// calls is bounded, so a burst of waits or a slow fleet leads to larger batches, and not to more calls.
+type waitReads struct {
+	mutex sync.Mutex
+	// queued has the batches that have not been sent, oldest first. open has those that are not full.
+	queued []*readBatch
+	open   map[groupID]*readBatch
+	// outstandingCounts counts the calls of each group. callCount counts those of all groups that have not stalled.
+	outstandingCounts map[groupID]int
+	callCount         int
+	// blockedCount counts the callers in LoadWaitView.
+	blockedCount atomic.Int64
+}
+
+// readBatch is one call. view and err are set before done is closed.
+type readBatch struct {
+	groupID
+	keys []string
+	done chan struct{}
+	view *delivery.View
+	err  error
+}
+
+func (b *readBatch) isFull() bool { return len(b.keys) == policy.MaxWaitRunCount }
+
+// DeferredReadError ends the run of a closure whose read is queued, which frees its stack. Once Done is closed, FindWaitView usually has the result.
+type DeferredReadError struct{ Done <-chan struct{} }
+
+func (*DeferredReadError) Error() string {
+	return "the read is queued with those of other waits, and the closure runs again"
+}
+
+func (*DeferredReadError) Unwrap() error { return failure.ErrRetryable }
+
+// LoadWaitView is LoadPartialView for a wait. With freshness.MayDefer, it may return a DeferredReadError.
+func (s *Service) LoadWaitView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	if !isKeyExtent(extent) {
+		return s.LoadPartialView(ctx, start, freshness, extent)
+	}
+	batch := s.enqueueRead(s.selectGroup(start, extent.Keys, s.GetSliceMap(start)), extent.Keys.Start)
+	defer s.waitReads.blockedCount.Add(-1)
+	if s.waitReads.blockedCount.Add(1) > policy.MaxWaitReadCount && freshness.MayDefer {
+		return nil, &DeferredReadError{batch.done}
+	}
+	select {
+	case <-batch.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if batch.err != nil && !errors.Is(batch.err, ErrNoOwner) {
+		return s.LoadPartialView(ctx, start, freshness, extent) // The timeout of the batch must not end the wait.
+	}
+	return batch.view, batch.err
+}
+
+// isKeyExtent reports whether extent is the version of one key.
+func isKeyExtent(extent *head.Extent) bool {
+	return extent.Keys.IsSingleKey() && *extent == head.NewExtent(extent.Keys)
+}
+
+func newBatchExtent(keys []string) *head.Extent {
+	extent := head.NewExtent(keyrange.ForKey(keys[0]))
+	if len(keys) > 1 {
+		extent.BatchKeys = head.EncodeKeys(keys[1:])
+	}
+	return &extent
+}
+
+func (s *Service) enqueueRead(id groupID, key string) *readBatch {
+	r := &s.waitReads
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.open == nil {
+		r.open, r.outstandingCounts = map[groupID]*readBatch{}, map[groupID]int{}
+	}
+	batch := r.open[id]
+	if batch == nil {
+		batch = &readBatch{groupID: id, done: make(chan struct{})}
+		r.open[id], r.queued = batch, append(r.queued, batch)
+	}
+	if !slices.Contains(batch.keys, key) {
+		batch.keys = append(batch.keys, key)
+	}
+	if batch.isFull() {
+		delete(r.open, id)
+	}
+	s.startBatchesLocked()
+	return batch
+}
+
+// startBatchesLocked sends the oldest batches that are full, or whose group has no outstanding call.
+func (s *Service) startBatchesLocked() {
+	for r := &s.waitReads; r.callCount < policy.MaxWaitReadCount; r.callCount++ {
+		index := slices.IndexFunc(r.queued, func(b *readBatch) bool { return b.isFull() || r.outstandingCounts[b.groupID] == 0 })
+		if index < 0 {
+			return
+		}
+		batch := r.queued[index]
+		if r.queued = slices.Delete(r.queued, index, index+1); !batch.isFull() {
+			delete(r.open, batch.groupID)
+		}
+		r.outstandingCounts[batch.groupID]++
+		s.Tasks.StartGoroutine(func(ctx context.Context) { s.sendBatch(ctx, batch) })
+	}
+}
+
+func (s *Service) updateWaitReads(change func(r *waitReads)) {
+	s.waitReads.mutex.Lock()
+	defer s.waitReads.mutex.Unlock()
+	change(&s.waitReads)
+	s.startBatchesLocked()
+}
+
+// sendBatch has the priority of a read. With a lower one, a replica that reads keep overloaded would refuse every try.
+func (s *Service) sendBatch(ctx context.Context, batch *readBatch) {
+	ctx, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), s.store.GetDelay(policy.PeerCallTimeout))
+	defer cancel()
+	releaseCall := func() { s.updateWaitReads(func(r *waitReads) { r.callCount-- }) }
+	stallTimer := time.AfterFunc(s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)), releaseCall)
+	if batch.view, batch.err = s.LoadPartialView(ctx, batch.start, s.host.RequireFresh(), newBatchExtent(batch.keys)); batch.err == nil {
+		s.storeWaitViews(batch.view, batch.keys)
+	}
+	if stallTimer.Stop() {
+		releaseCall()
+	}
+	s.updateWaitReads(func(r *waitReads) {
+		if r.outstandingCounts[batch.groupID]--; r.outstandingCounts[batch.groupID] == 0 {
+			delete(r.outstandingCounts, batch.groupID)
+		}
+	})
+	close(batch.done)
+}
