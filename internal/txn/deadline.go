@@ -35,10 +35,13 @@ func (c *call) getContendedCommitTime(ctx context.Context) time.Duration {
 	return policy.GetContendedCommitTime(min(getRemainingTime(ctx), time.Hour)+time.Since(c.startedAt), c.store.GetSlowRoundTrip())
 }
 
-// runBeforeCommit calls run. In an overload, it ends that once too little time remains for the Commit.
+// runBeforeCommit calls run. In an overload, or close to the deadline, it ends that once too little time remains for the Commit.
 func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context) error) error {
+	refusal := overload.ErrShed
 	if !a.Overload.HasMetOverload() && !a.store.WasThrottled() {
-		return run(ctx)
+		if refusal = failure.ErrDeadlineNear; getRemainingTime(ctx) > policy.PrewriteRoundTrips*a.store.GetRoundTrip() {
+			return run(ctx)
+		}
 	}
 	// Half of the time is always left to run, whose GETs correct an outdated estimate.
 	reserved := min(a.store.EstimateWriteTime("", false), getRemainingTime(ctx)/2)
@@ -50,7 +53,7 @@ func (a *attempt) runBeforeCommit(ctx context.Context, run func(context.Context)
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	cause := a.store.ExplainTimeout(err, a.call.startedAt).Error() // Not wrapped, because ctx has not ended.
-	return fmt.Errorf("%w, and too little time remains for the commit: %s", overload.ErrShed, cause)
+	return fmt.Errorf("%w, and too little time remains for the commit: %s", refusal, cause)
 }
 
 // limitWait returns the context of a wait for blockers while the attempt has intents. It ends while there is still time for an

@@ -47,6 +47,8 @@ type route struct {
 	start  string
 	wake   chan struct{}
 	states map[*delivery.Pending]*requestState
+	// hasLostRace means that another writer preceded the last PUT.
+	hasLostRace bool
 }
 
 type requestState struct {
@@ -57,10 +59,13 @@ type requestState struct {
 
 // NewRoute returns the route to the head at start, whose queue waits on wake. It declines no request.
 func NewRoute(store *storeio.Client, host Host, nodes tree.Source, start string, wake chan struct{}) delivery.Route {
-	return &route{store.Services, store, host, nodes, start, wake, map[*delivery.Pending]*requestState{}}
+	return &route{Services: store.Services, store: store, host: host, nodes: nodes, start: start, wake: wake, states: map[*delivery.Pending]*requestState{}}
 }
 
 func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
+	if r.hasLostRace {
+		requests = r.refuseLateWrites(requests, 0)
+	}
 	return nil, r.writeBatch(ctx, view, requests)
 }
 
@@ -131,7 +136,7 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 	if isClaimed && current.Load.ClaimRevision == next.Revision && current.Load.ClaimedAt == wallTime {
 		r.host.StartMaintenance(current)
 	}
-	if isOwn {
+	if r.hasLostRace = !isOwn; isOwn {
 		r.host.NoticeOwnRevision(current)
 		return nil
 	}
@@ -188,23 +193,23 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 }
 
 func (r *route) handleConflict(ctx context.Context, current *delivery.View, applied []*delivery.Pending, ignoredCount int) error {
+	lost := slices.DeleteFunc(applied, func(p *delivery.Pending) bool { return current.Head.FindOutcome(p.Request).Code != head.CodeNotApplied })
 	conflictCount := 0
-	for _, p := range applied {
-		if current.Head.FindOutcome(p.Request).Code == head.CodeNotApplied {
-			p.LostRaceCount++
-			p.Step.MarkQueued()
-			p.WasSent = p.MayApply
-			conflictCount = max(conflictCount, p.LostRaceCount)
-		}
+	for _, p := range lost {
+		p.LostRaceCount++
+		p.Step.MarkQueued()
+		p.WasSent = p.MayApply
+		conflictCount = max(conflictCount, p.LostRaceCount)
 	}
 	if conflictCount > 0 {
 		r.Telemetry.CountEvent(telemetry.StoreConflict)
 	}
-	backoff := r.store.GetDelay(policy.GetPutBackoff(conflictCount - ignoredCount))
+	backoff := r.Settings.AddJitter(r.store.GetDelay(policy.GetPutBackoff(conflictCount - ignoredCount)))
 	if backoff == 0 || current.Load.Group != 0 {
 		return nil
 	}
-	if err := background.SleepFor(ctx, r.Settings.AddJitter(backoff)); err != nil {
+	r.refuseLateWrites(lost, backoff+r.store.GetRoundTrip())
+	if err := background.SleepFor(ctx, backoff); err != nil {
 		return err
 	}
 	_, err := r.host.LoadHeadByStart(ctx, r.start)
