@@ -76,6 +76,15 @@ func (o feedOperation) executeOperation(ctx context.Context, s *server, response
 	return result.err
 }
 
+func addFeedTargets(shape *workloadShape, o *Options) {
+	if o.FeedConsumerCount > 0 {
+		shape.mainOperations = append(shape.mainOperations, "feed")
+	}
+	if o.FeedConsumerCount > 0 && o.UsesPeers {
+		shape.targets = append(shape.targets, report.NewOperationTarget("feed", report.MetricP99, 2000))
+	}
+}
+
 // divideFeed returns the first cursors of the consumers, which run on machine 0.
 func (d *driver) divideFeed(ctx context.Context) ([]string, error) {
 	if d.options.FeedConsumerCount == 0 || d.options.MachineIndex != 0 {

@@ -59,12 +59,7 @@ func (w *fleetWorkload) getShape(o *Options) workloadShape {
 	if o.ReadFactor > 0 {
 		shape.mainOperations = append(shape.mainOperations, "poll")
 	}
-	if o.FeedConsumerCount > 0 {
-		shape.mainOperations = append(shape.mainOperations, "feed")
-	}
-	if o.FeedConsumerCount > 0 && o.UsesPeers {
-		shape.targets = append(shape.targets, report.NewOperationTarget("feed", report.MetricP99, 2000))
-	}
+	addFeedTargets(&shape, o)
 	return shape
 }
 

@@ -55,6 +55,7 @@ type Options struct {
 
 	FeedConsumerCount int
 	IsFeedOrdered     bool
+	ConnectAt         time.Duration
 
 	UsesPeers                   bool
 	StoreOnlyPercent            int64
@@ -111,6 +112,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 
 	flags.IntVar(&o.FeedConsumerCount, "feed-consumers", o.FeedConsumerCount, "follow all changes of a fleet workload with this many consumers")
 	flags.BoolVar(&o.IsFeedOrdered, "feed-ordered", o.IsFeedOrdered, "give each consumer its changes in timestamp order")
+	flags.DurationVar(&o.ConnectAt, "connect-at", o.ConnectAt, "connect the agents of watch within 5 s of this offset from the start of the warm-up (default: during the warm-up)")
 
 	flags.BoolVar(&o.UsesPeers, "peers", o.UsesPeers, "run the instances in peer mode")
 	flags.Int64Var(&o.StoreOnlyPercent, "store-only", o.StoreOnlyPercent, "with --peers, run this `PERCENT` of the instances in store-only mode")
@@ -159,6 +161,8 @@ func (o *Options) validateFields() error {
 		{o.FeedConsumerCount > 0 || o.FeedConsumerCount == 0 && !o.IsFeedOrdered, "--feed-consumers must be at least 1"},
 		{o.FeedConsumerCount == 0 || o.API == apiRaw && slices.Contains([]string{"fleet", "publish-checked", "watch"}, o.Workload),
 			"--feed-consumers requires --api raw, and the workload fleet, publish-checked or watch"},
+		{o.ConnectAt == 0 || o.Workload == "watch" && o.ConnectAt > 0 && o.ConnectAt+connectDuration <= o.WarmUp+o.getWindowDuration(),
+			"--connect-at requires the workload watch, and must be positive and at least 5s before the end of the window"},
 		{o.Duration >= time.Second, "--duration must be at least 1s"},
 		{min(o.WarmUp, o.KillCombinerEvery) >= 0, "a duration must not be negative"},
 		{min(o.MachineTimeout, o.CheckTimeout) > 0, "--machine-timeout and --check-timeout must be positive"},

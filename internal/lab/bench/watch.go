@@ -11,6 +11,8 @@ import (
 
 const (
 	agentsPerInstance = 5000
+	// connectDuration is the time over which the agents connect, with Options.ConnectAt.
+	connectDuration = 5 * time.Second
 	// watchGracePeriod is how long the agents wait after the load, for the last publishes and their wake-ups.
 	watchGracePeriod = defaultTimeout + 3*time.Second
 )
@@ -39,27 +41,35 @@ func (w *watchWorkload) getShape(o *Options) workloadShape {
 	shape.mainOperations = []string{"publish", "notify"}
 	shape.targets = []report.Target{
 		report.NewOperationTarget("notify", report.MetricP99, 500), report.NewOperationTarget("publish", report.MetricP99, 400), newMemoryTarget(),
+		report.NewOperationTarget("publish", report.MetricSuccessRatio, 0.999),
 	}
+	if o.ConnectAt > 0 && o.ConnectAt >= o.WarmUp {
+		shape.targets = append(shape.targets, report.NewMaximumTarget("connect max_ms", 30_000, func(r *report.Report) float64 { return r.Operations["connect"].Max }))
+	}
+	addFeedTargets(&shape, o)
 	return shape
 }
 
 func (w *watchWorkload) startLoad(ctx context.Context, d *driver) {
 	w.fleetWorkload.startLoad(ctx, d)
-	random := d.newRandom()
-	for index := range int(agentsPerInstance*d.options.ReadFactor) * len(d.pool.slots) {
+	random, duration := d.newRandom(), d.options.WarmUp*3/4
+	if d.options.ConnectAt > 0 {
+		duration = connectDuration
+	}
+	for index := range int(agentsPerInstance*d.options.ReadFactor*d.options.getLoadShare()) * len(d.pool.slots) {
 		watch := watchOperation{Org: d.popularity.DrawRank(random), Channel: random.IntN(dataset.ChannelCount)}
-		delay := time.Duration(random.Float64() * float64(d.options.WarmUp) * 3 / 4)
+		arrival := d.options.ConnectAt + time.Duration(random.Float64()*float64(duration))
 		d.tasks.Go(func() {
-			if sleepFor(ctx, delay) {
-				w.runAgent(ctx, d, index%len(d.pool.slots), watch)
+			if sleepFor(ctx, arrival-time.Since(d.startTime)) {
+				w.runAgent(ctx, d, index%len(d.pool.slots), arrival, watch)
 			}
 		})
 	}
 }
 
-// runAgent records, for each wake-up, the time since the timestamp of the oldest commit that the agent had not seen.
+// runAgent records the time to its first answer and, for each wake-up, the time since the timestamp of the oldest commit that the agent had not seen.
 // That timestamp is chosen before the commit's PUT.
-func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, watch watchOperation) {
+func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, arrival time.Duration, watch watchOperation) {
 	org, deadline := &w.orgs[watch.Org], d.endTime.Add(watchGracePeriod)
 	for ctx.Err() == nil && time.Now().Before(deadline) {
 		response := d.pool.sendOperation(ctx, slotIndex, watch, deadline)
@@ -81,10 +91,14 @@ func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, 
 				Name: "notify", Arrival: committedAt.Sub(d.startTime), Latency: max(time.Since(committedAt), 0), IsRead: true,
 				GetCount: response.GetCount, RoundTripCount: response.RoundTripCount,
 			})
+		} else {
+			d.recorder.RecordSample(report.Sample{Name: "connect", Arrival: arrival, Latency: time.Since(d.startTime) - arrival, IsRead: true, GetCount: response.GetCount})
 		}
 		watch.MinTimestamp = response.ReadTimestamp + 1
 	}
-	if newest := org.pointers[watch.Channel].Load(); ctx.Err() == nil && newest >= watch.MinTimestamp {
+	if newest := org.pointers[watch.Channel].Load(); ctx.Err() == nil && watch.MinTimestamp == 0 {
+		d.recorder.RecordViolation("an agent of org=%d channel=%d has had no answer", watch.Org, watch.Channel)
+	} else if ctx.Err() == nil && newest >= watch.MinTimestamp {
 		d.recorder.RecordViolation("an agent of org=%d channel=%d has missed the commit at %d", watch.Org, watch.Channel, newest)
 	}
 }
