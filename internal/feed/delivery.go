@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// A batch has about CacheSize/batchCacheRatio bytes. An ordered feed holds up to CacheSize/heldCacheRatio.
-	batchCacheRatio = 12
-	heldCacheRatio  = 3
+	// A batch has about CacheSize/batchCacheRatio bytes. An ordered feed buffers up to CacheSize/bufferedCacheRatio.
+	batchCacheRatio    = 12
+	bufferedCacheRatio = 3
 	// externalValueSize is the assumed size of a value that has not been loaded.
 	externalValueSize = 64 << 10
 	// entryOverhead is the memory of a tree.Entry without its strings.
@@ -55,39 +55,39 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 	for _, p := range c.progress {
 		f.scanned = f.scanned.raiseRange(position{p.keys, min(p.timestamp, ceiling)})
 	}
-	f.holdChanges(c.changes, ceiling)
+	f.bufferChanges(c.changes, ceiling)
 	if f.addGaps(c.gaps...); len(c.changes) > 0 {
-		f.heldReads = append(f.heldReads, heldRead{c.readAt, f.newest})
+		f.bufferedReads = append(f.bufferedReads, bufferedRead{c.readAt, f.newest})
 	}
 	// A cursor lists about as many keys as a directory page at most. A checkpoint joins its positions.
 	if len(f.scanned) > f.reader.Settings.DirectoryPageSize && f.required.GetValue() < f.ceiling.Load() && f.scanned.getMinTimestamp() < f.scanned.getMaxTimestamp() {
 		f.requireCeiling(min(f.scanned.getMaxTimestamp(), f.ceiling.Load()))
 	}
 	switch {
-	case !f.options.IsOrdered && f.heldSize >= f.getBatchSize():
+	case !f.options.IsOrdered && f.bufferedSize >= f.getBatchSize():
 		return f.deliverChanges(ctx, false)
-	case f.options.IsOrdered && f.heldSize > f.reader.Settings.CacheSize/heldCacheRatio:
+	case f.options.IsOrdered && f.bufferedSize > f.reader.Settings.CacheSize/bufferedCacheRatio:
 		return f.dropLaterChanges(ctx)
 	}
 	return nil
 }
 
-func (f *follower) holdChanges(changes []tree.Entry, ceiling uint64) {
+func (f *follower) bufferChanges(changes []tree.Entry, ceiling uint64) {
 	getSize := estimateLoadedSize
 	if f.options.IsOrdered {
 		getSize = getMemorySize
 	}
 	for _, change := range changes {
 		if change.Timestamp <= ceiling {
-			f.held, f.heldSize, f.newest = append(f.held, change), f.heldSize+getSize(&change), max(f.newest, change.Timestamp)
+			f.buffered, f.bufferedSize, f.newest = append(f.buffered, change), f.bufferedSize+getSize(&change), max(f.newest, change.Timestamp)
 		}
 	}
 }
 
-// takeChanges removes the held changes, and returns them in order.
+// takeChanges removes the buffered changes, and returns them in order.
 func (f *follower) takeChanges() []tree.Entry {
-	changes := f.held
-	f.held, f.heldSize = nil, 0
+	changes := f.buffered
+	f.buffered, f.bufferedSize = nil, 0
 	sortChanges(changes)
 	return changes
 }
@@ -103,16 +103,16 @@ func (f *follower) requireCeiling(ceiling uint64) {
 	}
 }
 
-// dropLaterChanges drops the later half of the held changes, which a later round reads again. If the
+// dropLaterChanges drops the later half of the buffered changes, which a later round reads again. If the
 // changes of the next timestamp alone are too many, as those of a range deletion can be, it delivers them.
 func (f *follower) dropLaterChanges(ctx context.Context) error {
-	if err := f.deliverChanges(ctx, true); err != nil || len(f.held) == 0 {
+	if err := f.deliverChanges(ctx, true); err != nil || len(f.buffered) == 0 {
 		return err
 	}
 	changes, checkpoint := f.takeChanges(), f.scanned.getMinTimestamp()
 	ceiling := max(changes[len(changes)/2].Timestamp-1, checkpoint+1)
 	f.requireCeiling(ceiling)
-	f.holdChanges(changes, ceiling)
+	f.bufferChanges(changes, ceiling)
 	f.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
 	for _, p := range f.delivered {
 		f.scanned = f.scanned.raiseRange(p)
@@ -123,7 +123,7 @@ func (f *follower) dropLaterChanges(ctx context.Context) error {
 	return f.deliverChanges(ctx, false)
 }
 
-// deliverChanges delivers the held changes or, if isOrdered is set, those up to the checkpoint.
+// deliverChanges delivers the buffered changes or, if isOrdered is set, those up to the checkpoint.
 func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 	previous, checkpoint := f.delivered.getMinTimestamp(), f.scanned.getMinTimestamp()
 	next := f.scanned
@@ -133,13 +133,13 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 	// A consumer that stores its cursor beside the feed's keys moves the frontier. That alone causes no batch.
 	isAwaited := checkpoint > previous && (previous < max(f.newest, f.getRequiredTimestamp()) || checkpoint >= f.options.Until)
 	isDue := time.Since(f.deliveredAt) >= cmp.Or(f.options.CheckpointInterval, policy.FeedRefreshInterval)
-	if len(f.held)+len(f.gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
+	if len(f.buffered)+len(f.gaps) == 0 && !isAwaited && !isDue || slices.Equal(next, f.delivered) {
 		return nil
 	}
 	changes := f.takeChanges()
 	if isOrdered {
 		count := sort.Search(len(changes), func(index int) bool { return changes[index].Timestamp > checkpoint })
-		f.holdChanges(changes[count:], head.MaxTimestamp)
+		f.bufferChanges(changes[count:], head.MaxTimestamp)
 		changes = changes[:count]
 		for count := f.countBatchChanges(changes); count < len(changes); count = f.countBatchChanges(changes) {
 			f.delivered = f.delivered.clampTimestamps(changes[count-1].Timestamp, head.MaxTimestamp)
@@ -151,7 +151,7 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 	}
 	f.delivered = slices.Clone(next)
 	err := f.deliverBatch(ctx, changes)
-	f.heldReads = slices.DeleteFunc(f.heldReads, func(read heldRead) bool { return len(f.held) == 0 || read.maxTimestamp <= checkpoint })
+	f.bufferedReads = slices.DeleteFunc(f.bufferedReads, func(read bufferedRead) bool { return len(f.buffered) == 0 || read.maxTimestamp <= checkpoint })
 	return err
 }
 

@@ -96,11 +96,11 @@ type follower struct {
 	workerCount int
 	id          identity
 	yield       func(Batch) bool
-	// held has the changes between the frontiers delivered and scanned.
+	// buffered has the changes between the frontiers delivered and scanned.
 	scanned, delivered frontier
-	held               []tree.Entry
-	heldSize           int
-	heldReads          []heldRead
+	buffered           []tree.Entry
+	bufferedSize       int
+	bufferedReads      []bufferedRead
 	deliveredAt        time.Time
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
 	gaps []Gap

@@ -12,8 +12,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// heldRead says that held changes up to maxTimestamp come from a revision that was current at readAt.
-type heldRead struct {
+// bufferedRead says that buffered changes up to maxTimestamp come from a revision that was current at readAt.
+type bufferedRead struct {
 	readAt       time.Time
 	maxTimestamp uint64
 }
@@ -35,10 +35,10 @@ func (f *follower) addGaps(gaps ...Gap) {
 	}
 }
 
-// dropErasedChanges returns changes without what has been erased while the feed held them. An
+// dropErasedChanges returns changes without what has been erased while the feed buffered them. An
 // erasure returns ReclaimDelay after its last purge, so changes that were read since then need no check.
 func (f *follower) dropErasedChanges(ctx context.Context, changes []tree.Entry) ([]tree.Entry, error) {
-	if !slices.ContainsFunc(f.heldReads, func(read heldRead) bool { return time.Since(read.readAt) >= f.reader.Settings.ReclaimDelay }) {
+	if !slices.ContainsFunc(f.bufferedReads, func(read bufferedRead) bool { return time.Since(read.readAt) >= f.reader.Settings.ReclaimDelay }) {
 		return changes, nil
 	}
 	floors, err := f.reader.RecheckChanges(ctx, changes)

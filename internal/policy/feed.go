@@ -14,11 +14,9 @@ const (
 
 	// feedPutInterval is the mean time between the PUTs that one feed spends on checkpoints that nobody has asked for.
 	feedPutInterval = 500 * time.Millisecond
-	// A feed reads feedPollCount idle heads per PollInterval, but each within maxFeedPollRatio intervals.
-	// Owners read ownerPollCount for it, but each within FeedRefreshInterval.
-	feedPollCount    = 8
-	ownerPollCount   = 1
-	maxFeedPollRatio = 8
+	// A feed reads feedPollCount idle heads per PollInterval, but each within as many intervals.
+	// Owners read one per PollInterval for it, but each within FeedRefreshInterval.
+	feedPollCount = 8
 )
 
 // GetCheckpointDelay returns how long a feed postpones a checkpoint that takes a PUT in each of headCount heads.
@@ -29,9 +27,9 @@ func GetCheckpointDelay(headCount int) time.Duration {
 // GetIdlePollInterval returns the time between the GETs of an idle head in a feed of headCount heads.
 // An owner reports its own writes at once, so its GETs find only those of other instances.
 func GetIdlePollInterval(pollInterval time.Duration, headCount int, isSubscribed bool) time.Duration {
-	pollCount, limit := time.Duration(feedPollCount), maxFeedPollRatio*pollInterval
+	cycle := pollInterval * time.Duration(headCount)
 	if isSubscribed {
-		pollCount, limit = ownerPollCount, FeedRefreshInterval
+		return max(min(cycle, FeedRefreshInterval), pollInterval)
 	}
-	return max(min(pollInterval*time.Duration(headCount)/pollCount, limit), pollInterval)
+	return max(min(cycle/feedPollCount, feedPollCount*pollInterval), pollInterval)
 }

@@ -26,7 +26,7 @@ var removalMutations = []Mutation{
 		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)`, ``},
 	}},
 	{"feed-delivers-erased-value", removalTests, "TestFeedDropsHeldChangesThatWereErased", []Edit{
-		{"internal/feed/removals.go", `slices.ContainsFunc(f.heldReads,`, `slices.ContainsFunc(f.heldReads[:0],`},
+		{"internal/feed/removals.go", `slices.ContainsFunc(f.bufferedReads,`, `slices.ContainsFunc(f.bufferedReads[:0],`},
 	}},
 	{"feed-renews-no-protection", removalTests, "TestCursorOutlastsRetentionOnlyWhileItIsProtected", []Edit{
 		{"internal/feed/protection.go", `if f.isProtectionDue() {`, `if false {`},
