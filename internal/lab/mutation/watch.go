@@ -50,6 +50,12 @@ var watchMutations = []Mutation{
 	{"wait-restarts-after-fence", "table", "TestIndexWaitSeesChangeBesideNewCatalog", []Edit{
 		{"internal/read/wait.go", `return w.isAwaited != nil`, `return false`},
 	}},
+	{"wait-shares-earlier-call", scenarios, "TestWaitUsesNoBatchThatWasSentBeforeIt", []Edit{
+		{peerPackage + "/wait_reads.go", `s.storeWaitViews(batch.view, batch.keys)`, `batch.view.Sequence = s.host.RequireFresh().Sequence`},
+	}},
+	{"wait-keeps-its-slot", scenarios, "TestWaitsOnStalledPartitionBlockNoOthers", []Edit{
+		{"internal/engine/wait_step.go", `cancel(errPreempted)`, ``},
+	}},
 	{"wait-shares-no-call", scenarios, "TestWaitsOnOneKeyShareTheirRequests", []Edit{
 		{"internal/read/wait.go", `SharesCalls: true`, `SharesCalls: false`},
 	}},

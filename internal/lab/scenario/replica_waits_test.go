@@ -175,21 +175,26 @@ func TestWaitsOnKeyThatKeepsChangingTakeNoReads(t *testing.T) {
 }
 
 // Each agent's first wait ends at once, and its second one lasts.
-func TestAgentsThatConnectAtOnceTakeOneReadEach(t *testing.T) {
+func TestAgentsThatConnectAtOnceShareTheirCalls(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		keys := formatKeys("a%04d", 50*policy.MaxWaitReadCount)
+		keys := formatKeys("a%04d", 2400)
 		c.operator.commitValues(makePairs(keys, "1")...)
 		f := c.openReplicaFleet()
 		var agents []<-chan string
 		for _, key := range keys {
 			agents = append(agents, f.caller.followKey(key))
 		}
-		time.Sleep(12 * time.Second)
+		time.Sleep(3 * time.Second)
 		for _, values := range agents {
 			requireEqual(c.t, "wake-ups", len(values), 1)
 		}
-		if readCount := f.countReads(); readCount > uint64(len(keys)*11/10) {
-			c.t.Errorf("readCount=%d, expected about %d", readCount, len(keys))
+		if callCount := f.caller.getCounter("peer.calls:succeeded"); callCount > uint64(len(keys)/8) {
+			c.t.Errorf("callCount=%d, expected about %d", callCount, len(keys)/policy.MaxWaitRunCount)
+		}
+		c.operator.commitValues(makePairs(keys, "2")...)
+		time.Sleep(3 * time.Second)
+		for _, values := range agents {
+			requireEqual(c.t, "wake-ups", len(values), 2)
 		}
 	})
 }
@@ -216,5 +221,21 @@ func TestWaitOnTwoKeysSeesChangeOfSecond(t *testing.T) {
 			c.operator.commitValues(pair)
 		}
 		requireNoError(c.t, waitForChannel(c.t, "wake-up", results))
+	})
+}
+
+// The replica has read the first value for an earlier wait when the second wait begins.
+func TestWaitUsesNoBatchThatWasSentBeforeIt(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		c.operator.commitValues("a1=done")
+		reply := f.caller.holdCallReplies(makeInternalKey("a1"))
+		f.caller.followKey("a1")
+		waitForChannel(c.t, "reply of the replica", reply.matched)
+		c.operator.commitValues("a1=replaced")
+		values := f.caller.followKey("a1")
+		time.Sleep(time.Millisecond)
+		reply.releaseCalls()
+		requireEqual(c.t, "value", waitForChannel(c.t, "wake-up", values), "replaced")
 	})
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 var waiterCount = flag.Int("waiter-count", 2000, "count of waits on one key in TestWaitsOnOneKeyShareTheirRequests")
@@ -176,4 +178,24 @@ func TestWaitAfterWakeUpTakesNoReadAndReturnsNoStaleValue(t *testing.T) {
 		requireNoError(c.t, err)
 		requireEqual(c.t, "value", value, "bypassed")
 	})
+}
+
+func TestWaitsOnStalledPartitionBlockNoOthers(t *testing.T) {
+	for _, hasPeers := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			keys := formatKeys("a%03d", 3*policy.MaxWaitRunCount)
+			c.operator.commitValues(append(makePairs(keys, "done"), "b=done")...)
+			waiter := c.openInstance()
+			if hasPeers {
+				waiter = c.openFleet(1).members[0].instance
+			}
+			time.Sleep(5 * time.Second)
+			stalled := waiter.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+			delayed := waiter.startWaiting(keys...)
+			c.requireWakeUps(waiter.startWaiting("b"), 1, 3*time.Second)
+			c.requireWakeUps(delayed, 0, time.Minute)
+			stalled.ReleaseRequests()
+			c.requireWakeUps(delayed, len(keys), 10*time.Second)
+		})
+	}
 }
