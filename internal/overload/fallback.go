@@ -26,6 +26,8 @@ type fallbackBudget struct {
 	// debt is the bytes that the rate had not covered at updatedAt.
 	debt      float64
 	updatedAt time.Time
+	// reservedSize is the expected bytes of the admitted GETs that have not ended.
+	reservedSize int
 	// calmSince is the start of the fallback, or the last time at which the store was busy.
 	calmSince time.Time
 }
@@ -35,35 +37,52 @@ func getFallbackRate(memberCount int, calmTime time.Duration) float64 {
 	return fallbackRate / float64(max(memberCount, 1)) * math.Exp2(min(float64(calmTime)/float64(fallbackDoublingTime), 16))
 }
 
-// getDelay returns the time until a read may download. The burst is one signalMemory at the rate.
-func (b *fallbackBudget) getDelay(memberCount int, isBusy bool) time.Duration {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	now := time.Now()
+func (b *fallbackBudget) recordUseLocked(isBusy bool) {
 	if isBusy || !b.use.isRaised() {
-		b.calmSince = now
+		b.calmSince = time.Now()
 	}
 	b.use.raiseSignal()
-	rate := getFallbackRate(memberCount, now.Sub(b.calmSince))
-	b.debt, b.updatedAt = max(b.debt-rate*now.Sub(b.updatedAt).Seconds(), 0), now
-	return time.Duration(b.debt/rate*float64(time.Second)) - signalMemory
 }
 
-// AdmitFallback returns nil if a call that none of memberCount members answers may use the store. A commit always
-// may. While the budget is spent, a read with a deadline gets ErrShed, and any other waits.
-func (s *State) AdmitFallback(ctx context.Context, memberCount int) error {
-	for {
-		delay := s.fallback.getDelay(memberCount, s.isStoreBusy())
-		if delay <= 0 || GetPriority(ctx) > PriorityRead {
-			return nil
-		}
-		if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
-			return ErrShed
-		}
-		if err := background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2)); err != nil {
-			return err
-		}
+// reserveBytes reports whether a GET may start, and then reserves size. The burst is one signalMemory at the rate.
+func (b *fallbackBudget) reserveBytes(size, memberCount int, isBusy, isExempt bool) bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.recordUseLocked(isBusy)
+	now := time.Now()
+	rate := getFallbackRate(memberCount, now.Sub(b.calmSince))
+	b.debt, b.updatedAt = max(b.debt-rate*now.Sub(b.updatedAt).Seconds(), 0), now
+	if !isExempt && b.debt+float64(b.reservedSize) > rate*signalMemory.Seconds() {
+		return false
 	}
+	b.reservedSize += size
+	return true
+}
+
+// ReserveFallback reports whether a call that none of memberCount members answers may download about size bytes. If so, ReleaseFallback
+// must follow. A commit always may. While the budget is spent, a read with a deadline gets ErrShed. Any other waits, and then tries the members again.
+func (s *State) ReserveFallback(ctx context.Context, memberCount, size int) (isReserved bool, err error) {
+	if s.fallback.reserveBytes(size, memberCount, s.isStoreBusy(), GetPriority(ctx) > PriorityRead) {
+		return true, nil
+	}
+	if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
+		return false, ErrShed
+	}
+	return false, background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2))
+}
+
+// ReleaseFallback ends a successful ReserveFallback of size. RecordDownload has counted the actual bytes.
+func (s *State) ReleaseFallback(size int) {
+	s.fallback.mutex.Lock()
+	defer s.fallback.mutex.Unlock()
+	s.fallback.reservedSize -= size
+}
+
+// RecordFallback reports a call that reaches its owner through the store.
+func (s *State) RecordFallback() {
+	s.fallback.mutex.Lock()
+	defer s.fallback.mutex.Unlock()
+	s.fallback.recordUseLocked(false)
 }
 
 // isStoreBusy reports the first signs of an overload, at which commits still succeed.

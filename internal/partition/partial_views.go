@@ -97,7 +97,7 @@ func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshnes
 		if view := m.replies.FindRecentPartialView(start, freshness.MaxAge); view != nil {
 			return view, nil
 		}
-		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LoadPartialView(ctx, start, Freshness{}, extent) })
+		return m.locations.ShareCall(ctx, start, func() (*View, error) { return m.Peers.LocateHead(ctx, start, extent) })
 	})
 }
 
@@ -105,7 +105,7 @@ func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshnes
 func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*View, error) {
 	ctx, step := telemetry.BeginStep(ctx, telemetry.StepReadHead, start)
 	defer step.EndStep()
-	if m.Peers != nil && needed.extent != nil {
+	for m.Peers != nil && needed.extent != nil {
 		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
 			return cached, nil
 		}
@@ -113,11 +113,26 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)
-		if err := m.Overload.AdmitFallback(ctx, m.Peers.Mesh.GetRosterSize()); err != nil {
-			return nil, err
+		if view, err := m.bypassOwner(ctx, start, needed.Freshness); view != nil || err != nil {
+			return view, err
 		}
 	}
 	return m.heads.LoadView(ctx, start, needed.Freshness)
+}
+
+// bypassOwner loads a head from the store within the fallback budget. It returns neither a view nor an error after a wait for that budget.
+func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Freshness) (*View, error) {
+	expectedSize := 0 // The count of calls before the instance has joined is limited already.
+	if cached := m.heads.GetView(start); cached != nil {
+		expectedSize = cached.MemorySize
+	} else if m.Peers.Mesh.GetMemberCount() > 0 {
+		expectedSize = head.GetShape(m.Settings, true).FlushSize
+	}
+	if isReserved, err := m.Overload.ReserveFallback(ctx, m.Peers.Mesh.GetRosterSize(), expectedSize); !isReserved {
+		return nil, err
+	}
+	defer m.Overload.ReleaseFallback(expectedSize)
+	return m.heads.LoadView(ctx, start, freshness)
 }
 
 func (h routeHost) LoadStoredView(ctx context.Context, start string, freshness Freshness) (*View, error) {

@@ -37,9 +37,9 @@ func (m *Manager) LoadHeadForWrite(ctx context.Context, key string, freshness Fr
 	return m.LocateHead(ctx, key, freshness)
 }
 
-// LoadKeyForWrite is LoadHeadForWrite for a caller that reads key from the view: in peer mode too, freshness applies and key's intents are present.
+// LoadKeyForWrite is LoadHeadForWrite for a caller that reads key from the view: with a reachable owner too, freshness applies and key's intents are present.
 func (m *Manager) LoadKeyForWrite(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	if m.Peers == nil {
+	if m.Peers == nil || m.Peers.Mesh.IsIsolated() {
 		return m.LoadHeadForWrite(ctx, key, freshness)
 	}
 	return m.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)

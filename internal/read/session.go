@@ -352,8 +352,8 @@ func (s *Session) GetEntries(ctx context.Context, keys ...string) ([]tree.Entry,
 	entries, batches := make([]tree.Entry, len(keys)), s.reader.groupKeys(ctx, keys)
 	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
 		key := keys[index]
-		if s.snapshot == nil {
-			// Fetch the nodes beside the head.
+		if s.snapshot == nil && !s.reader.Overload.IsFallingBack() {
+			// Fetch the nodes beside the head, unless the fallback budget may refuse that.
 			if view := s.reader.Partitions.FindCachedHead(ctx, key); view != nil && view.Sequence < s.getFreshness().Sequence &&
 				time.Since(view.RequestedAt).Seconds()*view.Load.GetRate() < policy.MaxMissedWriteCount {
 				s.reader.PrefetchVersion(ctx, view, key)

@@ -25,7 +25,7 @@ func (a *attempt) needsAbsenceSearch(commit *head.Request) bool {
 // An owner caches few leaves, so its own search would add a round trip to the request. This one overlaps the
 // prewrites, and uses the caches of the replicas. What remains is a search of the nodes written since.
 func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View, checks []head.Write) uint64 {
-	if !view.IsPartial() || len(checks) == 0 || len(view.LiveRoot) == 0 {
+	if !view.IsPartial() || len(checks) == 0 || len(view.LiveRoot) == 0 || a.partitions.Peers.Mesh.IsIsolated() {
 		return 0
 	}
 	extent := head.NewExtent(keyrange.ForKey(checks[0].Key))

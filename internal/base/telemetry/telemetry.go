@@ -80,6 +80,7 @@ const (
 	OwnerRequest
 	OwnerRelayed
 	OwnerBypassed
+	OwnerMailboxCall
 	OwnerPartialViewExpired
 	OwnerMerge
 	OwnerSplit
@@ -130,7 +131,7 @@ var counterNames = [counterCount]string{
 	CombineOutdated: "combining:outdated", CombineCPULimited: "combining:starved",
 	OwnerRead: "owner:read", OwnerSliceRead: "owner:slice_read", OwnerRequest: "owner:request", OwnerRelayed: "owner:relayed",
 	OwnerBypassed: "owner:bypassed", OwnerPartialViewExpired: "owner:partial_view_expired", OwnerRevisionRead: "owner:revision_read", OwnerBarrier: "owner:barrier",
-	OwnerMerge: "owner:merge", OwnerSplit: "owner:split",
+	OwnerMerge: "owner:merge", OwnerSplit: "owner:split", OwnerMailboxCall: "owner:mailbox_call",
 	ReplicaRead: "replica:read", ReplicaRevisionRead: "replica:revision_read", ReplicaNotified: "replica:notified", ReplicaValidated: "replica:validated", ReplicaHedged: "replica:hedged",
 	ReplicaOwnerBypassed: "replica:owner_bypassed", ReplicaNodePrefetched: "replica:node_prefetched", ReplicaSlicesChanged: "replica:slices_changed",
 	PeerCallSucceeded: "peer.calls:succeeded", PeerCallFailed: "peer.calls:failed",

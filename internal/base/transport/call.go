@@ -23,6 +23,14 @@ func NewHeader(ctx context.Context) Header {
 	return header
 }
 
+// NewContext returns the context of the handler of a request that has arrived at receivedAt.
+func (h Header) NewContext(ctx context.Context, receivedAt time.Time) (context.Context, context.CancelFunc) {
+	if ctx = overload.WithPriority(ctx, h.Priority); h.Timeout == 0 {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, receivedAt.Add(h.Timeout))
+}
+
 // Call is a received request, for which Server.ReserveHandler has succeeded.
 type Call struct {
 	Header
@@ -37,13 +45,10 @@ func (c *Call) RunHandler(ctx context.Context, server Server) (reply []byte, isA
 	if !server.AuthorizeKey(ctx, c.Caller) { // The member may have been evicted since it connected.
 		return nil, false
 	}
-	if c.Timeout != 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, c.ReceivedAt.Add(c.Timeout))
-		defer cancel()
-	}
+	ctx, cancel := c.NewContext(ctx, c.ReceivedAt)
+	defer cancel()
 	if ctx.Err() != nil {
 		return nil, true
 	}
-	return server.HandleMessage(overload.WithPriority(ctx, c.Priority), c.Caller, c.Request), true
+	return server.HandleMessage(ctx, c.Caller, c.Request), true
 }

@@ -51,10 +51,16 @@ func (s *Service) SelectInboxCount(next *head.Head) uint64 {
 	if r := s.readers.byStart[next.Keys.Start]; r != nil {
 		writeRate = r.getWriteRateLocked()
 	}
-	if s.Settings.CombineRate == 0 || next.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(roundTrip) {
+	switch count := max(policy.GetInboxCount(writeRate, roundTrip)+1, next.Load.InboxCount) - 1; {
+	case s.Settings.CombineRate == 0:
 		return 0
+	case s.Overload.IsFallingBack() && next.Load.InboxCount > 0: // The head has a mailbox.
+		return max(count, 2) // That count lengthens head.Load.GetResultRetention.
+	case next.GetRevisionRate(s.store.GetConvergentMicros()) < policy.GetMinInboxRevisionRate(roundTrip):
+		return 0
+	default:
+		return count
 	}
-	return max(policy.GetInboxCount(writeRate, roundTrip)+1, next.Load.InboxCount) - 1
 }
 
 // hasBecomeIdle reports whether the inboxes that view names are left from an earlier load.
@@ -120,7 +126,7 @@ func (r *inboxReader) startReads() (interval policy.Interval, isNamed bool) {
 	if time.Since(r.receivedAt) < memory {
 		return policy.GetInboxInterval(namedCount), isNamed
 	}
-	return policy.IdleInboxInterval, isNamed
+	return policy.InboxInterval, isNamed
 }
 
 func (r *inboxReader) readInbox(ctx context.Context, name string, state *inboxState) {

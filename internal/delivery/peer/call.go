@@ -83,13 +83,18 @@ func (s *Service) CallMember(ctx context.Context, member mesh.MemberID, method m
 	} else if reply, err = s.Mesh.CallMember(ctx, member, method, payload); err == nil {
 		s.answeredAt.Store(int64(s.store.GetUptime()))
 	}
-	switch {
-	case err == nil && len(reply) > 0:
+	if err == nil && len(reply) > 0 {
 		return codec.TakeBytes(reply), nil
-	case ctx.Err() != nil:
-		return nil, ctx.Err()
 	}
-	return nil, errors.Join(ErrNoOwner, err)
+	return nil, explainFailure(ctx, err)
+}
+
+// explainFailure returns the error of a call without a reply. cause may be nil.
+func explainFailure(ctx context.Context, cause error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return errors.Join(ErrNoOwner, cause)
 }
 
 // CallOwner is CallMember for the first available owner of hash. It repeats a call that an overloaded owner refuses, or
@@ -100,13 +105,17 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		owner, found := s.Mesh.FindOwner(hash)
 		if !found && s.waitUntilJoined(ctx) {
 			continue
-		} else if !found {
-			break
 		}
 		if mayBeHandled && overload.GetPriority(ctx) == overload.PriorityRunningCommit {
 			ctx = overload.WithPriority(ctx, overload.PriorityInDoubt)
 		}
-		reply, err := s.CallMember(ctx, owner, method, payload)
+		var reply *codec.Decoder
+		var err error
+		if found {
+			reply, err = s.CallMember(ctx, owner, method, payload)
+		} else {
+			reply, err = s.callMailbox(ctx, method, payload)
+		}
 		if mayBeHandled = mayBeHandled || !errors.Is(err, transport.ErrRefused); errors.Is(err, mesh.ErrUnavailable) {
 			failedCount++
 			continue
@@ -135,7 +144,7 @@ func (s *Service) waitUntilJoined(ctx context.Context) bool {
 	return isJoining && s.unjoinedCallCount.Add(1) > policy.MaxUnjoinedCallCount && background.SleepFor(ctx, s.store.GetRoundTrip()) == nil
 }
 
-// GetTimeWithoutOwner returns the time since the last reply of another member, or since the start.
+// GetTimeWithoutOwner returns the time since the last reply of another member or use of a mailbox, or since the start.
 func (s *Service) GetTimeWithoutOwner() time.Duration {
-	return s.store.GetUptime() - time.Duration(s.answeredAt.Load())
+	return s.store.GetUptime() - time.Duration(max(s.answeredAt.Load(), s.mailboxUsedAt.Load()))
 }

@@ -138,5 +138,6 @@ func (s *Service) loadOwnedView(ctx context.Context, query *headQuery) (*servedV
 	if err != nil {
 		return nil, err
 	}
+	s.noticeServedView(view)
 	return s.revisions.retainStoredView(view), nil
 }

@@ -48,8 +48,10 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	// A former owner that kept writing would race with the new one.
 	hasOtherOwner := hasOwner && owner != s.Mesh.GetSelf()
 	isFormerOwner := hasOtherOwner && (len(r.writes) > 0 || !s.Mesh.IsHealthy())
+	hasMailbox := !hasOwner && s.mailboxes.IsKnownOpen(r.start)
 	for _, p := range requests {
 		r.setWriting(p, isWriting)
+		canCall := hasOwner || hasMailbox && p.Extent != nil
 		switch c := r.calls[p]; {
 		case p.IsUnattended:
 			// The owner would post it to this instance again. A combiner also receives each
@@ -59,7 +61,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 			declined = append(declined, p) // The last PUT has applied it, and the next route reports that.
 		case p.IsForwarded && isFormerOwner && !p.IsDeferrable:
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
-		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !hasOwner || isWriting), isWriting && p.IsDeferrable:
+		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !canCall || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true

@@ -17,7 +17,9 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
+	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
@@ -97,6 +99,11 @@ type Service struct {
 	subscriber      *subscriber
 	notifier        notifier
 	waitReads       waitReads
+	mailboxes       *mailbox.Service
+	busyHeads       keyed.Map[busyState]
+	// mailboxUsedAt is the uptime at which this instance last found a mailbox open, or received a call in one.
+	mailboxUsedAt atomic.Int64
+
 	// forwardedAt is the uptime at which the last forwarded request arrived, or 0.
 	forwardedAt atomic.Int64
 	// answeredAt is the uptime at the last reply of another member.
@@ -112,6 +119,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 		handlers: map[mesh.Method]mesh.Handler{}, revisions: newRevisionCache(store.Settings.CacheSize / revisionCacheRatio),
 		sliceMaps: newSliceMaps(), forwardedLoads: forwardedLoads{byStart: map[string][]slicing.Load{}},
 	}
+	s.mailboxes = mailbox.NewService(store, names)
 	// New fails only for a size below 1.
 	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
 	s.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)

@@ -91,8 +91,8 @@ func (m *sliceMaps) putLaterMap(e *codec.Encoder, start string, knownVersion uin
 
 // GetSliceMap returns the slices to which this instance sends the reads of the head at start.
 func (s *Service) GetSliceMap(start string) slicing.Map {
-	if s.Mesh.HasLegacyMembers() {
-		return slicing.Map{} // A replica could be placed on a member that lacks its methods.
+	if s.Mesh.HasLegacyMembers() || s.Mesh.IsIsolated() {
+		return slicing.Map{} // A replica could be on a member that lacks its methods, and has no mailbox.
 	}
 	return s.sliceMaps.getMap(start)
 }
@@ -100,6 +100,10 @@ func (s *Service) GetSliceMap(start string) slicing.Map {
 // recordLoad counts load of a head that this instance owns. It plans the slices when that is due.
 func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
 	start := owned.Keys.Start
+	if s.Mesh.IsIsolated() {
+		s.sliceMaps.sampledHeads.Remove(start) // The reads return with the network, and then need the same replicas.
+		return
+	}
 	sampled, found := s.sliceMaps.sampledHeads.Get(start)
 	if !found {
 		sampled = &sampledHead{plannedAt: time.Now(), startedCount: s.sliceMaps.startedCount.Load()}

@@ -48,6 +48,9 @@ func getForwardedRequest(d *codec.Decoder) *forwardedRequest {
 }
 
 func (s *Service) forwardRequest(ctx context.Context, f *forwardedRequest) (result delivery.Result, err error) {
+	if f.isDeferrable && s.needsMailbox(f.start) {
+		return s.postResolve(ctx, f)
+	}
 	sentAt := time.Now()
 	d, err := s.CallOwner(ctx, HashHead(f.start), methodSubmitRequest, encodeForwardedRequest(f))
 	if err != nil {
@@ -70,6 +73,7 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	if err != nil {
 		return err
 	}
+	s.noticeServedView(view)
 	result, err := s.applyRequest(ctx, view, f)
 	if err != nil {
 		return err

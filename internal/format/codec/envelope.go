@@ -41,6 +41,9 @@ const (
 	KindCursor        Kind = 'C'
 	KindFeedCursor    Kind = 'F'
 	KindToken         Kind = 'T'
+
+	KindMailboxSlot    Kind = 'm'
+	KindMailboxReplies Kind = 'r'
 )
 
 const (

@@ -1,0 +1,93 @@
+package mailbox
+
+import (
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+)
+
+// postedCall is an entry of a slot.
+type postedCall struct {
+	transport.Header
+	// id is random. postedAt is the convergent time of the PUT that has added the entry.
+	id, postedAt uint64
+	needsReply   bool
+	request      string
+}
+
+// reply answers the call with id. payload is empty if the owner is overloaded, or if it would exceed MaxMessageSize.
+type reply struct {
+	id           uint64
+	isOverloaded bool
+	payload      string
+}
+
+// replyObject is the object that the owner writes.
+type replyObject struct {
+	// writtenAt is a convergent time. slotCount is 0 if the mailbox is closed.
+	writtenAt, slotCount uint64
+	// view is the result of Owner.EncodeView.
+	view    string
+	replies []reply
+}
+
+// encodeSlot returns a body that never repeats, because the last of calls has a new pair of id and postedAt.
+func encodeSlot(calls []postedCall) []byte {
+	var e codec.Encoder
+	codec.PutList(&e, calls, func(e *codec.Encoder, c postedCall) {
+		e.PutByte(byte(c.Priority))
+		e.PutInt(int64(c.Timeout))
+		e.PutUint(c.id)
+		e.PutUint(c.postedAt)
+		e.PutBool(c.needsReply)
+		e.PutString(c.request)
+	})
+	return codec.SealTransientEnvelope(codec.KindMailboxSlot, e.Bytes)
+}
+
+func decodeSlot(body []byte) []postedCall {
+	return decodeObject(codec.KindMailboxSlot, body, func(d *codec.Decoder) []postedCall {
+		return codec.GetList(d, func(d *codec.Decoder) postedCall {
+			header := transport.Header{Priority: overload.Priority(d.GetByte()), Timeout: time.Duration(d.GetInt())}
+			return postedCall{header, d.GetUint(), d.GetUint(), d.GetBool(), d.GetString()}
+		})
+	})
+}
+
+// encodeReplyObject needs a random nonce, so that the body does not repeat.
+func encodeReplyObject(o replyObject, nonce uint64) []byte {
+	var e codec.Encoder
+	e.PutUint(nonce)
+	e.PutUint(o.writtenAt)
+	e.PutUint(o.slotCount)
+	e.PutString(o.view)
+	codec.PutList(&e, o.replies, func(e *codec.Encoder, r reply) {
+		e.PutUint(r.id)
+		e.PutBool(r.isOverloaded)
+		e.PutString(r.payload)
+	})
+	return codec.SealTransientEnvelope(codec.KindMailboxReplies, e.Bytes)
+}
+
+func decodeReplyObject(body []byte) replyObject {
+	return decodeObject(codec.KindMailboxReplies, body, func(d *codec.Decoder) replyObject {
+		d.GetUint()
+		return replyObject{d.GetUint(), d.GetUint(), d.GetString(), codec.GetList(d, func(d *codec.Decoder) reply {
+			return reply{d.GetUint(), d.GetBool(), d.GetString()}
+		})}
+	})
+}
+
+// decodeObject returns the zero Content for a body that is absent, damaged or overwritten by an erasure. Callers post again.
+func decodeObject[Content any](kind codec.Kind, body []byte, decode func(*codec.Decoder) Content) (empty Content) {
+	d, err := codec.OpenEnvelope(kind, body)
+	if err != nil {
+		return empty
+	}
+	if decoded := decode(d); d.FinishDecoding() == nil {
+		return decoded
+	}
+	return empty
+}

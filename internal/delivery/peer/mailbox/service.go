@@ -1,0 +1,124 @@
+// Package mailbox carries calls to the owner of a head through the store, while no member is reachable. See journal/peer-cut.md.
+//
+// A mailbox is one directory. Callers add calls to its slots with conditional PUTs. The owner polls the slots, and writes
+// the reply object, which callers poll. That also has the count of slots and a partial view of the head.
+//
+// Like the network, a mailbox may lose, repeat or delay a call, and two members may serve it at once. A reply always comes
+// from a handler that started after its call. Clocks only decide when a call is dropped, and whether a mailbox counts as open.
+package mailbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/instance"
+	"github.com/nuvola-fleet/ledger/internal/base/keyed"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+const (
+	// MaxMessageSize bounds a request and a reply, because the other callers of the head download them too.
+	MaxMessageSize = 32 << 10
+	// maxBatchSize bounds the requests that one PUT adds to a slot, and the replies in a reply object.
+	maxBatchSize = 32 * MaxMessageSize
+	// maxStatusCount bounds the mailboxes whose status an instance caches.
+	maxStatusCount = 4096
+)
+
+// ErrClosed means that no owner serves a mailbox. A call with this error may have been handled, or may be later.
+var ErrClosed = errors.New("the mailbox is closed")
+
+// Service is one instance as a caller and as an owner of mailboxes.
+type Service struct {
+	instance.Services
+	store *storeio.Client
+	names storeio.Names
+
+	// These are indexed by the start key of the head.
+	statuses    *lru.Cache[string, status]
+	statusReads background.SharedCalls[string, status]
+	senders     keyed.Map[senderState]
+}
+
+// status is what a GET of a reply object has returned at readAt. slotCount is 0 if the mailbox is closed.
+type status struct {
+	slotCount uint64
+	view      string
+	readAt    time.Time
+}
+
+// NewService returns a Service. It sends no request until it is used.
+func NewService(store *storeio.Client, names storeio.Names) *Service {
+	statuses, _ := lru.New[string, status](maxStatusCount) // New fails only for a size below 1.
+	return &Service{Services: store.Services, store: store, names: names, statuses: statuses}
+}
+
+// getPrefix returns a directory per head, because stores limit the request rate of each. An erasure overwrites all objects below the outboxes.
+func (s *Service) getPrefix(start string) string {
+	id := head.GetID(start)
+	return fmt.Sprintf("%s%x/", s.names.GetAllOutboxesPrefix(), id[:])
+}
+
+func (s *Service) getSlotName(start string, index uint64) string {
+	return fmt.Sprintf("%sslot-%d", s.getPrefix(start), index)
+}
+
+func (s *Service) getReplyObjectName(start string) string { return s.getPrefix(start) + "replies" }
+
+// IsKnownOpen reports whether a recent GET has found the mailbox of the head at start open.
+func (s *Service) IsKnownOpen(start string) bool {
+	known, _ := s.statuses.Get(start)
+	return known.slotCount > 0 && time.Since(known.readAt) < s.store.GetDelay(policy.MailboxTimeout)
+}
+
+// LoadView returns what Owner.EncodeView has returned for the head at start, from a GET that is at most maxAge old, or ErrClosed.
+func (s *Service) LoadView(ctx context.Context, start string, maxAge policy.Delay) (string, error) {
+	known, found := s.statuses.Get(start)
+	if known.slotCount == 0 {
+		maxAge = policy.InboxInterval
+	}
+	if !found || time.Since(known.readAt) >= s.store.GetDelay(maxAge) {
+		var err error
+		known, err = s.statusReads.ShareCall(ctx, start, func() (status, error) {
+			current, _, err := s.readReplyObject(ctx, start)
+			return current, err
+		})
+		if err != nil {
+			return "", err
+		}
+	}
+	if known.slotCount == 0 {
+		return "", ErrClosed
+	}
+	return known.view, nil
+}
+
+// readReplyObject sends a GET, and caches the status.
+func (s *Service) readReplyObject(ctx context.Context, start string) (status, []reply, error) {
+	requestedAt := s.store.GetConvergentMicros()
+	object, err := s.store.GetObject(ctx, s.getReplyObjectName(start), objectstore.NoETag)
+	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
+		return status{}, nil, err
+	}
+	decoded := decodeReplyObject(object.Body)
+	current := status{readAt: time.Now()}
+	if s.isWithin(policy.MailboxTimeout, decoded.writtenAt, requestedAt) || s.isWithin(policy.MailboxTimeout, decoded.writtenAt, s.store.GetConvergentMicros()) {
+		current.slotCount, current.view = min(decoded.slotCount, policy.MaxInboxCount), strings.Clone(decoded.view)
+	}
+	s.statuses.Add(strings.Clone(start), current)
+	return current, decoded.replies, nil
+}
+
+// isWithin reports whether two convergent times differ by at most timeout.
+func (s *Service) isWithin(timeout policy.Timeout, first, second uint64) bool {
+	return head.GetDistance(first, second) <= uint64(s.store.GetDelay(timeout).Microseconds())
+}

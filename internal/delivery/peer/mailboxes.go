@@ -1,0 +1,172 @@
+package peer
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// An isolated owner opens the mailboxes of its busy heads, and an isolated caller sends the calls of its transactions
+// there. Only the owner then reads the head and its nodes, as with a working network. A request is a method and its payload.
+
+func isMailboxMethod(method mesh.Method) bool {
+	return method == methodSubmitRequest || method == methodReadOwner || method == methodReadRevision || method == methodReadHead
+}
+
+// needsMailbox reports whether this instance can reach the owner of the head at start only through the store.
+func (s *Service) needsMailbox(start string) bool { return s.Mesh.IsIsolated() && !s.ownsHead(start) }
+
+// loadMailboxView returns the encoded partial view in the mailbox of the head at start, or ErrNoOwner.
+func (s *Service) loadMailboxView(ctx context.Context, start string, maxAge policy.Delay) (string, error) {
+	for {
+		view, err := s.mailboxes.LoadView(ctx, start, maxAge)
+		if err == nil {
+			s.recordMailboxUse()
+			return view, nil
+		}
+		silence := s.store.GetUptime() - time.Duration(s.answeredAt.Load())
+		if !errors.Is(err, mailbox.ErrClosed) || silence > s.store.GetDelay(policy.GetMailboxOpeningTimeout(s.Mesh.GetRosterSize())) {
+			return "", explainFailure(ctx, err)
+		}
+		if background.SleepFor(ctx, s.store.GetDelay(policy.InboxInterval)) != nil || !s.Mesh.IsIsolated() {
+			return "", explainFailure(ctx, mesh.ErrUnavailable)
+		}
+	}
+}
+
+// callMailbox is CallMember for an owner that this instance does not reach. Reads are too many for a PUT each.
+func (s *Service) callMailbox(ctx context.Context, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+	if !s.Mesh.IsIsolated() || !isMailboxMethod(method) || overload.GetPriority(ctx) <= overload.PriorityRead || len(payload) >= mailbox.MaxMessageSize {
+		return nil, ErrNoOwner
+	}
+	start := codec.TakeBytes(payload).GetString()
+	if _, err := s.loadMailboxView(ctx, start, policy.MailboxTimeout); err != nil {
+		return nil, err
+	}
+	deadline, hasDeadline := ctx.Deadline()
+	if hasDeadline && time.Until(deadline) < s.store.GetDelay(5*policy.InboxInterval) && overload.GetPriority(ctx) < overload.PriorityInDoubt {
+		return nil, transport.ErrUnsent // A Commit would probably have an unknown outcome.
+	}
+	reply, err := s.mailboxes.SendCall(ctx, start, append([]byte{byte(method)}, payload...), true)
+	switch {
+	case len(reply) > 0:
+		return codec.TakeBytes(reply), nil
+	case errors.Is(err, mailbox.ErrClosed):
+		err = mesh.ErrUnavailable
+	}
+	return nil, explainFailure(ctx, err)
+}
+
+// postResolve is forwardRequest for a deferrable Resolve, which counts as done once it is in the mailbox.
+func (s *Service) postResolve(ctx context.Context, f *forwardedRequest) (delivery.Result, error) {
+	view, err := s.decodeMailboxView(ctx, f.start, policy.MailboxTimeout)
+	if err == nil && !view.Keys.ContainsKey(f.request.RoutingKey) {
+		return delivery.Result{Outcome: head.Outcome{Code: head.CodeWrongRange}, View: view}, nil
+	}
+	if err == nil {
+		_, err = s.mailboxes.SendCall(ctx, f.start, append([]byte{byte(methodSubmitRequest)}, encodeForwardedRequest(f)...), false)
+	}
+	return delivery.Result{Outcome: head.Outcome{Code: head.CodeDone}, View: view}, err
+}
+
+// LocateHead returns a partial view of a revision that the owner has lately known. It may lack the intents of extent.
+func (s *Service) LocateHead(ctx context.Context, start string, extent *head.Extent) (*delivery.View, error) {
+	if s.needsMailbox(start) {
+		return s.decodeMailboxView(ctx, start, policy.Interval(0))
+	}
+	return s.LoadPartialView(ctx, start, delivery.Freshness{}, extent)
+}
+
+func (s *Service) decodeMailboxView(ctx context.Context, start string, maxAge policy.Delay) (*delivery.View, error) {
+	view, err := s.loadMailboxView(ctx, start, maxAge)
+	if err != nil {
+		return nil, err
+	}
+	return s.decodeView(codec.NewDecoder(view), start, time.Now())
+}
+
+func (s *Service) recordMailboxUse() {
+	s.mailboxUsedAt.Store(int64(s.store.GetUptime()))
+	s.Overload.RecordFallback()
+}
+
+// busyHead implements mailbox.Owner.
+type busyHead struct {
+	*Service
+	start string
+}
+
+// isBusy reports whether writers that race for view's head would mostly lose.
+func isBusy(view *delivery.View) bool { return view.Load.InboxCount > 0 || view.Load.Group != 0 }
+
+// noticeServedView starts watchIsolation for a busy head.
+func (s *Service) noticeServedView(view *delivery.View) {
+	if !isBusy(view) {
+		return
+	}
+	s.busyHeads.UpdateState(view.Keys.Start, func(state *busyState) bool {
+		if state.servedAt.IsZero() {
+			s.Tasks.StartGoroutine(busyHead{s, strings.Clone(view.Keys.Start)}.watchIsolation)
+		}
+		state.servedAt, state.requestRate = time.Now(), view.Load.GetRate()
+		return true
+	})
+}
+
+// busyState is the last call of noticeServedView for a head.
+type busyState struct {
+	servedAt    time.Time
+	requestRate float64
+}
+
+// watchIsolation serves the mailbox whenever the instance is isolated, until the head has had no call for a while.
+func (h busyHead) watchIsolation(ctx context.Context) {
+	for isRecent := true; isRecent && background.SleepFor(ctx, h.store.GetDelay(policy.Timeout(policy.InboxInterval))) == nil; {
+		var requestRate float64
+		h.busyHeads.UpdateState(h.start, func(state *busyState) bool {
+			requestRate, isRecent = state.requestRate, time.Since(state.servedAt) < h.getMaxIdleTime()
+			return isRecent
+		})
+		if isRecent && h.Mesh.IsIsolated() && h.ownsHead(h.start) {
+			h.mailboxes.ServeCalls(ctx, h.start, h, 2*requestRate) // The rate omits Resolves.
+		}
+	}
+}
+
+// getMaxIdleTime outlasts the time that the members need to detect their isolation.
+func (h busyHead) getMaxIdleTime() time.Duration { return h.store.GetDelay(3 * policy.MailboxTimeout) }
+
+// ShouldServe keeps the mailbox open after the isolation while callers still use it.
+func (h busyHead) ShouldServe(idleTime time.Duration) bool {
+	return h.ownsHead(h.start) && (idleTime < h.store.GetDelay(policy.InboxMemory) || h.Mesh.IsIsolated() && idleTime < h.getMaxIdleTime())
+}
+
+func (h busyHead) EncodeView(ctx context.Context) ([]byte, error) {
+	view, err := h.host.LoadStoredView(ctx, h.start, delivery.Freshness{MaxAge: h.store.GetDelay(policy.InboxMemory)})
+	if err != nil {
+		return nil, err
+	}
+	var e codec.Encoder
+	err = h.encodeView(ctx, &e, view, &head.Extent{Keys: keyrange.ForKey(h.start)})
+	return e.Bytes, err
+}
+
+func (h busyHead) HandleCall(ctx context.Context, request []byte) ([]byte, error) {
+	if len(request) == 0 || !isMailboxMethod(mesh.Method(request[0])) {
+		return nil, nil // The caller uses the store itself.
+	}
+	h.recordMailboxUse()
+	return h.Mesh.CallMember(ctx, h.Mesh.GetSelf(), mesh.Method(request[0])|relayedMethodFlag, request[1:])
+}
