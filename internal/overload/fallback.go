@@ -45,14 +45,14 @@ func (b *fallbackBudget) recordUseLocked(isBusy bool) {
 }
 
 // reserveBytes reports whether a GET may start, and then reserves size. The burst is one signalMemory at the rate.
-func (b *fallbackBudget) reserveBytes(size, memberCount int, isBusy, isExempt bool) bool {
+func (b *fallbackBudget) reserveBytes(size, memberCount int, isBusy bool) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.recordUseLocked(isBusy)
 	now := time.Now()
 	rate := getFallbackRate(memberCount, now.Sub(b.calmSince))
 	b.debt, b.updatedAt = max(b.debt-rate*now.Sub(b.updatedAt).Seconds(), 0), now
-	if !isExempt && b.debt+float64(b.reservedSize) > rate*signalMemory.Seconds() {
+	if b.debt+float64(b.reservedSize) > rate*signalMemory.Seconds() {
 		return false
 	}
 	b.reservedSize += size
@@ -62,7 +62,11 @@ func (b *fallbackBudget) reserveBytes(size, memberCount int, isBusy, isExempt bo
 // ReserveFallback reports whether a call that none of memberCount members answers may download about size bytes. If so, ReleaseFallback
 // must follow. A commit always may. While the budget is spent, a read with a deadline gets ErrShed. Any other waits, and then tries the members again.
 func (s *State) ReserveFallback(ctx context.Context, memberCount, size int) (isReserved bool, err error) {
-	if s.fallback.reserveBytes(size, memberCount, s.isStoreBusy(), GetPriority(ctx) > PriorityRead) {
+	if GetPriority(ctx) > PriorityRead {
+		s.RecordFallback()
+		return true, nil
+	}
+	if s.fallback.reserveBytes(size, memberCount, s.isStoreBusy()) {
 		return true, nil
 	}
 	if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
@@ -72,10 +76,12 @@ func (s *State) ReserveFallback(ctx context.Context, memberCount, size int) (isR
 }
 
 // ReleaseFallback ends a successful ReserveFallback of size. RecordDownload has counted the actual bytes.
-func (s *State) ReleaseFallback(size int) {
-	s.fallback.mutex.Lock()
-	defer s.fallback.mutex.Unlock()
-	s.fallback.reservedSize -= size
+func (s *State) ReleaseFallback(ctx context.Context, size int) {
+	if GetPriority(ctx) <= PriorityRead {
+		s.fallback.mutex.Lock()
+		defer s.fallback.mutex.Unlock()
+		s.fallback.reservedSize -= size
+	}
 }
 
 // RecordFallback reports a call that reaches its owner through the store.

@@ -61,20 +61,24 @@ func TestShortageOfCPURefusesReadsBeforeRunningCommits(t *testing.T) {
 }
 
 func TestFallbackBoundsTheBytesOfReadsButNotOfCommits(t *testing.T) {
-	const memberCount, headSize, seconds = 600, 100 << 10, 10
+	const memberCount, headSize, seconds, latency = 600, 100 << 10, 10, 400 * time.Millisecond
 	synctest.Test(t, func(t *testing.T) {
 		s, sizes := NewState(Environment{MaxLag: time.Second, AddJitter: addNoJitter}), map[Priority]int{}
 		for range 100 * seconds {
 			for _, priority := range []Priority{PriorityRead, PriorityNewCommit} {
 				ctx, cancel := context.WithTimeout(WithPriority(t.Context(), priority), time.Millisecond)
-				if s.AdmitFallback(ctx, memberCount) == nil {
-					s.RecordDownload(ctx, headSize)
+				if isReserved, _ := s.ReserveFallback(ctx, memberCount, headSize); isReserved {
+					time.AfterFunc(latency, func() {
+						s.RecordDownload(ctx, headSize)
+						s.ReleaseFallback(ctx, headSize)
+					})
 					sizes[priority] += headSize
 				}
 				cancel()
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
+		time.Sleep(latency)
 		if fleetRate := sizes[PriorityRead] * memberCount / seconds; fleetRate < fallbackRate || fleetRate > 2*fallbackRate || sizes[PriorityNewCommit] != 100*seconds*headSize {
 			t.Errorf("fleetRate=%d sizes=%v, expected reads at 1 to 2 times %d bytes per second, and every commit", fleetRate, sizes, fallbackRate)
 		}

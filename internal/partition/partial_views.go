@@ -131,7 +131,7 @@ func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Fresh
 	if isReserved, err := m.Overload.ReserveFallback(ctx, m.Peers.Mesh.GetRosterSize(), expectedSize); !isReserved {
 		return nil, err
 	}
-	defer m.Overload.ReleaseFallback(expectedSize)
+	defer m.Overload.ReleaseFallback(ctx, expectedSize)
 	return m.heads.LoadView(ctx, start, freshness)
 }
 

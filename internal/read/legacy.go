@@ -41,10 +41,15 @@ func (imports LegacyImports) MayBeRecord(entry tree.Entry) bool {
 // FindLegacyRecord returns the newest version of key that is not a tombstone, and whether that may be a record.
 // A range deletion or a retention cannot tell a record of format 1 from an ordinary key, so a deleted one still counts.
 func (r Reader) FindLegacyRecord(ctx context.Context, key string, freshness partition.Freshness) (newest tree.Entry, isRecord bool, err error) {
-	err = r.ScanHistory(ctx, HistoryScan{Key: key, Reverse: true}, Options{Freshness: freshness}, func(version tree.Entry) bool {
-		newest = version
-		return version.IsTombstone()
-	})
+	findNewest := func(limit int) error {
+		return r.ScanHistory(ctx, HistoryScan{Key: key, Reverse: true, Limit: limit}, Options{Freshness: freshness}, func(version tree.Entry) bool {
+			newest = version
+			return version.IsTombstone()
+		})
+	}
+	if err = findNewest(1); err == nil && newest.IsTombstone() { // A scan without a limit downloads the head.
+		err = findNewest(0)
+	}
 	var imports LegacyImports
 	if err == nil && newest.Flags&tree.FlagLegacyPut != 0 {
 		imports, err = r.LoadLegacyImports(ctx)

@@ -53,7 +53,7 @@ func (p *process) getPeerService() *peer.Service {
 func (s *simulation) waitUntilJoined() {
 	const joinTimeout, pollInterval = 10 * time.Second, 50 * time.Millisecond
 	s.mutex.Lock()
-	peers := slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == nil || p.node == nil })
+	peers := s.listPeersLocked()
 	s.mutex.Unlock()
 	isJoining := func(p *process) bool {
 		service := p.getPeerService()
@@ -82,6 +82,8 @@ func (p *process) injectNetworkFaultLocked(r workload.Random) {
 	switch {
 	case s.drawFaultLocked(r, s.peerFaults.isolationRate/2, "peer_isolation"):
 		setCut = p.node.SetCut
+	case s.drawFaultLocked(r, s.peerFaults.isolationRate/4, "peer_cut"):
+		setCut, duration = s.prepareCutOfAllPeersLocked(), min(3*time.Second+duration, 10*time.Second)
 	case other != nil && other != p.node && s.drawFaultLocked(r, s.peerFaults.linkCutRate/2, "peer_link_cut"):
 		setCut = func(isInboundCut, isOutboundCut bool) {
 			s.network.SetLinkCut(other, p.node, isInboundCut)
@@ -92,6 +94,20 @@ func (p *process) injectNetworkFaultLocked(r workload.Random) {
 	}
 	setCut(isInboundCut, isOutboundCut)
 	time.AfterFunc(duration, func() { setCut(false, false) })
+}
+
+// prepareCutOfAllPeersLocked returns the memnet.Node.SetCut of all current peers.
+func (s *simulation) prepareCutOfAllPeersLocked() func(isInboundCut, isOutboundCut bool) {
+	peers := s.listPeersLocked()
+	return func(isInboundCut, isOutboundCut bool) {
+		for _, p := range peers {
+			p.node.SetCut(isInboundCut, isOutboundCut)
+		}
+	}
+}
+
+func (s *simulation) listPeersLocked() []*process {
+	return slices.DeleteFunc(slices.Clone(s.processes), func(p *process) bool { return p == nil || p.node == nil })
 }
 
 // countOwnedStates records the states of peer mode that a stored head is in.

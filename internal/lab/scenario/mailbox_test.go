@@ -1,0 +1,139 @@
+package scenario_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+)
+
+func matchMailboxSlot(request scenario.Request) bool { return strings.Contains(request.Name, "/slot-") }
+
+func matchHeadOrNode(request scenario.Request) bool {
+	return strings.Contains(request.Name, "/heads/") || strings.Contains(request.Name, "/objects/")
+}
+
+// cutFleet has no peer traffic. The owners of the heads of "a" and "b" keep writing them until stopLoops, and caller owns neither.
+type cutFleet struct {
+	*fleet
+	owner, caller *member
+	stopLoops     func()
+}
+
+// runCutScenario runs script once the mailboxes are open. The key "b/taken" is in a tree.
+func runCutScenario(t *testing.T, script func(f *cutFleet)) {
+	t.Helper()
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("a/flushed=1", "b/taken=1")
+		c.flushHead("a")
+		c.flushHead("b")
+		f := &cutFleet{fleet: c.openFleet(4)}
+		f.owner, f.caller = f.selectRoles("a", "b")
+		stopFirst := c.startClosedLoops([]*member{f.owner}, 2, incrementValues("a"))
+		stopSecond := c.startClosedLoops([]*member{f.findOwner(f.caller, "b")}, 2, incrementValues("b"))
+		f.stopLoops = func() {
+			stopFirst()
+			stopSecond()
+		}
+		f.caller.commitValues("a/warm=1", "b/warm=1")
+		time.Sleep(time.Second)
+		f.setCut(true)
+		for slices.ContainsFunc(f.members, func(m *member) bool { return !m.getMesh().IsIsolated() }) {
+			time.Sleep(scenario.RoundTrip)
+		}
+		time.Sleep(time.Second)
+		f.caller.ClearRequests()
+		script(f)
+		f.stopLoops()
+	}, withCombining, func(settings *config.Config) { settings.LayoutWindow = time.Hour })
+}
+
+func (f *cutFleet) setCut(isCut bool) {
+	for _, m := range f.members {
+		m.SetCut(isCut, isCut)
+	}
+}
+
+func (f *cutFleet) requireNoDownloadByCaller() {
+	f.t.Helper()
+	for _, request := range f.caller.GetRequests(matchHeadOrNode) {
+		f.t.Errorf("the caller sent %s %s, expected no request for a head or a node", request.Method, request.Name)
+	}
+}
+
+func TestIsolatedCallerCommitsWithoutHeadsOrNodes(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		publish := func(slug string) closure {
+			return joinClosures(insertValue(slug, "1"), insertValue("a/config/"+slug, "1"), addCharge(slug))
+		}
+		f.caller.commitTransaction(publish("b/new"), withRecord("a/requests/", "first")...)
+		time.Sleep(time.Second)
+		requireEqual(f.t, "PUTs of the Prewrite, the Commit and the Resolve", len(f.caller.GetRequests(matchPut)), 3)
+		requireEqual(f.t, "intentCount", f.countIntents(), 0)
+
+		f.caller.requireReplay("b/new", publish("b/new"), withRecord("a/requests/", "first")...)
+		f.caller.requireFailure(ledger.ErrKeyExists, publish("b/taken"), withRecord("a/requests/", "second")...)
+		f.caller.commitTransaction(publish("b/other"), withRecord("a/requests/", "second")...)
+		f.caller.requireFailure(ledger.ErrKeyExists, insertValue("a/flushed", "2"))
+		f.caller.commitTransaction(rewriteCounters("b/taken"))
+		f.requireNoDownloadByCaller()
+		f.requireValues("a/charges=2", "a/config/b/taken="+absent, "b/taken=2", "b/new=1", "b/other=1")
+	})
+}
+
+// The partial view in the reply object precedes the last commit.
+func TestReadThroughMailboxIsStrong(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.stopLoops()
+		f.caller.commitValues("a/value=old")
+		f.owner.commitValues("a/value=new")
+		f.caller.commitTransaction(func(tx *ledger.Tx) error {
+			value, err := readValue(tx, "a/value")
+			requireEqual(f.t, "value", value, "new")
+			return err
+		})
+		f.requireNoDownloadByCaller()
+	})
+}
+
+func TestCommitThroughMailboxAppliesOnceIfItsOwnerDies(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.stopLoops()
+		applied := f.owner.HoldReplies(f.matchHead(scenario.MethodPut, "a"))
+		running := f.caller.startTransaction(incrementValues("a/count"))
+		f.waitForMatch(applied)
+		f.owner.killMember()
+		running.requireCommit()
+		f.caller.requireEvent("owner:mailbox_call")
+		f.requireHistory("a/count", "1")
+	})
+}
+
+func TestCommitWithoutTimeForMailboxIsNotInDoubt(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		ctx, cancel := context.WithTimeout(f.t.Context(), 5*scenario.RoundTrip)
+		defer cancel()
+		_, err := f.caller.RunTransaction(ctx, putValues("a/late=1"))
+		requireErrorIs(f.t, err, ledger.ErrRetryable)
+		requireEqual(f.t, "PUTs", len(f.caller.GetRequests(matchPut)), 0)
+	})
+}
+
+func TestMailboxesCloseAfterCutAndErasureEmptiesThem(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.caller.commitValues("a/erased=secret")
+		f.caller.requireEvent("owner:mailbox_call")
+		f.setCut(false)
+		time.Sleep(10 * time.Second)
+		f.owner.ClearRequests()
+		time.Sleep(2 * time.Second)
+		requireEqual(f.t, "requests for slots", len(f.owner.GetRequests(matchMailboxSlot)), 0)
+		f.stopLoops()
+		f.requireErasure(func() error { return f.erasePrefix("a/erased") })
+	})
+}
