@@ -37,7 +37,7 @@ type virtualCPU struct {
 	usedTime  time.Duration
 	// quotaCoreCount is that of limitCPU, or 0.
 	quotaCoreCount float64
-	// handshakes has a function for each connection, which waits for its handshake.
+	// handshakes has a channel for each connection, which is closed after its handshake.
 	handshakes sync.Map
 }
 
@@ -50,8 +50,12 @@ func (c *virtualCPU) waitForHandshake(id connectionID) {
 	if *virtualHandshakeTime == 0 {
 		return
 	}
-	wait, _ := c.handshakes.LoadOrStore(id, sync.OnceFunc(func() { c.runWork(*virtualHandshakeTime, 0) }))
-	wait.(func())()
+	finished, isStarted := c.handshakes.LoadOrStore(id, make(chan struct{}))
+	if !isStarted {
+		c.runWork(*virtualHandshakeTime, 0)
+		close(finished.(chan struct{}))
+	}
+	<-finished.(chan struct{})
 }
 
 // queueWork returns the time until work of cpuTime, on size bytes, is complete.
