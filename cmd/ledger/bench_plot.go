@@ -3,12 +3,9 @@ package main
 import (
 	"encoding/json"
 	"fmt"
-	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
@@ -27,10 +24,7 @@ func newBenchPlotCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, paths []string) error {
 			reports := make([]report.Report, len(paths))
 			for index, path := range paths {
-				content, err := os.ReadFile(path)
-				if err == nil {
-					content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-				}
+				content, err := readTextFile(path)
 				if err != nil {
 					return err
 				}

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
-	"os"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -100,14 +99,14 @@ func (w *watcher) checkArguments(operands []string) error {
 
 func (w *watcher) loadCursor() error {
 	if w.cursorPath != "" {
-		content, err := os.ReadFile(w.cursorPath)
+		content, err := readTextFile(w.cursorPath)
 		if errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 		if err != nil {
 			return err
 		}
-		w.options.Cursor = strings.TrimPrefix(string(content), "\ufeff")
+		w.options.Cursor = string(content)
 	}
 	if w.options.Cursor = strings.TrimSpace(w.options.Cursor); w.options.Cursor == "" && w.cursorPath != "" {
 		return fmt.Errorf("%s has no cursor; remove the file to start a new feed", w.cursorPath)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 )
@@ -36,5 +37,14 @@ func TestWatchStreamsChangesUntilInterrupted(t *testing.T) {
 	}
 	if err := cmp.Or(watch.Process.Signal(os.Interrupt), watch.Wait()); err != nil {
 		t.Errorf("after the interrupt: %v, expected exit status 0", err)
+	}
+}
+
+func TestCursorFileIsReadInAnyUnicodeEncoding(t *testing.T) {
+	for _, content := range []string{"AB", "\ufeffAB\r\n", "\xff\xfeA\x00B\x00\r\x00\n\x00", "\xfe\xff\x00A\x00B"} {
+		w := &watcher{cursorPath: filepath.Join(t.TempDir(), "cursor")}
+		if err := cmp.Or(os.WriteFile(w.cursorPath, []byte(content), 0o600), w.loadCursor()); err != nil || w.options.Cursor != "AB" {
+			t.Errorf("content=%q: cursor=%q err=%v, expected AB", content, w.options.Cursor, err)
+		}
 	}
 }

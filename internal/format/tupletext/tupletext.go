@@ -37,11 +37,16 @@ func ParseElement(text, elementType string) (any, error) {
 	return text, nil
 }
 
-var yearPattern = regexp.MustCompile(`^-?[0-9]{4,}`)
+var (
+	yearPattern = regexp.MustCompile(`^-?[0-9]{4,}`)
+	// compactOffsetPattern matches a zone offset without a colon, as the %z of strftime writes it.
+	compactOffsetPattern = regexp.MustCompile(`([+-][0-9]{2})([0-9]{2})$`)
+)
 
 // parseTime reads RFC 3339 with any year, as time.Time.Format writes it.
 func parseTime(text string) (time.Time, error) {
 	const leapCycle = 400
+	text = compactOffsetPattern.ReplaceAllString(text, "$1:$2")
 	digits := yearPattern.FindString(text)
 	year, yearErr := strconv.Atoi(digits)
 	parsed, err := time.Parse(time.RFC3339, strconv.Itoa(5*leapCycle+year%leapCycle)+text[len(digits):])
