@@ -113,6 +113,10 @@ func checkFixture(t *testing.T, version int) {
 		checkIdempotencyRecords(t, current, version >= 2)
 	}
 	checkErasure(t, db, store)
+	// After format 1, a release must write a database in its stored format until an operator finalizes the upgrade.
+	if status, err := admin.GetFormatStatus(t.Context(), db); err != nil || version > 1 && status.DatabaseVersion != version {
+		t.Errorf("status=%+v err=%v, expected that the writes keep format %d", status, err, version)
+	}
 	verifyDatabase(t, store)
 }
 

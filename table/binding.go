@@ -50,8 +50,25 @@ func (c *catalog) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 	return c.bindStoredIndex(d, stored)
 }
 
+// requireRegistrationAllowed keeps a read-only call from registering d while an upgrade is pending, because that write could finalize it.
+func requireRegistrationAllowed(ctx context.Context, e *engine.Engine, d *tableDeclaration) error {
+	format := e.GetResolver().Partitions.Directory.Format
+	if c := getCatalogCache(e).newest.Load(); !format.IsUpgradePending() || c != nil && c.Tables[d.name] != nil {
+		return nil
+	}
+	if c, err := loadCatalog(ctx, e); err != nil || c.Tables[d.name] != nil {
+		return err
+	}
+	return format.RequireCurrentFormat(ctx)
+}
+
 // bindReadableIndex returns d if it is complete at asOf or, if that is nil, now.
-func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, asOf *read.Snapshot) (*boundIndex, error) {
+func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, asOf *read.Snapshot, isReadOnly bool) (*boundIndex, error) {
+	if isReadOnly {
+		if err := requireRegistrationAllowed(ctx, e, d.table); err != nil {
+			return nil, err
+		}
+	}
 	return bindToCatalog(ctx, e, d.table, func(c *catalog) (*boundIndex, error) {
 		index, err := c.bindIndex(d)
 		switch {

@@ -121,7 +121,7 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 	for {
 		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options)}
 		if l.index != nil {
-			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
+			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf, true); err != nil {
 				return err
 			}
 			if r.index.isNewerThan(r.options.MaxStaleness) {

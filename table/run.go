@@ -156,7 +156,7 @@ func (s *runState) explainRefusal(refusal error) error {
 
 // bindIndex returns d if the run can read it, and declares its fence.
 func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
-	index, err := bindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf)
+	index, err := bindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf, s.Transaction == nil)
 	switch {
 	case errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch):
 		return nil, err // The closure may fall back on another read.

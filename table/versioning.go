@@ -45,7 +45,7 @@ func waitForVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaratio
 
 func enableVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaration) error {
 	for {
-		index, err := bindReadableIndex(ctx, e, d, nil)
+		index, err := bindReadableIndex(ctx, e, d, nil, true)
 		if err != nil || index.isVersioned() {
 			return err
 		}

@@ -10,12 +10,9 @@ import (
 // maxClockSampleCount bounds the heads in which an instance looks for the readings of other clocks.
 const maxClockSampleCount = 256
 
-// prepareStore checks the store's clock and configuration, and the storage format, before a transaction.
+// prepareStore checks the store's clock and configuration before a transaction.
 func (r *Runner) prepareStore(ctx context.Context) error {
 	r.store.LogBucketExpiration()
-	if err := r.partitions.Directory.Format.PrepareWrite(ctx); err != nil {
-		return err
-	}
 	return r.store.PrepareCommitClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }
 

@@ -8,6 +8,9 @@ var storeMutations = []Mutation{
 	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
 		{"internal/partition/directory/upgrade.go", `current.eTags[name] == eTag`, `name+string(eTag) != ""`},
 	}},
+	{"index-read-finalizes-upgrade", scenarios, "TestCallsWithoutWritesDoNotFinalizeUpgrade", []Edit{
+		{"table/binding.go", `return format.RequireCurrentFormat(ctx)`, `return nil`},
+	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},
 	}},

@@ -15,6 +15,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 // startLegacyWriter changes a head in format 1 every second. No key leads to that head, so its payload is a counter.
@@ -90,6 +92,30 @@ func TestReadsDoNotConvertLegacyDatabase(t *testing.T) {
 		for _, listing := range append(listings, c.restoreExport(export, true).operator.scanDatabase()) {
 			requireEqual(c.t, "entries", listing, c.operator.scanDatabase())
 		}
+	})
+}
+
+func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
+	devicesBySerial := table.NewUniqueIndex(table.NewTable[string, string]("devices"), "serial", func(_, serial string) string { return serial })
+	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
+		ctx := c.t.Context()
+		c.requireRollbackPossible(func() {
+			_, err := canary.RunTransaction(ctx, func(tx *ledger.Tx) error {
+				_, err := tx.GetValue("b/plan")
+				return err
+			})
+			requireNoError(c.t, err)
+			_, err = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
+			requireNoError(c.t, err)
+			_, err = devicesBySerial.LoadRecord(ctx, canary.DB, "A1") // The database lacks this table.
+			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+			_, err = devicesBySerial.ListPage(ctx, canary.DB, table.Query{}, "")
+			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+		})
+		c.requireFormatVersion(1)
+		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
+		_, err := devicesBySerial.LoadRecord(ctx, canary.DB, "A1")
+		requireErrorIs(c.t, err, ledger.ErrNotFound)
 	})
 }
 

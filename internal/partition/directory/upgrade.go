@@ -15,12 +15,15 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// This release has no writer for format 1, and an instance of the first release cannot read what it writes.
-// Until the upgrade is final, these rules keep such instances running and a rollback possible:
+// A database keeps the format of its creation marker until FinalizeUpgrade. Until then, these rules
+// keep the instances of the earlier release running, and a rollback possible:
 //
-//   - No PUT reaches an object that the first release reads.
+//   - No PUT reaches an object that the earlier release reads.
 //   - A read that would advance a head's clock instead reads a state that has lasted for quietPeriod after its timestamp.
-//   - A write finalizes the upgrade only if no head has changed for quietPeriod.
+//
+// Only an operator finalizes an upgrade. Format 1 has two exceptions, because the second release converts it without that step:
+//
+//   - A write finalizes the upgrade if no head has changed for quietPeriod.
 //   - A head in a later format means that the second release has already converted the database.
 
 // quietPeriod is how long all heads must stay unchanged to show that no instance is writing.
@@ -51,7 +54,7 @@ type observation struct {
 }
 
 // IsUpgradePending reports whether the database has a format that this release does not write.
-func (f *Format) IsUpgradePending() bool { return f.version.Load() == 1 }
+func (f *Format) IsUpgradePending() bool { return f.GetVersion() < codec.FormatVersion }
 
 // FinalizeUpgrade lets all instances write the current format. It cannot be undone.
 func (f *Format) FinalizeUpgrade(ctx context.Context) error {
@@ -63,7 +66,15 @@ func (f *Format) FinalizeUpgrade(ctx context.Context) error {
 
 // checkPut is the client's write gate. It passes the side objects that an export needs.
 func (f *Format) checkPut(ctx context.Context, name string) error {
-	if !f.IsUpgradePending() || name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
+	if name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
+		return nil
+	}
+	return f.RequireCurrentFormat(ctx)
+}
+
+// RequireCurrentFormat returns ErrUpgradePending until the upgrade is finalized.
+func (f *Format) RequireCurrentFormat(ctx context.Context) error {
+	if !f.IsUpgradePending() {
 		return nil
 	}
 	if err := f.RefreshState(ctx); err != nil || !f.IsUpgradePending() {
@@ -74,7 +85,7 @@ func (f *Format) checkPut(ctx context.Context, name string) error {
 
 // RefreshState notices that another instance has finalized the upgrade or, once per instance, converted a head.
 func (f *Format) RefreshState(ctx context.Context) error {
-	if err := f.ReloadMarker(ctx); err != nil || !f.IsUpgradePending() || f.hasSearchedHeads.Load() {
+	if err := f.ReloadMarker(ctx); err != nil || f.GetVersion() != 1 || f.hasSearchedHeads.Load() {
 		return err
 	}
 	return f.runShared(ctx, "search", func(ctx context.Context) error {
@@ -89,8 +100,8 @@ func (f *Format) RefreshState(ctx context.Context) error {
 
 // PrepareWrite must precede an application's write. It returns ErrUpgradePending while the first release is writing.
 func (f *Format) PrepareWrite(ctx context.Context) error {
-	if !f.IsUpgradePending() {
-		return nil
+	if f.GetVersion() != 1 {
+		return f.RequireCurrentFormat(ctx)
 	}
 	current, err := f.getObservation(ctx, func(last *observation) bool { return time.Since(last.endedAt) < quietPeriod })
 	switch {
