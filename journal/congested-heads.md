@@ -56,3 +56,19 @@ An instance at the lowest limit used to conclude that the overload was not its d
 **The polls pay for the publishes**, and queued readers no longer share GETs. Admitting writes strictly first would stop all reads in an overload of writes.
 
 [Later changes](overload.md#shared-reads-and-priority-for-commits-in-doubt) let queued readers share GETs again, and removed the unknown outcomes of the harsher run.
+
+## Repeating the runs of the busiest orgs
+
+These runs have 600 instances and take two to three CPU-minutes each. `-capacity` stands for the storage machines that hold one head.
+
+```sh
+run_busiest() {
+  GOGC=400 go test ./internal/lab/bench -v -timeout 0 -run 'TestVirtual$' -args \
+    -scale=1 -tick=1ms -profile=standard,object-limits -network-delay=10ms "$@"
+}
+run_busiest -top-orgs=3 -capacity=0.7 -warm-up=6s -phase=3s -phase=22s,restart
+run_busiest -top-orgs=3 -capacity=0.7 -warm-up=6s -phase=3s -phase=12s,load=2 -phase=20s
+run_busiest -top-orgs=5 -capacity=1 -empty -warm-up=0s -duration=35s
+```
+
+They omit the other orgs' load on the combiners and the storage nodes, and recover from the first two events sooner than real machines do.

@@ -53,6 +53,15 @@ virtual time, which tests the claims and not the store's capacity: 4,096 tasks o
 | --- | --- | --- | --- | --- |
 | Time above the ideal | 0.2% | 0.3% | 0.8% | 2.9% |
 
+Two later runs added 8 processes, at load averages of 28 to 88. The first run timed out before its last restore.
+
+| Processes | 1 | 2 | 4 | 8 |
+| --- | --- | --- | --- | --- |
+| Backup, s | 40.4, 39.7 | 21.4, 22.3 | 12.7, 15.4 | 8.8, 11.5 |
+| Restore, s | 53.7 | 30.1, 29.4 | 17.0, 18.0 | 10.2, 11.7 |
+
+That fits 5 s + 35 s / N for a backup, and 5 s + 49 s / N for a restore. The CPU time rose by about 10% at most from 1 to 8 processes, so they repeat little work.
+
 Wrong guess: that a resumed backup can simply finish its pass. An operator who stops the writes and runs the command once more would then have
 got the old timestamp, and lost the commits after it. A call now adds passes until one covers the last commit before the call.
 
@@ -66,3 +75,9 @@ in 4 of 10 runs. Like a failed condition, it now needs a fresh head.
 
 A restored database records its origin, and accepts that database's feed cursors up to the restored timestamp. Lowering a later cursor silently would
 hide that its consumer has processed lost commits, so that is an explicit step.
+
+## One pipeline
+
+`admin` and `table` each had their own line sequence checks, trailer, encoder and batching. One file format for both was rejected: a tenant's file has readable keys and
+no index IDs, and released files of both kinds must stay readable. `internal/transfer` is generic over the line instead. The transactions stay separate, because
+a tenant's import maintains indexes and compares states, whereas a database's import stores its progress.

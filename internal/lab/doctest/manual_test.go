@@ -23,7 +23,7 @@ func TestManualRunsAsWritten(t *testing.T) {
 	if output, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("err=%v output:\n%s", err, output)
 	}
-	for _, path := range []string{"README.md", "docs/tutorial.md", "docs/errors-and-retries.md", "docs/cli.md", "docs/operations.md"} {
+	for _, path := range []string{"README.md", "docs/tutorial.md", "docs/errors-and-retries.md", "docs/cli.md", "docs/operations.md", "docs/tenants.md"} {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			t.Parallel()
 			runSteps(t, binaryDirectory, parseSteps(t, readRepositoryFile(t, path)))
@@ -65,11 +65,11 @@ func startDevCluster(t *testing.T, binaryDirectory string) string {
 }
 
 func TestManualListsEveryCounter(t *testing.T) {
-	page := readRepositoryFile(t, "docs/metrics.md")
+	page := readRepositoryFile(t, "docs/metrics.md") + readRepositoryFile(t, "docs/internals/counters.md")
 	for name := range ledgertest.OpenDatabase(t).GetStats().Counters {
 		metricName, typeName, _ := strings.Cut(name, ":")
 		if !regexp.MustCompile(fmt.Sprintf("(?m)^\\| `ledger.%s` \\|[^|]*`%s`", metricName, typeName)).MatchString(page) {
-			t.Errorf("docs/metrics.md has no row for ledger.%s with type %s", metricName, typeName)
+			t.Errorf("neither docs/metrics.md nor docs/internals/counters.md has a row for ledger.%s with type %s", metricName, typeName)
 		}
 	}
 }
