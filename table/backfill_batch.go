@@ -216,7 +216,7 @@ func selectAvailableEntries(ctx context.Context, t *txn.Transaction, entries []i
 		}
 	}
 	for _, entry := range entries {
-		if holder, isHeld := holders[entry.key]; !isHeld || holder == entry.recordKey {
+		if holder, isTaken := holders[entry.key]; !isTaken || holder == entry.recordKey {
 			available, holders[entry.key] = append(available, entry), entry.recordKey
 		} else {
 			duplicates = append(duplicates, Duplicate{describeKey(entry.value), describeKey(holder), describeKey(entry.recordKey)})

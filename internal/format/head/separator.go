@@ -27,11 +27,11 @@ var textIdentifier = regexp.MustCompile(`@[\w.-]{3}|\b0{0,2}[1-9]\d{8,}\W`)
 // FindStartKey returns the shortest key in (lower, upper], and whether a split may choose it as a start key.
 func FindStartKey(lower, upper string) (start string, isAllowed bool) {
 	start = keyrange.FindSeparator(lower, upper)
-	return start, IsAllowedStartKey(start) && !holdsIdentifier(cutAfterTerminator(lower, len(start))) && !holdsIdentifier(cutAfterTerminator(upper, len(start)))
+	return start, IsAllowedStartKey(start) && !containsIdentifier(cutAfterTerminator(lower, len(start))) && !containsIdentifier(cutAfterTerminator(upper, len(start)))
 }
 
 // IsAllowedStartKey is IsValidSeparator for a key that is derived from stored keys.
-func IsAllowedStartKey(key string) bool { return IsValidSeparator(key) && !holdsIdentifier(key) }
+func IsAllowedStartKey(key string) bool { return IsValidSeparator(key) && !containsIdentifier(key) }
 
 // cutAfterTerminator returns the first length bytes of key, with the terminator of a string whose text ends in them.
 func cutAfterTerminator(key string, length int) string {
@@ -49,7 +49,7 @@ func CutIndexValue(key string) string {
 	return key[:len(IndexEntryPrefix)+len(id)]
 }
 
-func holdsIdentifier(key string) bool { return len(CutIdentifier(key)) < len(key) }
+func containsIdentifier(key string) bool { return len(CutIdentifier(key)) < len(key) }
 
 // CutIdentifier returns the part of key that precedes its first complete identifier, or all of key if it has none.
 func CutIdentifier(key string) string {

@@ -67,7 +67,7 @@ func (r *run) injectInstanceFaults(ctx context.Context, instanceIndex int) error
 				return nil
 			}},
 			fault{"request_delay", func(duration time.Duration) error {
-				target.proxy.holdData(duration, 0)
+				target.proxy.delayData(duration, 0)
 				time.Sleep(duration)
 				return nil
 			}})

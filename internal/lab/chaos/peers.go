@@ -77,7 +77,7 @@ func (t *faultyTransport) injectFault(fault *peerFault) {
 	case peerReplyLoss:
 		go t.inbound.loseReplies(fault.Duration)
 	case peerRequestDelay:
-		t.inbound.holdData(fault.Duration, 0)
+		t.inbound.delayData(fault.Duration, 0)
 	case peerPartition, peerDuplicates:
 	}
 }

@@ -133,14 +133,14 @@ func (p *proxy) cutConnections() {
 
 // loseReplies lets the requests of half of duration take effect, and drops their replies.
 func (p *proxy) loseReplies(duration time.Duration) {
-	p.holdData(0, duration)
+	p.delayData(0, duration)
 	time.Sleep(duration / 2)
 	p.cutConnections()
-	p.holdData(0, 0)
+	p.delayData(0, 0)
 }
 
-// holdData delays the requests and the replies that arrive within the given durations.
-func (p *proxy) holdData(requestDelay, replyDelay time.Duration) {
+// delayData delays the requests and the replies that arrive within the given durations.
+func (p *proxy) delayData(requestDelay, replyDelay time.Duration) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestReleaseTime, p.replyReleaseTime = time.Now().Add(requestDelay), time.Now().Add(replyDelay)

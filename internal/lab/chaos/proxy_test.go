@@ -37,7 +37,7 @@ func TestProxyDelaysRequest(t *testing.T) {
 	const delay = 200 * time.Millisecond
 	p, endpoint, arrivals := startTestProxy(t)
 	startTime := time.Now()
-	p.holdData(delay, 0)
+	p.delayData(delay, 0)
 	if err := sendRequest(endpoint); err != nil {
 		t.Fatal(err)
 	}
@@ -48,7 +48,7 @@ func TestProxyDelaysRequest(t *testing.T) {
 
 func TestProxyDropsReplyOfDeliveredRequest(t *testing.T) {
 	p, endpoint, arrivals := startTestProxy(t)
-	p.holdData(0, time.Hour)
+	p.delayData(0, time.Hour)
 	go func() {
 		<-arrivals
 		p.cutConnections()
@@ -56,7 +56,7 @@ func TestProxyDropsReplyOfDeliveredRequest(t *testing.T) {
 	if err := sendRequest(endpoint); err == nil {
 		t.Error("the request got a reply, expected a closed connection")
 	}
-	p.holdData(0, 0)
+	p.delayData(0, 0)
 	if err := sendRequest(endpoint); err != nil {
 		t.Errorf("request after the fault: %v", err)
 	}

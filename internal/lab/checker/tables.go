@@ -68,7 +68,7 @@ func (c *checker) checkUniqueIndexes() {
 		for _, write := range commit.writes {
 			written := c.versions[write.key][write.index]
 			value, isIndexed := getUniqueValue(written.Entry)
-			if holder, isHeld := holders[value]; isIndexed && isHeld {
+			if holder, isTaken := holders[value]; isIndexed && isTaken {
 				c.addViolation(RuleUniqueness, listOperations(holder.writer.operation, commit.operation),
 					"records %+v and %+v have the unique value %q", holder.Entry, written.Entry, value.attribute)
 			} else if isIndexed {
@@ -92,7 +92,7 @@ func (c *checker) checkDuplicateErrors() {
 				ownCount++
 			}
 		}
-		isHeld := slices.ContainsFunc(c.selectKeys(Query{Prefix: refused.table}), func(key string) bool {
+		isTaken := slices.ContainsFunc(c.selectKeys(Query{Prefix: refused.table}), func(key string) bool {
 			versions := c.versions[key]
 			for index, v := range versions {
 				if value, _ := getUniqueValue(v.Entry); value == refused && v.writer.operation.Start <= operation.End &&
@@ -102,7 +102,7 @@ func (c *checker) checkDuplicateErrors() {
 			}
 			return false
 		})
-		if ownCount == 0 || ownCount == 1 && !isHeld {
+		if ownCount == 0 || ownCount == 1 && !isTaken {
 			c.addViolation(RuleUniqueness, listOperations(operation), "no other record had the value, but the call failed: %s", response.Error)
 		}
 	}

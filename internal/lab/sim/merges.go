@@ -47,12 +47,12 @@ func (p *process) injectRemerge(name string, h *head.Head) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if !s.isInjectingFaults || !h.IsActive() || s.profile.NeedsRemerges && len(h.Intents) == 0 ||
-		len(boundary) <= len(keyrange.UserNamespace) || s.heldObject != nil ||
+		len(boundary) <= len(keyrange.UserNamespace) || s.blockedObject != nil ||
 		s.counters[counterFaultPrefix+"remerge"] == maxRemergeCount || !s.drawFaultLocked(r, s.faults.remergeRate, "remerge") {
 		return
 	}
-	held := &heldObject{p, name, make(chan struct{})}
-	s.heldObject = held
+	blocked := &blockedObject{p, name, make(chan struct{})}
+	s.blockedObject = blocked
 	instanceIndex := (p.instanceIndex + r.DrawInt(1, s.instanceCount-1)) % s.instanceCount
 	s.remerges.Go(func() {
 		s.driver.RunRequest(instanceIndex, checker.Request{Kind: checker.KindMerge, SplitKey: boundary, Timeout: remergeTimeout})
@@ -62,8 +62,8 @@ func (p *process) injectRemerge(name string, h *head.Head) {
 		})
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.heldObject = nil
-		close(held.released)
+		s.blockedObject = nil
+		close(blocked.released)
 	})
 }
 
@@ -76,22 +76,22 @@ func getPrecedingKey(key string) string {
 	return prefix + string([]byte{lastByte - 1, math.MaxUint8})
 }
 
-// heldObject is an object for which the calls of one process wait until released is closed.
-type heldObject struct {
+// blockedObject is an object for which the calls of one process wait until released is closed.
+type blockedObject struct {
 	process  *process
 	name     string
 	released chan struct{}
 }
 
-func (p *process) waitWhileHeld(ctx context.Context, name string) error {
+func (p *process) waitWhileBlocked(ctx context.Context, name string) error {
 	p.simulation.mutex.Lock()
-	held := p.simulation.heldObject
+	blocked := p.simulation.blockedObject
 	p.simulation.mutex.Unlock()
-	if held == nil || held.process != p || held.name != name {
+	if blocked == nil || blocked.process != p || blocked.name != name {
 		return nil
 	}
 	select {
-	case <-held.released:
+	case <-blocked.released:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

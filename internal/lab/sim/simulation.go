@@ -92,7 +92,7 @@ type simulation struct {
 	lastCallTime      time.Time
 	latencyLimit      time.Duration // Bounds the mean latency of every process.
 	maxEntryCount     uint64        // Of any tree so far.
-	heldObject        *heldObject
+	blockedObject     *blockedObject
 	origins           map[string]objectOrigin // By object name.
 	counters          map[string]uint64
 	violations        []checker.Violation

@@ -74,7 +74,7 @@ func (p *process) ListObjects(ctx context.Context, prefix, token string) (object
 // takes effect even if its caller has timed out or was killed.
 func callStore[T any](ctx context.Context, p *process, method, name string, apply func() (T, error)) (T, error) {
 	var noResult T
-	if err := cmp.Or(ctx.Err(), p.waitWhileHeld(ctx, name)); err != nil {
+	if err := cmp.Or(ctx.Err(), p.waitWhileBlocked(ctx, name)); err != nil {
 		return noResult, err
 	}
 	r := p.beginCall(method, name)
