@@ -10,6 +10,8 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 )
 
 const (
@@ -75,6 +77,7 @@ func (d *dialer) dialConnection(ctx context.Context, address string, usesTLS boo
 	}
 	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
 		_ = tcpSocket.SetLinger(0) // An orderly close would occupy the local port for a minute in TIME_WAIT.
+		socket = rawio.WrapConnection(tcpSocket)
 	}
 	if !usesTLS {
 		return socket, nil
