@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 )
 
 // maxPendingRequestCount bounds the memory and the goroutines of an overloaded
@@ -32,9 +34,9 @@ type responseMessage struct {
 	Response Response
 }
 
-// writeMessages encodes messages until stop is closed or output fails. Messages
+// writeRequests encodes messages until stop is closed or output fails. Messages
 // that wait together share one write.
-func writeMessages[Message any](output io.Writer, messages <-chan *Message, stop <-chan struct{}) error {
+func writeRequests(output io.Writer, messages <-chan *requestMessage, stop <-chan struct{}) error {
 	buffered := bufio.NewWriter(output)
 	encoder := gob.NewEncoder(buffered)
 	for {
@@ -73,7 +75,7 @@ func startPipeClient(input io.Reader, output io.Writer, closePipes func()) *pipe
 	}
 	go func() {
 		defer closePipes()
-		_ = writeMessages(output, c.requests, c.closed) // The instance has exited, or does so at the end of its input.
+		_ = writeRequests(output, c.requests, c.closed) // The instance has exited, or does so at the end of its input.
 	}()
 	go func() {
 		defer close(c.closed)
@@ -134,29 +136,50 @@ func (c *pipeClient) removeRequest(sequence uint64) chan *Response {
 	return c.pending[sequence]
 }
 
-// serveRequests calls handle for each request, concurrently, until input ends or
-// output fails. It then cancels the calls and waits for them.
-func serveRequests(ctx context.Context, input io.Reader, output io.Writer, handle func(context.Context, Request) Response) error {
-	var handlers sync.WaitGroup
-	defer handlers.Wait()
+// responseWriter lets each handler write its own response, as an HTTP server does. Responses that wait together share one write.
+type responseWriter struct {
+	waitingCount atomic.Int64
+	firstError   atomic.Pointer[error]
+	mutex        sync.Mutex
+	buffer       *bufio.Writer
+	encoder      *gob.Encoder
+}
+
+func (w *responseWriter) writeResponse(message *responseMessage) {
+	w.waitingCount.Add(1)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	err := w.encoder.Encode(message)
+	if w.waitingCount.Add(-1) == 0 && err == nil {
+		err = w.buffer.Flush()
+	}
+	if err != nil {
+		w.firstError.CompareAndSwap(nil, new(err))
+	}
+}
+
+// serveRequests calls handle for each request, concurrently, until input ends or output fails. It then cancels the
+// calls and waits for them. As on a persistent HTTP connection, a request needs neither a new goroutine nor a second thread.
+func serveRequests(ctx context.Context, input io.Reader, output io.Writer, signals *handoff.Pool, handle func(context.Context, Request) Response) error {
 	ctx, cancel := context.WithCancel(ctx)
+	responses := &responseWriter{buffer: bufio.NewWriter(output)}
+	responses.encoder = gob.NewEncoder(responses.buffer)
+	handlers := handoff.NewWorkers(signals, func(message requestMessage) {
+		request := Request{Operation: message.Operation, Timeout: time.Until(time.Unix(0, message.Deadline))}
+		if response := handle(ctx, request); ctx.Err() == nil {
+			responses.writeResponse(&responseMessage{message.Sequence, response})
+		}
+	})
+	defer handlers.Close()
 	defer cancel()
-	responses, results := make(chan *responseMessage, maxPendingRequestCount), make(chan error, 1)
-	go func() { results <- writeMessages(output, responses, ctx.Done()) }()
-	for decoder := gob.NewDecoder(input); len(results) == 0; {
+	for decoder := gob.NewDecoder(input); responses.firstError.Load() == nil; {
 		var message requestMessage
 		if err := decoder.Decode(&message); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
-		handlers.Go(func() {
-			request := Request{Operation: message.Operation, Timeout: time.Until(time.Unix(0, message.Deadline))}
-			select {
-			case responses <- &responseMessage{message.Sequence, handle(ctx, request)}:
-			case <-ctx.Done():
-			}
-		})
+		handlers.StartJob(message)
 	}
-	return <-results
+	return *responses.firstError.Load()
 }

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 )
 
 // startPipeServer connects a client to handle, which starts serving after delay.
@@ -17,7 +19,7 @@ func startPipeServer(t *testing.T, delay time.Duration, handle func(context.Cont
 	responseReader, responseWriter := io.Pipe()
 	go func() {
 		time.Sleep(delay)
-		if err := errors.Join(serveRequests(t.Context(), requestReader, responseWriter, handle), responseWriter.Close()); err != nil {
+		if err := errors.Join(serveRequests(t.Context(), requestReader, responseWriter, new(handoff.Pool), handle), responseWriter.Close()); err != nil {
 			t.Error(err)
 		}
 	}()

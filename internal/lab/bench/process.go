@@ -18,6 +18,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/rawio"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/tlsnet"
@@ -127,7 +128,7 @@ func ServeInstance(ctx context.Context) error {
 	input, output := os.NewFile(uintptr(syscall.Stdin), "requests"), os.NewFile(uintptr(syscall.Stdout), "responses")
 	registerOperations()
 	s := &server{host: processHost{}}
-	err := serveRequests(ctx, rawio.NewStream(input), rawio.NewStream(output), s.handleRequest)
+	err := serveRequests(ctx, rawio.NewStream(input), rawio.NewStream(output), handoff.NewPool(), s.handleRequest)
 	if s.profileDirectory != "" {
 		pprof.StopCPUProfile()
 		err = errors.Join(err, createProfile(s.profileDirectory, "heap", pprof.WriteHeapProfile))
