@@ -31,12 +31,15 @@ func NewWorkers[Job any](pool *Pool, runJob func(Job)) *Workers[Job] {
 	return &Workers[Job]{pool: pool, runJob: runJob}
 }
 
-// StartJob is for a caller that blocks next. It must not be called during or after Close.
+// StartJob is for a caller that blocks next. Close does not wait for a job that starts after it.
 func (w *Workers[Job]) StartJob(job Job) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	last := len(w.idle) - 1
-	if last < 0 {
+	if w.isClosed {
+		go w.runJob(job)
+		return
+	} else if last < 0 {
 		w.startWorker(&worker[Job]{job: job, hasJob: true})
 		return
 	}

@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -28,7 +30,7 @@ type client struct {
 
 	mutex sync.Mutex
 	// calls has the calls that wait for a reply. It is nil once the connection has failed with readError.
-	calls                 map[tag]chan<- callResult
+	calls                 map[tag]*pendingCall
 	readError             error
 	callCount, replyCount uint64
 	// maxUnreadSize counts the bytes sent since every request had a reply.
@@ -42,6 +44,19 @@ type callResult struct {
 	err   error
 }
 
+// pendingCall has its result once isFinished is set.
+type pendingCall struct {
+	callResult
+	isFinished atomic.Bool
+	signal     *handoff.Signal
+}
+
+func (p *pendingCall) setResult(result callResult) {
+	p.callResult = result
+	p.isFinished.Store(true)
+	p.signal.HandOff()
+}
+
 // SendRequest implements transport.Transport.
 func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, request []byte) ([]byte, error) {
 	c := t.getClient(target)
@@ -53,23 +68,25 @@ func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, 
 	if err := cmp.Or(c.dialError, ctx.Err()); err != nil {
 		return nil, err
 	}
-	results := make(chan callResult, 1)
-	callTag, err := c.startCall(transport.NewHeader(ctx), request, results)
+	call := &pendingCall{signal: t.signals.TakeSignal()}
+	defer call.signal.ReleaseSignal()
+	callTag, err := c.startCall(transport.NewHeader(ctx), request, call)
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case result := <-results:
-		return result.reply, result.err
-	case <-ctx.Done():
-		if c.cancelCall(callTag) > progressTimeout {
-			c.release() // TCP takes minutes to give up on a path that drops packets.
+	for !call.isFinished.Load() {
+		if ctx.Err() != nil {
+			if c.cancelCall(callTag) > progressTimeout {
+				c.release() // TCP takes minutes to give up on a path that drops packets.
+			}
+			return nil, ctx.Err()
 		}
-		return nil, ctx.Err()
+		call.signal.WaitForSignal(ctx)
 	}
+	return call.reply, call.err
 }
 
-func (c *client) startCall(header transport.Header, request []byte, results chan<- callResult) (tag, error) {
+func (c *client) startCall(header transport.Header, request []byte, call *pendingCall) (tag, error) {
 	c.mutex.Lock()
 	switch unansweredCount := c.callCount - c.replyCount; {
 	case c.readError != nil || unansweredCount >= maxCallCount:
@@ -81,7 +98,7 @@ func (c *client) startCall(header transport.Header, request []byte, results chan
 	c.callCount++
 	c.maxUnreadSize += frameHeaderSize + len(request)
 	callTag, mayBlock := newTag(c.callCount, header), c.maxUnreadSize <= maxNonBlockingSize
-	c.calls[callTag] = results
+	c.calls[callTag] = call
 	c.mutex.Unlock()
 	if c.writer.sendMessage(callTag, request, mayBlock) != nil {
 		c.finishCall(callTag, callResult{err: transport.ErrUnsent})
@@ -102,7 +119,7 @@ func (c *client) finishCall(callTag tag, result callResult) {
 	defer c.mutex.Unlock()
 	c.progressAt = time.Now()
 	if c.replyCount++; c.calls[callTag] != nil {
-		c.calls[callTag] <- result
+		c.calls[callTag].setResult(result)
 		delete(c.calls, callTag)
 	}
 }
@@ -137,8 +154,8 @@ func (c *client) failCalls(err error) {
 	c.release()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, results := range c.calls {
-		results <- callResult{err: err}
+	for _, call := range c.calls {
+		call.setResult(callResult{err: err})
 	}
 	c.calls, c.readError = nil, err
 }
@@ -169,7 +186,7 @@ func (t *Transport) startClientLocked(target transport.Endpoint) *client {
 			c.release()
 			return
 		}
-		c.link, c.calls = t.newLink(connection, c), map[tag]chan<- callResult{}
+		c.link, c.calls = t.newLink(connection, c), map[tag]*pendingCall{}
 		t.tasks.StartGoroutine(c.receiveReplies) // A new goroutine does not have the large stack of the handshake.
 	})
 	return c

@@ -21,6 +21,8 @@ const (
 
 // ServeRequests implements transport.Transport. It closes the listener.
 func (t *Transport) ServeRequests(ctx context.Context, server transport.Server) {
+	defer t.signals.Close()
+	defer t.handlers.Close()
 	defer t.tasks.Close(ctx)
 	defer t.listener.Close()
 	defer context.AfterFunc(ctx, func() { t.listener.Close() })()
@@ -99,7 +101,7 @@ func (t *Transport) receiveRequests(s *session) {
 			s.sendReply(callTag, nil)
 			continue
 		}
-		t.startHandler(receivedCall{transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}, s, callTag})
+		t.handlers.StartJob(receivedCall{transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}, s, callTag})
 	}
 }
 

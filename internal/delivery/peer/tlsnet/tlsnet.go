@@ -15,11 +15,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 	"unicode"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
 
@@ -44,9 +44,9 @@ type Transport struct {
 	tasks       *background.Group
 	// sendBudget covers queued messages, and receiveBudget partly received replies.
 	sendBudget, receiveBudget byteBudget
-	// idleWorkers has a receiver for each of idleWorkerCount goroutines.
-	idleWorkers     chan receivedCall
-	idleWorkerCount atomic.Int64
+	// signals wake the handlers, and the callers that wait for a reply.
+	signals  *handoff.Pool
+	handlers *handoff.Workers[receivedCall]
 
 	mutex   sync.Mutex
 	clients map[transport.Endpoint]*client
@@ -70,10 +70,12 @@ func NewTransport(listener net.Listener, advertisedAddress string) (*Transport, 
 	if err != nil {
 		return nil, err
 	}
+	signals := handoff.NewPool()
 	return &Transport{
 		listener: listener, endpoint: transport.Endpoint{Address: address, Key: transport.Key(publicKey)},
 		certificate: tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey},
-		tasks:       background.NewGroup(), idleWorkers: make(chan receivedCall), clients: map[transport.Endpoint]*client{}, callers: map[transport.Key]*session{},
+		tasks:       background.NewGroup(), clients: map[transport.Endpoint]*client{}, callers: map[transport.Key]*session{},
+		signals: signals, handlers: handoff.NewWorkers(signals, receivedCall.serveCall),
 	}, nil
 }
 

@@ -18,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 )
@@ -297,14 +298,14 @@ func TestRequestsToPausedPeerDoNotBlockTheirCaller(t *testing.T) {
 	}
 	<-c.connected
 	for range maxCallCount {
-		_, _ = c.startCall(transport.Header{}, make([]byte, maxRecordSize), make(chan callResult, 1))
+		_, _ = c.startCall(transport.Header{}, make([]byte, maxRecordSize), &pendingCall{signal: new(handoff.Pool).TakeSignal()})
 	}
 	// A caller that blocks in a write would have queued nothing.
 	if c.writer.unsentCount.Load() == 0 {
 		t.Error("unsentCount=0, expected queued requests")
 	}
 	// The first release closes a connection with more unanswered requests.
-	if _, err := c.startCall(transport.Header{}, []byte("request"), make(chan callResult, 1)); !errors.Is(err, transport.ErrRefused) {
+	if _, err := c.startCall(transport.Header{}, []byte("request"), &pendingCall{signal: new(handoff.Pool).TakeSignal()}); !errors.Is(err, transport.ErrRefused) {
 		t.Errorf("err=%v after %d unanswered requests, expected ErrRefused", err, maxCallCount)
 	}
 }
