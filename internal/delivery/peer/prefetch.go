@@ -100,9 +100,28 @@ func (s *Service) applyNodeChanges(changes nodeChanges) {
 	}
 }
 
-// prefetchExtent loads the nodes of extent in cached, if its trees are probably current. The read that follows reports errors.
-func (s *Service) prefetchExtent(ctx context.Context, cached *servedView, extent *head.Extent) {
-	if age := time.Since(cached.requestedAt); age < policy.MaxReplicaViewAge || age.Seconds()*cached.Load.GetRate() < policy.MaxMissedWriteCount {
-		_, _, _ = s.readFragments(ctx, cached.servedRevision, extent, fragmentLimits{bounds: cached.Bounds})
+// maxPreparedSize bounds the bytes that a read keeps while it waits for the store.
+const maxPreparedSize = 32 << 10
+
+// preparedFragments is what encodeFragments appends for one extent of a revision. It may be the zero value.
+type preparedFragments struct {
+	revision *servedRevision
+	encoded  []byte
+}
+
+// prefetchExtent reads extent in cached, if its trees are probably current. The read that follows reports errors.
+func (s *Service) prefetchExtent(ctx context.Context, cached *servedView, extent *head.Extent, limits fragmentLimits) preparedFragments {
+	if age := time.Since(cached.requestedAt); age >= policy.MaxReplicaViewAge && age.Seconds()*cached.Load.GetRate() >= policy.MaxMissedWriteCount {
+		return preparedFragments{}
 	}
+	e := codec.Encoder{Bytes: make([]byte, 0, 384)}
+	if s.encodeFragments(ctx, &e, cached.servedRevision, extent, limits) != nil || len(e.Bytes) > maxPreparedSize {
+		return preparedFragments{}
+	}
+	return preparedFragments{cached.servedRevision, e.Bytes}
+}
+
+// isValidFor reports whether current has the same fragments of extent.
+func (p preparedFragments) isValidFor(current *servedRevision, extent *head.Extent) bool {
+	return p.revision != nil && current.HasSameVersions(&p.revision.Slice, extent.GetSpan())
 }

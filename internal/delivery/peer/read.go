@@ -132,7 +132,7 @@ func (s *Service) loadOwnedView(ctx context.Context, query *headQuery) (*servedV
 	}
 	view, err := s.host.ConfirmStoredView(ctx, query.start, s.getFreshness(query), func(cached *delivery.View) {
 		if len(s.GetSliceMap(query.start).Slices) == 0 {
-			s.prefetchExtent(ctx, s.revisions.retainStoredView(cached), &query.extent)
+			s.prefetchExtent(ctx, s.revisions.retainStoredView(cached), &query.extent, fragmentLimits{})
 		}
 	})
 	if err != nil {

@@ -80,7 +80,9 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 	s.Telemetry.CountEvent(telemetry.ReplicaRead)
 	f.recordLoad(slicing.Load{Key: query.extent.Keys.Start, ReadCount: 1})
 	ctx = markRead(ctx)
-	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { s.prefetchExtent(ctx, cached, &query.extent) })
+	var prepared preparedFragments
+	limits := fragmentLimits{bounds: f.bounds}
+	view, err := f.loadView(ctx, s.getFreshness(&query), func(cached *servedView) { prepared = s.prefetchExtent(ctx, cached, &query.extent, limits) })
 	if err != nil {
 		return err
 	}
@@ -89,7 +91,12 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 	if e.PutBool(canAnswer); !canAnswer {
 		return nil
 	}
-	return s.encodePartialView(ctx, e, view, &query.extent, fragmentLimits{bounds: f.bounds})
+	if !prepared.isValidFor(view.servedRevision, &query.extent) {
+		return s.encodePartialView(ctx, e, view, &query.extent, limits)
+	}
+	s.encodeViewHeader(e, view, &query.extent)
+	e.Bytes = append(e.Bytes, prepared.encoded...)
+	return nil
 }
 
 // serveReplicaRevision continues a read in the revision of its partial view, which another member may have sent.

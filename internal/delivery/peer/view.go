@@ -61,10 +61,12 @@ func (s *Service) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *s
 }
 
 func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent, limits fragmentLimits) error {
-	live, history, err := s.readFragments(ctx, view.servedRevision, extent, limits)
-	if err != nil {
-		return err
-	}
+	s.encodeViewHeader(e, view, extent)
+	return s.encodeFragments(ctx, e, view.servedRevision, extent, limits)
+}
+
+// encodeViewHeader appends the part of a partial view that precedes its fragments.
+func (s *Service) encodeViewHeader(e *codec.Encoder, view *servedView, extent *head.Extent) {
 	e.PutInt(int64(time.Since(view.requestedAt)))
 	e.PutBool(true)
 	part := view.MakePartialView(extent)
@@ -72,9 +74,6 @@ func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view 
 	e.PutBool(s.turns.HasRecentConflict(extent.Keys.Start))
 	codec.PutList(e, s.listFinalStatuses(view, part.Intents), head.PutStatus)
 	head.PutSummaries(e, view.Summaries)
-	codec.PutList(e, live, tree.PutFragment)
-	codec.PutList(e, history, tree.PutFragment)
-	return nil
 }
 
 // listFinalStatuses returns the statuses in the owner's deferred Resolves of intents.
@@ -90,11 +89,11 @@ func (s *Service) listFinalStatuses(view *servedView, intents []head.Intent) (st
 	return statuses
 }
 
-// readFragments returns the first entries of extent in both trees.
-func (s *Service) readFragments(ctx context.Context, served *servedRevision, extent *head.Extent, limits fragmentLimits) (live, history []*tree.Fragment, err error) {
+// encodeFragments appends the first entries of extent in both trees.
+func (s *Service) encodeFragments(ctx context.Context, e *codec.Encoder, served *servedRevision, extent *head.Extent, limits fragmentLimits) error {
 	scans, liveCount := listScans(served.Keys, extent)
 	fragments := make([]*tree.Fragment, len(scans))
-	err = background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
+	err := background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
 		section := tree.SectionLive
 		if index >= liveCount {
 			section = tree.SectionHistory
@@ -102,8 +101,13 @@ func (s *Service) readFragments(ctx context.Context, served *servedRevision, ext
 		fragments[index], err = s.readFragment(ctx, served, section, scans[index], limits)
 		return err
 	})
+	if err != nil {
+		return err
+	}
 	isOmitted := func(f *tree.Fragment) bool { return f == nil }
-	return slices.DeleteFunc(fragments[:liveCount], isOmitted), slices.DeleteFunc(fragments[liveCount:], isOmitted), err
+	codec.PutList(e, slices.DeleteFunc(fragments[:liveCount], isOmitted), tree.PutFragment)
+	codec.PutList(e, slices.DeleteFunc(fragments[liveCount:], isOmitted), tree.PutFragment)
+	return nil
 }
 
 // listScans returns the scans of extent in a head that owns ownedKeys. The first liveCount are of the live tree, and the rest of the history.

@@ -1,6 +1,7 @@
 package head
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
@@ -36,6 +37,17 @@ func (s *Slice) GetMemorySize() int {
 func (s *Slice) CanAnswer(extent *Extent) bool {
 	span := extent.GetSpan()
 	return s.Complete != nil || !extent.NeedsCompleteHead() && s.HasIntentsIn(span) && (s.Keys.ContainsRange(span) || !s.Keys.ContainsRange(s.Bounds))
+}
+
+// HasSameVersions reports whether s and other, a revision of the same head, have the same trees, and the same buffered entries of keys.
+func (s *Slice) HasSameVersions(other *Slice, keys keyrange.Range) bool {
+	if s.Revision == other.Revision {
+		return true
+	}
+	historyKeys := GetHistoryRange(keys)
+	return s.TreeVersion == other.TreeVersion && s.Keys == other.Keys &&
+		slices.Equal(tree.SelectEntries(s.Live, keys), tree.SelectEntries(other.Live, keys)) &&
+		slices.Equal(tree.SelectEntries(s.History, historyKeys), tree.SelectEntries(other.History, historyKeys))
 }
 
 // PutSlice appends the Slice with bounds of current. If base is not nil, the receiver has the Slice
