@@ -131,7 +131,7 @@ func (f *Fetches[V]) joinFetch(ctx context.Context, key string, source FetchSour
 		}
 		if isOwn = state.next == nil; isOwn {
 			state.next = &fetch[V]{done: make(chan struct{})}
-			f.tasks.StartGoroutine(func(context.Context) { f.runFetch(ctx, key, source) })
+			f.tasks.StartRequest(func() { f.runFetch(ctx, key, source) })
 		}
 		shared = state.next
 	})

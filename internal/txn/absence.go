@@ -60,7 +60,7 @@ func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View,
 func (a *attempt) startAbsenceSearch(ctx context.Context, view *partition.View, checks []head.Write) <-chan uint64 {
 	revision := make(chan uint64, 1)
 	if view.IsPartial() && len(checks) > 0 {
-		a.Tasks.StartGoroutine(func(context.Context) { revision <- a.findAbsenceRevision(ctx, view, checks) })
+		a.Tasks.StartRequest(func() { revision <- a.findAbsenceRevision(ctx, view, checks) })
 		return revision
 	}
 	for index := range checks {

@@ -5,6 +5,7 @@ package background
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -56,6 +57,14 @@ func (g *Group) StartGoroutine(work func(ctx context.Context)) {
 		return
 	}
 	g.goroutines.Go(func() { work(g.ctx) })
+}
+
+// StartRequest is StartGoroutine for work that sends a request. Its stack would otherwise be copied several times.
+func (g *Group) StartRequest(work func()) {
+	g.StartGoroutine(func(context.Context) {
+		GrowStack[[10 << 10]byte]()
+		work()
+	})
 }
 
 // StartTask runs work, for at most timeout, and lets it finish during Close.
@@ -159,10 +168,26 @@ func RunParallel(ctx context.Context, count int, work func(ctx context.Context, 
 	case 1:
 		return work(ctx, 0)
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxParallelism)
-	for index := range count {
-		group.Go(func() error { return work(ctx, index) })
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	var firstError atomic.Pointer[error]
+	run := func(index int) {
+		if err := work(ctx, index); err != nil && firstError.CompareAndSwap(nil, new(err)) {
+			cancel(err)
+		}
 	}
-	return group.Wait()
+	var group errgroup.Group
+	group.SetLimit(maxParallelism - 1)
+	for index := range count - 1 {
+		group.Go(func() error {
+			run(index)
+			return nil
+		})
+	}
+	run(count - 1)   // The caller's stack has grown already.
+	_ = group.Wait() // firstError has the error.
+	if err := firstError.Load(); err != nil {
+		return *err
+	}
+	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"syscall"
 )
 
@@ -20,9 +21,18 @@ type File interface {
 
 type systemCall func(descriptor uintptr, buffer []byte) (int, error)
 
-type stream struct {
-	descriptor  syscall.RawConn
-	read, write systemCall
+type stream struct{ reads, writes direction }
+
+// direction makes the reads or the writes of a descriptor. It has the state of the current one, which so needs no allocation.
+type direction struct {
+	name string
+	// transfer repeats the system call until it neither would block nor is interrupted.
+	transfer func() error
+
+	mutex  sync.Mutex
+	buffer []byte
+	count  int
+	err    error
 }
 
 // NewStream returns an equivalent of file's Read and Write. They observe its
@@ -34,7 +44,10 @@ func newStream(file File, read, write systemCall) io.ReadWriter {
 	if err != nil {
 		return file
 	}
-	return stream{descriptor, read, write}
+	s := &stream{}
+	s.reads.bindCall("read", descriptor.Read, read)
+	s.writes.bindCall("write", descriptor.Write, write)
+	return s
 }
 
 type connection struct {
@@ -50,40 +63,43 @@ func WrapConnection(socket *net.TCPConn) net.Conn {
 func (c connection) Read(buffer []byte) (int, error)  { return c.stream.Read(buffer) }
 func (c connection) Write(buffer []byte) (int, error) { return c.stream.Write(buffer) }
 
-func (s stream) Read(buffer []byte) (int, error) {
+func (s *stream) Read(buffer []byte) (int, error) {
 	if len(buffer) == 0 {
 		return 0, nil
 	}
-	count, err := transferBytes("read", s.descriptor.Read, s.read, buffer)
+	count, err := s.reads.transferBytes(buffer)
 	if count == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return count, err
 }
 
-func (s stream) Write(buffer []byte) (total int, err error) {
+func (s *stream) Write(buffer []byte) (total int, err error) {
 	for total < len(buffer) && err == nil {
 		var count int
-		count, err = transferBytes("write", s.descriptor.Write, s.write, buffer[total:])
+		count, err = s.writes.transferBytes(buffer[total:])
 		total += count
 	}
 	return total, err
 }
 
-// transferBytes repeats call, with poll, until it neither would block nor is interrupted.
-func transferBytes(name string, poll func(func(uintptr) bool) error, call systemCall, buffer []byte) (int, error) {
-	var result struct {
-		count int
-		err   error
-	}
-	err := poll(func(descriptor uintptr) bool {
-		for result.err = syscall.EINTR; result.err == syscall.EINTR; { //nolint:errorlint // call returns a bare Errno.
-			result.count, result.err = call(descriptor, buffer[:min(len(buffer), maxTransferSize)])
+func (d *direction) bindCall(name string, poll func(func(uintptr) bool) error, call systemCall) {
+	tryCall := func(descriptor uintptr) bool {
+		for d.err = syscall.EINTR; d.err == syscall.EINTR; { //nolint:errorlint // call returns a bare Errno.
+			d.count, d.err = call(descriptor, d.buffer)
 		}
-		return result.err != syscall.EAGAIN //nolint:errorlint // As above.
-	})
-	if err != nil {
+		return d.err != syscall.EAGAIN //nolint:errorlint // As above.
+	}
+	d.name, d.transfer = name, func() error { return poll(tryCall) }
+}
+
+func (d *direction) transferBytes(buffer []byte) (int, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.buffer = buffer[:min(len(buffer), maxTransferSize)]
+	err := d.transfer()
+	if d.buffer = nil; err != nil {
 		return 0, err
 	}
-	return result.count, os.NewSyscallError(name, result.err)
+	return d.count, os.NewSyscallError(d.name, d.err)
 }

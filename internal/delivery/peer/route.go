@@ -116,7 +116,7 @@ func (r *route) startCall(p *delivery.Pending) *call {
 		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
 	}
 	c := &call{cancel: cancel, done: make(chan struct{}), hasOtherCopy: hasOtherCopy}
-	s.Tasks.StartGoroutine(func(context.Context) {
+	s.Tasks.StartRequest(func() {
 		defer background.NotifyChannel(r.wake)
 		defer close(c.done)
 		c.result, c.err = s.forwardRequest(ctx, forwarded)

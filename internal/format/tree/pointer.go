@@ -216,6 +216,9 @@ func searchEntries(entries []Entry, key string) int {
 func SelectEntries(entries []Entry, keys keyrange.Range) []Entry {
 	entries = entries[searchEntries(entries, keys.Start):]
 	if keys.End != "" {
+		if len(entries) > 1 && entries[1].Key >= keys.End {
+			entries = entries[:1] // Most ranges are a single key, and each step of a search is a cache miss.
+		}
 		entries = entries[:searchEntries(entries, keys.End)]
 	}
 	return slices.Clip(entries)
