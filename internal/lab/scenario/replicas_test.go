@@ -242,3 +242,14 @@ func TestSlicesFollowReadsAndSplits(t *testing.T) {
 		}
 	})
 }
+
+// The replica searches its last revision while it waits for the owner. The key is in the buffer of neither revision.
+func TestReplicaSearchesAgainAfterFlush(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		f.caller.requireValues("a1=" + absent)
+		f.owner.commitTransaction(insertValue("a1", "1"))
+		c.flushHead("a1")
+		f.caller.requireValues("a1=1")
+	})
+}
