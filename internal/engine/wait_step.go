@@ -44,15 +44,20 @@ func (e *Engine) runWaitStep(ctx context.Context, slots waitSlots, run func(cont
 func (e *Engine) runInSlot(ctx context.Context, slots waitSlots, timeout policy.Timeout, run func(context.Context) error) error {
 	defer func() { <-slots }()
 	return background.RunOnOtherStack(func() error {
+		lifetime := e.resolver.Tasks.GetContext()
+		if err := lifetime.Err(); err != nil {
+			return err
+		}
 		ctx, cancel := context.WithCancelCause(overload.WithPriority(ctx, overload.PriorityWait))
 		defer cancel(nil)
+		defer context.AfterFunc(lifetime, func() { cancel(nil) })()
 		defer time.AfterFunc(e.resolver.Store.GetDelay(timeout), func() {
 			for len(slots) < cap(slots) && ctx.Err() == nil {
 				_ = background.SleepFor(ctx, policy.NotificationTimeout) // The loop condition checks ctx.
 			}
 			cancel(errPreempted)
 		}).Stop()
-		err := e.resolver.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error { return e.runAdmittedWait(ctx, run) })
+		err := e.runAdmittedWait(ctx, run)
 		if err != nil && errors.Is(context.Cause(ctx), errPreempted) {
 			return errPreempted
 		}

@@ -112,6 +112,7 @@ func (s *Service) notifyMembers(h *watchedSlice, view *servedView) {
 		e := &codec.Encoder{Bytes: make([]byte, 0, 512)}
 		changes, keys := member.listChanges()
 		e.PutString(h.start)
+		s.sliceMaps.putLaterMap(e, h.start, member.mapVersion)
 		e.PutUint(member.confirmedSequence)
 		putNotification(e, changes)
 		s.Tasks.StartGoroutine(func(ctx context.Context) {
@@ -147,7 +148,7 @@ func (s *Service) sendNotification(ctx context.Context, h *watchedSlice, member 
 	defer s.notifier.mutex.Unlock()
 	if err == nil {
 		h.acknowledgeChanges(member, changes)
-		member.memberSequence, member.localSequence = d.GetUint(), s.host.RequireFresh().Sequence
+		member.mapVersion, member.memberSequence, member.localSequence = d.GetUint(), d.GetUint(), s.host.RequireFresh().Sequence
 	}
 	if member.isNotifying = false; len(member.fired) > 0 {
 		background.NotifyChannel(h.wake)

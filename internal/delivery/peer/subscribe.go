@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -190,7 +191,7 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 	if d, err = codec.DecompressMessage(d); err != nil {
 		return err
 	}
-	start, sequence, changes := d.GetString(), d.GetUint(), getNotification(d)
+	start, laterMap, sequence, changes := d.GetString(), slicing.GetMap(d), d.GetUint(), getNotification(d)
 	var view *delivery.View
 	if d.GetBool() {
 		if view, err = s.decodeView(d, start, time.Now()); err != nil {
@@ -202,8 +203,10 @@ func (s *Service) serveNotification(ctx context.Context, d *codec.Decoder, e *co
 		return err
 	}
 	s.sliceMaps.startedCount.Add(1)
+	s.StoreSliceMap(start, laterMap)
 	s.receiveNotification(changes, view)
 	err = background.SleepUnless(ctx, policy.NotificationInterval, s.Tasks.GetDraining())
+	e.PutUint(s.sliceMaps.getMap(start).Version)
 	e.PutUint(s.host.RequireFresh().Sequence)
 	return err
 }

@@ -187,6 +187,7 @@ func (s *Service) encodeUpdate(g *subscriptionGroup, nextVersion uint64) []byte 
 	e.PutUint(nextVersion)
 	e.PutUint(s.host.RequireFresh().Sequence)
 	e.PutInt(int64(renewalInterval))
+	e.PutUint(s.sliceMaps.getMap(g.start).Version)
 	codec.PutList(&e, ids, func(e *codec.Encoder, id uint64) {
 		shared := g.subscriptions[id]
 		e.PutUint(id)

@@ -50,6 +50,8 @@ type memberWatches struct {
 	// fired has those whose last change the member has not acknowledged. It has acknowledged none since firedAt.
 	fired   map[uint64]*watch
 	firedAt time.Time
+	// mapVersion is that of its slicing.Map. A notification carries any later one, because a member that only waits makes no read that would.
+	mapVersion uint64
 	// addedSequence is that of its newest watch.
 	addedSequence uint64
 	// isNotifying means that a notification is outstanding, and isDeferred that the next waits for one more view.
@@ -87,6 +89,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 	id := groupID{sliceID{strings.Clone(d.GetString()), getKeys(d).CloneBounds()}, d.GetUint()}
 	member := &memberWatches{id: mesh.MemberID(d.GetUint()), watches: map[uint64]*watch{}, fired: map[uint64]*watch{}}
 	version, nextVersion, sequence, renewalInterval := d.GetUint(), d.GetUint(), d.GetUint(), time.Duration(d.GetInt())
+	mapVersion := d.GetUint()
 	// An update without a member is a removal.
 	updates := codec.GetList(d, func(d *codec.Decoder) *watch {
 		w := &watch{id: d.GetUint()}
@@ -122,7 +125,7 @@ func (s *Service) serveSubscriptions(_ context.Context, d *codec.Decoder, e *cod
 		member = known
 	}
 	h.members[member.id], member.version, member.expiresAt = member, nextVersion, time.Now().Add(policy.GetSubscriptionExpiry(renewalInterval))
-	member.memberSequence, member.localSequence = sequence, s.host.RequireFresh().Sequence
+	member.mapVersion, member.memberSequence, member.localSequence = mapVersion, sequence, s.host.RequireFresh().Sequence
 	for _, w := range updates {
 		if h.removeWatch(member, w.id); w.member != nil {
 			w.member, w.addedSequence, member.addedSequence = member, member.localSequence, member.localSequence

@@ -239,3 +239,22 @@ func TestWaitUsesNoBatchThatWasSentBeforeIt(t *testing.T) {
 		requireEqual(c.t, "value", waitForChannel(c.t, "wake-up", values), "replaced")
 	})
 }
+
+func TestInstanceThatOnlyWaitsMovesToNewReplica(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openReplicaFleet()
+		values := f.caller.followKey("a1")
+		time.Sleep(time.Second)
+		start := c.loadHead("a").Keys.Start
+		known := f.owner.getPeers().GetSliceMap(start)
+		moved := slices.Clone(known.Slices)
+		moved[0].Units = moved[1].Units
+		f.owner.getPeers().StoreSliceMap(start, known.ReplaceSlices(moved, 0, nil))
+		for index := range 2 {
+			time.Sleep(2 * time.Second)
+			c.operator.commitValues(fmt.Sprint("a1=", index))
+			requireEqual(c.t, "value", waitForChannel(c.t, "wake-up", values), fmt.Sprint(index))
+		}
+		requireEqual(c.t, "notifications of the new replica", f.upper.getCounter("replica:notified"), 1)
+	})
+}
