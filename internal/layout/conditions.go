@@ -16,7 +16,7 @@ const (
 	splitRatio, pieceRatio = 1.5, 0.75
 	// newPieceRatio replaces splitRatio for a new piece of an owned head, whose share the sample may have underestimated.
 	newPieceRatio = 1.2
-	// onlyHeadRatio replaces it for the only head of a namespace, if the owner is overloaded.
+	// onlyHeadRatio replaces it for the only head of a namespace, if its writer is overloaded.
 	onlyHeadRatio = 0.25
 	// At saturationRatio times the target, an owner needs most of a core.
 	saturationRatio = 3
@@ -69,15 +69,15 @@ func (c *Conditions) getThreshold(h *head.Head) float64 {
 
 // isSaturated reports whether h is at the limit of its writer. rate is then only a lower bound of its demand.
 //
-// An overload of the owner counts only if h can be its cause. More heads would add work to a fleet that is overloaded as a
+// An overload counts only if h can be its cause. More heads would add work to a fleet that is overloaded as a
 // whole. The only head of a namespace can have any demand, however little it completes.
 func (c *Conditions) isSaturated(h *head.Head, rate float64) bool {
-	minRate := c.getThreshold(h)
-	if max(len(h.Keys.Start), len(h.Keys.End)) == len(keyrange.UserNamespace) {
-		minRate = onlyHeadRatio * c.Settings.TargetDemand
+	mayCauseOverload := c.HasOwners && rate > c.getThreshold(h)
+	if max(len(h.Keys.Start), len(h.Keys.End)) == len(keyrange.UserNamespace) && (c.HasOwners || h.Load.ConflictScore > 0) {
+		mayCauseOverload = rate > min(onlyHeadRatio*c.Settings.TargetDemand, c.getCapacity(h).delayRate)
 	}
 	return c.hasFlushBacklog(h) && c.isFilling(h) && rate > c.Settings.SplitRate ||
-		c.HasOwners && (c.IsOverloaded && rate > minRate || rate > saturationRatio*c.Settings.TargetDemand)
+		c.IsOverloaded && mayCauseOverload || c.HasOwners && rate > saturationRatio*c.Settings.TargetDemand
 }
 
 // hasFlushBacklog reports whether the writes of h outpace its flushes, of which one runs at a time.

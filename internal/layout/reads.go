@@ -31,9 +31,9 @@ func (c *Conditions) PlanReadSplit(h *head.Head, keys []string) []string {
 	if c.HasOwners || 2*len(reads) < len(keys) {
 		return nil
 	}
-	earlier, later := reads[:len(reads)/2], reads[len(reads)/2:]
-	candidates := slices.DeleteFunc(findCandidates(earlier, len(earlier)/2), isProtected)
-	return newPlan(workload{operations: later}, capacity{1, 1}, candidates).selectSeparators(0)
+	earlier, later, assumed := reads[:len(reads)/2], reads[len(reads)/2:], capacity{1, 1}
+	candidates := slices.DeleteFunc(findCandidates(earlier, assumed, len(earlier)/2), isProtected)
+	return newPlan(workload{operations: later}, assumed, candidates).selectSeparators(0)
 }
 
 // findWrittenRange returns a range around the recent writes of h. If no transaction is complete in its buffers, that has all keys.

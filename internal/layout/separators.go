@@ -19,7 +19,7 @@ type sampledKey struct {
 }
 
 // findCandidates returns ascending separators that divide operations into at most pieceCount pieces of similar load.
-func findCandidates(operations []Operation, pieceCount int) []string {
+func findCandidates(operations []Operation, assumed capacity, pieceCount int) []string {
 	var keys []sampledKey
 	for index, operation := range operations {
 		for _, key := range operation.Keys {
@@ -29,21 +29,21 @@ func findCandidates(operations []Operation, pieceCount int) []string {
 	slices.SortFunc(keys, func(first, second sampledKey) int {
 		return cmp.Or(cmp.Compare(first.key, second.key), cmp.Compare(first.operationIndex, second.operationIndex))
 	})
-	return divideKeys(keys, len(operations), pieceCount)
+	return divideKeys(keys, operations, assumed, pieceCount)
 }
 
 // divideKeys picks one separator among the sorted keys, and recurses into both sides with their shares of pieceCount.
 // It prefers a separator that divides no operation, and then a short one, which is likely a boundary between
 // the application's entities and so divides no unsampled operation either.
-func divideKeys(keys []sampledKey, operationCount, pieceCount int) []string {
+func divideKeys(keys []sampledKey, operations []Operation, assumed capacity, pieceCount int) []string {
 	if pieceCount < 2 {
 		return nil
 	}
 	const imbalanceWeight, dividedWeight, anyDivisionPenalty = 2, 4, 1 << 16 // In bytes of a separator.
-	remainingKeyCounts, isInLower, totalCount := make([]int, operationCount), make([]bool, operationCount), 0
+	remainingKeyCounts, isInLower, totalCount, rate := make([]int, len(operations)), make([]bool, len(operations)), 0, 0.0
 	for _, sampled := range keys {
 		if remainingKeyCounts[sampled.operationIndex]++; remainingKeyCounts[sampled.operationIndex] == 1 {
-			totalCount++
+			totalCount, rate = totalCount+1, rate+operations[sampled.operationIndex].Rate
 		}
 	}
 	best, bestIndex, bestScore, bestShare := "", 0, math.Inf(1), 0.0
@@ -57,6 +57,11 @@ func divideKeys(keys []sampledKey, operationCount, pieceCount int) []string {
 			upperCount--
 		}
 		if previous.key == keys[index].key || min(lowerCount, upperCount) < minCount || totalCount < 2 {
+			continue
+		}
+		// A side without an operation of its own is part of one entity. Such a separator gains only together with
+		// others that divide all of that, so it must not outlast them as a substitute for the entity's bound.
+		if max(lowerCount, upperCount) == totalCount && assumed.getDelay(rate) <= divisionCost {
 			continue
 		}
 		dividedCount := lowerCount + upperCount - totalCount
@@ -74,5 +79,5 @@ func divideKeys(keys []sampledKey, operationCount, pieceCount int) []string {
 	}
 	lowerPieceCount := min(max(int(math.Round(bestShare*float64(pieceCount))), 1), pieceCount-1)
 	return slices.Concat(
-		divideKeys(keys[:bestIndex], operationCount, lowerPieceCount), []string{best}, divideKeys(keys[bestIndex:], operationCount, pieceCount-lowerPieceCount))
+		divideKeys(keys[:bestIndex], operations, assumed, lowerPieceCount), []string{best}, divideKeys(keys[bestIndex:], operations, assumed, pieceCount-lowerPieceCount))
 }

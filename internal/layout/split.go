@@ -156,7 +156,7 @@ func (s splitter) proposeSeparators() []string {
 	operations := s.listOperations(s.transactions)
 	maxCount := min(MaxPieceCount, 2+maxInheritedResultCount/(len(s.head.Results)+1), len(operations))
 	for _, assumed := range s.listCapacities() {
-		candidates := findCandidates(operations, int(min(spareRatio*s.rate/assumed.target/pieceRatio, float64(maxCount))))
+		candidates := findCandidates(operations, assumed, int(min(spareRatio*s.rate/assumed.target/pieceRatio, float64(maxCount))))
 		if len(s.selectSeparators(operations, assumed, candidates)) > 0 {
 			return candidates
 		}

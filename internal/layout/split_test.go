@@ -33,6 +33,27 @@ func TestNewDatabaseSplitsBetweenKeyFamiliesAndKeepsOrgsWhole(t *testing.T) {
 	})
 }
 
+func TestSplitsKeepEachEntityWhole(t *testing.T) {
+	d := newDatabase(t, false)
+	d.commitAtRate(300, 20*time.Second, func() []string {
+		org := fmt.Sprintf("korg/%08x/", uint32(d.random.IntN(1+d.random.IntN(500)))*2654435761)
+		return []string{org + "audit/" + d.drawID(), org + "config/" + d.drawID()}
+	})
+	if d.requireHeadCount(150, 500); d.dividedCount > 0 {
+		t.Errorf("dividedCount=%d, expected 0", d.dividedCount)
+	}
+}
+
+// The store lets few requests through.
+func TestCongestedNewDatabaseSplitsAtLowRate(t *testing.T) {
+	d := newDatabase(t, false)
+	d.IsOverloaded = true
+	for count := 0; count < 50 && len(d.heads) == 1; count++ {
+		d.commitAtRate(20, 50*time.Millisecond, func() []string { return []string{"korg/" + d.drawID(), "kslug/" + d.drawID()} })
+	}
+	d.requireHeadCount(8, MaxPieceCount)
+}
+
 // Each transaction starts and ends at a random key, and all append to one log.
 func TestOneBusyOrgStaysWhole(t *testing.T) {
 	for _, isOverloaded := range []bool{false, true} {
