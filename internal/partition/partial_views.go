@@ -61,7 +61,8 @@ func MayRetryPartialView(view *View, err error, retryCount int) bool {
 	return view.IsPartial() && errors.Is(err, failure.ErrReclaimed) && retryCount < policy.MaxPartialViewRetryCount
 }
 
-func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
+func (m *Manager) loadFromOwnerCache(ctx context.Context, keys keyrange.Range, freshness Freshness, callOwner func(string, *head.Extent) (*View, error)) (*View, error) {
+	key := keys.Start
 	if m.Peers == nil {
 		return m.LoadHead(ctx, key, freshness)
 	}
@@ -69,7 +70,7 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 	if err != nil {
 		return nil, err
 	}
-	extent := head.Extent{Keys: keyrange.ForKey(key)}
+	extent := head.Extent{Keys: keys}
 	if cached := m.heads.GetView(start); cached != nil && cached.Phase == head.PhaseForwarding {
 		return m.LoadPartialView(ctx, extent, Freshness{MaxAge: freshness.MaxAge})
 	}
@@ -86,14 +87,36 @@ func (m *Manager) loadFromOwnerCache(ctx context.Context, key string, freshness 
 // PreviewKey returns a view with key's intents, for a decision that affects only speed. If the
 // head has an owner, that is a partial view of the last revision that the owner knows, whatever freshness says.
 func (m *Manager) PreviewKey(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
+	return m.PreviewRange(ctx, keyrange.ForKey(key), freshness)
+}
+
+// PreviewRange is PreviewKey for those of keys that are in the head of the first.
+func (m *Manager) PreviewRange(ctx context.Context, keys keyrange.Range, freshness Freshness) (*View, error) {
+	return m.loadFromOwnerCache(ctx, keys, freshness, func(start string, extent *head.Extent) (*View, error) {
 		return m.Peers.LoadPartialView(ctx, start, Freshness{}, extent)
 	})
 }
 
+// GroupKeysByHead divides keys among their heads, by the directory.
+func (m *Manager) GroupKeysByHead(ctx context.Context, keys []string) (groups [][]string, _ error) {
+	indexes := map[string]int{}
+	for _, key := range keys {
+		start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})
+		if err != nil {
+			return nil, err
+		}
+		index, found := indexes[start]
+		if !found {
+			index, indexes[start], groups = len(groups), len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], key)
+	}
+	return groups, nil
+}
+
 // LocateHead is PreviewKey for the plan of a write. Its keys share a call, or a recent reply, so the view may lack key's intents.
 func (m *Manager) LocateHead(ctx context.Context, key string, freshness Freshness) (*View, error) {
-	return m.loadFromOwnerCache(ctx, key, freshness, func(start string, extent *head.Extent) (*View, error) {
+	return m.loadFromOwnerCache(ctx, keyrange.ForKey(key), freshness, func(start string, extent *head.Extent) (*View, error) {
 		if view := m.replies.FindRecentPartialView(start, freshness.MaxAge); view != nil {
 			return view, nil
 		}

@@ -18,7 +18,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -379,15 +378,9 @@ func (r Reader) groupKeys(ctx context.Context, keys []string) map[string]head.Ke
 	if r.Partitions.Peers == nil || len(keys) < 2 {
 		return nil
 	}
-	byStart, batches := map[string][]string{}, map[string]head.KeyList{}
-	for _, key := range keys {
-		start, err := r.Partitions.Directory.FindStart(ctx, directory.Position{Key: key})
-		if err != nil {
-			return nil // The read of key reports it.
-		}
-		byStart[start] = append(byStart[start], key)
-	}
-	for _, owned := range byStart {
+	groups, _ := r.Partitions.GroupKeysByHead(ctx, keys) // The read of a key reports the error.
+	batches := map[string]head.KeyList{}
+	for _, owned := range groups {
 		for batch := range slices.Chunk(owned, policy.MaxPartialViewCount) {
 			encoded := head.EncodeKeys(batch)
 			for _, key := range batch {

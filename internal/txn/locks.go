@@ -105,10 +105,16 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
-// The call must have no intent. It returns those of keys on which closures are taking turns.
+// The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many for a turn.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, err error) {
-	parts := make([]*part, len(keys))
-	if err := c.yieldToWriters(ctx, keys, parts); err != nil {
+	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxTurnKeyCount
+	if !mayTakeTurn {
+		if groups, err = c.partitions.GroupKeysByHead(ctx, keys); err != nil {
+			return nil, err
+		}
+	}
+	parts := make([]*part, len(groups))
+	if err := c.yieldToWriters(ctx, groups, parts); err != nil || !mayTakeTurn {
 		return nil, err
 	}
 	for index, key := range keys {
@@ -119,18 +125,26 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns
 	return keysWithTurns, nil
 }
 
-// yieldToWriters is waitForWriters that sets parts to the last preview of each key.
-func (c *call) yieldToWriters(ctx context.Context, keys []string, parts []*part) error {
+// yieldToWriters is waitForWriters that sets parts to the last preview of each group of keys.
+func (c *call) yieldToWriters(ctx context.Context, groups [][]string, parts []*part) error {
+	keyCount := 0
+	for index, keys := range groups {
+		p := &part{}
+		for _, key := range keys {
+			p.reads = append(p.reads, head.Read{Keys: keyrange.ForKey(key)})
+			p.addSpan(keyrange.ForKey(key))
+		}
+		parts[index], keyCount = p, keyCount+len(keys)
+	}
 	for yieldCount := 0; ; {
 		sentAt := time.Now()
-		err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-			view, err := c.partitions.PreviewKey(ctx, keys[index], c.freshness)
-			if err != nil {
+		err := background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
+			p := parts[index]
+			if p.view, err = c.partitions.PreviewRange(ctx, p.span, c.freshness); err != nil {
 				return err
 			}
-			parts[index] = &part{view: view, items: items{reads: []head.Read{{Keys: keyrange.ForKey(keys[index])}}}}
 			// Most intents of wide attempts are committed, since those resolve late. This lookup overlaps the GETs of the other heads.
-			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, parts[index]), func(b conflict.Blocker) bool { return !b.IsWide() }))
+			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, p), func(b conflict.Blocker) bool { return !b.IsWide() }))
 		})
 		if c.queue.callDuration = time.Since(sentAt); err != nil {
 			return err
@@ -143,7 +157,7 @@ func (c *call) yieldToWriters(ctx context.Context, keys []string, parts []*part)
 			continue
 		}
 		// A wait for a queue is better spent in it.
-		if c.noticeContention(len(keys), blockers) || yieldCount >= policy.MaxYieldCount || c.resolver.HasQueue(blockers) {
+		if c.noticeContention(keyCount, blockers) || yieldCount >= policy.MaxYieldCount || c.resolver.HasQueue(blockers) {
 			return nil
 		}
 		if err := c.resolver.LoadStatuses(ctx, blockers); err != nil || !slices.ContainsFunc(blockers, conflict.Blocker.IsPending) {

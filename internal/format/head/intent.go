@@ -276,11 +276,16 @@ func (in Intent) selectItems(selected keyrange.Set) *Intent {
 
 func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	hasPriority := in.HasPriorityOver(&r.Owner)
-	hasLock := func(overlaps func(Lock) bool) bool {
-		return slices.ContainsFunc(in.Locks, func(lock Lock) bool { return (!lock.IsAdvisory || hasPriority) && overlaps(lock) })
+	for index := range in.Locks {
+		if lock := &in.Locks[index]; (!lock.IsAdvisory || hasPriority) && lock.conflictsWith(r, minTimestamp) {
+			return true
+		}
 	}
-	for _, read := range r.Reads {
-		if in.HasWriteIn(read.Keys) || hasLock(func(lock Lock) bool { return lock.IsExclusive && lock.Keys.OverlapsRange(read.Keys) }) {
+	if len(in.Writes) == 0 {
+		return false
+	}
+	for index := range r.Reads {
+		if in.HasWriteIn(r.Reads[index].Keys) {
 			return true
 		}
 	}
@@ -293,13 +298,24 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 		if (hasRangeDeletion || target.End != "") && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool { return target.conflictsByRange(&other) }) {
 			return true
 		}
-		if hasLock(func(lock Lock) bool { return target.overlapsRange(lock.Keys, minTimestamp) }) {
-			return true
-		}
 		if !target.IsAppend && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
 			isStacked := canStack && other.IsStackable && write.IsUnconditional()
 			return !other.IsAppend && other.Key == write.Key && !isStacked
 		}) {
+			return true
+		}
+	}
+	return false
+}
+
+func (l *Lock) conflictsWith(r *Request, minTimestamp uint64) bool {
+	for index := 0; index < len(r.Reads) && l.IsExclusive; index++ {
+		if l.Keys.OverlapsRange(r.Reads[index].Keys) {
+			return true
+		}
+	}
+	for index := range r.Writes {
+		if target := r.Writes[index].getTarget(); target.overlapsRange(l.Keys, minTimestamp) {
 			return true
 		}
 	}

@@ -65,7 +65,9 @@ func (r Range) HasFirstKeyOf(other Range, reverse bool) bool {
 func (r Range) CloneBounds() Range { return Range{strings.Clone(r.Start), strings.Clone(r.End)} }
 
 // OverlapsRange reports whether a key is in both ranges.
-func (r Range) OverlapsRange(other Range) bool { return !r.IntersectRange(other).IsEmpty() }
+func (r Range) OverlapsRange(other Range) bool {
+	return r.EndsAfter(other.Start) && other.EndsAfter(r.Start) && !r.IsEmpty() && !other.IsEmpty()
+}
 
 // IntersectRange returns the keys that are in both ranges.
 func (r Range) IntersectRange(other Range) Range {
