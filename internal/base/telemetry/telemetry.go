@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -172,6 +173,8 @@ type Recorder struct {
 	duration metric.Float64Histogram
 	tracer   trace.Tracer
 	failures failureLog
+	// successOptions has the []metric.RecordOption of a successful operation, by its name.
+	successOptions sync.Map
 }
 
 // eventCounter has a synchronous instrument, whose sum stays monotonic when one of
@@ -234,7 +237,11 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 	ctx, span := r.tracer.Start(ctx, name)
 	defer span.End()
 	err := run(ctx)
-	r.recordOutcome(ctx, span, name, startedAt, err)
+	if options, found := r.successOptions.Load(name); found && err == nil {
+		r.duration.Record(ctx, time.Since(startedAt).Seconds(), options.([]metric.RecordOption)...)
+	} else {
+		r.recordOutcome(ctx, span, name, startedAt, err)
+	}
 	return err
 }
 
@@ -248,7 +255,10 @@ func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name stri
 		span.SetAttributes(errorType)
 		span.SetStatus(codes.Error, outcome)
 	}
-	r.duration.Record(ctx, time.Since(startedAt).Seconds(), metric.WithAttributes(attributes...))
+	options := []metric.RecordOption{metric.WithAttributes(attributes...)}
+	if r.duration.Record(ctx, time.Since(startedAt).Seconds(), options...); err == nil {
+		r.successOptions.Store(name, options)
+	}
 }
 
 // outcomeCancelled is not a failure: cancellation is the normal end of a wait or a feed.

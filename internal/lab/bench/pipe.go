@@ -147,6 +147,10 @@ type responseWriter struct {
 
 func (w *responseWriter) writeResponse(message *responseMessage) {
 	w.waitingCount.Add(1)
+	w.writeCountedResponse(message)
+}
+
+func (w *responseWriter) writeCountedResponse(message *responseMessage) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	err := w.encoder.Encode(message)
@@ -158,18 +162,28 @@ func (w *responseWriter) writeResponse(message *responseMessage) {
 	}
 }
 
+func (m *requestMessage) runHandler(ctx context.Context, handle func(context.Context, Request, *Response)) *responseMessage {
+	response := &responseMessage{Sequence: m.Sequence}
+	handle(ctx, Request{Operation: m.Operation, Timeout: time.Until(time.Unix(0, m.Deadline))}, &response.Response)
+	return response
+}
+
 // serveRequests calls handle for each request, concurrently, until input ends or output fails. It then cancels the
 // calls and waits for them. As on a persistent HTTP connection, a request needs neither a new goroutine nor a second thread.
-func serveRequests(ctx context.Context, input io.Reader, output io.Writer, signals *handoff.Pool, handle func(context.Context, Request) Response) error {
+// A wait gets a new goroutine, and another one encodes its response, so that thousands of them do not keep grown stacks.
+func serveRequests(ctx context.Context, input io.Reader, output io.Writer, signals *handoff.Pool, handle func(context.Context, Request, *Response)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	responses := &responseWriter{buffer: bufio.NewWriter(output)}
 	responses.encoder = gob.NewEncoder(responses.buffer)
 	handlers := handoff.NewWorkers(signals, func(message requestMessage) {
-		request := Request{Operation: message.Operation, Timeout: time.Until(time.Unix(0, message.Deadline))}
-		if response := handle(ctx, request); ctx.Err() == nil {
-			responses.writeResponse(&responseMessage{message.Sequence, response})
+		if response := message.runHandler(ctx, handle); ctx.Err() == nil {
+			responses.writeResponse(response)
 		}
 	})
+	writers := handoff.NewWorkers(new(handoff.Pool), responses.writeCountedResponse)
+	var waits sync.WaitGroup
+	defer writers.Close()
+	defer waits.Wait()
 	defer handlers.Close()
 	defer cancel()
 	for decoder := gob.NewDecoder(input); responses.firstError.Load() == nil; {
@@ -179,7 +193,16 @@ func serveRequests(ctx context.Context, input io.Reader, output io.Writer, signa
 		} else if err != nil {
 			return err
 		}
-		handlers.StartJob(message)
+		if _, isWait := message.Operation.(watchOperation); !isWait {
+			handlers.StartJob(message)
+			continue
+		}
+		waits.Go(func() {
+			if response := message.runHandler(ctx, handle); ctx.Err() == nil {
+				responses.waitingCount.Add(1)
+				writers.StartJob(response)
+			}
+		})
 	}
 	return *responses.firstError.Load()
 }

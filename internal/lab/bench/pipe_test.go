@@ -19,7 +19,8 @@ func startPipeServer(t *testing.T, delay time.Duration, handle func(context.Cont
 	responseReader, responseWriter := io.Pipe()
 	go func() {
 		time.Sleep(delay)
-		if err := errors.Join(serveRequests(t.Context(), requestReader, responseWriter, new(handoff.Pool), handle), responseWriter.Close()); err != nil {
+		setResponse := func(ctx context.Context, request Request, response *Response) { *response = handle(ctx, request) }
+		if err := errors.Join(serveRequests(t.Context(), requestReader, responseWriter, new(handoff.Pool), setResponse), responseWriter.Close()); err != nil {
 			t.Error(err)
 		}
 	}()

@@ -179,13 +179,13 @@ func (s *server) openDatabase(ctx context.Context, options ...ledger.Option) (*l
 	return ledger.OpenDatabase(ctx, s.store, append([]ledger.Option{configure, ledger.WithoutCreate()}, options...)...)
 }
 
-func (s *server) handleRequest(ctx context.Context, request Request) Response {
-	response := Response{StartTime: time.Now().UnixNano()}
+func (s *server) handleRequest(ctx context.Context, request Request, response *Response) {
+	response.StartTime = time.Now().UnixNano()
 	meter := &getMeter{}
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, getMeterKey{}, meter), request.Timeout)
 	defer cancel()
 	ctx, steps := telemetry.WithStepLog(ctx)
-	if err := request.Operation.executeOperation(ctx, s, &response); err != nil {
+	if err := request.Operation.executeOperation(ctx, s, response); err != nil {
 		response.ErrorClass, response.ErrorText = classifyError(err), err.Error()
 		if unknown, matches := errors.AsType[*ledger.UnknownOutcomeError](err); matches {
 			response.Token = unknown.Token
@@ -193,7 +193,6 @@ func (s *server) handleRequest(ctx context.Context, request Request) Response {
 	}
 	response.GetCount, response.RoundTripCount = meter.getCounts()
 	response.Steps = steps.GetCriticalPath()
-	return response
 }
 
 func classifyError(err error) string {

@@ -274,7 +274,8 @@ func (v *virtualInstance) sendRequest(_ context.Context, request Request) (Respo
 		request.Operation = v.cluster.wrapOperation(request.Operation)
 	}
 	v.waitUntilResumed()
-	response := v.server.handleRequest(v.lifetime, request)
+	var response Response
+	v.server.handleRequest(v.lifetime, request, &response)
 	if v.lifetime.Err() != nil {
 		return Response{}, errInstanceKilled
 	}
