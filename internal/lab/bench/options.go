@@ -127,7 +127,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU and heap profiles into `DIRECTORY`")
 
-	flags.Var(&o.Phases, "phase", "append a measured phase, instead of --duration: `"+phaseSyntax+"`")
+	flags.Var(&o.Phases, "phase", "append a measured `PHASE`, instead of --duration:\n"+phaseSyntax)
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
 	flags.IntVar(&o.MachineIndex, "machine-index", o.MachineIndex, "index of this machine, from 0")
