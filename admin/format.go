@@ -92,7 +92,7 @@ func decodeFloor(line *exportFloor) head.HistoryFloor {
 }
 
 var exportFormat = &transfer.Format[exportLine]{
-	Name: "ledger_export", MaxVersion: exportVersion, IsSequence: true,
+	Description: "the export of a database", Name: "ledger_export", MaxVersion: exportVersion, IsSequence: true,
 	GetVersion: func(line *exportLine) int { return line.Header.Version },
 	GetTrailer: func(line *exportLine) *transfer.Trailer { return line.Trailer },
 	Fields: []transfer.Field[exportLine]{

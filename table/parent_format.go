@@ -53,7 +53,7 @@ type collectionHeader struct {
 }
 
 var parentFormat = &transfer.Format[parentLine]{
-	Name: "ledger_parent_export", MaxVersion: parentExportVersion,
+	Description: "the export of a parent", Name: "ledger_parent_export", MaxVersion: parentExportVersion,
 	GetVersion: func(line *parentLine) int { return line.Header.Version },
 	GetTrailer: func(line *parentLine) *transfer.Trailer { return line.Trailer },
 	Fields: []transfer.Field[parentLine]{

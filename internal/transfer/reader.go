@@ -37,6 +37,8 @@ type Field[Line any] struct {
 
 // Format describes the lines of one kind of export.
 type Format[Line any] struct {
+	// Description names the format in errors.
+	Description string
 	// Name is the field of the header. That of the trailer has the suffix "_end".
 	Name       string
 	MaxVersion int
@@ -72,7 +74,7 @@ func (r *Reader[Line]) ReadLines(input io.Reader) error {
 	case errors.Is(err, errContinues):
 		return nil
 	case !r.IsSequence && !r.isInExport && r.LineCount == 0 && errors.Is(err, failure.ErrInvalidArgument):
-		return fmt.Errorf("the input does not start with a %s line: %w", r.Name, err)
+		return fmt.Errorf("the input does not start as %s does: %w", r.Description, err)
 	case err != nil:
 		return err
 	case r.isInExport:
