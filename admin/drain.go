@@ -26,7 +26,7 @@ func DrainMember(ctx context.Context, db *ledger.DB, member string) error {
 		manager := instance.GetResolver().Partitions
 		ids, err := storeDrain(ctx, manager, member, true)
 		// The coordinator has to notice the drain even if it moves nothing, as idle partitions follow a hash of the other workers.
-		for delay := policy.AssignmentPollInterval + policy.BalanceInterval; err == nil; delay = policy.BalanceInterval {
+		for delay := 3 * policy.BalanceInterval; err == nil; delay = policy.BalanceInterval {
 			var owners *ownerTable
 			if err = background.SleepFor(ctx, delay); err == nil {
 				owners, err = loadOwners(ctx, manager)

@@ -19,9 +19,9 @@ const (
 	minStoreDelay   = 250 * time.Millisecond
 	// lagsPerRequest bounds how often one store request waits for a CPU.
 	lagsPerRequest = 8
-	// A Hold grows by holdFactor with each recurrence, up to maxHoldTime.
-	holdFactor  = 4
-	maxHoldTime = time.Minute
+	// A Backoff grows by backoffFactor with each recurrence, up to maxBackoff.
+	backoffFactor = 4
+	maxBackoff    = time.Minute
 )
 
 // GetMedian sorts durations, and returns the upper median or 0.
@@ -36,6 +36,15 @@ func isLagging(lag, peerLag, minLag time.Duration) bool {
 	return lag >= max(minLag, lagRatio*peerLag, 1)
 }
 
+// WeighLag returns how much a duration with lag counts toward the time after which that is judged. A CPU quota
+// causes a high lag, which stalls all work of the member, so a few of its periods suffice.
+func WeighLag(lag, minLag, duration time.Duration) time.Duration {
+	if lag/lagRatio >= minLag {
+		return lagRatio * duration
+	}
+	return duration
+}
+
 // IsDeniedCPU reports whether a member that uses coreCount cores lags because of a quota or of other processes.
 // It then gives up all its units. A member that lags with more CPU time is only busy, and PlanAssignment takes a part of them.
 func IsDeniedCPU(lag, peerLag, minLag time.Duration, coreCount float64) bool {
@@ -47,17 +56,17 @@ func GetMaxStoreDelay(peerDelay, lag time.Duration) time.Duration {
 	return max(minStoreDelay, storeDelayRatio*peerDelay) + lagsPerRequest*lag
 }
 
-// Hold extends a fault, for longer each time that it recurs, so that work does not return to a member that flaps.
-type Hold struct {
+// Backoff extends a fault, for longer each time that it recurs, so that work does not return to a member that flaps.
+type Backoff struct {
 	duration  time.Duration
 	faultyAt  time.Time
 	wasFaulty bool
 }
 
-// UpdateHold reports whether the fault is present at now, or has ended less than the hold time ago.
-func (h *Hold) UpdateHold(isFaulty bool, minDuration time.Duration, now time.Time) bool {
+// UpdateBackoff reports whether the fault is present at now, or has ended less than the backoff ago.
+func (h *Backoff) UpdateBackoff(isFaulty bool, minDuration time.Duration, now time.Time) bool {
 	if isFaulty && !h.wasFaulty {
-		if h.duration = min(holdFactor*h.duration, maxHoldTime); now.Sub(h.faultyAt) > 2*maxHoldTime {
+		if h.duration = min(backoffFactor*h.duration, maxBackoff); now.Sub(h.faultyAt) > 2*maxBackoff {
 			h.duration = minDuration
 		}
 	}
@@ -67,6 +76,6 @@ func (h *Hold) UpdateHold(isFaulty bool, minDuration time.Duration, now time.Tim
 	return h.getRemainingTime(now) > 0
 }
 
-func (h *Hold) getRemainingTime(now time.Time) time.Duration {
+func (h *Backoff) getRemainingTime(now time.Time) time.Duration {
 	return max(h.faultyAt.Add(h.duration).Sub(now), 0)
 }

@@ -19,12 +19,16 @@ const (
 
 // GetReportInterval returns the mean time between two reports of one member.
 func GetReportInterval(memberCount int) time.Duration {
-	return max(minReportInterval, time.Duration(memberCount)*reportSpacing)
+	return max(minReportInterval, GetFanInTime(memberCount))
 }
+
+// GetFanInTime returns the time in which one member can receive a message from each of memberCount members without a burst.
+func GetFanInTime(memberCount int) time.Duration { return time.Duration(memberCount) * reportSpacing }
 
 // Report is what a worker tells the coordinator.
 type Report struct {
 	Member MemberID
+	// Uptime is the time since the member last joined.
 	Uptime time.Duration
 	// MeanLag is how long the member's goroutines wait for a CPU, and WriteTime how long its writes take. Both cover a few seconds.
 	MeanLag, WriteTime time.Duration

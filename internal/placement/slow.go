@@ -14,7 +14,7 @@ const (
 	slowWriteRatio = 1.3
 	// lagResolution is added to lags before they are compared. Timers are not more precise.
 	lagResolution = time.Millisecond
-	// A head that makes every owner slow stays for minStayTime after its first move, and for holdFactor times longer after each further one.
+	// A head that makes every owner slow stays for minStayTime after its first move, and for backoffFactor times longer after each further one.
 	minStayTime, maxStayTime = 8 * time.Second, 10 * time.Minute
 )
 
@@ -58,5 +58,5 @@ type stay struct {
 }
 
 func (s stay) extendStay(now time.Time) stay {
-	return stay{now, min(max(holdFactor*s.duration, minStayTime), maxStayTime)}
+	return stay{now, min(max(backoffFactor*s.duration, minStayTime), maxStayTime)}
 }

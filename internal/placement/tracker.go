@@ -76,7 +76,7 @@ type Tracker struct {
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
-	hold                  Hold
+	backoff               Backoff
 }
 
 // RecordReport replaces the earlier report of the same member.
@@ -86,8 +86,11 @@ func (t *Tracker) RecordReport(report *Report, now time.Time) {
 		if t.members == nil {
 			t.members = map[MemberID]*trackedMember{}
 		}
-		member = &trackedMember{startedAt: now.Add(-report.Uptime)}
+		member = &trackedMember{}
 		t.members[report.Member] = member
+	}
+	if joinedAt := now.Add(-report.Uptime); joinedAt.After(member.reportedAt) {
+		member.startedAt = joinedAt
 	}
 	member.report, member.reportedAt = report, now
 }
@@ -106,10 +109,10 @@ func (t *Tracker) RecordMoves(units []Unit, now time.Time) {
 // TakeSnapshot combines the reports with observations, which lists all workers. No lag below minLag makes a member busy.
 func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration, now time.Time) *Snapshot {
 	expiredAt := now.Add(-reportLifetimeRatio * GetReportInterval(len(observations)))
-	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxHoldTime })
-	maps.DeleteFunc(t.stays, func(_ UnitLoad, s stay) bool { return now.Sub(s.movedAt) > s.duration+maxHoldTime })
+	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxBackoff })
+	maps.DeleteFunc(t.stays, func(_ UnitLoad, s stay) bool { return now.Sub(s.movedAt) > s.duration+maxBackoff })
 	snapshot, medianLag := t.sumReports(expiredAt, now)
-	holdTimes, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
+	backoffTimes, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
 	for index, observation := range observations {
 		state := MemberState{Observation: observation}
 		if member := t.members[state.ID]; member != nil {
@@ -119,17 +122,17 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 				state.HasSpareCPU = member.report.MeanLag < minLag
 			}
 			isFit := state.Health == Healthy && !state.IsBusy
-			member.hold.UpdateHold(!isFit, minReadyDelay, now)
-			holdTimes[index] = member.hold.getRemainingTime(now)
+			member.backoff.UpdateBackoff(!isFit, minReadyDelay, now)
+			backoffTimes[index] = member.backoff.getRemainingTime(now)
 			state.IsReady = state.IsReporting && isFit && now.Sub(member.startedAt) >= minReadyDelay
 		}
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
 	// If most members pause now and then, the better half must still take work.
-	medianHoldTime := GetMedian(append([]time.Duration{0}, holdTimes...))
+	medianBackoff := GetMedian(append([]time.Duration{0}, backoffTimes...))
 	for index := range snapshot.Members {
-		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && holdTimes[index] <= medianHoldTime
+		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && backoffTimes[index] <= medianBackoff
 	}
 	return snapshot
 }

@@ -56,11 +56,16 @@ func (s *Service) registerHandler(method mesh.Method, handler mesh.Handler) {
 // handleHeadMethod is HandleMethod for requests that begin with the start key of a head. It
 // relays those of a caller that cannot reach the owner, or does not know it yet.
 func (s *Service) handleHeadMethod(method mesh.Method, spanName string, serve Handler) {
-	s.HandleMethod(method|relayedMethodFlag, spanName, serve)
+	s.HandleMethod(method|relayedMethodFlag, spanName, func(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
+		if s.Mesh.HasGivenUpWork() {
+			return mesh.ErrUnavailable
+		}
+		return serve(ctx, d, e)
+	})
 	serveLocally := s.handlers[method|relayedMethodFlag]
 	s.registerHandler(method, func(ctx context.Context, payload []byte) ([]byte, error) {
 		owner, found := s.Mesh.FindOwner(HashHead(codec.TakeBytes(payload).GetString()))
-		if !found || owner == s.Mesh.GetSelf() {
+		if !found || owner == s.Mesh.GetSelf() || s.Mesh.HasGivenUpWork() {
 			return serveLocally(ctx, payload)
 		}
 		s.Telemetry.CountEvent(telemetry.OwnerRelayed)
@@ -138,10 +143,24 @@ func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) e
 
 // waitUntilJoined reports whether it has waited for the instance to join. The first calls of a new instance
 // do not wait. If all used the store, a fleet that restarts under load would overload that, and so join late.
+//
+// After a long wait the calls continue newest first, at the rate at which they arrived. The load of the instance then only doubles.
 func (s *Service) waitUntilJoined(ctx context.Context) bool {
-	elapsed, isOutside := s.Mesh.GetTimeOutsideRoster()
-	isJoining := isOutside && elapsed < s.store.GetDelay(policy.JoinWaitTimeout)
-	return isJoining && s.unjoinedCallCount.Add(1) > policy.MaxUnjoinedCallCount && background.SleepFor(ctx, s.store.GetRoundTrip()) == nil
+	isJoining := func() bool {
+		elapsed, isOutside := s.Mesh.GetTimeOutsideRoster()
+		return isOutside && elapsed < s.store.GetDelay(policy.JoinTimeout)
+	}
+	if !isJoining() || s.unjoinedCallCount.Add(1) <= policy.MaxUnjoinedCallCount {
+		return false
+	}
+	startedAt := time.Now()
+	for isJoining() {
+		if background.SleepFor(ctx, s.store.GetRoundTrip()) != nil {
+			return false
+		}
+	}
+	return s.Mesh.GetMemberCount() == 0 ||
+		background.SleepFor(ctx, min(time.Since(startedAt)-s.store.GetDelay(policy.RosterChangeTimeout), s.store.GetDelay(policy.JoinTimeout))) == nil
 }
 
 // GetTimeWithoutOwner returns the time since the last reply of another member or use of a mailbox, or since the start.

@@ -65,6 +65,9 @@ func (s *Service) finishReplicaRequest(d *codec.Decoder, start string) (*followe
 	if err := d.FinishDecoding(); err != nil {
 		return nil, err
 	}
+	if s.Mesh.HasGivenUpWork() {
+		return nil, mesh.ErrUnavailable
+	}
 	if unit != 0 {
 		s.Mesh.RecordRead(unit, HashHead(start))
 	}

@@ -33,7 +33,7 @@ var meshMutations = []Mutation{
 		{placementPackage + "/table.go", `hashed.IsLegacy() {`, `false {`},
 	}},
 	{"move-returns-to-flapping-member", placementPackage, "TestFlappingMemberStopsGettingUnits", []Edit{
-		{placementPackage + "/health.go", `holdFactor*h.duration`, `h.duration`},
+		{placementPackage + "/health.go", `backoffFactor*h.duration`, `h.duration`},
 	}},
 	{"move-follows-common-lag", meshPackage, "TestFaultOfWholeFleetMovesNothing", []Edit{
 		{placementPackage + "/health.go", `lagRatio*peerLag`, `0*peerLag`},

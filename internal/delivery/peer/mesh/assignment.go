@@ -85,6 +85,15 @@ func (m *Mesh) installAssignment(assignment *placement.Assignment) {
 // GetHandoverTime returns the uptime at which this instance last gained a unit from another member, or 0.
 func (m *Mesh) GetHandoverTime() time.Duration { return time.Duration(m.handoverAt.Load()) }
 
+func (m *Mesh) reloadAssignment(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.RosterChangeTimeout))
+	defer cancel()
+	stored := NewStoredAssignment(m.store, m.names)
+	err := stored.LoadAssignment(ctx)
+	m.installAssignment(stored.Assignment)
+	return err
+}
+
 func (m *Mesh) receiveAssignment(encoded []byte) error {
 	assignment, err := placement.DecodeAssignment(encoded)
 	if err == nil {

@@ -2,9 +2,7 @@ package mesh
 
 import (
 	"context"
-	"encoding/binary"
 	"iter"
-	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -14,8 +12,8 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// maxEagerMemberCount is the fleet size above which an instance connects in advance only to the members of the assignment.
-const maxEagerMemberCount = 1024
+// maxFanOut bounds the members that get a message from one instance for a common cause. Pings then do not grow with the square of the fleet.
+const maxFanOut = 2 * policy.ComparedPeerCount
 
 // CheckMember pings the member id in the background.
 func (m *Mesh) CheckMember(id MemberID) {
@@ -27,51 +25,83 @@ func (m *Mesh) CheckMember(id MemberID) {
 }
 
 func (m *Mesh) requestCheckLocked(p *peer) {
-	if p.checkRequested != nil {
-		background.NotifyChannel(p.checkRequested)
-		return
-	}
-	requested := make(chan struct{}, 1)
-	p.checkRequested = requested
-	m.Tasks.StartGoroutine(func(ctx context.Context) { m.checkPeer(ctx, p, requested) })
+	m.startCheckLocked(p)
+	p.isPingRequested = true
+	background.NotifyChannel(p.checkRequested)
 }
 
-// checkPeer pings p until it is healthy or has left the roster.
+func (m *Mesh) startCheckLocked(p *peer) {
+	if p.checkRequested == nil {
+		requested := make(chan struct{}, 1)
+		p.checkRequested = requested
+		m.checkCount++
+		m.Tasks.StartGoroutine(func(ctx context.Context) { m.checkPeer(ctx, p, requested) })
+	}
+}
+
+// checkPeer sends the requested pings, and repeats them until p is healthy or has left the roster.
 func (m *Mesh) checkPeer(ctx context.Context, p *peer, requested chan struct{}) {
-	for interval := m.getPingTimeout(); ; interval = min(2*interval, policy.MaxPingBackoff) {
-		if m.view.Load().hasJoined { // p would refuse the connection, after a handshake and a GET.
-			m.pingPeer(ctx, p)
-		}
-		m.mutex.Lock()
-		isFinished := len(requested) == 0 && (p.getHealth() == placement.Healthy || m.peers[p.id] != p)
-		switch {
-		case isFinished:
-			p.checkRequested = nil
-		case p.unreachableAt.IsZero():
-			interval = m.Settings.AddJitter(policy.ResignedPingInterval)
-		case p.isLeaving || p.repliedAt.IsZero() && !p.hasTimedOut:
-			// It has probably exited. After a restart of the fleet, that is half of the roster.
-			interval = m.Settings.AddJitter(2 * policy.MaxPingBackoff)
-		}
-		m.mutex.Unlock()
-		if isFinished || background.SleepUnless(ctx, interval, requested) != nil {
+	for backoff, pingedAt := m.getPingTimeout(), time.Now(); ; {
+		delay, isFinished := m.planPing(p, backoff)
+		if isFinished || background.SleepUnless(ctx, delay, requested) != nil {
 			return
 		}
+		if delay > 0 {
+			backoff = min(2*backoff, policy.MaxPingBackoff)
+		}
+		if m.shouldPing(p, pingedAt) && m.isMember() { // p would close the connection of an instance outside the roster.
+			pingedAt = time.Now()
+			m.pingPeer(ctx, p)
+		}
 	}
+}
+
+// planPing returns the time until the next ping of p, or ends its check.
+func (m *Mesh) planPing(p *peer, backoff time.Duration) (delay time.Duration, isFinished bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	switch {
+	case m.peers[p.id] != p || !p.isPingRequested && p.getHealth() == placement.Healthy:
+		p.checkRequested = nil
+		m.checkCount--
+		return 0, true
+	case p.isPingRequested:
+		return 0, false
+	case p.flags&flagLeaving != 0 || !p.unreachableAt.IsZero() && p.repliedAt.IsZero() && !p.hasTimedOut:
+		// It has probably exited. After a restart of the fleet, that is half of the roster.
+		return m.Settings.AddJitter(2 * policy.MaxPingBackoff), false
+	case p.unreachableAt.IsZero():
+		// It announces its recovery. In case that is lost, it gets a few pings per second from the whole fleet.
+		return m.Settings.AddJitter(policy.IdlePingInterval * time.Duration(max(m.GetRosterSize()/policy.ComparedPeerCount, policy.ComparedPeerCount))), false
+	}
+	return backoff, false
+}
+
+// shouldPing repeats the pings of only a sample of many members that are down, until one of them recovers. p was last pinged at pingedAt.
+func (m *Mesh) shouldPing(p *peer, pingedAt time.Time) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isRequested := p.isPingRequested
+	if p.isPingRequested = false; len(p.checkRequested) > 0 {
+		<-p.checkRequested
+	}
+	return m.peers[p.id] == p && (isRequested || m.recoveredAt.After(pingedAt) || m.Settings.GetRandom()%uint64(m.checkCount) < maxFanOut)
 }
 
 // pingPeer marks p unreachable after the ping timeout, but keeps waiting, so that a late reply ends the backoff.
 func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
-	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.PeerConnectTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.getReplyTimeout())
 	defer cancel()
 	m.mutex.Lock()
 	// A ping of an unreachable member waits for the end of its outage, unless it follows a late reply.
 	repliedAt, isMeasurement := p.repliedAt, p.unreachableAt.IsZero() || time.Since(p.repliedAt) < policy.MinPingTimeout
+	hasLateCall := p.hasLateCall
+	p.hasLateCall = false
 	// A member that is only late would pass its load to the next one, with every running Commit in doubt.
 	sentAt, timeout := time.Now(), min(m.getPingTimeout()+overload.GetLagTime(p.getRecentLag(time.Now()))/2, policy.MaxPingTimeout)
 	m.mutex.Unlock()
 	if repliedAt.IsZero() {
-		timeout = timeout/2 + policy.FirstPingTimeout + m.store.GetSlowRoundTrip()
+		timeout = timeout/2 + policy.MaxPingTimeout + m.store.GetSlowRoundTrip()
 	}
 	// The timeout has two halves, so that a pause of this process is not attributed to p.
 	timer := time.AfterFunc(timeout/2, func() {
@@ -93,7 +123,9 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 	defer timer.Stop()
 	m.Telemetry.CountEvent(telemetry.PeerPinged)
 	if _, err := m.exchangeMessages(ctx, p, message{kind: kindPing}); err == nil && isMeasurement {
-		m.recordRoundTrip(p.id, time.Since(sentAt))
+		if m.recordRoundTrip(p.id, time.Since(sentAt)); hasLateCall {
+			m.falseAlarms.addFalseAlarm(m.store.GetUptime())
+		}
 	}
 }
 
@@ -106,15 +138,15 @@ func (m *Mesh) CheckSilentMember(id MemberID, maxSilence time.Duration) {
 	}
 }
 
-// monitorMembers pings the next healthy member in order of ID, which finds failures in
-// an idle fleet. After a change of the roster it also pings a random one, which spreads the version.
+// monitorMembers pings the next healthy member in order of ID, which finds failures in an idle fleet.
+// An instance without calls also pings a random one after a change of the roster, which spreads the version.
 func (m *Mesh) monitorMembers(ctx context.Context) {
 	for current := m.view.Load(); background.SleepUnless(ctx, m.Settings.AddJitter(m.getIdlePingInterval()), current.replaced) == nil; {
 		previous, maxSilence := current, m.getIdlePingInterval()/2
 		if current = m.view.Load(); !current.hasJoined {
 			continue
 		}
-		if current != previous {
+		if current != previous && !m.hasRecentCall() {
 			maxSilence = 0
 			m.checkRandomPeers(1)
 		}
@@ -124,6 +156,12 @@ func (m *Mesh) monitorMembers(ctx context.Context) {
 			break
 		}
 	}
+}
+
+func (m *Mesh) hasRecentCall() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return time.Since(m.calledAt) < policy.MinPingTimeout
 }
 
 // getIdlePingInterval is shorter in an isolated instance, which has no calls to show the state of its network.
@@ -156,58 +194,6 @@ func (m *Mesh) checkRandomPeers(count int) {
 		m.CheckMember(id)
 		if count--; count == 0 {
 			return
-		}
-	}
-}
-
-// connectNewMembers keeps handshakes out of the latency of calls.
-func (m *Mesh) connectNewMembers(ctx context.Context) {
-	for {
-		select {
-		case <-m.tableChanged:
-		case <-ctx.Done():
-			return
-		}
-		if current := m.view.Load(); current.hasJoined {
-			if m.connectMembers(ctx, current.table.Load().ListMembers()); len(current.ids) <= maxEagerMemberCount {
-				m.connectMembers(ctx, current.ids)
-			}
-		}
-	}
-}
-
-// connectMembers pings those of ids, which is sorted, that this instance has not contacted. Each instance begins with a
-// different one. It pauses for as long as each handshake took, so that a fleet that is short of CPU connects more slowly.
-func (m *Mesh) connectMembers(ctx context.Context, ids []MemberID) {
-	startIndex, _ := slices.BinarySearch(ids, m.self.ID)
-	for _, id := range slices.Concat(ids[startIndex:], ids[:startIndex]) {
-		var p *peer
-		m.mutex.Lock()
-		if m.peers[id] == nil && !id.IsClient() && m.getHealth(id) != placement.Down {
-			p = m.getPeerLocked(id)
-		}
-		m.mutex.Unlock()
-		if p == nil {
-			continue
-		}
-		startedAt := time.Now()
-		m.pingPeer(ctx, p)
-		if background.SleepFor(ctx, min(time.Since(startedAt)+policy.ConnectLagFactor*m.getLag(), policy.MaxPingTimeout)) != nil {
-			return
-		}
-	}
-}
-
-// announceState tells the reachable peers that the flags of this instance have changed.
-func (m *Mesh) announceState() {
-	request := message{kind: kindStateChange, payload: binary.BigEndian.AppendUint64(nil, uint64(m.self.ID))}
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	for _, id := range m.view.Load().ids {
-		if p := m.peers[id]; p != nil && p.unreachableAt.IsZero() {
-			m.Tasks.StartTask(m.getPingTimeout(), func(ctx context.Context) {
-				_, _ = m.exchangeMessages(ctx, p, request) // The peer's next call or ping has the same effect.
-			})
 		}
 	}
 }

@@ -29,7 +29,7 @@ type coordinator struct {
 }
 
 func (m *Mesh) findCoordinator() MemberID {
-	if !m.view.Load().hasJoined || m.Tasks.IsDraining() {
+	if !m.isMember() || m.Tasks.IsDraining() {
 		return 0
 	}
 	return m.getTable().FindCoordinator(m.getHealth)
@@ -46,7 +46,7 @@ func (m *Mesh) getReportInterval() time.Duration {
 func (m *Mesh) sendReports(ctx context.Context) {
 	for measuredAt := time.Now(); background.SleepFor(ctx, m.Settings.AddJitter(m.getReportInterval())) == nil; {
 		report := m.work.meter.TakeReport(time.Since(measuredAt))
-		report.Member, report.Uptime, report.Unreachable = m.self.ID, m.store.GetUptime(), m.listUnreachable()
+		report.Member, report.Uptime, report.Unreachable = m.self.ID, m.store.GetUptime()-m.view.Load().changedAt, m.listUnreachable()
 		measuredAt = time.Now()
 		m.work.hasUnits.Store(len(report.Units) > 0)
 		if id := m.findCoordinator(); id != m.self.ID {
@@ -85,7 +85,7 @@ func (m *Mesh) serveReport(d *codec.Decoder) error {
 
 func (m *Mesh) recordReport(report *placement.Report) {
 	for _, id := range report.Unreachable {
-		m.CheckSilentMember(id, policy.ReassignmentDelay)
+		m.CheckSilentMember(id, policy.PlanInterval)
 	}
 	if m.findCoordinator() == m.self.ID && !m.coordinator.isRunning.Swap(true) {
 		m.Tasks.StartGoroutine(m.runCoordinator)
@@ -143,7 +143,7 @@ func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Obser
 		observation := placement.Observation{ID: member.ID, Health: m.getHealth(member.ID), IsSuspected: member.SuspectedVersion != 0}
 		observation.Host, _, _ = net.SplitHostPort(member.Address) // Addresses of another form count as one machine.
 		if p := m.peers[member.ID]; p == nil && member.ID != m.self.ID ||
-			p != nil && !p.isResigned && !p.isCPULimited && heardAt.Sub(p.unreachableAt) < policy.ReassignmentDelay {
+			p != nil && p.flags.getHealth() == placement.Healthy && heardAt.Sub(p.unreachableAt) < policy.PlanInterval {
 			observation.Health = placement.Healthy
 		}
 		observations = append(observations, observation)
@@ -161,7 +161,7 @@ type coordinatorRun struct {
 func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placement.Snapshot) error {
 	ctx, cancel := context.WithTimeout(ctx, r.getCallTimeout())
 	defer cancel()
-	if time.Since(r.loadedAt) >= policy.AssignmentPollInterval {
+	if time.Since(r.loadedAt) >= policy.BalanceInterval {
 		err := r.stored.LoadAssignment(ctx)
 		if err == nil {
 			r.loadedAt = time.Now()

@@ -45,7 +45,7 @@ func (m *Mesh) evictMembers(ctx context.Context, current *view, suspicions *susp
 			healthyCount++
 			continue
 		}
-		isDue = isDue || overdue > time.Duration(bits.Len(healthyCount))*m.store.GetDelay(policy.EvictionStagger)
+		isDue = isDue || overdue > time.Duration(bits.Len(healthyCount))*m.store.GetDelay(policy.RosterChangeTimeout)
 	}
 	if *suspicions = seen; !isDue {
 		return nil
@@ -71,11 +71,11 @@ func (m *Mesh) getSuspicionOverdue(id MemberID) time.Duration {
 	if p == nil || p.unreachableAt.IsZero() {
 		return 0
 	}
-	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.MaxRosterBackoff || time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
+	if m.IsIsolated() && time.Since(p.unreachableAt) < policy.FaultMemory || time.Since(m.isolation.reconnectedAt) < 2*policy.MaxPingBackoff {
 		return 0 // If all peer traffic is cut, all members would suspect each other and object.
 	}
 	if p.suspectedAt.After(p.unreachableAt) {
 		return time.Since(p.suspectedAt) - min(m.store.GetDelay(policy.EvictionDelay)+p.suspectedAt.Sub(p.unreachableAt), policy.MaxSuspicionDelay)
 	}
-	return time.Since(p.unreachableAt) - policy.SuspicionDelay
+	return time.Since(p.unreachableAt) - policy.MaxPingTimeout
 }

@@ -16,12 +16,12 @@ import (
 // fitnessMonitor is the state of monitorFitness.
 type fitnessMonitor struct {
 	*Mesh
-	storeHold placement.Hold
+	storeBackoff placement.Backoff
 	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
 	// of the last two, as the few peers of one comparison may have shared the fault.
 	lastPeerDelay, peerDelay time.Duration
 	comparedAt, probedAt     time.Time
-	// hasStoreFault is the result of the last probe. isResigned also covers the hold after it.
+	// hasStoreFault is the result of the last probe. isResigned also covers the backoff after it.
 	hasStoreFault, isResigned bool
 }
 
@@ -47,7 +47,7 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 	if f.isRejected.Load() || f.service.term.Load().hasEnded.Load() && !f.isResigned { // A rejection needs no comparison.
 		f.hasStoreFault, f.probedAt = true, time.Now()
 	}
-	if time.Since(f.comparedAt) > policy.PeerDelayMemory {
+	if time.Since(f.comparedAt) > policy.FaultMemory {
 		f.lastPeerDelay, f.peerDelay = 0, 0
 	}
 	if time.Since(f.probedAt) >= policy.MinProbeInterval && (f.hasStoreFault || f.getStoreDelay() > placement.GetMaxStoreDelay(f.peerDelay, f.getLag())) {
@@ -58,7 +58,7 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 		f.hasStoreFault = !result.isTimely && (f.hasStoreFault || result.hasPeerDelay)
 	}
 	wasResigned := f.isResigned
-	if f.isResigned = f.storeHold.UpdateHold(f.hasStoreFault, policy.MinUnfitTime, time.Now()); f.isResigned {
+	if f.isResigned = f.storeBackoff.UpdateBackoff(f.hasStoreFault, policy.MinUnfitTime, time.Now()); f.isResigned {
 		f.Resign()
 	} else if wasResigned {
 		f.service.beginTerm()

@@ -29,11 +29,12 @@ type peer struct {
 	hasTimedOut bool
 	// suspectedAt is when a roster with the member as a suspect was last installed.
 	suspectedAt time.Time
-	// isResigned and isCPULimited are the member's flags. One was last set at flaggedAt.
-	isResigned, isCPULimited bool
-	flaggedAt                time.Time
-	lag                      time.Duration
-	isLeaving                bool
+	// flags has the member's flagResigned, flagCPULimited and flagLeaving. One was last added at flaggedAt.
+	flags     messageFlags
+	flaggedAt time.Time
+	lag       time.Duration
+	// calledAt is when a request of the member last caused a ping.
+	calledAt time.Time
 	// roundTrip is that of the last ping or report, which ended at measuredAt.
 	roundTrip  time.Duration
 	measuredAt time.Time
@@ -44,6 +45,8 @@ type peer struct {
 	watchdogAt time.Time
 	// checkRequested is not nil while checkPeer runs.
 	checkRequested chan struct{}
+	// hasLateCall is the cause of isPingRequested, if it is set.
+	isPingRequested, hasLateCall bool
 }
 
 type pendingCall struct {
@@ -55,17 +58,11 @@ type pendingCall struct {
 	isControl bool
 }
 
-func (p *peer) isDown() bool { return p.isResigned || !p.unreachableAt.IsZero() }
-
 func (p *peer) getHealth() placement.Health {
-	switch {
-	case p.isDown():
+	if !p.unreachableAt.IsZero() {
 		return placement.Down
-	case p.isCPULimited:
-		return placement.Degraded
-	default:
-		return placement.Healthy
 	}
+	return p.flags.getHealth()
 }
 
 // getPeerLocked returns nil unless id is another member of the roster.
@@ -93,7 +90,7 @@ func (m *Mesh) isUnreachable(id MemberID) bool {
 func (m *Mesh) isLeaving(member Member) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.peers[member.ID] != nil && m.peers[member.ID].isLeaving
+	return m.peers[member.ID] != nil && m.peers[member.ID].flags&flagLeaving != 0
 }
 
 // beginCall returns nil if the member is unknown or down.
@@ -101,7 +98,7 @@ func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	p := m.getPeerLocked(id)
-	if p == nil || !p.unreachableAt.IsZero() || p.isResigned && !call.isControl {
+	if p == nil || !p.unreachableAt.IsZero() || p.flags&flagResigned != 0 && !call.isControl {
 		return nil
 	}
 	if p.watchdog == nil {
@@ -112,6 +109,7 @@ func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
 		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
 	p.calls[call], call.peerLag = struct{}{}, p.getRecentLag(call.startedAt)
+	m.calledAt = call.startedAt
 	return p
 }
 
@@ -147,6 +145,7 @@ func (m *Mesh) checkCalls(p *peer) {
 		delay = min(delay, remaining)
 	}
 	if isLate {
+		p.hasLateCall = true
 		m.requestCheckLocked(p)
 	}
 	p.resetWatchdog(time.Now(), delay)
@@ -162,17 +161,17 @@ func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
 	defer m.mutex.Unlock()
 	m.endIsolationLocked()
 	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
-	p.repliedAt, p.lag, p.isLeaving = time.Now(), reply.lag, p.isLeaving || reply.flags&flagLeaving != 0
+	p.repliedAt, p.lag = time.Now(), reply.lag
+	if !p.addFlags(reply.flags) && !sentAt.Before(p.flaggedAt) {
+		p.flags &= reply.flags
+	}
 	if sentAt.Before(p.unreachableAt) {
 		m.requestCheckLocked(p) // The reply may have been sent before the failure.
-	} else {
+	} else if !p.unreachableAt.IsZero() {
+		if time.Since(p.unreachableAt) > policy.MaxPingTimeout {
+			m.recoveredAt = p.repliedAt
+		}
 		p.unreachableAt = time.Time{}
-	}
-	// Replies arrive in any order. Any of them sets a flag, and only one to a later request clears it.
-	if isResigned, isCPULimited := reply.flags&flagResigned != 0, reply.flags&flagCPULimited != 0; isResigned && !p.isResigned || isCPULimited && !p.isCPULimited {
-		p.isResigned, p.isCPULimited, p.flaggedAt = p.isResigned || isResigned, p.isCPULimited || isCPULimited, p.repliedAt
-	} else if !sentAt.Before(p.flaggedAt) {
-		p.isResigned, p.isCPULimited = isResigned, isCPULimited
 	}
 	if p.getHealth() != previousHealth || isFirstReply {
 		m.publishHealthLocked(p)
@@ -184,8 +183,11 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 	m.mutex.Lock()
 	wasReachable := p.unreachableAt.IsZero()
 	if wasReachable {
+		isReset := p.checkRequested == nil && !p.repliedAt.IsZero()
 		p.unreachableAt, p.hasTimedOut = time.Now(), errors.Is(cause, errPingTimeout)
-		m.publishHealthLocked(p)
+		if m.publishHealthLocked(p); isReset {
+			m.requestCheckLocked(p)
+		}
 		for call := range p.calls {
 			call.cancel()
 		}
@@ -193,7 +195,7 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 	isFirstTimeout := wasReachable && p.hasTimedOut && m.recordTimeoutLocked() // Any other failure costs a caller no time.
 	m.mutex.Unlock()
 	if isFirstTimeout {
-		m.checkRandomPeers(policy.IsolationPeerCount - 1)
+		m.checkRandomPeers(policy.ProbedPeerCount - 1)
 	}
 	if wasReachable {
 		m.Telemetry.CountEvent(telemetry.PeerUnreachable)
@@ -207,7 +209,7 @@ func (m *Mesh) publishHealthLocked(p *peer) {
 	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
 		current.setHealth(index, p.getHealth())
 	}
-	if p.getHealth() != placement.Healthy && p.checkRequested == nil {
-		m.requestCheckLocked(p)
+	if p.getHealth() != placement.Healthy {
+		m.startCheckLocked(p)
 	}
 }

@@ -133,7 +133,7 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 		pingSentAt := time.Now().Add(-time.Millisecond)
 		caller.recordReply(p, message{}, pingSentAt)
 		caller.recordReply(p, message{flags: flagResigned}, pingSentAt.Add(-time.Second))
-		if caller.recordReply(p, message{}, pingSentAt); !p.isResigned {
+		if caller.recordReply(p, message{}, pingSentAt); p.flags&flagResigned == 0 {
 			t.Fatal("isResigned=false, expected true")
 		}
 	})
@@ -142,8 +142,8 @@ func TestReorderedRepliesDoNotHideResignation(t *testing.T) {
 func TestReplyFromBeforeFailureDoesNotRestoreMember(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *testFleet) {
 		p := &peer{unreachableAt: time.Now(), checkRequested: make(chan struct{}, 1)}
-		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); !p.isDown() || len(p.checkRequested) != 1 {
-			t.Fatalf("isDown=%v with %d requested checks, expected true and 1", p.isDown(), len(p.checkRequested))
+		if f.instances[0].recordReply(p, message{}, time.Now().Add(-time.Millisecond)); p.unreachableAt.IsZero() || len(p.checkRequested) != 1 {
+			t.Fatalf("isDown=%v with %d requested checks, expected true and 1", !p.unreachableAt.IsZero(), len(p.checkRequested))
 		}
 	})
 }

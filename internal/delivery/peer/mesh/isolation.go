@@ -24,6 +24,20 @@ type isolatedPeriod struct {
 	isFlapping       bool
 }
 
+func (i *isolation) resetIsolation() {
+	if i.lostCount = 0; i.period.Swap(nil) != nil {
+		i.reconnectedAt = time.Now()
+	}
+}
+
+// getIsolatedTime returns for how long IsIsolated has been true, or 0.
+func (m *Mesh) getIsolatedTime() time.Duration {
+	if period := m.isolation.period.Load(); period != nil && period.endsAt.IsZero() {
+		return max(time.Since(period.startsAt), 0)
+	}
+	return 0
+}
+
 // isFlapping reports whether this instance has been isolated repeatedly. It then counts as degraded.
 // The coordinator cannot be relied on to notice that, as it may be this instance.
 func (m *Mesh) isFlapping() bool {
@@ -45,7 +59,7 @@ func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 	}
 	if m.IsIsolated() { // It sends few messages then, so one timeout has to suffice.
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt, isFlapping: m.isFlapping()})
-	} else if i.lostCount == policy.IsolationPeerCount {
+	} else if i.lostCount == policy.ProbedPeerCount {
 		i.period.Store(&isolatedPeriod{startsAt: i.firstLostAt.Add(m.store.GetDelay(policy.PeerSilenceTimeout))})
 	}
 	return i.lostCount == 1

@@ -32,14 +32,25 @@ func (m *Mesh) runMembership(ctx context.Context) {
 		} else {
 			if current.hasJoined {
 				m.Settings.Logger.Warn("ledger: another instance cannot reach this one", "advertised_address", m.self.Address)
+			} else if m.getTable().Version != 0 {
+				m.reportFailure(ctx, m.reloadAssignment(ctx)) // It has changed since the eviction.
 			}
 			err = m.joinRoster(ctx, current)
 		}
 		m.reportFailure(ctx, err)
-		if failureDelay = min(2*failureDelay, policy.MaxRosterBackoff); err == nil {
+		if failureDelay = min(2*failureDelay, policy.FaultMemory); err == nil {
 			failureDelay = policy.RosterCheckInterval
 		}
-		_ = background.SleepFor(ctx, m.Settings.AddJitter(failureDelay)) // The loop condition checks ctx.
+		m.sleepUnlessEvicted(ctx, m.Settings.AddJitter(failureDelay))
+	}
+}
+
+func (m *Mesh) sleepUnlessEvicted(ctx context.Context, duration time.Duration) {
+	for current, wakeAt := m.view.Load(), time.Now().Add(duration); background.SleepUnless(ctx, time.Until(wakeAt), current.replaced) == nil; {
+		previous := current
+		if current = m.view.Load(); previous.hasJoined && !current.hasJoined || !time.Now().Before(wakeAt) {
+			return
+		}
 	}
 }
 
@@ -72,7 +83,7 @@ func (m *Mesh) joinRoster(ctx context.Context, base *view) (err error) {
 		return m.admitJoiners(ctx)
 	}
 	isPosted := false
-	for version, changedAt := base.version, time.Now(); time.Since(changedAt) < m.store.GetDelay(policy.JoinTimeout); {
+	for version, changedAt := base.version, time.Now(); time.Since(changedAt) < m.store.GetDelay(policy.RosterChangeTimeout); {
 		if !isPosted {
 			if isPosted, err = m.postJoinRecord(ctx); err != nil {
 				return err
@@ -116,13 +127,13 @@ func (m *Mesh) postJoinRecord(ctx context.Context) (isPosted bool, err error) {
 // admitJoiners admits join records until none has appeared for the time that posting one takes.
 // It stops when another member has admitted the same records.
 func (m *Mesh) admitJoiners(ctx context.Context) error {
-	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.GetDelay(policy.JoinTimeout/2); {
+	for admittedAt := time.Now(); time.Since(admittedAt) < m.store.GetDelay(policy.RosterChangeTimeout/2); {
 		records, err := m.loadJoinRecords(ctx)
 		if err != nil {
 			return err
 		}
 		if len(records) == 0 {
-			if err := background.SleepFor(ctx, m.store.GetDelay(policy.JoinListDelay)); err != nil {
+			if err := background.SleepFor(ctx, policy.MinRosterRefreshInterval); err != nil {
 				return err
 			}
 			continue
@@ -203,18 +214,13 @@ func (m *Mesh) loadJoinRecords(ctx context.Context) ([]joinRecord, error) {
 // that any count of them needs few PUTs. If the store does not answer in time, the remaining members evict it.
 func (m *Mesh) leaveRoster(ctx context.Context) {
 	m.announceState()
-	for range policy.MaxLeaveAttemptCount {
-		current := m.view.Load()
-		if !current.hasJoined {
-			return
-		}
-		attemptContext, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.LeaveTimeout))
-		_, err := m.changeRoster(attemptContext, current, func(next *roster) {
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.RosterChangeTimeout))
+	defer cancel()
+	var err error
+	for current := m.view.Load(); current.hasJoined && err == nil; current = m.view.Load() {
+		_, err = m.changeRoster(ctx, current, func(next *roster) {
 			next.removeMember(m.self.ID)
 			next.members = slices.DeleteFunc(next.members, m.isLeaving)
 		})
-		if cancel(); err != nil {
-			return
-		}
 	}
 }

@@ -11,11 +11,14 @@ import (
 
 // cpuMonitor is the state of checkCPU.
 type cpuMonitor struct {
-	mutex sync.Mutex
-	hold  placement.Hold
+	mutex   sync.Mutex
+	backoff placement.Backoff
 	// windowStart is when the lag began or was last judged. The process had used windowCPUTime by then.
-	windowStart            time.Time
-	windowCPUTime          time.Duration
+	windowStart   time.Time
+	windowCPUTime time.Duration
+	// weightedTime is the sum of placement.WeighLag in the window, up to checkedAt.
+	weightedTime           time.Duration
+	checkedAt              time.Time
 	isLagging, isDeniedCPU bool
 	pingedAt               time.Time
 }
@@ -30,23 +33,24 @@ func (m *Mesh) checkCPU() {
 	defer c.mutex.Unlock()
 	lag, minLag, elapsed := m.getLag(), m.Settings.MaxSchedulingDelay, time.Since(c.windowStart)
 	wasLagging := c.isLagging
-	if c.isLagging = lag >= minLag; c.isLagging && wasLagging && elapsed < policy.LagWindow {
+	c.weightedTime += placement.WeighLag(lag, minLag, min(time.Since(c.checkedAt), policy.FitnessCheckInterval))
+	if c.isLagging, c.checkedAt = lag >= minLag, time.Now(); c.isLagging && wasLagging && max(elapsed, c.weightedTime) < policy.LagWindow {
 		return
 	}
 	cpuTime := m.getCPUTime()
 	if coreCount := float64(cpuTime-c.windowCPUTime) / float64(elapsed); !wasLagging || !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
 		c.isDeniedCPU = false
-	} else if peerLag, isKnown := m.sampleMedianLag(); isKnown {
+	} else if peerLag, isKnown := m.sampleMedianLag(min(elapsed, policy.LagWindow) / 2); isKnown {
 		c.isDeniedCPU = placement.IsDeniedCPU(lag, peerLag, minLag, coreCount)
-	} else if time.Since(c.pingedAt) > policy.LagPingInterval {
+	} else if time.Since(c.pingedAt) > policy.MinProbeInterval {
 		c.pingedAt = time.Now()
 		m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.
 		return
 	} else if time.Since(c.pingedAt) < policy.LagWindow {
 		return
 	}
-	c.windowStart, c.windowCPUTime = time.Now(), cpuTime
-	if isLimited := c.hold.UpdateHold(c.isDeniedCPU, policy.MinUnfitTime, time.Now()); m.service.isCPULimited.Swap(isLimited) != isLimited {
+	c.windowStart, c.windowCPUTime, c.weightedTime = time.Now(), cpuTime, 0
+	if isLimited := c.backoff.UpdateBackoff(c.isDeniedCPU, policy.MinUnfitTime, time.Now()); m.service.isCPULimited.Swap(isLimited) != isLimited {
 		if m.announceState(); isLimited {
 			m.Telemetry.CountEvent(telemetry.PeerCPULimited)
 		}
@@ -54,14 +58,14 @@ func (m *Mesh) checkCPU() {
 }
 
 // sampleMedianLag returns the median lag of policy.ComparedPeerCount random peers that have replied within
-// half a window. It accepts fewer only if all others are down.
-func (m *Mesh) sampleMedianLag() (median time.Duration, isKnown bool) {
+// maxAge. It accepts fewer only if all others are down.
+func (m *Mesh) sampleMedianLag(maxAge time.Duration) (median time.Duration, isKnown bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	var lags []time.Duration
 	hasOutdated := false
 	for id := range m.iterateRandomPeers() {
-		if p := m.peers[id]; p == nil || time.Since(p.repliedAt) > policy.LagWindow/2 {
+		if p := m.peers[id]; p == nil || time.Since(p.repliedAt) > maxAge {
 			hasOutdated = true
 		} else if lags = append(lags, p.lag); len(lags) == policy.ComparedPeerCount {
 			return placement.GetMedian(lags), true

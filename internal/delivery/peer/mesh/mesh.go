@@ -66,17 +66,24 @@ type Mesh struct {
 	// Tests replace getLag and getCPUTime.
 	getLag, getCPUTime func() time.Duration
 	// pingTime and callTimes, which is indexed by Method, are measured over all members.
-	pingTime  durationEstimator
-	callTimes [256]durationEstimator
+	pingTime    durationEstimator
+	callTimes   [256]durationEstimator
+	falseAlarms falseAlarms
 
 	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
 	isRejected atomic.Bool
-	cpu        cpuMonitor
-	isolation  isolation
+	// mayBeEvicted means that the instance has reached neither a member nor the store for long enough to be evicted.
+	mayBeEvicted atomic.Bool
+	cpu          cpuMonitor
+	isolation    isolation
 
 	// mutex guards these fields, those of the peers, and changes to view.
 	mutex sync.Mutex
 	peers map[MemberID]*peer
+	// checkCount counts the running calls of checkPeer.
+	checkCount int
+	// calledAt is the start of the last call, and recoveredAt the end of the last long outage of a member.
+	calledAt, recoveredAt time.Time
 }
 
 // NewMesh returns a Mesh on the transport Settings.Peers. If that is nil, it never joins.
@@ -135,6 +142,12 @@ func (m *Mesh) GetMemberCount() int {
 
 // GetTimeOutsideRoster returns for how long this instance has been waiting to join, at its start or after an eviction.
 func (m *Mesh) GetTimeOutsideRoster() (elapsed time.Duration, isOutside bool) {
+	if m.mayBeEvicted.Load() {
+		return 0, true
+	}
 	current := m.view.Load()
-	return m.store.GetUptime() - current.evictedAt, !current.hasJoined
+	return m.store.GetUptime() - current.changedAt, !current.hasJoined
 }
+
+// isMember reports whether the other members accept the messages of this instance, as far as it knows.
+func (m *Mesh) isMember() bool { return !m.mayBeEvicted.Load() && m.view.Load().hasJoined }

@@ -16,7 +16,7 @@ const (
 	// Requests.
 	kindCall messageKind = iota + 1
 	kindPing
-	// kindStateChange asks the receiver to ping the sender, whose MemberID is the payload.
+	// kindStateChange announces new flags. Its payload is the sender's MemberID, which legacy members need.
 	kindStateChange
 	// Replies.
 	kindSuccess

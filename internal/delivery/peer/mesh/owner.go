@@ -20,10 +20,10 @@ func (m *Mesh) FindAlternate(unit uint64) (MemberID, bool) {
 }
 
 func (m *Mesh) findOwnerExcept(unit uint64, excluded MemberID) (MemberID, bool) {
-	current := m.view.Load()
-	if !current.hasJoined || m.isRejected.Load() {
+	if !m.isMember() || m.isRejected.Load() {
 		return 0, false
 	}
+	current := m.view.Load()
 	if m.IsIsolated() {
 		if excluded != m.self.ID && m.isServing() && current.table.Load().FindOwner(unit, current.assumeHealthy) == m.self.ID {
 			return m.self.ID, true
@@ -58,6 +58,11 @@ func (m *Mesh) isDegraded() bool { return m.service.isCPULimited.Load() || m.isF
 
 // IsHealthy reports whether this instance is neither resigned, closing nor denied CPU time.
 func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimited.Load() }
+
+// HasGivenUpWork reports whether this instance is denied CPU time, and knows a healthy worker. It then refuses the calls for all units.
+func (m *Mesh) HasGivenUpWork() bool {
+	return m.service.isCPULimited.Load() && !m.IsIsolated() && !m.HasLegacyMembers() && m.getHealth(m.findCoordinator()) == placement.Healthy
+}
 
 func (m *Mesh) getTable() *placement.Table { return m.view.Load().table.Load() }
 

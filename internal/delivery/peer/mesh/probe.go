@@ -27,7 +27,7 @@ type probeResult struct {
 
 // compareProbes asks the peers only if this instance's own probe is slow.
 func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
-	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.PeerConnectTimeout))
+	ctx, cancel := context.WithTimeout(ctx, m.getReplyTimeout())
 	defer cancel()
 	m.Telemetry.CountEvent(telemetry.PeerProbed)
 	slot, _ := m.view.Load().findMember(m.self.ID)

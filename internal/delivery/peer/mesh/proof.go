@@ -30,7 +30,7 @@ func (m *Mesh) verifySuccessors(ctx context.Context) {
 	for delay := policy.RosterCheckInterval; background.SleepFor(ctx, m.Settings.AddJitter(delay)) == nil && !m.Tasks.IsDraining(); {
 		current := m.view.Load()
 		index, isFound := m.findSuccessor(current)
-		if !isFound || current.ids[index] == verifiedID && time.Since(verifiedAt) < policy.ProofInterval {
+		if !isFound || !m.isMember() || current.ids[index] == verifiedID && time.Since(verifiedAt) < policy.ProofInterval {
 			continue
 		}
 		startedAt := time.Now()

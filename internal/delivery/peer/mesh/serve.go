@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -50,12 +49,15 @@ func (s *server) ReserveHandler(priority overload.Priority, size int) bool {
 
 func (s *server) ReleaseHandler(size int) { s.Overload.ReleaseHandler(size) }
 
-func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []byte) []byte {
+func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encoded []byte) []byte {
 	m := (*Mesh)(s)
 	if m.Overload.IsTooLate(ctx, m.Overload.GetCurrentLag()) {
 		return nil
 	}
 	request, err := m.receiveMessage(encoded)
+	if err == nil {
+		m.recordRequest(caller, request)
+	}
 	reply := message{kind: kindRefused}
 	switch {
 	case err != nil:
@@ -65,10 +67,7 @@ func (s *server) HandleMessage(ctx context.Context, _ transport.Key, encoded []b
 		}
 	case request.kind == kindControl:
 		reply = m.serveControl(ctx, request)
-	case request.kind == kindPing:
-		reply.kind = kindSuccess
-	case request.kind == kindStateChange && len(request.payload) == 8:
-		m.CheckMember(MemberID(binary.BigEndian.Uint64(request.payload)))
+	case request.kind == kindPing || request.kind == kindStateChange:
 		reply.kind = kindSuccess
 	}
 	if request.flags&flagFollowsAssignment != 0 {

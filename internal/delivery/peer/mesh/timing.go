@@ -31,7 +31,32 @@ func (m *Mesh) getPingDelay(request message) time.Duration {
 	if request.kind == kindCall {
 		delay = min(delay, m.callTimes[request.method].getBound(4))
 	}
-	return max(delay, policy.MinPingTimeout)
+	return max(delay, policy.MinPingTimeout) + m.falseAlarms.getExtraDelay(m.store.GetUptime())
+}
+
+// falseAlarms limits the pings that late calls cause and that live members answer. Each adds policy.MinPingTimeout to the ping delay,
+// and falseAlarmInterval takes as much away. Their rate therefore does not depend on the load or on the distribution of the call times.
+type falseAlarms struct {
+	// expiresAt is the uptime at which the extra delay is 0 again. Concurrent updates may overwrite each other.
+	expiresAt atomic.Int64
+}
+
+const (
+	falseAlarmInterval = policy.IdlePingInterval / 2
+	falseAlarmRatio    = falseAlarmInterval / policy.MinPingTimeout
+)
+
+func (a *falseAlarms) addFalseAlarm(uptime time.Duration) {
+	a.expiresAt.Store(int64(uptime + falseAlarmRatio*min(a.getExtraDelay(uptime)+policy.MinPingTimeout, policy.MaxPingTimeout/2)))
+}
+
+func (a *falseAlarms) getExtraDelay(uptime time.Duration) time.Duration {
+	return max(time.Duration(a.expiresAt.Load())-uptime, 0) / falseAlarmRatio
+}
+
+// getReplyTimeout bounds a message that may include a handshake or a store request.
+func (m *Mesh) getReplyTimeout() time.Duration {
+	return m.store.GetDelay(policy.Timeout(policy.MaxPingBackoff))
 }
 
 // getPingTimeout returns how long a healthy member may take to answer a ping.
@@ -40,7 +65,7 @@ func (m *Mesh) getPingTimeout() time.Duration {
 }
 
 // recordRoundTrip adapts the ping timeout to a message that the member id has answered without any wait. A sudden rise
-// counts only if another ping confirms it. A reply that an outage has held back would otherwise hide the next outage.
+// counts only if the next message confirms it. A reply that an outage has held back would otherwise hide the next outage.
 func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -52,7 +77,5 @@ func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 	if !p.measuredAt.IsZero() { // The first message may have included a handshake.
 		m.pingTime.addSample(min(confirmed, policy.MaxPingTimeout))
 	}
-	if p.roundTrip, p.measuredAt = roundTrip, time.Now(); roundTrip > confirmed {
-		m.requestCheckLocked(p)
-	}
+	p.roundTrip, p.measuredAt = roundTrip, time.Now()
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -22,13 +23,13 @@ type view struct {
 	roster
 	etag      objectstore.ETag
 	hasJoined bool
-	// evictedAt is the uptime at which this instance last found itself removed, or 0.
-	evictedAt time.Duration
+	// changedAt is the uptime at which hasJoined last changed, or 0.
+	changedAt time.Duration
 	// ids and health have the order of members.
 	ids    []MemberID
 	health []atomic.Uint32
 	table  atomic.Pointer[placement.Table]
-	// knownKeys caches the successes of hasKey.
+	// knownKeys caches the successes of findKey.
 	knownKeys sync.Map
 	// replaced is closed when there is a later view.
 	replaced chan struct{}
@@ -47,16 +48,21 @@ func (v *view) assumeHealthy(id MemberID) placement.Health {
 func (v *view) setHealth(index int, health placement.Health) { v.health[index].Store(uint32(health)) }
 
 func (v *view) hasKey(key transport.Key) bool {
-	if _, isKnown := v.knownKeys.Load(key); isKnown {
-		return true
+	_, isFound := v.findKey(key)
+	return isFound
+}
+
+func (v *view) findKey(key transport.Key) (index int, isFound bool) {
+	if index, isKnown := v.knownKeys.Load(key); isKnown {
+		return index.(int), true
 	}
 	for index := range v.members {
 		if v.members[index].Key == key {
-			v.knownKeys.Store(key, nil)
-			return true
+			v.knownKeys.Store(key, index)
+			return index, true
 		}
 	}
-	return false
+	return 0, false
 }
 
 // installRoster makes object, the result of a request that was sent after base was installed, the
@@ -90,11 +96,10 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 	}
 	for id, p := range m.peers {
 		if index, isFound := slices.BinarySearch(next.ids, id); isFound {
-			next.setHealth(index, p.getHealth())
-			if next.hasJoined && !previous.hasJoined && !p.unreachableAt.IsZero() {
-				p.unreachableAt = time.Now() // p was right to refuse this instance until now.
-				m.requestCheckLocked(p)
+			if next.hasJoined && !previous.hasJoined { // What it knew about p dates from its own outage, and the connection may be closed.
+				p.unreachableAt, p.repliedAt = time.Time{}, time.Time{}
 			}
+			next.setHealth(index, p.getHealth())
 			if next.members[index].SuspectedVersion != 0 {
 				p.suspectedAt = time.Now()
 			}
@@ -102,8 +107,9 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 			delete(m.peers, id)
 		}
 	}
-	if next.evictedAt = previous.evictedAt; previous.hasJoined && !next.hasJoined {
-		next.evictedAt = m.store.GetUptime()
+	if next.changedAt = previous.changedAt; previous.hasJoined != next.hasJoined {
+		next.changedAt = m.store.GetUptime()
+		m.isolation.resetIsolation()
 	}
 	m.storeViewLocked(next, previous.table.Load().Assignment)
 	close(previous.replaced)
@@ -176,8 +182,9 @@ func (m *Mesh) followRoster(ctx context.Context) {
 }
 
 func (m *Mesh) loadRoster(ctx context.Context) error {
+	defer m.mayBeEvicted.Store(false)
 	base := m.view.Load()
-	object, err := m.store.GetObject(ctx, m.names.GetRosterName(), base.etag)
+	object, err := m.fetchRoster(ctx, base.etag)
 	if ctx.Err() == nil {
 		m.isRejected.Store(errors.Is(err, objectstore.ErrRejected))
 	}
@@ -187,6 +194,18 @@ func (m *Mesh) loadRoster(ctx context.Context) error {
 		return err
 	}
 	return m.installRoster(base, object)
+}
+
+// fetchRoster restarts a GET that has no answer. After an outage, its retries would wait for the budget that the application's calls have spent.
+func (m *Mesh) fetchRoster(ctx context.Context, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, m.getReplyTimeout()+overload.GetLagTime(m.getLag()))
+		object, err := m.store.GetObject(attemptContext, m.names.GetRosterName(), cachedETag)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
+			return object, err
+		}
+		m.mayBeEvicted.Store(min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay))
+	}
 }
 
 func (m *Mesh) reportFailure(ctx context.Context, err error) {
