@@ -42,6 +42,8 @@ type Engine struct {
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 	callObserver    atomic.Pointer[func()]
+	// isClosing refuses application calls while the instance still serves its peers.
+	isClosing atomic.Bool
 }
 
 // OpenEngine opens the database in store.
@@ -86,6 +88,9 @@ func (e *Engine) GetRunner() *txn.Runner { return e.runner }
 func (e *Engine) Close(ctx context.Context) error {
 	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)
 	defer cancel()
+	if peers := e.resolver.Partitions.Peers; !e.isClosing.Swap(true) && peers != nil {
+		peers.Mesh.HandOverUnits(ctx)
+	}
 	return e.resolver.Store.Close(ctx)
 }
 
@@ -117,7 +122,7 @@ func (e *Engine) RunKeyRead(ctx context.Context, key string, options read.Option
 func (e *Engine) runOperation(ctx context.Context, name string, getGroupName func() string, run func(context.Context) error) error {
 	tasks := e.resolver.Tasks
 	defer tasks.EndTask()
-	if !tasks.BeginTask() {
+	if !tasks.BeginTask() || e.isClosing.Load() {
 		return failure.ErrClosed
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)

@@ -58,9 +58,9 @@ type plannedUnit struct {
 func (u *plannedUnit) isBusyHead() bool { return u.isHead() && u.load >= busyLoad }
 
 // PlanAssignment returns the version that follows that of table, or nil if nothing needs to change.
-// getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit members move.
+// getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit or leaving members move.
 //
-// A unit stays with its member unless that is unfit, drained or a slow owner, or the move evens out the load by a clear margin.
+// A unit stays with its member unless that is unfit, leaving, drained or a slow owner, or the move evens out the load by a clear margin.
 // A member gains or loses at most one busy unit per round, except from a failure.
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
@@ -116,7 +116,7 @@ func (w *worker) countUnit(unit *plannedUnit, sign int) {
 
 // findServer returns the worker that callers use for unit now, if it is known to be fit.
 func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
-	if w := p.workersByID[p.table.FindOwner(unit, getHealth)]; w != nil && w.IsReporting && w.Health == Healthy {
+	if w := p.workersByID[p.table.FindOwner(unit, getHealth)]; w != nil && w.IsReporting && w.Health == Healthy && !w.IsLeaving {
 		return w
 	}
 	return nil
@@ -134,7 +134,7 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		switch {
 		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.isHead():
 			continue // Its callers use the hash already.
-		case w == nil || w.Health != Healthy:
+		case w == nil || w.Health != Healthy || w.IsLeaving:
 			orphans = append(orphans, unit)
 		case !hasLoad && w.IsReporting && !w.isDrained:
 			continue

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"sync"
 )
 
 // coordinatorUnit is hashed to select a coordinator.
@@ -17,6 +18,8 @@ type HealthFunc func(MemberID) Health
 // Table maps units to members, for one roster and one Assignment. It is immutable.
 type Table struct {
 	*Assignment
+	// GetEncoding returns the result of EncodeAssignment, which its callers share.
+	GetEncoding func() []byte
 
 	ids, workers []MemberID
 	hasLegacy    bool
@@ -26,7 +29,8 @@ type Table struct {
 func NewTable(ids []MemberID, assignment *Assignment) *Table {
 	return &Table{
 		Assignment: assignment, ids: ids, hasLegacy: slices.ContainsFunc(ids, MemberID.IsLegacy),
-		workers: slices.DeleteFunc(slices.Clone(ids), func(id MemberID) bool { return !id.IsWorker() || assignment.IsDrained(id) }),
+		GetEncoding: sync.OnceValue(func() []byte { return EncodeAssignment(assignment) }),
+		workers:     slices.DeleteFunc(slices.Clone(ids), func(id MemberID) bool { return !id.IsWorker() || assignment.IsDrained(id) }),
 	}
 }
 

@@ -31,6 +31,8 @@ type MemberState struct {
 	IsReporting bool
 	// IsBusy means that it waits much longer for a CPU than its peers do. IsReady means that it may get further units.
 	IsBusy, IsReady bool
+	// IsLeaving means that it is about to close, and serves its units until they have moved.
+	IsLeaving bool
 	// HasSpareCPU is false in most members during an overload of the fleet.
 	HasSpareCPU bool
 	// IsSlowOwner means that it performs clearly worse than the other owners of busy heads.
@@ -76,6 +78,7 @@ type Tracker struct {
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
+	isLeaving             bool
 	backoff               Backoff
 }
 
@@ -93,6 +96,13 @@ func (t *Tracker) RecordReport(report *Report, now time.Time) {
 		member.startedAt = joinedAt
 	}
 	member.report, member.reportedAt = report, now
+}
+
+// RecordLeave sets MemberState.IsLeaving for a member that has reported before.
+func (t *Tracker) RecordLeave(id MemberID) {
+	if member := t.members[id]; member != nil {
+		member.isLeaving = true
+	}
 }
 
 // RecordMoves keeps units in Snapshot.Loads until their new members can have reported them.
@@ -116,7 +126,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	for index, observation := range observations {
 		state := MemberState{Observation: observation}
 		if member := t.members[state.ID]; member != nil {
-			state.IsReporting, state.StartedAt = member.reportedAt.After(expiredAt), member.startedAt
+			state.IsReporting, state.StartedAt, state.IsLeaving = member.reportedAt.After(expiredAt), member.startedAt, member.isLeaving
 			if state.IsReporting {
 				reports[index], state.IsBusy = member.report, isLagging(member.report.MeanLag, medianLag, minLag)
 				state.HasSpareCPU = member.report.MeanLag < minLag
@@ -124,7 +134,7 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 			isFit := state.Health == Healthy && !state.IsBusy
 			member.backoff.UpdateBackoff(!isFit, minReadyDelay, now)
 			backoffTimes[index] = member.backoff.getRemainingTime(now)
-			state.IsReady = state.IsReporting && isFit && now.Sub(member.startedAt) >= minReadyDelay
+			state.IsReady = state.IsReporting && isFit && !state.IsLeaving && now.Sub(member.startedAt) >= minReadyDelay
 		}
 		snapshot.Members = append(snapshot.Members, state)
 	}

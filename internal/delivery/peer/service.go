@@ -132,6 +132,8 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))
 	s.handleHeadMethod(methodFollowSlice, "peer.follow_slice", compressReplies(s.serveSlice))
 	s.handleHeadMethod(methodReportLoads, "peer.report_loads", s.serveLoads)
+	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.servePreparation)
+	s.Mesh.HandleMoves(s.prepareMove)
 	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.serveEdit)
 	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)

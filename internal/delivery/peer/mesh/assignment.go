@@ -116,23 +116,3 @@ func (m *Mesh) observeAssignment(id MemberID, version uint32) {
 		}
 	})
 }
-
-// publishAssignment installs next after the members that gain units have it. A former owner relays to the new one, which
-// would otherwise relay back. Then it sends next to the former owners, whose replies tell all callers.
-func (m *Mesh) publishAssignment(ctx context.Context, next *placement.Assignment) {
-	sources, destinations := m.getTable().ListMoves(next)
-	encoded := placement.EncodeAssignment(next)
-	sendAssignment := func(units []placement.Unit) {
-		ctx, cancel := context.WithTimeout(ctx, m.getPingTimeout())
-		defer cancel()
-		_ = background.RunParallel(ctx, len(units), func(ctx context.Context, index int) error {
-			if !m.isUnreachable(units[index].Member) {
-				_, _ = m.callControl(ctx, units[index].Member, controlInstallAssignment, encoded) // A member that misses it fetches it.
-			}
-			return nil
-		})
-	}
-	sendAssignment(destinations)
-	m.installAssignment(next)
-	sendAssignment(sources)
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/placement"
 )
 
 // The methods of kindControl, which the mesh serves itself, also in a member that takes no work.
@@ -16,11 +15,19 @@ const (
 	controlReport
 	controlFetchAssignment
 	controlInstallAssignment
+	controlPrepareMoves
+	controlLeave
 )
 
-// callControl returns the reply of another member, which must not be a legacy one.
+// callControl returns the reply of a member, which must not be a legacy one.
 func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
-	reply, err := m.sendCall(ctx, id, message{kind: kindControl, method: method, payload: payload})
+	var reply message
+	var err error
+	if request := (message{kind: kindControl, method: method, payload: payload}); id == m.self.ID {
+		reply = m.serveControl(ctx, request)
+	} else {
+		reply, err = m.sendCall(ctx, id, request)
+	}
 	switch reply.kind {
 	case kindSuccess:
 		return reply.payload, nil
@@ -44,7 +51,12 @@ func (m *Mesh) serveControl(ctx context.Context, request message) message {
 	case controlReport:
 		err = m.serveReport(d)
 	case controlFetchAssignment:
-		e.Bytes = placement.EncodeAssignment(m.getTable().Assignment)
+		e.Bytes = m.getTable().GetEncoding()
+	case controlLeave:
+		err = m.serveLeave(ctx, d)
+		e.Bytes = m.getTable().GetEncoding()
+	case controlPrepareMoves:
+		err = m.prepareMoves(ctx, request.payload)
 	case controlInstallAssignment:
 		err = m.receiveAssignment(request.payload)
 	default:

@@ -26,6 +26,8 @@ type coordinator struct {
 	tracker placement.Tracker
 	// heardAt is the time of the last report of another member.
 	heardAt time.Time
+	// roundWaiters are closed after the next round that begins.
+	roundWaiters []chan struct{}
 }
 
 func (m *Mesh) findCoordinator() MemberID {
@@ -104,14 +106,14 @@ func (m *Mesh) recordReport(report *placement.Report) {
 func (m *Mesh) runCoordinator(ctx context.Context) {
 	defer m.coordinator.isRunning.Store(false)
 	run := coordinatorRun{Mesh: m, stored: NewStoredAssignment(m.store, m.names)}
-	for delay := policy.PlanInterval; background.SleepFor(ctx, delay) == nil && m.findCoordinator() == m.self.ID; {
-		if snapshot := m.takeSnapshot(); snapshot.HasQuorum() && !m.IsIsolated() {
-			err := run.updateAssignment(ctx, snapshot)
-			if delay = min(2*delay, policy.RosterPollInterval); err == nil {
-				delay = policy.PlanInterval
-			}
-			m.reportFailure(ctx, err)
+	interval, startedAt := policy.PlanInterval, time.Now()
+	for background.SleepFor(ctx, interval-time.Since(startedAt)) == nil && m.findCoordinator() == m.self.ID {
+		startedAt = time.Now()
+		err := run.runRound(ctx)
+		if interval = min(2*interval, policy.RosterPollInterval); err == nil {
+			interval = policy.PlanInterval
 		}
+		m.reportFailure(ctx, err)
 	}
 }
 
@@ -154,24 +156,38 @@ func (m *Mesh) observeWorkers(heardAt time.Time) (observations []placement.Obser
 // coordinatorRun is the state of runCoordinator.
 type coordinatorRun struct {
 	*Mesh
-	stored               *StoredAssignment
-	loadedAt, balancedAt time.Time
+	stored   *StoredAssignment
+	loadedAt time.Time
 }
 
-func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placement.Snapshot) error {
+func (r *coordinatorRun) runRound(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, r.getCallTimeout())
 	defer cancel()
-	if time.Since(r.loadedAt) >= policy.BalanceInterval {
-		err := r.stored.LoadAssignment(ctx)
-		if err == nil {
-			r.loadedAt = time.Now()
+	r.coordinator.mutex.Lock()
+	for _, waiter := range r.coordinator.roundWaiters {
+		defer close(waiter)
+	}
+	r.coordinator.roundWaiters = nil
+	r.coordinator.mutex.Unlock()
+	snapshot, mayBalance := r.takeSnapshot(), time.Since(r.loadedAt) >= policy.BalanceInterval
+	if mayBalance && r.mayPlan(snapshot) {
+		startedAt := time.Now()
+		if err := r.stored.LoadAssignment(ctx); err != nil {
+			return err
 		}
-		return err // The snapshot may be outdated by now.
+		snapshot, r.loadedAt = r.takeSnapshot(), startedAt
 	}
-	mayBalance := time.Since(r.balancedAt) >= policy.BalanceInterval
-	if mayBalance {
-		r.balancedAt = time.Now()
+	if !r.mayPlan(snapshot) {
+		return nil
 	}
+	return r.updateAssignment(ctx, snapshot, mayBalance)
+}
+
+func (r *coordinatorRun) mayPlan(snapshot *placement.Snapshot) bool {
+	return snapshot.HasQuorum() && !r.IsIsolated()
+}
+
+func (r *coordinatorRun) updateAssignment(ctx context.Context, snapshot *placement.Snapshot, mayBalance bool) error {
 	table := r.getTable()
 	if r.stored.Version >= table.Version {
 		table = placement.NewTable(r.view.Load().ids, r.stored.Assignment)

@@ -48,10 +48,11 @@ func (e RemoteError) Error() string { return "peer returned an error: " + string
 type Mesh struct {
 	instance.Services
 
-	store    *storeio.Client
-	names    storeio.Names
-	self     Member
-	handlers [256]Handler
+	store       *storeio.Client
+	names       storeio.Names
+	self        Member
+	handlers    [256]Handler
+	prepareMove MovePreparer
 
 	view        atomic.Pointer[view]
 	refresher   refresher
