@@ -115,7 +115,7 @@ func TestFormerOwnerLeavesItsQueueToNewOwner(t *testing.T) {
 		stopLoops := c.startClosedLoops(ranked[1:], 3, incrementValues("a"))
 		time.Sleep(2 * time.Second)
 		ranked[0].ClearRequests()
-		requireNoError(c.t, ranked[0].Close(c.t.Context()))
+		requireNoError(c.t, ranked[0].getResolver().Store.Close(c.t.Context())) // As after a handover that has failed.
 		time.Sleep(time.Second)
 		commitCount, _ := stopLoops()
 		c.requireCounter("a", commitCount, 100)

@@ -65,7 +65,7 @@ func (m *Mesh) getPingTimeout() time.Duration {
 }
 
 // recordRoundTrip adapts the ping timeout to a message that the member id has answered without any wait. A sudden rise
-// counts only if the next message confirms it. A reply that an outage has held back would otherwise hide the next outage.
+// counts only if another ping confirms it. A reply that an outage has held back would otherwise hide the next outage.
 func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -77,5 +77,7 @@ func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 	if !p.measuredAt.IsZero() { // The first message may have included a handshake.
 		m.pingTime.addSample(min(confirmed, policy.MaxPingTimeout))
 	}
-	p.roundTrip, p.measuredAt = roundTrip, time.Now()
+	if p.roundTrip, p.measuredAt = roundTrip, time.Now(); roundTrip > max(confirmed, m.getPingTimeout()) && p.flags == 0 {
+		m.requestCheckLocked(p)
+	}
 }
