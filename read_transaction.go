@@ -33,6 +33,7 @@ func (db *DB) RunReadTransaction(ctx context.Context, run func(tx *ReadTx) error
 // WaitUntil calls run as a read transaction, and again whenever something that it
 // read may have changed, until it returns true or an error. All waits of a DB share one
 // GET per partition and poll interval. In peer mode, the partitions' owners notify them.
+// While many waits read at once, a read in run may fail. Return its error: run is then called again.
 func (db *DB) WaitUntil(ctx context.Context, run func(tx *ReadTx) (bool, error)) error {
 	return db.getEngine().WaitUntil(ctx, func(tx *engine.ReadTx) (bool, error) { return run(&ReadTx{engine.NewHandle(tx)}) })
 }

@@ -2,13 +2,16 @@ package table_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -125,4 +128,30 @@ func TestIndexWaitSeesChangeBesideNewCatalog(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Most first runs fail, because their reads are deferred.
+func TestBurstOfWaitsOnRecordsReturnsEachRecord(t *testing.T) {
+	const waitCount = 200
+	synctest.Test(t, func(t *testing.T) {
+		s, member := newSchema("name"), ledgertest.NewDatabase(t).OpenPeers(1)[0]
+		for index := range waitCount {
+			requireSuccess(t, s.putAgent(t, member.DB, agentKey{fmt.Sprint(index), 1}, agent{Name: fmt.Sprint(index)}))
+		}
+		member.SetProfile(faultstore.Profile{MinLatency: 50 * time.Millisecond, MaxLatency: 50 * time.Millisecond})
+		var waits sync.WaitGroup
+		for index := range waitCount {
+			waits.Go(func() {
+				var record table.Record[agentKey, agent]
+				err := member.DB.WaitUntil(t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+					record, _ = s.agents.GetRecord(tx, agentKey{fmt.Sprint(index), 1}) // A run that ignores the error must not count either.
+					return true, nil
+				})
+				if err != nil || record.Value.Name != fmt.Sprint(index) {
+					t.Errorf("wait %d: record=%+v err=%v", index, record, err)
+				}
+			})
+		}
+		waits.Wait()
+	})
 }

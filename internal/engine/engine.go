@@ -37,8 +37,8 @@ type Engine struct {
 	runner   *txn.Runner
 	sweeps   *sweep.Scheduler
 	activity *activity.Reporter
-	// newWaitSlots and wokenWaitSlots bound the running reads of waits.
-	newWaitSlots, wokenWaitSlots waitSlots
+	// newWaits and wokenWaits are separate, so that a burst of new waits delays no wake-up.
+	newWaits, wokenWaits *waitSteps
 	// extensionStates has what package table caches per instance.
 	extensionStates sync.Map
 	callObserver    atomic.Pointer[func()]
@@ -71,7 +71,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
 		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper), activity: activity.NewReporter(resolver.Partitions),
-		newWaitSlots: newWaitSlots(), wokenWaitSlots: newWaitSlots(),
+		newWaits: newWaitSteps(client), wokenWaits: newWaitSteps(client),
 	}, nil
 }
 

@@ -33,8 +33,8 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 }
 
 func (c *condition) waitUntilDone(ctx context.Context) error {
-	for slots := c.engine.newWaitSlots; ; {
-		if err := c.engine.runWaitStep(ctx, slots, c.runStep); err != nil || c.isDone {
+	for steps := c.engine.newWaits; ; {
+		if err := steps.RunWaitStep(ctx, c.runStep); err != nil || c.isDone {
 			return err
 		}
 		if c.deferred != nil {
@@ -45,11 +45,11 @@ func (c *condition) waitUntilDone(ctx context.Context) error {
 				return ctx.Err()
 			}
 		}
+		steps = c.engine.wokenWaits
 		// The next run meets a raised fence too, and its Extension replaces the schema.
-		if err := c.wait.WaitForChange(ctx); err != nil && !errors.Is(err, failure.ErrFenced) {
+		if err := c.wait.WaitForChange(ctx, steps); err != nil && !errors.Is(err, failure.ErrFenced) {
 			return err
 		}
-		slots = c.engine.wokenWaitSlots
 	}
 }
 
@@ -90,12 +90,12 @@ func (e *Engine) WaitForChange(ctx context.Context, wait *read.Wait, keys keyran
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		if wait.IsOpen() {
 			wait.ReplaceFences(fences)
-		} else if err := e.runWaitStep(ctx, e.newWaitSlots, func(ctx context.Context) (err error) {
+		} else if err := e.newWaits.RunWaitStep(ctx, func(ctx context.Context) (err error) {
 			*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
 			return err
 		}); err != nil {
 			return err
 		}
-		return wait.WaitForChange(ctx)
+		return wait.WaitForChange(ctx, e.wokenWaits)
 	})
 }

@@ -9,79 +9,86 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
-// waitSlots has one value per running step of a wait. The others queue in order of arrival, with shallow stacks.
-type waitSlots chan struct{}
+// waitSteps runs the steps of waits. It implements read.StepRunner.
+type waitSteps struct {
+	*storeio.Client
+	// slots has one value per running step. The others queue in order of arrival, with shallow stacks.
+	slots chan struct{}
+}
 
-func newWaitSlots() waitSlots { return make(waitSlots, policy.MaxWaitRunCount) }
+func newWaitSteps(client *storeio.Client) *waitSteps {
+	return &waitSteps{client, make(chan struct{}, policy.MaxWaitRunCount)}
+}
 
 // errPreempted cancels a slow step while all slots are taken. The waits on one stalled partition would otherwise block all others.
 var errPreempted = errors.New("the step of a wait has yielded its slot")
 
-// runWaitStep calls run once it is admitted, and again after it is shed or preempted. An overload delays a wait, and does not end it.
-func (e *Engine) runWaitStep(ctx context.Context, slots waitSlots, run func(context.Context) error) error {
+// RunWaitStep calls run once it is admitted, and again after it is shed or preempted. An overload delays a wait, and does not end it.
+func (w *waitSteps) RunWaitStep(ctx context.Context, run func(context.Context) error) error {
 	for timeout := policy.Timeout(policy.NotificationTimeout); ; {
 		select {
-		case slots <- struct{}{}: // Close ends the running steps, and so each of the others in turn.
+		case w.slots <- struct{}{}: // Close ends the running steps, and so each of the others in turn.
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		delay := e.resolver.Settings.PollInterval
-		if err := e.runInSlot(ctx, slots, timeout, run); errors.Is(err, errPreempted) {
+		delay := w.Settings.PollInterval
+		if err := w.runInSlot(ctx, timeout, run); errors.Is(err, errPreempted) {
 			timeout *= 2 // A step that is only slow ends in a later try.
 			delay = time.Duration(timeout)
 		} else if !errors.Is(err, overload.ErrShed) {
 			return err
 		}
-		if err := background.SleepUnless(ctx, min(delay, policy.SubscriptionRenewal), e.resolver.Tasks.GetContext().Done()); err != nil {
+		if err := background.SleepUnless(ctx, min(delay, policy.SubscriptionRenewal), w.Tasks.GetContext().Done()); err != nil {
 			return err
 		}
 	}
 }
 
 // runInSlot releases the caller's slot. It uses another goroutine, because a read would leave each idle wait with a stack of 16 KiB or more.
-func (e *Engine) runInSlot(ctx context.Context, slots waitSlots, timeout policy.Timeout, run func(context.Context) error) error {
-	defer func() { <-slots }()
+func (w *waitSteps) runInSlot(ctx context.Context, timeout policy.Timeout, run func(context.Context) error) error {
+	defer func() { <-w.slots }()
 	return background.RunOnOtherStack(func() error {
-		lifetime := e.resolver.Tasks.GetContext()
+		lifetime := w.Tasks.GetContext()
 		if err := lifetime.Err(); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithCancelCause(overload.WithPriority(ctx, overload.PriorityWait))
 		defer cancel(nil)
 		defer context.AfterFunc(lifetime, func() { cancel(nil) })()
-		defer time.AfterFunc(e.resolver.Store.GetDelay(timeout), func() {
-			for len(slots) < cap(slots) && ctx.Err() == nil {
+		defer time.AfterFunc(w.GetDelay(timeout), func() {
+			for len(w.slots) < cap(w.slots) && ctx.Err() == nil {
 				_ = background.SleepFor(ctx, policy.NotificationTimeout) // The loop condition checks ctx.
 			}
 			cancel(errPreempted)
 		}).Stop()
-		err := e.runAdmittedWait(ctx, run)
+		err := w.runAdmittedWait(ctx, run)
 		if err != nil && errors.Is(context.Cause(ctx), errPreempted) {
 			return errPreempted
 		}
 		return err
-	}, e.reportWaitPanic)
+	}, w.reportWaitPanic)
 }
 
-func (e *Engine) reportWaitPanic(stack []byte) {
-	e.resolver.Settings.Logger.Error("the closure of a wait has panicked", slog.String("stack", string(stack)))
+func (w *waitSteps) reportWaitPanic(stack []byte) {
+	w.Settings.Logger.Error("the closure of a wait has panicked", slog.String("stack", string(stack)))
 }
 
-func (e *Engine) runAdmittedWait(ctx context.Context, run func(context.Context) error) error {
-	admitted, err := e.admitWait(ctx)
+func (w *waitSteps) runAdmittedWait(ctx context.Context, run func(context.Context) error) error {
+	admitted, err := w.admitWait(ctx)
 	if err != nil {
 		return err
 	}
-	defer e.resolver.Overload.FinishCall(admitted)
+	defer w.Overload.FinishCall(admitted)
 	return run(ctx)
 }
 
-func (e *Engine) admitWait(ctx context.Context) (overload.Admission, error) {
+func (w *waitSteps) admitWait(ctx context.Context) (overload.Admission, error) {
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, e.resolver.Settings.OperationTimeout)
-		admitted, err := e.resolver.Overload.AdmitCall(attemptContext, overload.PriorityWait, nil)
+		attemptContext, cancel := context.WithTimeout(ctx, w.Settings.OperationTimeout)
+		admitted, err := w.Overload.AdmitCall(attemptContext, overload.PriorityWait, nil)
 		if cancel(); err == nil {
 			return admitted, nil
 		}

@@ -82,21 +82,26 @@ func (w *Wait) HasSeveralReads() bool { return len(w.reads) > 1 }
 // ReplaceFences lets w continue after ErrFenced.
 func (w *Wait) ReplaceFences(fences []head.Fence) { w.fences = fences }
 
+// StepRunner calls step, possibly more than once, within the instance's bounds on the work of waits.
+type StepRunner interface {
+	RunWaitStep(ctx context.Context, step func(context.Context) error) error
+}
+
 // WaitForChange returns when a read of w is stale, or ctx ends, or the instance is closed.
-func (w *Wait) WaitForChange(ctx context.Context) error {
+func (w *Wait) WaitForChange(ctx context.Context, steps StepRunner) error {
 	isNotified := w.waitForNotification(ctx)
 	if isNotified && w.trustsHint {
 		return nil
 	}
-	return w.validateUntilChanged(ctx, isNotified)
+	return w.validateUntilChanged(ctx, steps, isNotified)
 }
 
 // validateUntilChanged continues WaitForChange after its first hint.
 //
 // Without an owner it polls. All waiters then wake at multiples of the interval
 // and accept each other's GETs, so a process polls each head once per interval.
-func (w *Wait) validateUntilChanged(ctx context.Context, isNotified bool) error {
-	r := NewReader(w.resolver)
+func (w *Wait) validateUntilChanged(ctx context.Context, steps StepRunner, isNotified bool) error {
+	r := w.resolver
 	interval, subscribedAt := r.Settings.PollInterval, time.Now()
 	// A pending intent and a frozen head count as a notification in each round, so the pauses between those grow.
 	for pause := time.Duration(0); !isNotified || !w.trustsHint; pause = min(max(2*pause, policy.NotificationInterval), interval) {
@@ -106,13 +111,10 @@ func (w *Wait) validateUntilChanged(ctx context.Context, isNotified bool) error 
 				pause = 0
 			}
 		}
-		err := r.Tasks.RunUntilClosed(ctx, func(ctx context.Context) error {
-			if err := background.SleepFor(ctx, delay); err != nil {
-				return err
-			}
-			return r.renewReads(ctx, w, !isNotified && r.Partitions.Peers != nil)
-		})
-		if isCurrent, err := classifyCheck(err); !isCurrent {
+		if err := background.SleepUnless(ctx, delay, r.Tasks.GetContext().Done()); err != nil {
+			return err
+		}
+		if isCurrent, err := classifyCheck(w.validateReads(ctx, steps, isNotified)); !isCurrent {
 			return err
 		}
 		if isNotified {
@@ -124,19 +126,32 @@ func (w *Wait) validateUntilChanged(ctx context.Context, isNotified bool) error 
 	return nil
 }
 
+// validateReads runs renewReads. In store-only mode that is not bounded, because only simultaneous polls share their GETs.
+func (w *Wait) validateReads(ctx context.Context, steps StepRunner, isNotified bool) error {
+	partitions, freshness := w.resolver.Partitions, w.Freshness
+	renew := func(ctx context.Context) error { return w.renewReads(ctx, freshness) }
+	if partitions.Peers == nil {
+		return w.resolver.Tasks.RunUntilClosed(ctx, renew)
+	}
+	if !isNotified && len(w.reads) > 0 {
+		if view, err := partitions.PollHead(ctx, w.reads[0].Keys.Start); view != nil {
+			// The step accepts view even after it has queued behind thousands.
+			freshness.Sequence, freshness.MaxAge = max(freshness.Sequence, view.Sequence), max(freshness.MaxAge, policy.SubscriptionRenewal)
+		} else if err == nil {
+			return nil
+		}
+	}
+	return steps.RunWaitStep(ctx, renew) // It meets any lasting error of PollHead too.
+}
+
 // renewReads returns errChanged if a read of w is stale. Otherwise it moves the reads to the checked revisions, and
 // cuts them at the bounds of their heads. Splits, and the changes that w ignores, then cause no further notification.
-func (r Reader) renewReads(ctx context.Context, w *Wait, hasLostOwner bool) error {
-	s, reads, freshness := &Session{reader: r, Fences: w.fences, isAwaited: w.isAwaited}, w.reads, w.Freshness
+func (w *Wait) renewReads(ctx context.Context, freshness partition.Freshness) error {
+	s, reads := &Session{reader: NewReader(w.resolver), Fences: w.fences, isAwaited: w.isAwaited}, w.reads
 	groups := make([][]head.Read, len(reads))
 	var hasPendingIntent atomic.Bool
 	err := background.RunParallel(ctx, len(reads), func(ctx context.Context, index int) error {
 		read := reads[index]
-		if hasLostOwner { // One GET then serves all waits on the head, which would otherwise each call the owner.
-			if _, err := r.Partitions.LoadHead(ctx, read.Keys.Start, freshness); err != nil {
-				return err
-			}
-		}
 		return s.checkParts(ctx, read, freshness, func(view *partition.View, keys keyrange.Range) {
 			part := head.Read{Keys: keys.CloneBounds(), Revision: max(read.Revision, view.Revision), Observed: read.Observed}
 			if groups[index] = append(groups[index], part); slices.ContainsFunc(s.selectUnseenIntents(view, part), func(in *head.Intent) bool {

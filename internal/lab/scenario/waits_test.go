@@ -199,3 +199,20 @@ func TestWaitsOnStalledPartitionBlockNoOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestWaitsOfIsolatedInstanceShareOnePollPerHead(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const duration, maxGetCount = 3 * time.Second, 36
+		_, caller := c.openFleet(3).selectRoles("a")
+		results := caller.startWaiting(formatKeys("a%03d", 3*policy.MaxWaitRunCount)...)
+		caller.SetCut(true, true)
+		time.Sleep(6 * time.Second)
+		caller.ClearRequests()
+		time.Sleep(duration)
+		if getCount := len(caller.GetRequests(c.matchHead(scenario.MethodGet, "a"))); getCount > maxGetCount {
+			c.t.Errorf("getCount=%d in %v, expected at most %d", getCount, duration, maxGetCount)
+		}
+		c.operator.commitValues("a007=done")
+		c.requireWakeUps(results, 1, policy.SubscriptionRenewal)
+	})
+}
