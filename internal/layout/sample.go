@@ -53,7 +53,7 @@ func sampleTransactions(h *head.Head) []*transaction {
 		}
 	}
 	for index := range h.Statuses {
-		if status := &h.Statuses[index]; holdsStatuses(h) && status.State == head.StateCommitted {
+		if status := &h.Statuses[index]; storesStatuses(h) && status.State == head.StateCommitted {
 			addVersion(status.PrimaryKey, &tree.Entry{Transaction: status.ID, Timestamp: status.Timestamp, Revision: status.BaseRevision + 1})
 		}
 	}
@@ -104,7 +104,7 @@ func addReadKeys(operations []Operation, window *head.Window) {
 	}
 }
 
-func holdsStatuses(h *head.Head) bool {
+func storesStatuses(h *head.Head) bool {
 	return strings.HasPrefix(h.Keys.Start, keyrange.StatusNamespace)
 }
 
@@ -116,7 +116,7 @@ func estimateEntryCounts(h *head.Head, separators []string) []float64 {
 			counts[index] += float64(count) / float64(len(counts))
 		}
 	}
-	if holdsStatuses(h) {
+	if storesStatuses(h) {
 		spreadCount(counts, h.HistoryRoot.GetEntryCount()+uint64(len(h.History)))
 	}
 	for index := range h.Live {
