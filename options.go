@@ -34,7 +34,7 @@ func WithStatusPlacement(placement StatusPlacement) Option {
 	return func(c *config.Config) { c.DedicatedStatus = placement == DedicatedStatus }
 }
 
-// WithCacheSize sets the byte budget of the caches. The default is 48 MiB.
+// WithCacheSize sets the byte budget of the caches. The default is 48 MiB. They shrink as the process approaches its GOMEMLIMIT.
 func WithCacheSize(byteCount int) Option { return func(c *config.Config) { c.CacheSize = byteCount } }
 
 // WithOperationTimeout sets the timeout of calls whose context has no deadline,
