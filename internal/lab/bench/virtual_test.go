@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -78,6 +79,7 @@ type virtualCluster struct {
 	peers   *memnet.Network
 	// profiled is below the faultstore.Store, which only counts requests and applies getCapacity.
 	profiled *profileStore
+	nodes    *nodeStore
 	// getCapacity, if set, limits the store unless the profile is none.
 	getCapacity func(prefix string) faultstore.Capacity
 	// coreCount is that of each instance, or 0 for no limit.
@@ -149,7 +151,8 @@ func newVirtualCluster(t *testing.T, seed uint64) *virtualCluster {
 	cluster := &virtualCluster{objects: memstore.NewStore(), objectSizes: map[string]int64{}, coreCount: *virtualCoreCount}
 	cluster.peers = memnet.NewNetwork(seed, memnet.Conditions{Delay: *virtualPeerDelay})
 	cluster.profiled = newProfileStore(usageStore{cluster.objects, cluster}, seed)
-	cluster.Store = faultstore.NewStore(cluster.profiled, faultstore.Profile{}, seed)
+	cluster.nodes = &nodeStore{profileStore: cluster.profiled, random: rand.New(rand.NewPCG(seed, 0))}
+	cluster.Store = faultstore.NewStore(cluster.nodes, faultstore.Profile{}, seed)
 	t.Cleanup(func() {
 		time.Sleep(maxHandleLifetime + 2*closeTimeout) // Handles that operations opened close in the background.
 		cluster.Close()
@@ -181,6 +184,7 @@ func (c *virtualCluster) SetProfile(_ context.Context, profile storecluster.Prof
 	if profile == storecluster.ProfileNone {
 		c.SetCapacity(nil)
 	}
+	c.nodes.applyFlags(profile != storecluster.ProfileNone)
 	return c.profiled.setProfile(profile)
 }
 
@@ -265,8 +269,9 @@ func (v *virtualConnection) PutObject(ctx context.Context, name string, body []b
 }
 
 func (v *virtualConnection) ListObjects(ctx context.Context, prefix, token string) (objectstore.ListPage, error) {
-	defer v.runWork(storeRequestCPUTime, 0)
-	return forwardRequest(v, func() (objectstore.ListPage, error) { return v.cluster.ListObjects(ctx, prefix, token) })
+	page, err := forwardRequest(v, func() (objectstore.ListPage, error) { return v.cluster.ListObjects(ctx, prefix, token) })
+	v.runWork(storeRequestCPUTime, len(page.Objects)*listEntrySize)
+	return page, err
 }
 
 func (v *virtualInstance) sendRequest(_ context.Context, request Request) (Response, error) {
