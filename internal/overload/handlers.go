@@ -55,14 +55,3 @@ func (s *State) IsTooLate(ctx context.Context, lag time.Duration) bool {
 func (s *State) isTooLate(deadline time.Time, lag time.Duration) bool {
 	return lag > s.environment.MaxLag && !deadline.IsZero() && time.Until(deadline) < maxRequiredTime/4+GetLagTime(lag)
 }
-
-// ShouldShedFor makes the decisions of ReserveHandler and IsTooLate for another instance, which has
-// published its lag. A posted request waits for its CPU twice as often as a call, and the lag may
-// return to a recent peakLag. deadline may be zero. drawFraction returns a random number in [0, 1).
-func (s *State) ShouldShedFor(lag, peakLag time.Duration, priority Priority, deadline time.Time, drawFraction func() float64) bool {
-	share := getServedShare(priority, s.getPressureOf(lag))
-	if share < 1 {
-		s.peerRefusal.raiseSignal()
-	}
-	return s.isTooLate(deadline, lag+max(lag, peakLag)) || share < 1 && !deadline.IsZero() && drawFraction() >= share
-}

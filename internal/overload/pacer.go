@@ -14,6 +14,8 @@ const (
 	pacingStep = 400 * time.Millisecond
 	// objectMemory is for how long a refusal makes the slow replies of its object count.
 	objectMemory = 5 * time.Second
+	// largeReplySize costs the store as much as several ordinary requests.
+	largeReplySize = 64 << 10
 	// maxObjectCount bounds the memory of a Pacer.
 	maxObjectCount = 4096
 	// minUrgentDelay is the shortest wait between the requests that decide the outcome of a commit.
@@ -47,6 +49,10 @@ func (o *objectLoad) getDelay() time.Duration {
 	return time.Duration(o.jitter * float64(getPacingInterval(o.refusedShare)))
 }
 
+func (o *objectLoad) addSample(refusedShare float64) {
+	o.refusedShare = min(o.refusedShare+(min(refusedShare, 1)-o.refusedShare)/objectSampleCount, 2.5*overloadedShare)
+}
+
 func (o *objectLoad) isExpired() bool {
 	return time.Since(o.scheduledAt) > o.getDelay()+2*signalMemory || o.refusedShare < overloadedShare/objectSampleCount
 }
@@ -78,7 +84,8 @@ func (p *Pacer) RecordRefusal(name string, sentAt time.Time) {
 		p.objects[name] = o
 	}
 	if !sentAt.Before(o.refusedAt) || o.getDelay() == 0 {
-		o.refusedShare, o.refusedAt = min(addToShare(o.refusedShare, true, objectSampleCount), 2.5*overloadedShare), time.Now()
+		o.addSample(1)
+		o.refusedAt = time.Now()
 		p.scheduleGet(o)
 	}
 }
@@ -90,14 +97,17 @@ func (p *Pacer) scheduleGet(o *objectLoad) {
 // RecordGet starts the next interval.
 func (p *Pacer) RecordGet(name string) { p.updateObject(name, p.scheduleGet) }
 
-// RecordReply counts a request that the store has served. One that isQueued slows a congested object further: while
-// the store's queue is full, the head's PUTs and flushes are slow, so the head stays large and its GETs keep the queue full.
-func (p *Pacer) RecordReply(name string, isQueued func() bool) {
+// RecordReply counts a request that the store has served with size bytes. One that isQueued counts as part of a refusal, by its size: while
+// the store's queue is full, a head's PUTs and flushes are slow, so it stays large and its GETs keep the queue full.
+func (p *Pacer) RecordReply(name string, size int, isQueued func() bool) {
 	p.updateObject(name, func(o *objectLoad) {
-		if o.getDelay() == 0 || time.Since(o.refusedAt) > objectMemory || !isQueued() {
-			o.refusedShare = addToShare(o.refusedShare, false, objectSampleCount)
-		} else if o.refusedShare < 2*overloadedShare {
-			o.refusedShare += overloadedShare / objectSampleCount
+		switch {
+		case time.Since(o.refusedAt) > objectMemory || !isQueued():
+			o.addSample(0)
+		case o.getDelay() > 0:
+			o.addSample(max(float64(size)/largeReplySize, 2*overloadedShare))
+		default:
+			o.addSample(float64(size) / largeReplySize)
 		}
 	})
 }

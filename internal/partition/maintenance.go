@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 // startMaintenance does the work that view claims for this instance.
@@ -18,6 +19,9 @@ func (m *Manager) startMaintenance(view *View) {
 	endTask := m.edits.beginTask(view.Keys.Start)
 	m.startLoggedTask("maintenance", view, func(ctx context.Context) error {
 		defer endTask()
+		if view.Load.Group != 0 { // Until it ends, each of the head's many readers downloads more.
+			ctx = storeio.WithSharedRequests(ctx)
+		}
 		if len(view.GetUncreatedLinks()) > 0 {
 			return m.FinishSplit(ctx, view)
 		}

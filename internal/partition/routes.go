@@ -39,6 +39,14 @@ func (m *Manager) IsIndirect(view *View) bool {
 	return !view.IsPartial() && view.Load.Group != 0 && m.Settings.CombineRate != 0
 }
 
+// EstimatePostingDelay returns how long a write to view's head will probably wait for a combiner.
+func (m *Manager) EstimatePostingDelay(view *View) time.Duration {
+	if !m.IsIndirect(view) {
+		return 0
+	}
+	return m.outboxes.EstimateDelay(view.Load.Group)
+}
+
 // FindIndirectHead returns the head of key if that is probably indirect, or nil. It reads no head.
 func (m *Manager) FindIndirectHead(ctx context.Context, key string) delivery.IndirectHead {
 	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})

@@ -49,7 +49,7 @@ func GetStoreBackoff(retryCount int, isShared bool) time.Duration {
 
 // EstimateWriteTime returns the time below which the outcome of a write is unlikely to be known. pacingInterval is between the GETs of its head.
 func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOverloaded bool) time.Duration {
-	const pacedGetCount = 6
+	const pacedGetCount = 4
 	count := 1
 	if isCombined {
 		count = 5 // The outbox's PUT, LIST and GET, and the head's PUT and GET.

@@ -99,6 +99,12 @@ func (c *Client) GetSlowRoundTrip() time.Duration {
 	return c.selectPutLatency().getQuantile()
 }
 
+// GetUsualRoundTrip is GetSlowRoundTrip without the effect of a few slow objects or servers.
+func (c *Client) GetUsualRoundTrip() time.Duration {
+	median := time.Duration(max(c.putLatency.median.Load(), c.getLatency.median.Load()))
+	return min(c.GetSlowRoundTrip(), cmp.Or(median*7/4, policy.MaxRoundTrip))
+}
+
 // selectPutLatency returns the tracker of the GETs until that of the PUTs has a quantile.
 func (c *Client) selectPutLatency() *latencyTracker {
 	if c.putLatency.quantile.Load() == 0 {

@@ -62,7 +62,7 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
 		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * hedgeDelay,
-		isSampled: !c.IsCongested(name), step: telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepStoreRequest, ""),
+		isShared: ctx.Value(sharedKey{}) != nil, isSampled: !c.IsCongested(name), step: telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepStoreRequest, ""),
 	}
 }
 
@@ -107,7 +107,7 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 		result.sentAt, result.isResend = sentAt, isResend
 		x.client.Requests.RecordRequest(counter, time.Since(sentAt), isDefinite(result.err))
 		if isDefinite(result.err) {
-			x.client.recordReply(x.name, tracker, time.Since(sentAt))
+			x.client.recordReply(x.name, tracker, result)
 		} else if errors.Is(result.err, objectstore.ErrThrottled) {
 			x.client.Overload.Objects.RecordRefusal(x.name, sentAt)
 		}
@@ -118,12 +118,16 @@ func (x *exchange) sendRequest(counter telemetry.Counter, tracker *latencyTracke
 	})
 }
 
-func (c *Client) recordReply(name string, tracker *latencyTracker, latency time.Duration) {
+func (c *Client) recordReply(name string, tracker *latencyTracker, result reply) {
+	latency, size := time.Since(result.sentAt), 0
+	if !result.isPut {
+		size = len(result.object.Body)
+	}
 	if tracker.addSample(latency) && tracker == &c.getLatency {
 		c.Overload.RecordStoreLatency(time.Duration(tracker.median.Load()), tracker.getQuantile())
 	}
 	c.unansweredSince.Store(0)
-	c.Overload.Objects.RecordReply(name, func() bool { return c.Overload.IsQueuedReply(latency) })
+	c.Overload.Objects.RecordReply(name, size, func() bool { return c.Overload.IsQueuedReply(latency) })
 }
 
 func isDefinite(err error) bool {

@@ -41,7 +41,7 @@ func (c *Client) SwapObject(ctx context.Context, swap Swap) (current objectstore
 	}
 	x := c.startExchange(ctx, swap.Name, c.selectPutLatency().getHedgeDelay(len(swap.Body)))
 	defer x.finishExchange()
-	x.isShared = swap.IsShared
+	x.isShared = x.isShared || swap.IsShared
 	var poll <-chan time.Time
 	pollInterval := c.GetDelay(policy.Interval(c.Settings.SwapPollInterval))
 	if swap.PollsObject && swap.ReportAccepted == nil && pollInterval > 0 && c.maySpeculate(swap.Name) {

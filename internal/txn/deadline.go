@@ -23,11 +23,20 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 		required = max(required, a.call.getContendedCommitTime(ctx)/2)
 	}
 	remaining := getRemainingTime(ctx)
-	if a.isInDoubt || remaining >= required {
+	if required = max(required, a.estimatePostingTime()); a.isInDoubt || remaining >= required {
 		return nil
 	}
 	a.Telemetry.CountEvent(telemetry.CommitOverloaded)
 	return fmt.Errorf("%w: the commit needs about %v, and %v remain until the deadline", failure.ErrDeadlineNear, required.Round(time.Millisecond), remaining.Round(time.Millisecond))
+}
+
+// estimatePostingTime returns the time to allow for the attempt's requests to combiners.
+func (a *attempt) estimatePostingTime() time.Duration {
+	delay, hasStarted := a.partitions.EstimatePostingDelay(a.statusView), len(a.prewritten) > 0
+	for index := 0; !hasStarted && index < len(a.plan.prewrites); index++ {
+		delay = max(delay, a.partitions.EstimatePostingDelay(a.plan.prewrites[index].view))
+	}
+	return policy.EstimatePostingTime(delay, a.store.GetUsualRoundTrip(), hasStarted)
 }
 
 // getContendedCommitTime returns how long before the deadline of ctx the call stops to wait for a turn.

@@ -132,7 +132,7 @@ type Config struct {
 	// A contended head is written by a combiner from CombineRate requests per
 	// second. Zero disables combining.
 	CombineRate float64
-	// GroupRate is the requests per second past which a combiner passes heads to others.
+	// GroupRate is the requests per second up to which a combiner's group takes further heads.
 	GroupRate float64
 	// DuplicateDelay is the age of an operation from which it sends each GET twice
 	// and uses the first reply. Zero disables all duplicates.
@@ -204,7 +204,7 @@ func NewConfig() *Config {
 		SwapPollInterval: 25 * time.Millisecond,
 		EarlyCommit:      true,
 		MaxOutboxAge:     5 * time.Second,
-		GroupRate:        300,
+		GroupRate:        80,
 	}
 }
 

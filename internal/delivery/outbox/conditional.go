@@ -2,11 +2,13 @@ package outbox
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -31,14 +33,14 @@ func (r *route) adoptConditionalCommit(view *delivery.View, p *delivery.Pending)
 	for _, posting := range r.getGroupLocked(view.Load.Group).outbox.postings {
 		if posting.request.Prerequisite.RequestID != 0 && posting.request.Owner.Attempt == p.Request.Owner.Attempt {
 			posting.hasOtherCopy = true
-			r.postings[p], p.WasSent, p.PostingLead = posting, true, r.store.GetDelay(policy.ConditionalCommitLead)
+			r.postings[p], p.WasSent, p.PostingLead = posting, true, r.getInterval(policy.PollInterval)
 		}
 	}
 }
 
 // completeConditionalCommit queues commit if its Prewrite succeeds in time. Otherwise its sender posts an ordinary Commit.
 func (s *Service) completeConditionalCommit(ctx context.Context, view *delivery.View, commit head.Request) {
-	ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.PrerequisiteTimeout))
+	ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.DeliveryTimeout)+overload.GetLagTime(s.Overload.GetLag()))
 	defer cancel()
 	prerequisite, results := commit.Prerequisite, make(chan head.Result, 1)
 	poll := func(context.Context) {
@@ -52,7 +54,9 @@ func (s *Service) completeConditionalCommit(ctx context.Context, view *delivery.
 			}
 		}
 	}
-	for interval := s.store.GetDelay(policy.PrerequisitePollInterval); ctx.Err() == nil; interval += interval / 4 {
+	// These polls are most of a combiner's requests. Beyond its capacity, fewer of them overlap.
+	interval := min(time.Duration(max(s.getUtilization(), 1)*float64(s.getInterval(policy.PollInterval))), s.store.GetUsualRoundTrip()) + s.Overload.GetLag()
+	for ; ctx.Err() == nil; interval += interval / 4 {
 		s.Tasks.StartGoroutine(poll)
 		_ = background.SleepFor(ctx, interval) // The loop's condition checks ctx.
 	}

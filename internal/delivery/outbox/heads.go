@@ -48,17 +48,18 @@ func (s *Service) NoticeHead(view *delivery.View) {
 	s.combinedHeads.Add(keys.Start, CombinedHead{s, keys, view.Load.Group, view.Revision, view.Load.GetRate(), view.RequestedAt})
 }
 
-// FindCombinedHead reports whether another instance probably combines the head at start, and has the CPU time for the polls of a conditional Commit.
+// FindCombinedHead reports whether another instance probably combines the head at start, and there is spare capacity for the polls of a conditional Commit.
 func (s *Service) FindCombinedHead(start string) (CombinedHead, bool) {
 	combined, found := s.combinedHeads.Get(start)
 	return combined, found && combined.isRecent() && s.getCombinerState(combined.group) == combinerIsRemote &&
-		s.getCombinerLag(combined.group) <= s.Settings.MaxSchedulingDelay
+		s.getCombinerLag(combined.group) <= s.Settings.MaxSchedulingDelay && !s.Overload.IsOverloaded() &&
+		s.EstimateDelay(combined.group) < 2*policy.DeliveryTimeout.GetDuration(s.store.GetUsualRoundTrip())
 }
 
 // GetCombineRate returns the requests per second from which h is combined, or 0 if it never is.
 func (s *Service) GetCombineRate(h *head.Head) float64 {
 	hasActiveGroup := h.Load.Group != 0 || h.Load.ConflictScore > 0 && slices.ContainsFunc(s.combinedHeads.Values(), CombinedHead.isRecent)
-	return policy.GetCombineRate(s.Settings, s.store.GetSlowRoundTrip(), hasActiveGroup)
+	return policy.GetCombineRate(s.Settings, s.store.GetUsualRoundTrip(), hasActiveGroup)
 }
 
 func (h CombinedHead) isRecent() bool { return time.Since(h.requestedAt) < maxExtrapolationAge }

@@ -18,31 +18,34 @@ import (
 func (g *group) watchLease(ctx context.Context) {
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
 		requestedAt := time.Now()
-		stepContext, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.CombinerRequestTimeout))
+		stepContext, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), g.store.GetDelay(policy.CombinerRequestTimeout))
 		current, err := g.store.GetObject(stepContext, g.names.GetLeaseName(g.number), objectstore.NoETag)
 		if err == nil || errors.Is(err, objectstore.ErrNotFound) {
 			lease := decodeContent(codec.KindLease, current.Body)
 			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
 				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
-				g.updateState(func() {
-					g.combinerLag, g.lagReadAt = lease.getLag(), time.Now()
-					if g.combinerLag >= g.getPeakLagLocked() {
-						g.peakLag, g.peakLagAt = g.combinerLag, g.lagReadAt
-					}
-				})
+				g.updateState(func() { g.combinerLag, g.lagReadAt = lease.getLag(), time.Now() })
 			}
-			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.extendTimeout(g.number, policy.LeaseTimeout)
-			if err = nil; isStalled || lease.owner == 0 && !g.hasResigned() {
+			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.getLeaseTimeout()
+			if err = nil; isStalled || lease.owner == 0 && !g.shouldYieldLease() {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
-		pause = max(g.store.GetDelay(policy.LeaseTimeout)-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.MinLeaseReadInterval))
+		pause = max(g.getLeaseTimeout()-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.PollInterval))
 		if err != nil {
 			g.reportFailure(ctx, "acquire lease", err)
 			pause = g.store.GetDelay(policy.CombinerRequestTimeout)
 		}
 		cancel()
 	}
+}
+
+// getLeaseTimeout allows for a store that refuses requests. It delays the combiner's renewals too, and would delay those of a successor.
+func (g *group) getLeaseTimeout() time.Duration {
+	if g.store.WasThrottled() {
+		return g.extendTimeout(g.number, policy.DeliveryTimeout)
+	}
+	return g.extendTimeout(g.number, policy.LeaseTimeout)
 }
 
 // getCombinerLag returns the lag that a group's lease has lately shown.
@@ -55,30 +58,10 @@ func (s *Service) getCombinerLag(number uint64) (lag time.Duration) {
 	return lag
 }
 
-// getPeakLagLocked returns the highest recent lag of any combiner. A head takes its load along to the next one, whose lease does not show that yet.
-func (s *Service) getPeakLagLocked() time.Duration {
-	if time.Since(s.peakLagAt) > s.store.GetDelay(policy.UnattendedRequestTimeout) {
-		return 0
-	}
-	return s.peakLag
-}
-
 // extendTimeout adds the time that a group's combiner waits for its CPU. Taking over from a combiner that is only
 // late, posting again or writing beside it would all add to its load, or to that of its successor.
 func (s *Service) extendTimeout(number uint64, timeout policy.Timeout) time.Duration {
 	return s.store.GetDelay(timeout) + overload.GetLagTime(s.getCombinerLag(number))
-}
-
-// shouldShed decides for a group's combiner whether it has room for a request, because it cannot refuse one itself.
-func (s *Service) shouldShed(number uint64, priority overload.Priority, deadline time.Time) bool {
-	var peakLag time.Duration
-	s.updateState(func() { peakLag = s.getPeakLagLocked() })
-	return s.Overload.ShouldShedFor(s.getCombinerLag(number), peakLag, priority, deadline, s.Settings.GetRandomFraction)
-}
-
-func (s *Service) hasResigned() (hasResigned bool) {
-	s.updateState(func() { hasResigned = !s.resignedAt.IsZero() && time.Since(s.resignedAt) < policy.ResignationMemory })
-	return hasResigned
 }
 
 func (g *group) continueWatching(err error) (isWatching bool) {
@@ -121,29 +104,20 @@ func (g *group) swapLease(ctx context.Context, eTag objectstore.ETag, owner uint
 	return current.ETag, isOwn, err
 }
 
-// waitForHeartbeat reports whether the instance should stay the combiner.
-func (r *role) waitForHeartbeat(ctx context.Context) bool {
-	if background.SleepFor(ctx, policy.LeaseRenewalPause) != nil {
-		return false
-	}
-	if !r.Overload.IsShortOfCPU() {
-		r.hadCPUAt = time.Now()
-	}
-	if time.Since(r.hadCPUAt) < r.store.GetDelay(policy.CombinerIdleDelay) || time.Since(r.startedAt) < policy.MinCombinerDuration {
-		return true
-	}
-	r.Telemetry.CountEvent(telemetry.CombineCPULimited)
-	r.updateState(func() { r.resignedAt = time.Now() })
-	return false
+func (r *role) isIdle() (isIdle bool) {
+	r.updateState(func() { isIdle = r.getIdleDurationLocked() >= 2*r.store.GetDelay(policy.GroupIdleDelay) })
+	return isIdle
 }
 
 // keepLease runs the role until another instance takes over, the group is idle, or the instance closes or is short of CPU.
 func (r *role) keepLease(ctx context.Context, eTag objectstore.ETag) {
 	defer r.Overload.WatchLag()()
 	roleContext, stop := context.WithCancel(ctx)
-	r.Tasks.StartGoroutine(func(context.Context) { r.pollOutboxes(roleContext, ctx) })
+	r.Tasks.StartGoroutine(func(context.Context) {
+		r.pollOutboxes(roleContext, overload.WithPriority(ctx, overload.PriorityRunningCommit))
+	})
 	isOwn := true
-	for isOwn && r.waitForHeartbeat(ctx) && !r.Tasks.IsDraining() && r.getIdleDuration() < r.store.GetDelay(policy.CombinerIdleDelay) {
+	for isOwn && background.SleepFor(ctx, policy.LeaseRenewalPause) == nil && r.checkCPU() && !r.Tasks.IsDraining() && !r.isIdle() {
 		var err error
 		eTag, isOwn, err = r.swapLease(ctx, eTag, r.instanceID)
 		r.reportFailure(ctx, "renew lease", err) // A writer takes over.

@@ -18,8 +18,9 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// slotCount slots fit in one LIST page. The last round of a search reads lastCandidateCount of them.
-const slotCount, lastCandidateCount = 1000, 12
+// slotCount slots fit in one LIST page. The last round of a search reads lastCandidateCount of them,
+// less the spareCandidateCount that an instance reads beside its slot of another group.
+const slotCount, lastCandidateCount, spareCandidateCount = 1000, 12, 2
 
 // slotBounds lists, per candidate of the first round, the bound of a random slot. Low slots keep a LIST short.
 var slotBounds = [...]uint64{8, 32, 128, 512, slotCount, slotCount, slotCount}
@@ -43,8 +44,9 @@ type outbox struct {
 // Posting is a request in an outbox.
 type Posting struct {
 	entry
-	group    *group
-	PostedAt time.Time
+	group *group
+	// firstPostedAt precedes PostedAt if the request was posted before.
+	PostedAt, firstPostedAt time.Time
 	// hasOtherCopy means that the request could apply before it was posted. It belongs to the route.
 	hasOtherCopy bool
 	// repostCount counts the earlier postings of the request that were lost, and raceCount the rounds in which the
@@ -81,6 +83,7 @@ func (s *Service) postToGroup(number uint64, postings ...*Posting) {
 		s.Telemetry.CountEvent(telemetry.CombinePosted)
 		g.outbox.lastSerial++
 		posting.serial, posting.group, posting.PostedAt = g.outbox.lastSerial, g, time.Now()
+		posting.firstPostedAt = cmp.Or(posting.firstPostedAt, posting.PostedAt)
 	}
 	g.outbox.postings, g.outbox.isDirty = append(g.outbox.postings, postings...), true
 	g.startWritingLocked()
@@ -109,7 +112,7 @@ func (g *group) startWritingLocked() {
 // writeOutbox keeps one PUT in flight until the stored outbox has every posting.
 func (g *group) writeOutbox(ctx context.Context) {
 	for isDone := false; !isDone; {
-		stepContext, cancel := context.WithTimeout(ctx, g.store.GetDelay(policy.OutboxWriteTimeout))
+		stepContext, cancel := context.WithTimeout(ctx, policy.RoundTimeout)
 		err := g.writeOutboxOnce(stepContext)
 		if errors.Is(err, objectstore.ErrRejected) || errors.Is(err, failure.ErrUnsafeStore) {
 			g.failPostings(err)
@@ -209,7 +212,7 @@ func (g *group) selectCandidates() [][]slot {
 		return [][]slot{last}
 	}
 	if owned := g.ownedSlot.Load(); owned != nil {
-		return [][]slot{{{number: *owned}}, last}
+		return [][]slot{append([]slot{{number: *owned}}, last[:spareCandidateCount]...), last[spareCandidateCount:]}
 	}
 	return [][]slot{drawSlots(slotBounds[:]), last}
 }

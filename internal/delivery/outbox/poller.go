@@ -22,15 +22,20 @@ type headPoller struct {
 	progressAt, polledAt time.Time
 }
 
-// shouldBypass reports whether the head has been unchanged for timeout, or its writer seems to lack a merge function.
-func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pending, timeout time.Duration) bool {
+// isStalled reports whether the head has been unchanged for timeout.
+func (r *headPoller) isStalled(view *delivery.View, timeout time.Duration) bool {
 	if view.Revision != r.revision {
 		r.revision, r.progressAt = view.Revision, time.Now()
 	}
+	return view.RequestedAt.Sub(r.progressAt) > timeout
+}
+
+// shouldBypass reports whether the head is stalled, or its writer seems to lack a merge function.
+func (r *headPoller) shouldBypass(view *delivery.View, requests []*delivery.Pending, timeout time.Duration) bool {
 	isWaitingMerge := func(p *delivery.Pending) bool {
-		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.MergeFunctionTimeout)
+		return p.Request.HasMerge() && time.Since(p.EnqueuedAt) > r.store.GetDelay(policy.DeliveryTimeout)
 	}
-	if view.RequestedAt.Sub(r.progressAt) <= timeout && !slices.ContainsFunc(requests, isWaitingMerge) {
+	if !r.isStalled(view, timeout) && !slices.ContainsFunc(requests, isWaitingMerge) {
 		return false
 	}
 	r.Telemetry.CountEvent(telemetry.CombineBypassed)
@@ -42,8 +47,11 @@ func (r *headPoller) waitForResults(ctx context.Context, requests []*delivery.Pe
 	delay := policy.RoundTimeout / 2
 	for _, p := range requests {
 		elapsed := time.Since(p.EnqueuedAt) + p.PostingLead
-		interval := max(policy.GetResultPollInterval(elapsed, r.store.GetSlowRoundTrip()), minInterval)
-		firstDelay := r.store.GetDelay(policy.FirstPollDelay)
+		interval := max(policy.GetResultPollInterval(elapsed, r.store.GetUsualRoundTrip()), minInterval)
+		if !p.Deadline.IsZero() { // A result that is not read by then is an unknown outcome.
+			interval = min(interval, max(p.Deadline.Sub(r.polledAt)/2, minInterval, r.store.GetDelay(policy.HeadRecheckInterval)))
+		}
+		firstDelay := r.getInterval(policy.FirstPollDelay)
 		switch request := p.Request; {
 		case request.Kind == head.KindAdvanceClock: // Any commit may advance the clock far enough.
 			firstDelay = 0

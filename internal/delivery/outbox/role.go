@@ -2,9 +2,8 @@ package outbox
 
 import (
 	"context"
-	"maps"
+	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -16,7 +15,11 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const rememberedETags = 4
+const (
+	rememberedETags = 4
+	// maxSlotReadCount bounds the outstanding reads of one outbox. The next read finds the requests of all skipped versions.
+	maxSlotReadCount = 2
+)
 
 // role is the state of a group's combiner. Service.mutex guards it.
 type role struct {
@@ -28,8 +31,13 @@ type role struct {
 	headRates                     map[string]headRate
 	listCount                     int
 	hasListed                     bool
-	// hadCPUAt is the last renewal at which the instance was not short of CPU. It belongs to keepLease.
-	hadCPUAt time.Time
+	// capacity is Config.GroupRate, or less after a shortage of CPU.
+	capacity float64
+	// senderLags is a ring with the lags in the last of readCount outboxes.
+	senderLags [senderLagCount]time.Duration
+	readCount  int
+	// shortageStart is zero unless the instance is short of CPU. It belongs to keepLease.
+	shortageStart cpuSample
 }
 
 // slotState is what the combiner has read of one outbox.
@@ -37,86 +45,24 @@ type slotState struct {
 	// eTags has several, because LIST replies arrive out of order.
 	eTags             []objectstore.ETag
 	owner, lastSerial uint64
-	// hadPlainCommit means that the last request was a Commit without a prerequisite. Those are not among the slowest.
-	hadPlainCommit atomic.Bool
-}
-
-type headRate struct {
-	rate                float64
-	joinedAt, updatedAt time.Time
+	// readCount counts the outstanding reads.
+	readCount int
 }
 
 func newRole(g *group) *role {
-	return &role{group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), slots: map[string]*slotState{}, headRates: map[string]headRate{}}
-}
-
-func (r *role) getIdleDuration() (duration time.Duration) {
-	r.updateState(func() { duration = r.getIdleDurationLocked() })
-	return duration
-}
-
-// getIdleDurationLocked returns for how long the group has not been worth its cost.
-func (r *role) getIdleDurationLocked() time.Duration {
-	return max(time.Since(r.receivedAt), time.Since(r.busyAt))
-}
-
-func (r *role) getRateLocked() (total float64) {
-	maps.DeleteFunc(r.headRates, func(_ string, entry headRate) bool {
-		return time.Since(entry.updatedAt) > r.store.GetDelay(policy.HeadRateMemory)
-	})
-	for _, entry := range r.headRates {
-		total += entry.rate
-	}
-	return total
-}
-
-// AssignGroup sets the group in the next revision of a head that this instance writes as its combiner.
-func (s *Service) AssignGroup(h *head.Head) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	load, number := &h.Load, h.Load.Group
-	r := s.getGroupLocked(number).role
-	if r == nil {
-		return
-	}
-	entry, isKnown := r.headRates[h.Keys.Start]
-	if !isKnown {
-		entry.joinedAt = time.Now()
-	}
-	entry.rate, entry.updatedAt = load.GetRate(), time.Now()
-	r.headRates[h.Keys.Start] = entry
-	rate := r.getRateLocked()
-	if rate >= policy.GetMinGroupRate(s.Settings, s.store.GetSlowRoundTrip()) {
-		r.busyAt = time.Now()
-	}
-	load.Group = policy.SelectGroup(s.Settings, policy.GroupMember{
-		Group: number, GroupRate: rate, HeadCount: len(r.headRates),
-		IsNew: !isKnown && load.LastGroup != number && load.LastGroup/2 != number, Duration: time.Since(entry.joinedAt),
-	})
-	if r.getIdleDurationLocked() > s.store.GetDelay(policy.GroupReleaseDelay) {
-		load.Group = 0
-	}
-	if load.Group != number {
-		s.Telemetry.CountEvent(telemetry.CombineMoved)
-		if load.LastGroup = number; load.Group == 0 {
-			load.LastGroup = number / 2 // A return to this group would restart it.
-		}
-		delete(r.headRates, h.Keys.Start)
-	}
+	return &role{group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), slots: map[string]*slotState{}, headRates: map[string]headRate{}, capacity: g.Settings.GroupRate}
 }
 
 // pollOutboxes pipelines LISTs until roleContext ends. Reads that have begun go on under ctx.
 func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 	for {
-		var interval time.Duration
 		r.updateState(func() {
-			interval = policy.GetListInterval(r.getRateLocked(), r.store.GetSlowRoundTrip())
 			if r.listCount < policy.MaxListCount {
 				r.listCount++
 				r.Tasks.StartGoroutine(func(context.Context) { r.listOutboxes(ctx) })
 			}
 		})
-		if background.SleepFor(roleContext, interval) != nil {
+		if background.SleepFor(roleContext, r.getInterval(policy.PollInterval)+r.Overload.GetLag()) != nil {
 			return
 		}
 	}
@@ -140,7 +86,8 @@ func (r *role) listOutboxes(ctx context.Context) {
 			state = &slotState{}
 			r.slots[object.Name] = state
 		}
-		if state.addETag(object.ETag) {
+		if state.readCount < maxSlotReadCount && state.addETag(object.ETag) {
+			state.readCount++
 			r.Tasks.StartGoroutine(func(context.Context) { r.readOutbox(ctx, object.Name, state, isFirstList) })
 		}
 	}
@@ -160,10 +107,15 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 	defer cancel()
 	defer r.prioritizeObject(name)()
 	getContext := ctx
-	if !isFirstList && !state.hadPlainCommit.Load() { // The first LIST reports every outbox.
+	if !isFirstList && r.getUtilization() < 1 { // The first LIST reports every outbox.
 		getContext = storeio.WithDuplicateGets(ctx)
 	}
 	object, err := r.store.GetObject(getContext, name, objectstore.NoETag)
+	r.updateState(func() {
+		if state.readCount--; errors.Is(err, context.DeadlineExceeded) {
+			state.eTags = nil // The next LIST starts another read.
+		}
+	})
 	if err != nil {
 		r.reportFailure(ctx, "read outbox", err)
 		return // The owner posts again.
@@ -176,13 +128,14 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 		if isFirstList && head.GetDistance(r.store.GetConvergentMicros(), box.wallTime) > uint64(r.Settings.MaxOutboxAge.Microseconds()) {
 			box.entries = nil
 		}
+		r.senderLags[r.readCount%senderLagCount] = box.getLag()
+		r.readCount++
 		if state.addETag(object.ETag); state.owner != box.owner {
 			state.owner, state.lastSerial = box.owner, 0
 		}
 		for _, posted := range box.entries {
 			if posted.serial > state.lastSerial && box.owner != r.instanceID {
 				r.Telemetry.CountEvent(telemetry.CombineReceived)
-				state.hadPlainCommit.Store(posted.request.Kind == head.KindCommit && posted.request.Prerequisite.RequestID == 0)
 				requests, state.lastSerial, r.receivedAt = append(requests, posted.request), posted.serial, time.Now()
 			}
 		}

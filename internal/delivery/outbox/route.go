@@ -7,7 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
-	"github.com/nuvola-fleet/ledger/internal/overload"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -26,11 +26,10 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if !r.shouldPost(view, requests) {
 		return requests, nil
 	}
-	if time.Since(view.RequestedAt) > policy.MaxWriteBaseAge && slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended && r.postings[p] == nil }) {
-		_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
-		return nil, err
+	if slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended }) {
+		return nil, r.dropReceivedRequests(ctx, view, requests)
 	}
-	if r.finishFailedPostings(requests) || r.shedRequests(view, requests) {
+	if r.finishFailedPostings(requests) {
 		return nil, nil
 	}
 	if r.postRequests(view, requests); r.shouldRace(requests) {
@@ -39,11 +38,25 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	return nil, r.waitForResults(ctx, requests, 0)
 }
 
+// dropReceivedRequests ends the requests that were posted to this instance as a former combiner of the head. Their
+// senders see the new group with their next poll, and a successor in the same group reads the outboxes again.
+func (r *route) dropReceivedRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) error {
+	for _, p := range requests {
+		if p.IsUnattended && view.RequestedAt.Before(p.EnqueuedAt) {
+			_, err := r.host.LoadHeadByStart(ctx, r.start) // The head may have moved into a group of this instance.
+			return err
+		} else if p.IsUnattended {
+			p.SetOutcome(head.Outcome{}, view)
+		}
+	}
+	return nil
+}
+
 // shouldRace reports whether this instance also tries a PUT of its own, because one of requests belongs to a contended
 // transaction. Its rivals wait for it, and a combiner takes four round trips instead of one.
 func (r *route) shouldRace(requests []*delivery.Pending) (isRacing bool) {
 	for _, p := range requests {
-		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && !p.IsUnattended && posting.raceCount < policy.MaxCombinerRaceCount {
+		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && posting.raceCount < policy.MaxCombinerRaceCount {
 			posting.raceCount++
 			p.IsLatencyCritical, isRacing = true, true
 		}
@@ -54,12 +67,12 @@ func (r *route) shouldRace(requests []*delivery.Pending) (isRacing bool) {
 func (r *route) ReleaseRequest(p *delivery.Pending) {
 	if posting := r.postings[p]; posting != nil {
 		posting.WithdrawRequest()
+		r.updateState(posting.recordDelayLocked)
 		delete(r.postings, p)
 	}
 }
 
-// shouldPost reports whether requests go to a combiner, and not into a PUT of this
-// instance. A former combiner forwards too, instead of racing with its successor.
+// shouldPost reports whether requests go to a combiner, and not into a PUT of this instance.
 func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bool {
 	if view.Load.Group == 0 || r.Settings.CombineRate == 0 {
 		return false
@@ -68,13 +81,23 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 	if state == combinerIsAbsent {
 		r.Telemetry.CountEvent(telemetry.CombineBypassed)
 	}
-	return state == combinerIsRemote && !r.shouldBypass(view, requests, r.extendTimeout(view.Load.Group, policy.GetBypassTimeout(view.IsCongested)))
+	if state != combinerIsRemote {
+		return false
+	}
+	timeout := r.extendTimeout(view.Load.Group, policy.GetBypassTimeout(view.IsCongested))
+	if r.isStalled(view, timeout) {
+		r.updateState(func() { r.getGroupLocked(view.Load.Group).stalledAt = time.Now() })
+	}
+	return !r.shouldBypass(view, requests, timeout)
 }
 
 // postRequests posts the requests that are not in the outbox of view's group.
 func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) {
 	var unposted []*Posting
 	for _, p := range requests {
+		if p.Request.Kind == head.KindHold && r.hasPostedCommit(view, p.Request) {
+			continue
+		}
 		r.adoptConditionalCommit(view, p)
 		posting, repostCount := r.postings[p], 0
 		if posting != nil && posting.ReachesHead(view) {
@@ -84,11 +107,15 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 			}
 			repostCount = posting.repostCount + 1
 		}
-		r.ReleaseRequest(p)
+		var firstPostedAt time.Time
+		if posting != nil {
+			posting.WithdrawRequest()
+			firstPostedAt = posting.firstPostedAt
+		}
 		p.Step.MarkQueued()
 		request := *p.Request
 		request.IsFromOwner = r.host.IsActingOwner(r.start)
-		r.postings[p] = &Posting{entry: entry{request: &request}, hasOtherCopy: p.MayApply, repostCount: repostCount}
+		r.postings[p] = &Posting{entry: entry{request: &request}, hasOtherCopy: p.MayApply, repostCount: repostCount, firstPostedAt: firstPostedAt}
 		unposted, p.MayApply, p.WasSent = append(unposted, r.postings[p]), true, true
 	}
 	if len(unposted) > 0 {
@@ -96,18 +123,14 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 	}
 }
 
-// shedRequests ends the new writes for which the combiner has no room, and reports whether there were any.
-func (r *route) shedRequests(view *delivery.View, requests []*delivery.Pending) (hasShed bool) {
-	if view.Load.GetRate() < policy.GetMinGroupRate(r.Settings, r.store.GetSlowRoundTrip()) && len(requests) <= policy.MaxSmallCount {
-		return false // So few writes are not the cause of a combiner's lag.
-	}
-	for _, p := range requests {
-		if !p.MayApply && !p.WasSent && len(p.Request.Writes) > 0 && r.shouldShed(view.Load.Group, p.GetPriority(), p.Deadline) {
-			p.SetError(overload.ErrShed)
-			hasShed = true
+// hasPostedCommit reports whether the Commit of hold's attempt is posted, and can be applied. The Hold would arrive after it.
+func (r *route) hasPostedCommit(view *delivery.View, hold *head.Request) bool {
+	for p := range r.postings {
+		if p.Request.Kind == head.KindCommit && p.Request.Owner.ID == hold.Owner.ID && !p.IsFinished && !view.Head.IsOverloaded(p.Request, r.Settings) {
+			return true
 		}
 	}
-	return hasShed
+	return false
 }
 
 // finishFailedPostings ends the requests whose outbox cannot be written, and reports whether there were any.

@@ -50,9 +50,8 @@ type Service struct {
 
 	mutex  sync.Mutex
 	groups map[uint64]*group
-	// peakLag was read from some lease at peakLagAt.
-	peakLag   time.Duration
-	peakLagAt time.Time
+	// delays has the last postings to any group, newest first.
+	delays [delaySampleCount]delaySample
 	// resignedAt is when the instance last resigned for lack of CPU.
 	resignedAt time.Time
 }
@@ -72,8 +71,11 @@ type group struct {
 	// combinerLag is from the last change of the lease, which was read at lagReadAt.
 	combinerLag time.Duration
 	lagReadAt   time.Time
+	lastDelay   delaySample
 	// unservedAt is when an instance that declines the role last found no combiner.
 	unservedAt time.Time
+	// stalledAt is when a route last gave up waiting for the combiner. Its PUT then moves the head to another group.
+	stalledAt time.Time
 }
 
 // NewService returns a Service. It sends no request until something is posted.
@@ -111,7 +113,7 @@ func (s *Service) getCombinerState(number uint64) combinerState {
 	switch g := s.getGroupLocked(number); {
 	case g.role != nil:
 		return combinerIsSelf
-	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < s.store.GetDelay(policy.NoCombinerMemory):
+	case !g.unservedAt.IsZero() && time.Since(g.unservedAt) < s.store.GetDelay(policy.DeliveryTimeout):
 		return combinerIsAbsent
 	}
 	return combinerIsRemote
@@ -127,6 +129,11 @@ func (s *Service) IsCombiner() bool {
 		}
 	}
 	return false
+}
+
+// getInterval ignores the slowest requests, so that one slow server of the store does not delay the polls of every group.
+func (s *Service) getInterval(interval policy.Interval) time.Duration {
+	return interval.GetDuration(s.store.GetUsualRoundTrip())
 }
 
 func (s *Service) updateState(change func()) {

@@ -67,13 +67,13 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 
 // The instances have the CPU for their normal load, and the busiest for less than half of four times that.
 func TestInstancesWithoutSpareCPUKeepCommittingAndRecover(t *testing.T) {
-	for _, usesPeers := range []bool{false, true} {
+	for usesPeers, overloadPhase := range map[bool]string{false: "6s,load=12", true: "6s,load=6"} {
 		t.Run(fmt.Sprintf("usesPeers=%t", usesPeers), func(t *testing.T) {
 			t.Parallel()
 			options := *NewOptions()
 			options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
 			options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
-			options.Phases = parsePhases(t, "2s", "6s,load=6", "15s", "2s")
+			options.Phases = parsePhases(t, "2s", overloadPhase, "15s", "2s")
 			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
 			checkNoViolations(t, result)
 			normal, overloaded := result.Phases[0].Operations["publish"], result.Phases[1].Operations["publish"]
