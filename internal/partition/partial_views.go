@@ -129,7 +129,8 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 	ctx, step := telemetry.BeginStep(ctx, telemetry.StepReadHead, start)
 	defer step.EndStep()
 	for m.Peers != nil && needed.extent != nil {
-		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) {
+		if cached := m.heads.GetView(start); cached != nil && needed.Freshness != (Freshness{}) && needed.AcceptsRequest(cached.Sequence, cached.RequestedAt) &&
+			!m.shouldConfirmBesideNodes(ctx, cached, needed) {
 			return cached, nil
 		}
 		if view, err := m.loadOwnerPartialView(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {

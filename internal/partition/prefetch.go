@@ -2,10 +2,12 @@ package partition
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 // PrefetchHead loads the head at start, and the inner nodes in its live root, into the caches of the instance that answers its reads.
@@ -49,4 +51,26 @@ func (m *Manager) prefetchStoredHead(ctx context.Context, start string) error {
 		}
 		return err
 	})
+}
+
+// shouldConfirmBesideNodes reports whether the owner of cached has to fetch a node for a strong read. Another GET of the head then
+// takes no time. A view from before the caller's other reads, as that of a prefetch is, would cost those a second pass.
+func (m *Manager) shouldConfirmBesideNodes(ctx context.Context, cached *View, needed demand) bool {
+	if owner, _ := m.Peers.Mesh.FindOwner(peer.HashHead(cached.Keys.Start)); owner != m.Peers.Mesh.GetSelf() || needed.Sequence == 0 || needed.extent.Count == 0 {
+		return false
+	}
+	_, _, err := cached.FindVersion(ctx, cachedNodes{m.Objects}, needed.extent.Keys.Start)
+	return errors.Is(err, errUncachedNode)
+}
+
+var errUncachedNode = errors.New("the node is not cached")
+
+// cachedNodes is a tree.Source without I/O.
+type cachedNodes struct{ tree.Source }
+
+func (c cachedNodes) GetNode(_ context.Context, id tree.ObjectID) (*tree.Node, error) {
+	if node := c.GetCachedNode(id); node != nil {
+		return node, nil
+	}
+	return nil, errUncachedNode
 }

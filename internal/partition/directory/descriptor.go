@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -29,32 +30,34 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 	ctx = storeio.MarkStart(ctx)
 	var directory *Directory
 	format := &Format{client: client}
+	probeStore := func(ctx context.Context, isDue bool) error {
+		if !isDue {
+			return nil
+		}
+		if err := client.ProbeFalseConditions(ctx); !errors.Is(err, objectstore.ErrRejected) {
+			return err
+		}
+		return nil // The credentials may be read-only. A write repeats the probe.
+	}
+	mayCreate := client.Settings.CreateIfMissing
 	steps := []func(context.Context) error{
 		func(ctx context.Context) error {
 			descriptor, err := findDescriptor(ctx, client)
-			if err == nil {
-				directory = newDirectory(client, descriptor)
-				directory.prefetchOnlyPage(ctx)
-			} else if errors.Is(err, failure.ErrDatabaseNotFound) && client.Settings.CreateIfMissing {
+			if errors.Is(err, failure.ErrDatabaseNotFound) && mayCreate {
 				return nil
-			}
-			return err
-		},
-		format.ReloadMarker,
-		func(ctx context.Context) error {
-			if err := client.ProbeFalseConditions(ctx); !errors.Is(err, objectstore.ErrRejected) {
+			} else if err != nil {
 				return err
 			}
-			return nil // The credentials may be read-only. A write repeats the probe.
+			directory = newDirectory(client, descriptor)
+			var prefetch sync.WaitGroup
+			defer prefetch.Wait()
+			prefetch.Go(func() { directory.prefetchOnlyPage(ctx) })
+			return probeStore(ctx, !mayCreate) // An earlier probe could write to a location that has no database.
 		},
+		format.ReloadMarker,
+		func(ctx context.Context) error { return probeStore(ctx, mayCreate) },
 	}
-	runStep := func(ctx context.Context, index int) error { return steps[index](ctx) }
-	var err error
-	if client.Settings.CreateIfMissing {
-		err = background.RunParallel(ctx, len(steps), runStep)
-	} else if err = background.RunParallel(ctx, len(steps)-1, runStep); err == nil {
-		err = runStep(ctx, len(steps)-1) // Not in parallel: the probe would write to a location that has no database.
-	}
+	err := background.RunParallel(ctx, len(steps), func(ctx context.Context, index int) error { return steps[index](ctx) })
 	if err != nil {
 		return nil, err
 	}
