@@ -123,7 +123,7 @@ func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
 }
 
 // addUnits gives the workers their assigned units, and with addsNewUnits those that they serve by the hash.
-// It returns the units of unfit members.
+// It returns the new replicas, and the units of unfit or leaving members.
 func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits bool) (orphans []*plannedUnit) {
 	for _, assigned := range p.table.Units {
 		unit, w := &plannedUnit{Unit: assigned}, p.workersByID[assigned.Member]
@@ -147,11 +147,15 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		if _, isAssigned := p.table.FindUnit(load.Unit); isAssigned || !addsNewUnits || load.Load < minAssignedLoad || len(p.units) >= maxUnitCount {
 			continue
 		}
-		if w := p.findServer(load.Unit, getHealth); w != nil {
-			unit := &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
+		w, unit := p.findServer(load.Unit, getHealth), &plannedUnit{Unit{ID: load.Unit, Head: load.Head}, load.Load}
+		if w == nil {
+			continue
+		}
+		if p.units = append(p.units, unit); unit.isHead() {
 			w.addUnit(unit)
-			// A move is handed over in order only if both versions list the unit.
-			p.units, w.hasMoved = append(p.units, unit), true
+			w.hasMoved = true // A move is handed over in order only if both versions list the unit. Two replicas do not race.
+		} else {
+			orphans = append(orphans, unit)
 		}
 	}
 	return orphans
@@ -221,7 +225,7 @@ func (p *planner) balanceLoad() {
 	}
 }
 
-// selectMove returns the unit of source whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
+// selectMove returns a head that source slows, or the unit whose move leaves the lowest peak load, or nil. Of two such units it returns the lighter.
 func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination *worker) {
 	var bestPeak float64
 	sourceLoad := source.load
@@ -230,7 +234,7 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 	}
 	for _, unit := range source.units {
 		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
-		isSlowed := isAlone && source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID]
+		isSlowed := source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID]
 		if !source.isDrained && !isSlowed && (unit.load < busyLoad || isAlone) {
 			continue
 		}
@@ -238,10 +242,12 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 		if destination == nil {
 			continue
 		}
+		if isSlowed && destination.busyHeadCount == 0 && destination.Slowdown <= 1 && destination.HasSpareCPU && destination.load < unit.load {
+			return unit, destination
+		}
 		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
-		findsFasterOwner := isSlowed && destination.busyHeadCount == 0 && destination.Slowdown <= 1 && destination.HasSpareCPU && destination.load < unit.load
 		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
-		if !source.isDrained && !separatesHeads && !findsFasterOwner && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
+		if !source.isDrained && !separatesHeads && (joinsHeads || !isGain(sourceLoad, destination.load+unit.load)) {
 			continue
 		}
 		// The second term breaks ties, which rounding would otherwise decide.

@@ -122,7 +122,8 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 	maps.DeleteFunc(t.members, func(_ MemberID, member *trackedMember) bool { return expiredAt.Sub(member.reportedAt) > maxBackoff })
 	maps.DeleteFunc(t.stays, func(_ UnitLoad, s stay) bool { return now.Sub(s.movedAt) > s.duration+maxBackoff })
 	snapshot, medianLag := t.sumReports(expiredAt, now)
-	backoffTimes, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
+	reporterDelays := []time.Duration{0}
+	readyDelays, reports := make([]time.Duration, len(observations)), make([]*Report, len(observations))
 	for index, observation := range observations {
 		state := MemberState{Observation: observation}
 		if member := t.members[state.ID]; member != nil {
@@ -133,16 +134,18 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 			}
 			isFit := state.Health == Healthy && !state.IsBusy
 			member.backoff.UpdateBackoff(!isFit, minReadyDelay, now)
-			backoffTimes[index] = member.backoff.getRemainingTime(now)
-			state.IsReady = state.IsReporting && isFit && !state.IsLeaving && now.Sub(member.startedAt) >= minReadyDelay
+			readyDelays[index] = max(member.backoff.getRemainingTime(now), minReadyDelay-now.Sub(member.startedAt).Truncate(minReadyDelay))
+			if state.IsReady = state.IsReporting && isFit && !state.IsLeaving; state.IsReporting {
+				reporterDelays = append(reporterDelays, readyDelays[index])
+			}
 		}
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
-	// If most members pause now and then, the better half must still take work.
-	medianBackoff := GetMedian(append([]time.Duration{0}, backoffTimes...))
+	// If most members have just started, or pause now and then, the better half must still take work.
+	medianDelay := GetMedian(reporterDelays)
 	for index := range snapshot.Members {
-		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && backoffTimes[index] <= medianBackoff
+		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && readyDelays[index] <= medianDelay
 	}
 	return snapshot
 }

@@ -199,12 +199,16 @@ func (m *Mesh) loadRoster(ctx context.Context) error {
 // fetchRoster restarts a GET that has no answer. After an outage, its retries would wait for the budget that the application's calls have spent.
 func (m *Mesh) fetchRoster(ctx context.Context, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	for {
-		attemptContext, cancel := context.WithTimeout(ctx, m.getReplyTimeout()+overload.GetLagTime(m.getLag()))
+		timeout := m.getReplyTimeout() + overload.GetLagTime(m.getLag())
+		attemptContext, cancel := context.WithTimeout(ctx, timeout)
+		timer := time.AfterFunc(timeout/2, func() {
+			m.mayBeEvicted.Store(min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay))
+		})
 		object, err := m.store.GetObject(attemptContext, m.names.GetRosterName(), cachedETag)
+		timer.Stop()
 		if cancel(); !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil {
 			return object, err
 		}
-		m.mayBeEvicted.Store(min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay))
 	}
 }
 
