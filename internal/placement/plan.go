@@ -165,8 +165,9 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 	slices.SortStableFunc(orphans, func(first, second *plannedUnit) int { return cmp.Compare(second.load, first.load) })
 	var displaced []*plannedUnit
+	acceptAll := func(*worker) bool { return true }
 	for _, unit := range orphans {
-		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, true)
+		server, best := p.findServer(unit.ID, getHealth), p.findDestination(unit, acceptAll)
 		// The replicas of a member move more cheaply than its only head.
 		if server != nil && (best == nil || unit.isHead() && server.busyHeadCount == 0 ||
 			(!unit.isBusyHead() || best.busyHeadCount > 0) && !isGain(server.load+unit.load, best.load+unit.load)) {
@@ -177,7 +178,7 @@ func (p *planner) reassignUnits(orphans []*plannedUnit, getHealth HealthFunc) {
 		}
 	}
 	for _, unit := range displaced {
-		if best := p.findDestination(unit, true); best != nil {
+		if best := p.findDestination(unit, acceptAll); best != nil {
 			best.addUnit(unit)
 			best.hasMoved = true
 		}
@@ -189,8 +190,8 @@ func isGain(sourceLoad, destinationLoad float64) bool {
 	return destinationLoad < gainRatio*sourceLoad-busyLoad
 }
 
-// findDestination returns the ready worker with the most spare capacity for unit, or nil.
-func (p *planner) findDestination(unit *plannedUnit, isUrgent bool) (best *worker) {
+// findDestination returns the ready and eligible worker with the most spare capacity for unit, or nil.
+func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bool) (best *worker) {
 	var bestCost float64
 	var bestConflictCount int
 	for _, w := range p.workers {
@@ -198,7 +199,7 @@ func (p *planner) findDestination(unit *plannedUnit, isUrgent bool) (best *worke
 		if unit.isBusyHead() {
 			conflictCount = min(w.busyHeadCount, 1)
 		}
-		if w.IsReady && w.ID != unit.Member && (isUrgent || !w.hasMoved) &&
+		if w.IsReady && w.ID != unit.Member && isEligible(w) &&
 			(best == nil || cmp.Or(cmp.Compare(conflictCount, bestConflictCount), cmp.Compare(cost, bestCost), best.StartedAt.Compare(w.StartedAt)) < 0) {
 			best, bestCost, bestConflictCount = w, cost, conflictCount
 		}
@@ -234,16 +235,19 @@ func (p *planner) selectMove(source *worker) (best *plannedUnit, bestDestination
 	}
 	for _, unit := range source.units {
 		isAlone := !slices.ContainsFunc(source.units, func(other *plannedUnit) bool { return other != unit && other.load >= busyLoad })
-		isSlowed := source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID]
-		if !source.isDrained && !isSlowed && (unit.load < busyLoad || isAlone) {
+		if source.IsSlowOwner && unit.isBusyHead() && !p.staying[unit.ID] {
+			if faster := p.findDestination(unit, func(w *worker) bool {
+				return !w.hasMoved && w.busyHeadCount == 0 && w.Slowdown <= 1 && w.HasSpareCPU && w.load < unit.load
+			}); faster != nil {
+				return unit, faster
+			}
+		}
+		if !source.isDrained && (unit.load < busyLoad || isAlone) {
 			continue
 		}
-		destination := p.findDestination(unit, false)
+		destination := p.findDestination(unit, func(w *worker) bool { return !w.hasMoved })
 		if destination == nil {
 			continue
-		}
-		if isSlowed && destination.busyHeadCount == 0 && destination.Slowdown <= 1 && destination.HasSpareCPU && destination.load < unit.load {
-			return unit, destination
 		}
 		separatesHeads := unit.isBusyHead() && source.busyHeadCount > 1 && destination.busyHeadCount == 0
 		joinsHeads := unit.isBusyHead() && source.busyHeadCount == 1 && destination.busyHeadCount > 0
