@@ -28,6 +28,8 @@ type State struct {
 	Budget
 	// Objects paces the requests for single objects.
 	Objects Pacer
+	// Units throttles the calls to overloaded members.
+	Units Throttle
 
 	environment Environment
 

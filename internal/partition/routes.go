@@ -88,6 +88,9 @@ func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.G
 func (h routeHost) PrepareRevision(next *head.Head) {
 	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
+	if h.edits.findTask(next.Keys.Start) != nil {
+		next.RenewClaim(h.Store.GetConvergentMicros())
+	}
 	h.applyLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {
 		next.Load.RecordOwnerPut(h.outboxes.SelectInboxCount(next))

@@ -117,7 +117,7 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		var reply *codec.Decoder
 		var err error
 		if found {
-			reply, err = s.CallMember(ctx, owner, method, payload)
+			reply, err = s.callUnlessThrottled(ctx, owner, hash, method, payload)
 		} else {
 			reply, err = s.callMailbox(ctx, method, payload)
 		}
@@ -134,6 +134,19 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 		}
 	}
 	return nil, ErrNoOwner
+}
+
+// callUnlessThrottled is CallMember for the owner of unit.
+func (s *Service) callUnlessThrottled(ctx context.Context, owner mesh.MemberID, unit uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
+	target := overload.ThrottleTarget{Unit: unit, Priority: overload.GetPriority(ctx)}
+	if !s.Overload.Units.ShouldSend(target, s.Settings.GetRandomFraction) {
+		return nil, transport.ErrUnsent
+	}
+	reply, err := s.CallMember(ctx, owner, method, payload)
+	if isRefused := errors.Is(err, mesh.ErrOverloaded); isRefused || err == nil {
+		s.Overload.Units.RecordReply(target, isRefused)
+	}
+	return reply, err
 }
 
 // WaitForRetry is overload.State.WaitForRetry for a call that has failed with mesh.ErrOverloaded.

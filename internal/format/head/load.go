@@ -26,7 +26,7 @@ type Load struct {
 	// InboxCount is not 0, the owner applies the requests in that many inboxes.
 	OwnerScore, InboxCount uint64
 
-	// IsCoarse selects the Shape. The pieces of a split are fine until an owner writes them.
+	// IsCoarse selects the Shape. A split without an owner makes its pieces fine, and their next flush then rewrites every buffer.
 	IsCoarse bool
 	// PeakDemand is the highest recent rate of requests, as of Window.StartedAt. See package layout.
 	PeakDemand uint64
@@ -146,7 +146,7 @@ func (h *Head) getLoadShare(keys keyrange.Range, pieceCount int, environment *En
 	// One more entry per piece stands for those that are flushed.
 	fraction := float64(len(tree.SelectEntries(h.Live, keys))+1) / float64(len(h.Live)+pieceCount)
 	share := h.Load
-	share.IsCoarse, share.PeakDemand = false, uint64(fraction*float64(h.Load.PeakDemand))
+	share.IsCoarse, share.PeakDemand = h.Load.IsCoarse && h.Load.OwnerScore > 0, uint64(fraction*float64(h.Load.PeakDemand))
 	if h.Load.PeakDemand > 0 { // The moving average is of few requests, which may all be from one PUT.
 		share.MeanInterval = uint64(microsPerSecond) / h.Load.PeakDemand
 	}
@@ -177,6 +177,15 @@ func (h *Head) ClaimMaintenance(settings *config.Config, wallTime uint64) bool {
 	h.Load.ClaimedAt, h.Load.ClaimRevision = wallTime, h.Revision
 	h.Load.ClaimCount++
 	return true
+}
+
+// RenewClaim extends an expired claim whose work is still running in the writer of this revision. A new claim would start that
+// work a second time, and let the watermark pass the first. Work that outlasts maxSplitClaimCount claims is probably stuck.
+func (h *Head) RenewClaim(wallTime uint64) {
+	if l := &h.Load; l.ClaimCount > 0 && l.ClaimCount < maxSplitClaimCount && !l.isClaimed(wallTime) {
+		l.ClaimedAt = wallTime
+		l.ClaimCount++
+	}
 }
 
 // CanChangeMaintenance reports whether a new decision about a split would interfere with no running work.

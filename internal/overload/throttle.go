@@ -1,0 +1,70 @@
+package overload
+
+import (
+	"sync"
+	"time"
+)
+
+// Throttle refuses calls on behalf of a unit that refuses most of them. Each refusal costs its member a
+// tenth of a served call, so the retries of a large fleet would otherwise leave that no CPU time to recover.
+//
+// It sends twice the share of calls that has lately been served, and at least two calls per signalMemory. The zero value is ready for use.
+type Throttle struct {
+	mutex   sync.Mutex
+	targets map[ThrottleTarget]throttleState
+}
+
+// ThrottleTarget is the calls of one priority to one head or replica.
+type ThrottleTarget struct {
+	Unit     uint64
+	Priority Priority
+}
+
+type throttleState struct {
+	// refusedShare includes the refusals of the Throttle.
+	refusedShare float64
+	sentAt       time.Time
+}
+
+func (s throttleState) isExpired() bool {
+	return s.refusedShare < 1.0/(2*objectSampleCount) || time.Since(s.sentAt) > 2*signalMemory
+}
+
+// ShouldSend reports whether a call is sent. If so, RecordReply follows its reply. drawFraction returns a random number in [0, 1).
+func (t *Throttle) ShouldSend(target ThrottleTarget, drawFraction func() float64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state, found := t.targets[target]
+	if !found || state.isExpired() {
+		delete(t.targets, target)
+		return true
+	}
+	shouldSend := time.Since(state.sentAt) > signalMemory/2 || drawFraction() < 2*(1-state.refusedShare)
+	if shouldSend {
+		state.sentAt = time.Now()
+	} else {
+		state.refusedShare = addToShare(state.refusedShare, true, objectSampleCount)
+	}
+	t.targets[target] = state
+	return shouldSend
+}
+
+// RecordReply counts a call that was served or refused. Maintenance and commits in doubt are never throttled.
+func (t *Throttle) RecordReply(target ThrottleTarget, isRefused bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	state, found := t.targets[target]
+	if !found {
+		if !isRefused || target.Priority >= PriorityMaintenance {
+			return
+		}
+		if state.sentAt = time.Now(); t.targets == nil {
+			t.targets = map[ThrottleTarget]throttleState{}
+		}
+		if len(t.targets) >= maxObjectCount {
+			clear(t.targets)
+		}
+	}
+	state.refusedShare = addToShare(state.refusedShare, isRefused, objectSampleCount)
+	t.targets[target] = state
+}
