@@ -49,6 +49,16 @@ func (t *Throttle) ShouldSend(target ThrottleTarget, drawFraction func() float64
 	return shouldSend
 }
 
+// IsTooLate reports whether a call with deadline would commit at a unit that is refusing transactions, without the time for a slow answer.
+func (t *Throttle) IsTooLate(target ThrottleTarget, deadline time.Time) bool {
+	if target.Priority != PriorityRunningCommit || deadline.IsZero() || time.Until(deadline) >= maxRequiredTime {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return !t.targets[target].isExpired() || !t.targets[ThrottleTarget{target.Unit, PriorityNewCommit}].isExpired()
+}
+
 // RecordReply counts a call that was served or refused. Maintenance and commits in doubt are never throttled.
 func (t *Throttle) RecordReply(target ThrottleTarget, isRefused bool) {
 	t.mutex.Lock()

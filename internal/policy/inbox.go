@@ -10,10 +10,6 @@ const (
 	InboxMemory = Timeout(time.Second)
 	// MailboxTimeout is the age of its reply object from which a mailbox counts as closed.
 	MailboxTimeout = 3 * InboxMemory
-	// InboxBypassTimeout is how long a head must stay unchanged before the senders to its inboxes write it themselves.
-	InboxBypassTimeout = Timeout(400 * time.Millisecond)
-	// MaxOwnerLostRaceCount is how many races a request loses before an owner uses the inboxes of a second owner.
-	MaxOwnerLostRaceCount = 3
 	// MaxInboxCount bounds the inboxes of one head.
 	MaxInboxCount = 64
 )

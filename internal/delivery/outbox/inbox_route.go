@@ -56,7 +56,7 @@ func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 	if view.Load.InboxCount == 0 || r.Settings.CombineRate == 0 || len(r.postings) == 0 && r.hasBecomeIdle(view) {
 		return requests, nil
 	}
-	if r.shouldBypass(view, requests, r.store.GetDelay(policy.InboxBypassTimeout)) {
+	if r.shouldBypass(view, requests, r.store.GetDelay(policy.Timeout(3*policy.InboxInterval))) { // A live owner has polled twice by then.
 		if r.host.IsActingOwner(r.start) {
 			clear(r.postings) // Its own revisions would count as progress of the other owner.
 		}
@@ -87,10 +87,10 @@ func (r *inboxRoute) DeliverRequests(ctx context.Context, view *delivery.View, r
 	return nil, r.waitForResults(ctx, requests, pollInterval)
 }
 
-// isWinningOwner reports whether this instance owns the head, and is not losing to a second owner. If the members
-// are partitioned, each side has one, and the owner that writes back to back wins every race.
+// isWinningOwner reports whether this instance owns the head, and is not about to back off from a second owner. If
+// the members are partitioned, each side has one, and the owner that writes back to back wins every race.
 func (r *inboxRoute) isWinningOwner(requests []*delivery.Pending) bool {
-	return r.host.IsActingOwner(r.start) && !slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.LostRaceCount >= policy.MaxOwnerLostRaceCount })
+	return r.host.IsActingOwner(r.start) && !slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return policy.GetPutBackoff(p.LostRaceCount+1) > 0 })
 }
 
 // writeInbox sends one PUT. After a lost race, the next round repeats it.

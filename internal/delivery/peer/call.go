@@ -139,7 +139,7 @@ func (s *Service) CallOwner(ctx context.Context, hash uint64, method mesh.Method
 // callUnlessThrottled is CallMember for the owner of unit.
 func (s *Service) callUnlessThrottled(ctx context.Context, owner mesh.MemberID, unit uint64, method mesh.Method, payload []byte) (*codec.Decoder, error) {
 	target := overload.ThrottleTarget{Unit: unit, Priority: overload.GetPriority(ctx)}
-	if !s.Overload.Units.ShouldSend(target, s.Settings.GetRandomFraction) {
+	if deadline, _ := ctx.Deadline(); s.Overload.Units.IsTooLate(target, deadline) || !s.Overload.Units.ShouldSend(target, s.Settings.GetRandomFraction) {
 		return nil, transport.ErrUnsent
 	}
 	reply, err := s.CallMember(ctx, owner, method, payload)

@@ -56,7 +56,7 @@ func (s *Service) callMailbox(ctx context.Context, method mesh.Method, payload [
 		return nil, err
 	}
 	deadline, hasDeadline := ctx.Deadline()
-	if hasDeadline && time.Until(deadline) < s.store.GetDelay(5*policy.InboxInterval) && overload.GetPriority(ctx) < overload.PriorityInDoubt {
+	if hasDeadline && time.Until(deadline) < s.mailboxes.EstimateCallTime() && overload.GetPriority(ctx) < overload.PriorityInDoubt {
 		return nil, transport.ErrUnsent // A Commit would probably have an unknown outcome.
 	}
 	reply, err := s.mailboxes.SendCall(ctx, start, append([]byte{byte(method)}, payload...), true)

@@ -73,6 +73,9 @@ func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*deliv
 	if err != nil {
 		return nil, err
 	}
+	if query.suitsReplica() {
+		s.sliceMaps.startedCount.Add(1)
+	}
 	view, err := s.decodeSourcedView(d, query.start, sentAt, source)
 	if err == nil && query.isStrong {
 		view.Sequence, view.RequestedAt = sent.Sequence, sentAt
@@ -88,9 +91,7 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 		return d, replica{}, err
 	}
 	known := s.sliceMaps.getMap(query.start)
-	if e.PutUint(known.Version); query.suitsReplica() {
-		s.sliceMaps.startedCount.Add(1)
-	}
+	e.PutUint(known.Version)
 	if target := s.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
 		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
 		d, err := s.callReplica(ctx, target, methodReadReplica, e.Bytes)

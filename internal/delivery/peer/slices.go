@@ -31,7 +31,7 @@ type sliceMaps struct {
 	byStart *simplelru.LRU[string, knownMap]
 	// sampledHeads has the heads whose reads this instance has counted as their owner.
 	sampledHeads *lru.Cache[string, *sampledHead]
-	// startedCount counts the reads that this instance has started and that a replica could answer, and its notifications.
+	// startedCount counts this instance's notifications, and its answered reads that suit a replica. The load of a head has no refused reads either.
 	startedCount atomic.Uint64
 }
 
@@ -122,7 +122,8 @@ func (s *Service) recordLoad(owned *head.Slice, load slicing.Load) {
 		startedCount := s.sliceMaps.startedCount.Load()
 		next = sampled.planner.PlanSlices(next, owned.Keys, elapsed, slicing.Limits{
 			MinRate: s.Settings.MinReplicaReadRate, MemberRate: float64(startedCount-sampled.startedCount) / elapsed.Seconds(), MemberCount: s.Mesh.GetWorkerCount(),
-			CacheCount: float64(owned.Summaries[tree.SectionLive].ByteCount) / float64(max(s.Settings.CacheSize/2, 1)),
+			IsOverloaded: s.Overload.HasMetOverload(),
+			CacheCount:   float64(owned.Summaries[tree.SectionLive].ByteCount) / float64(max(s.Settings.CacheSize/2, 1)),
 		}, s.Mesh.GenerateUnitID)
 		sampled.plannedAt, sampled.startedCount = time.Now(), startedCount
 	}

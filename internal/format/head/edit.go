@@ -16,7 +16,9 @@ func (h *Head) applyEdit(r *Request, environment *Environment) (rejection Reject
 	result := Result{RequestID: r.ID, BaseRevision: r.BaseRevision, Rejection: rejection}
 	if r.Kind == KindAbsorb && rejection.Reason == ReasonNone {
 		h.absorbNeighbor(edit.Absorbed, environment.WallTime)
-		result.BaseRevision = h.Revision // The watermark may have passed that of the request.
+	}
+	if rejection.Reason == ReasonNone {
+		result.BaseRevision = h.Revision // A merge or the end of the claim can raise the watermark above that of the request.
 	}
 	h.Results = append(h.Results, result)
 	if rejection.Reason != ReasonNone {

@@ -8,11 +8,10 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
-func matchMailboxSlot(request scenario.Request) bool { return strings.Contains(request.Name, "/slot-") }
+func matchMailboxSlot(request scenario.Request) bool { return strings.HasSuffix(request.Name, "/slot") }
 
 func matchHeadOrNode(request scenario.Request) bool {
 	return strings.Contains(request.Name, "/heads/") || strings.Contains(request.Name, "/objects/")
@@ -50,7 +49,7 @@ func runCutScenario(t *testing.T, script func(f *cutFleet)) {
 		f.caller.ClearRequests()
 		script(f)
 		f.stopLoops()
-	}, withCombining, func(settings *config.Config) { settings.LayoutWindow = time.Hour })
+	}, withCombining, withFixedLayout)
 }
 
 func (f *cutFleet) setCut(isCut bool) {

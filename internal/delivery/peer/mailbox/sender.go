@@ -164,7 +164,7 @@ func (s *sender) recordPosting(batch []*call) {
 	for _, c := range batch {
 		c.postCount++
 		c.postAt = time.Now().Add(time.Duration(c.postCount+1) * s.store.GetDelay(policy.InboxMemory))
-		c.pollAt = time.Now().Add(s.store.GetDelay(2 * policy.InboxInterval)) // The owner's poll, and its two PUTs.
+		c.pollAt = time.Now().Add(s.getPollInterval() + 3*s.store.GetRoundTrip()) // The owner's poll, and its two PUTs.
 		if !c.needsReply {
 			c.setResult(nil, nil)
 		}
@@ -176,7 +176,7 @@ func (s *sender) pollReplies(ctx context.Context, calls []*call) error {
 	if err != nil {
 		return err
 	}
-	pollAt := time.Now().Add(s.store.GetDelay(policy.InboxInterval / 2))
+	pollAt := time.Now().Add(s.getPollInterval() / 2)
 	for _, c := range calls {
 		switch index := slices.IndexFunc(replies, func(r reply) bool { return r.id == c.id }); {
 		case index >= 0 && replies[index].isOverloaded:

@@ -57,7 +57,7 @@ func (s *Service) ServeCalls(ctx context.Context, start string, owner Owner, pos
 		if eTag, isStored = v.writeReplyObject(ctx, eTag, isOpen); isOpen && isStored {
 			_ = background.SleepUnless(ctx, s.store.GetDelay(policy.InboxMemory/2), v.answered) // The loop condition checks ctx.
 		}
-		_ = background.SleepFor(ctx, s.store.GetDelay(policy.InboxInterval*2/3)-time.Since(startedAt))
+		_ = background.SleepFor(ctx, s.getPollInterval()*2/3-time.Since(startedAt))
 	}
 }
 
@@ -127,7 +127,7 @@ func (v *server) getPostRateLocked() float64 {
 func (v *server) pollSlot(ctx context.Context, index uint64) {
 	name, eTag := v.getSlotName(v.start, index), objectstore.NoETag
 	var known []postedCall
-	for postCount := 0; v.continuePolling(index, postCount) && background.SleepFor(ctx, v.Settings.AddJitter(v.store.GetDelay(policy.InboxInterval))) == nil; {
+	for postCount := 0; v.continuePolling(index, postCount) && background.SleepFor(ctx, v.Settings.AddJitter(v.getPollInterval())) == nil; {
 		object, err := v.store.GetObject(ctx, name, eTag)
 		if postCount = 0; err == nil {
 			calls := decodeSlot(object.Body)

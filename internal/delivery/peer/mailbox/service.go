@@ -1,6 +1,6 @@
 // Package mailbox carries calls to the owner of a head through the store, while no member is reachable. See journal/peer-cut.md.
 //
-// A mailbox is one directory. Callers add calls to its slots with conditional PUTs. The owner polls the slots, and writes
+// Callers add calls to the slots of a mailbox with conditional PUTs. The owner polls the slots, and writes
 // the reply object, which callers poll. That also has the count of slots and a partial view of the head.
 //
 // Like the network, a mailbox may lose, repeat or delay a call, and two members may serve it at once. A reply always comes
@@ -62,14 +62,15 @@ func NewService(store *storeio.Client, names storeio.Names) *Service {
 	return &Service{Services: store.Services, store: store, names: names, statuses: statuses}
 }
 
-// getPrefix returns a directory per head, because stores limit the request rate of each. An erasure overwrites all objects below the outboxes.
+// getPrefix returns a prefix among the outboxes, because an erasure overwrites every object there.
 func (s *Service) getPrefix(start string) string {
 	id := head.GetID(start)
 	return fmt.Sprintf("%s%x/", s.names.GetAllOutboxesPrefix(), id[:])
 }
 
+// getSlotName gives each slot a directory. Stores place a directory on one server, and a few whole mailboxes would overload that.
 func (s *Service) getSlotName(start string, index uint64) string {
-	return fmt.Sprintf("%sslot-%d", s.getPrefix(start), index)
+	return fmt.Sprintf("%s%d/slot", s.getPrefix(start), index)
 }
 
 func (s *Service) getReplyObjectName(start string) string { return s.getPrefix(start) + "replies" }
@@ -116,6 +117,16 @@ func (s *Service) readReplyObject(ctx context.Context, start string) (status, []
 	}
 	s.statuses.Add(strings.Clone(start), current)
 	return current, decoded.replies, nil
+}
+
+// getPollInterval returns the pause between two polls of one object. It does not grow on a slow store, whose GETs space the polls already.
+func (s *Service) getPollInterval() time.Duration {
+	return min(s.store.GetDelay(policy.InboxInterval), time.Duration(policy.InboxInterval))
+}
+
+// EstimateCallTime returns the time within which most calls have a reply: the GET and the PUT of a slot, its poll, two PUTs and a poll.
+func (s *Service) EstimateCallTime() time.Duration {
+	return 3*s.getPollInterval() + 6*s.store.GetRoundTrip()
 }
 
 // isWithin reports whether two convergent times differ by at most timeout.

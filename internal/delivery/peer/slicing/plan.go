@@ -33,6 +33,8 @@ type Limits struct {
 	MemberCount int
 	// CacheCount is the size of the head's live tree, in node caches.
 	CacheCount float64
+	// IsOverloaded means that calls are being refused, so the served reads understate the demand. No replica is removed then.
+	IsOverloaded bool
 }
 
 // getTargetRate returns the rate of one replica of a head with headRate. It grows with the load
@@ -98,7 +100,15 @@ func (p *Planner) PlanSlices(current []Slice, keys keyrange.Range, elapsed time.
 		if rate := sumLoads(samples[:count]).countCalls(); rate > splitRatio*p.peakTargetRate*float64(max(len(slice.Units), 1)) {
 			planned = append(planned, divideSlice(slice, samples[:count], p.peakTargetRate, newUnit)...)
 		} else {
-			planned = appendMerged(planned, ratedSlice{slice, max(rate, p.peakRates[slice.Keys.Start]*decay)}, mergeRatio*target)
+			peakRate, isKnown := p.peakRates[slice.Keys.Start]
+			if !isKnown { // Another owner has planned the slice, and its replicas may not have reported to this one yet.
+				peakRate = target * float64(len(slice.Units))
+			}
+			if rated := (ratedSlice{slice, max(rate, peakRate*decay)}); limits.IsOverloaded {
+				planned = append(planned, rated)
+			} else {
+				planned = appendMerged(planned, rated, mergeRatio*target)
+			}
 		}
 		samples = samples[count:]
 	}

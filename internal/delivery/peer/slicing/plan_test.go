@@ -135,3 +135,17 @@ func TestNotificationsAddReplicasAndNoCuts(t *testing.T) {
 		t.Errorf("slices=%v, expected one with 10 replicas", h.current.Slices)
 	}
 }
+
+func TestFewServedReadsRemoveNoReplicaInOverloadOrAtNewOwner(t *testing.T) {
+	limits, h := Limits{MinRate: 40, MemberRate: 150, MemberCount: 100, CacheCount: 1000}, newTestHead(t)
+	expectedCount := h.runPlans(1, 1280, limits, h.drawKey)
+	overloaded := limits
+	overloaded.MemberRate, overloaded.IsOverloaded = 4*limits.MemberRate, true
+	if count := h.runPlans(10, 300, overloaded, h.drawKey); count != expectedCount {
+		t.Errorf("replicaCount=%d in an overload, expected %d", count, expectedCount)
+	}
+	h.planner = Planner{}
+	if count := h.runPlans(10, 100, limits, h.drawKey); count != expectedCount {
+		t.Errorf("replicaCount=%d at a new owner, expected %d", count, expectedCount)
+	}
+}
