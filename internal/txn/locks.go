@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -29,14 +30,14 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	key := a.call.previous.primaryKey
-	if a.Settings.DedicatedStatus {
-		key = a.call.newStatusKey()
+	loadPrimary := a.loadPrimary
+	if a.Settings.DedicatedStatus && !strings.HasPrefix(a.call.previous.primaryKey, keyrange.StatusNamespace) {
+		loadPrimary = a.loadDedicatedPrimary
 	}
-	if err := a.loadPrimary(ctx, key); err != nil {
+	if err := loadPrimary(ctx, a.call.previous.primaryKey); err != nil {
 		return err
 	}
-	a.owner.PrimaryKey = getUnwrittenPrimaryKey(key, a.statusView)
+	a.owner.PrimaryKey = getUnwrittenPrimaryKey(a.owner.PrimaryKey, a.statusView)
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
 	a.startLease(parts)
 	defer a.startRenewing(0)()

@@ -3,13 +3,17 @@ package txn
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"slices"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -108,7 +112,7 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 			parts, err = a.call.planParts(ctx, all, a.call.getPlanFreshness())
 			return err
 		}
-		return a.loadPrimary(ctx, a.call.newStatusKey())
+		return a.loadDedicatedPrimary(ctx, selectMainKey(all.writes))
 	})
 	return parts, err
 }
@@ -225,11 +229,24 @@ func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
 	})
 }
 
-// newStatusKey returns a random primary key among the dedicated status objects.
-func (c *call) newStatusKey() string {
-	var suffix [4]byte
-	c.Settings.FillRandom(suffix[:])
-	return keyrange.StatusNamespace + string(suffix[:])
+// loadDedicatedPrimary chooses the dedicated status object of the partition of key. The writers of one partition
+// share it: its revisions order their commits, so a reader of their intents needs no barrier.
+func (a *attempt) loadDedicatedPrimary(ctx context.Context, key string) error {
+	start, err := a.partitions.Directory.FindStart(ctx, directory.Position{Key: key})
+	if err != nil {
+		return err
+	}
+	// The random half lets a status object that is too busy split.
+	suffix := binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(start)<<32|a.Settings.GetRandom()>>32)
+	return a.loadPrimary(ctx, keyrange.StatusNamespace+string(suffix))
+}
+
+// selectMainKey returns a key of an append among writes, which are sorted. Without one, it is in the partition that has over half of them, if any has.
+func selectMainKey(writes []head.Write) string {
+	if index := slices.IndexFunc(writes, isAppend); index >= 0 {
+		return writes[index].GetRoutingKey()
+	}
+	return writes[len(writes)/2].GetRoutingKey()
 }
 
 // hasChainedRead reports whether a read names a transaction that may not have committed, so that only a head can validate it.
