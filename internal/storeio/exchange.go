@@ -38,7 +38,7 @@ type exchange struct {
 	failureCount     int
 	lastError        error
 	sentAt           time.Time
-	// overloadAt is when the lack of any reply becomes an overload signal.
+	// overloadAt is when the lack of any reply becomes an overload signal. Like a policy.Timeout, it is no sooner on a fast store.
 	overloadAt    time.Time
 	overloadDelay time.Duration
 	// resendCount counts the hedges and retries.
@@ -61,7 +61,7 @@ func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time
 	c.exchangeCount.Add(1)
 	return &exchange{
 		client: c, name: name, requestContext: requestContext, cancel: cancel, replies: make(chan reply, 2),
-		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * hedgeDelay,
+		timer: time.NewTimer(hedgeDelay), hedgeDelay: hedgeDelay, overloadDelay: policy.OverdueHedgeDelayCount * max(hedgeDelay, policy.ReferenceRoundTrip),
 		isShared: ctx.Value(sharedKey{}) != nil, isSampled: !c.IsCongested(name), step: telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepStoreRequest, ""),
 	}
 }
