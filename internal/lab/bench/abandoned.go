@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -20,10 +21,13 @@ const (
 	abandonedSettingCount = 256
 	// probeShare of the abandoned commits are read, and as many are overwritten.
 	// The others are left to the library, because a probe helps to clear them.
-	probeShare       = 0.25
-	abandonedValue   = `{"abandoned":true}`
-	backlogInterval  = 5 * time.Second
-	valueIntentCount = "unresolved_intents"
+	probeShare        = 0.25
+	abandonedValue    = `{"abandoned":true}`
+	backlogInterval   = 5 * time.Second
+	valueIntentCount  = "unresolved_intents"
+	valueAbandonedAge = "oldest_abandoned_intent_s"
+	// maxAbandonedAge bounds the backlog, because commits are abandoned at a constant rate.
+	maxAbandonedAge = 10 * time.Second
 )
 
 // abandonOperation writes abandonedValue to Keys and appends it to AppendPrefix,
@@ -85,10 +89,13 @@ func (w *abandonedWorkload) getShape(o *Options) workloadShape {
 			probe, exists := r.Operations["intent_read"]
 			return probe.RoundTripsPerOperation - r.Operations["clean_read"].RoundTripsPerOperation, exists
 		}},
-		report.NewGrowthTarget(valueIntentCount, flatGrowthLimit, func(point report.TimelinePoint) (float64, bool) {
-			count, exists := point.Values[valueIntentCount]
-			return count, exists
-		}),
+		{Name: valueAbandonedAge, Limit: maxAbandonedAge.Seconds(), GetValue: func(r *report.Report) (maxAge float64, isMeasured bool) {
+			for _, point := range r.Timeline {
+				age, exists := point.Values[valueAbandonedAge]
+				maxAge, isMeasured = max(maxAge, age), isMeasured || exists
+			}
+			return maxAge, isMeasured
+		}},
 	}
 	return shape
 }
@@ -143,8 +150,19 @@ func recordBacklog(ctx context.Context, d *driver) {
 		// A failed inspection leaves a gap in the timeline.
 		if inspection, err := admin.InspectDatabase(ctx, d.db); err == nil {
 			d.recorder.AddTimelineValue(offset, valueIntentCount, float64(len(inspection.Intents)))
+			d.recorder.AddTimelineValue(offset, valueAbandonedAge, getMaxAbandonedAge(inspection.Intents).Seconds())
 		}
 	}
+}
+
+// getMaxAbandonedAge skips the committed inserts that wait for a batch. Their count is bounded too, but takes minutes to reach its level.
+func getMaxAbandonedAge(intents []admin.IntentInfo) (age time.Duration) {
+	for _, intent := range intents {
+		if strings.Contains(intent.Key, strings.TrimPrefix(dataset.GetSettingPrefix(0), dataset.GetOrgPrefix(0))) {
+			age = max(age, intent.Age)
+		}
+	}
+	return age
 }
 
 // inspectGroup also checks that no abandoned write became a setting of org.
