@@ -35,7 +35,7 @@ func (r *Resolver) noticeExpiredIntents(view *partition.View, isCombiner bool) {
 
 func (r *Resolver) noticeExpiredIntent(view *partition.View, owner head.Owner, isCombiner bool) {
 	expiry := toDuration(owner.Expiry)
-	overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(policy.ExpiryCheckRampRatio*expiry)
+	overdue := float64(r.getAge(owner.CreatedAt).Abs()-expiry) / float64(policy.MaxLeaseFactor*expiry)
 	needsCheck := isCombiner && r.getAge(owner.CreatedAt).Abs() > expiry/2 ||
 		overdue > 0 && r.Settings.GetRandomFraction() <= overdue*overdue/max(1, view.Load.GetRate())
 	if !needsCheck || !r.beginExpiryCheck(&owner) {

@@ -238,11 +238,11 @@ func (r *Resolver) reloadAndResolve(ctx context.Context, keys keyrange.Range, st
 	r.StartResolving(view, keys, status)
 }
 
-// StartResolvingLater is StartResolving for an attempt with many heads, whose waiters
-// would lose races against all those PUTs. It reloads the head, which they may have resolved.
+// StartResolvingLater is StartResolving for an attempt whose waiters are about to write
+// its heads, and would lose races against its PUTs. It reloads the head, which they may have resolved.
 func (r *Resolver) StartResolvingLater(keys keyrange.Range, status head.Status) {
 	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-		if background.SleepUnless(ctx, r.Store.GetDelay(policy.WideResolveDelay), r.Tasks.GetDraining()) != nil {
+		if background.SleepUnless(ctx, r.Store.GetDelay(2*policy.PrewriteDuration), r.Tasks.GetDraining()) != nil { // They prewrite and commit.
 			return
 		}
 		r.reloadAndResolve(ctx, keys, status)

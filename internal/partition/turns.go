@@ -21,7 +21,7 @@ func (m *Manager) AcquireTurn(ctx context.Context, request turn.Request) (turn.G
 			return grant, err
 		}
 	}
-	request.TurnTimeout = m.Store.GetDelay(policy.MaxTurnDuration) // A local closure cannot die alone.
+	request.TurnTimeout = m.Store.GetDelay(policy.MaxExclusiveDuration) // A local closure cannot die alone.
 	return m.turns.AcquireTurn(ctx, request, func() (*View, error) {
 		return m.LoadHead(ctx, request.GetFirstKey(), Freshness{MaxAge: m.Store.GetDelay(policy.MaxRaceViewAge)})
 	})

@@ -4,20 +4,16 @@ import "time"
 
 // The search of a read for a cut. journal/read-barriers.md has the measurements.
 const (
-	// SequentialRoundCount is the count of rounds of samples that a read sends one after the other. It suffices if only one head is changing.
-	SequentialRoundCount = 2
-	// RecentCommitAge is the age up to which a commit shows that a head is changing.
-	RecentCommitAge = Interval(400 * time.Millisecond)
-	// OwnerBarrierCount is how often a read tries barriers at the owners. They fail if other instances write those heads.
-	OwnerBarrierCount = 2
-	// SamplingDuration is for how long a read sends overlapping rounds before it stores barriers.
-	SamplingDuration = Interval(320 * time.Millisecond)
+	// CutTryCount is how often a read tries sequential rounds, which fail if several heads are changing,
+	// and barriers at the owners, which fail if other instances write those heads.
+	CutTryCount = 2
+	// RecentCommitAge is the age up to which a commit shows that a head or a key is changing. A read samples for as long before it stores barriers.
+	RecentCommitAge = Interval(500 * time.Millisecond)
 	// MaxRunningRoundCount bounds the overlapping rounds of one read.
-	MaxRunningRoundCount = 8
+	MaxRunningRoundCount = 16
 
-	// BarrierTimeout is that of a read's first barriers. It doubles with each failure, up to MaxBarrierTimeout.
-	BarrierTimeout    = Timeout(240 * time.Millisecond)
-	MaxBarrierTimeout = Timeout(time.Second)
+	// BarrierTimeout is that of a read's first barriers. It doubles with each failure, up to MaxExclusiveDuration.
+	BarrierTimeout = Timeout(240 * time.Millisecond)
 	// MaxBarrierRangeCount bounds the ranges of one barrier. More are replaced by their span.
 	MaxBarrierRangeCount = 64
 )
@@ -25,7 +21,7 @@ const (
 // GetSampleInterval returns spacing times the least time between overlapping rounds that each read headCount heads, up to a
 // round trip. With many changing heads an instant without a commit is rare, so the rate of requests is bounded instead.
 func GetSampleInterval(headCount, spacing int) Interval {
-	const densestHeadCount = 6
+	const densestHeadCount = 3
 	return Interval(min(ReferenceRoundTrip/MaxRunningRoundCount*time.Duration(spacing*max(headCount, densestHeadCount))/densestHeadCount, ReferenceRoundTrip))
 }
 

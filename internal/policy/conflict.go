@@ -10,8 +10,6 @@ import (
 const (
 	// WoundDelay is how long an attempt waits for a younger one, whatever the lease of that.
 	WoundDelay = Timeout(1500 * time.Millisecond)
-	// WideResolveDelay is the time in which the waiters of an attempt notice its commit and commit too.
-	WideResolveDelay = Interval(400 * time.Millisecond)
 	// PrewritePollInterval is the least time between the polls of a combined head for advisory locks, or for one of several parallel Prewrites.
 	PrewritePollInterval = Interval(40 * time.Millisecond)
 
@@ -19,8 +17,8 @@ const (
 	wideStatusPollInterval = Interval(15 * time.Millisecond)
 	pollDivisor            = 16
 
-	// maxLeaseFactor times an attempt's expiry bounds how long it blocks others after its death.
-	maxLeaseFactor = 4
+	// MaxLeaseFactor times an attempt's expiry bounds how long it blocks others after its death.
+	MaxLeaseFactor = 4
 
 	// MaxYieldCount is how often a transaction waits for the writers of some keys before it reads them.
 	MaxYieldCount = 2
@@ -38,7 +36,7 @@ const (
 // GetLeaseDuration returns the duration of a lease that an attempt renews at age. It
 // grows with age, so that an attempt renews less often the later it is.
 func GetLeaseDuration(expiry, age time.Duration) time.Duration {
-	return min(max(expiry, age), maxLeaseFactor*expiry, max(expiry, MaxIntentExpiry))
+	return min(max(expiry, age), MaxLeaseFactor*expiry, max(expiry, MaxIntentExpiry))
 }
 
 // GetAbortAllowance returns how long before its deadline an attempt ends a wait that begins with remaining left.
@@ -83,7 +81,7 @@ func (q Queue) estimateDuration(roundTrip time.Duration) time.Duration {
 // GetQueueBackoff returns the mean time until a transaction that has not joined queue checks it again. totalBackoff is the
 // sum of its earlier backoffs. Time that it or the queue's members have spent otherwise does not predict when the queue ends.
 func GetQueueBackoff(queue Queue, totalBackoff, expiry, roundTrip time.Duration) time.Duration {
-	return min(max(totalBackoff, queue.estimateDuration(roundTrip), time.Millisecond), maxLeaseFactor*expiry)
+	return min(max(totalBackoff, queue.estimateDuration(roundTrip), time.Millisecond), MaxLeaseFactor*expiry)
 }
 
 // The polls and the cleanup of intents.
@@ -92,7 +90,4 @@ const (
 	MaxStatusPollCount = 4
 	// CleanupTimeout bounds an Abort or a Resolve in the background. Whoever finds the intent later repeats it.
 	CleanupTimeout = 30 * time.Second
-
-	// ExpiryCheckRampRatio is the count of expiries over which the probability of a check rises to its maximum.
-	ExpiryCheckRampRatio = 4
 )

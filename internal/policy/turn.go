@@ -5,24 +5,23 @@ import "time"
 // The measurements behind this file are in journal/hot-closures.md.
 
 const (
-	// MaxTurnDuration bounds a turn, in which application code runs, and the delay that an announcement declares.
-	MaxTurnDuration = Timeout(time.Second)
+	// MaxExclusiveDuration bounds the time for which one call without intents stops writers: its turn, its announcement or its barrier.
+	MaxExclusiveDuration = Timeout(time.Second)
 	// MaxTurnWait bounds one request for a turn. It is below PeerCallTimeout. A repeated request keeps its priority.
 	MaxTurnWait = 2 * time.Second
 	// MaxTurnKeyCount is the count of reads up to which a transaction takes turns. A record with indexes has two keys.
 	MaxTurnKeyCount = 2 * MaxSmallCount
-	// TurnReadTime is added to a turn in which the closure has to read a contended key itself.
-	TurnReadTime = Interval(100 * time.Millisecond)
 	// TurnRecheckInterval is the time between the checks of a Commit that waits for those before it.
 	TurnRecheckInterval = Interval(5 * time.Millisecond)
-	// PrewriteDuration covers the wait for a PUT in flight and the PUT itself, in nearly all attempts.
+	// PrewriteDuration covers the wait for a PUT in flight and the PUT itself, in nearly all attempts. A read at an owner takes no longer.
 	PrewriteDuration = Interval(200 * time.Millisecond)
-	// ContentionMemory is for how long after a conflict or a wait the closures of a key take turns.
+	// ContentionMemory is for how long after a conflict or a wait the closures of a key take turns,
+	// and for how long after an unlocked read an instance renews the timestamp reservation.
 	ContentionMemory = Timeout(2 * time.Second)
-	// ContendedKeyMemory is for how long an instance avoids an intent on a key after it has met another one there.
+	// ContendedKeyMemory is for how long an instance avoids an intent on a key after it has met another one there, or after an add.
 	ContendedKeyMemory = 30 * time.Second
-	// MaxTurnLossCount is how many turns of a call may fail before it records its position in the heads, with advisory locks.
-	MaxTurnLossCount = 8
+	// MaxRerunCount is how often a closure runs again, in turns or in the repair of one attempt, before its call takes advisory locks.
+	MaxRerunCount = 8
 )
 
 // GetTurnTimeout returns for how long an owner waits for a closure whose last run or turn took previous, and that has failed lossCount times.

@@ -47,7 +47,7 @@ func (r Reader) newBarriers() barriers { return barriers{reader: r} }
 
 func (b *barriers) getTimeout() time.Duration {
 	store := b.reader.Store
-	return min(store.GetDelay(policy.BarrierTimeout)<<min(b.storedCount, 16)+2*b.useTime, store.GetDelay(policy.MaxBarrierTimeout))
+	return min(store.GetDelay(policy.BarrierTimeout)<<min(b.storedCount, 16)+2*b.useTime, store.GetDelay(policy.MaxExclusiveDuration))
 }
 
 // releaseBarriers ends all barriers in the background. If that fails, they expire.
@@ -121,7 +121,7 @@ func (q *cutSearch) placeOwnerBarriers(ctx context.Context) (bool, error) {
 
 // callOwners makes count calls in parallel and adds their views to the evidence. It reports whether all have returned an active head.
 func (q *cutSearch) callOwners(ctx context.Context, count int, callOwner func(ctx context.Context, index int) (*partition.View, error)) (bool, error) {
-	callContext, cancel := context.WithTimeout(ctx, q.reader.Store.GetDelay(policy.MaxBarrierTimeout))
+	callContext, cancel := context.WithTimeout(ctx, q.reader.Store.GetDelay(policy.MaxExclusiveDuration))
 	defer cancel()
 	views, errs := make([]*partition.View, count), make([]error, count)
 	_ = background.RunParallel(callContext, count, func(ctx context.Context, index int) error {
@@ -143,7 +143,7 @@ func (q *cutSearch) callOwners(ctx context.Context, count int, callOwner func(ct
 func (q *cutSearch) placeLastingBarriers(ctx context.Context) error {
 	b := &q.barriers
 	hasOwners, err := false, error(nil)
-	if b.lastingCount++; b.lastingCount <= policy.OwnerBarrierCount {
+	if b.lastingCount++; b.lastingCount <= policy.CutTryCount {
 		hasOwners, err = q.placeOwnerBarriers(ctx)
 	}
 	if err == nil && !hasOwners {

@@ -42,6 +42,9 @@ type cutSearch struct {
 	replies                       chan sampleReply
 	closed                        chan struct{}
 	roundCount, runningRoundCount int
+	// superseded receives the replies that the cache withholds from a round. subscriptions ends that, by start key.
+	superseded    chan *partition.View
+	subscriptions map[string]func()
 }
 
 // sampleReply is a sample or, if that has no view, the end of round.
@@ -64,6 +67,7 @@ type target struct {
 func (r Reader) newCutSearch(ctx context.Context, first *Session, options Options) *cutSearch {
 	q := &cutSearch{reader: r, options: options, minSequence: first.pins[0].loadedAt, replies: make(chan sampleReply), closed: make(chan struct{})}
 	q.evidence, q.isContended, q.barriers = newEvidence(r.Partitions.Objects, r.Partitions.GetSequence), first.countChangingHeads() > 1, r.newBarriers()
+	q.superseded, q.subscriptions = make(chan *partition.View, maxSampleCount), map[string]func(){}
 	q.addSession(ctx, first)
 	return q
 }
@@ -87,8 +91,7 @@ func (q *cutSearch) addSession(ctx context.Context, s *Session) {
 // addCachedHeads adds the heads that the status lookups and the second pass of s have left in the cache.
 func (q *cutSearch) addCachedHeads(ctx context.Context, s *Session) {
 	addHead := func(key string) {
-		view := q.reader.Partitions.FindCachedHead(ctx, key)
-		if view != nil && !slices.ContainsFunc(q.samples, func(known sample) bool { return known.view == view }) {
+		if view := q.reader.Partitions.FindCachedHead(ctx, key); view != nil && !q.hasSample(view) {
 			q.receiveSample(sample{view, q.reader.Partitions.GetSequence()})
 		}
 	}
@@ -99,6 +102,18 @@ func (q *cutSearch) addCachedHeads(ctx context.Context, s *Session) {
 				addHead(p.view.Intents[index].PrimaryKey)
 			}
 		}
+	}
+}
+
+func (q *cutSearch) hasSample(view *partition.View) bool {
+	return slices.ContainsFunc(q.samples, func(known sample) bool { return known.view == view })
+}
+
+func (q *cutSearch) closeSearch() {
+	q.barriers.releaseBarriers()
+	close(q.closed)
+	for _, unsubscribe := range q.subscriptions {
+		unsubscribe()
 	}
 }
 
@@ -121,8 +136,7 @@ func (q *cutSearch) receiveSample(received sample) {
 // cut, with the ranges that use has read too, for as long as use returns errChanged.
 func (q *cutSearch) readAtCut(ctx context.Context, use func(*Session) error) error {
 	r := q.reader
-	defer close(q.closed)
-	defer q.barriers.releaseBarriers()
+	defer q.closeSearch()
 	for failureCount := 0; ; failureCount++ {
 		c, err := q.findCut(ctx)
 		if err != nil {
@@ -158,7 +172,7 @@ func (q *cutSearch) findCut(ctx context.Context) (c *cut, err error) {
 	}
 	for c == nil && err == nil {
 		q.barriers.startStoring(ctx, q.ranges)
-		c, err = q.runRound(ctx, policy.MaxRunningRoundCount/2)
+		c, err = q.runRound(ctx, policy.MaxRunningRoundCount/4)
 	}
 	return c, err
 }
@@ -166,15 +180,15 @@ func (q *cutSearch) findCut(ctx context.Context) (c *cut, err error) {
 // findCutWithoutPuts takes the first three steps, and returns nil if they fail.
 func (q *cutSearch) findCutWithoutPuts(ctx context.Context) (c *cut, err error) {
 	isOpen, hasBarriers := func() bool { return c == nil && err == nil }, q.barriers.useTime > 0
-	for count := 0; isOpen() && (!q.isContended || hasBarriers) && count < policy.SequentialRoundCount; count++ {
+	for count := 0; isOpen() && (!q.isContended || hasBarriers) && count < policy.CutTryCount; count++ {
 		c, err = q.runRound(ctx, isSequential)
 	}
-	for count, hasOwners := 0, true; isOpen() && hasOwners && !hasBarriers && count < policy.OwnerBarrierCount; count++ {
+	for count, hasOwners := 0, true; isOpen() && hasOwners && !hasBarriers && count < policy.CutTryCount; count++ {
 		if hasOwners, err = q.sampleBehindOwnerBarriers(ctx); err == nil {
 			c, err = q.checkCandidates(ctx)
 		}
 	}
-	for endAt := time.Now().Add(q.reader.Store.GetDelay(policy.SamplingDuration)); isOpen() && time.Now().Before(endAt); {
+	for endAt := time.Now().Add(q.reader.Store.GetDelay(policy.RecentCommitAge)); isOpen() && time.Now().Before(endAt); {
 		c, err = q.runRound(ctx, 1)
 	}
 	return c, err
@@ -196,6 +210,11 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 	if spacing != isSequential && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
 		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
 		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
+		for _, t := range targets {
+			if q.subscriptions[t.start] == nil {
+				q.subscriptions[t.start] = r.Partitions.SubscribeToSupersededViews(t.start, q.superseded)
+			}
+		}
 	}
 	for round := q.startRound(ctx, targets, freshness); ; {
 		select {
@@ -206,14 +225,19 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 				}
 				continue
 			}
-			q.receiveSample(reply.sample)
-			if c, err := q.checkCandidates(ctx); c != nil || err != nil {
-				return c, err
+			if q.hasSample(reply.view) { // One reply ends all earlier rounds.
+				continue
 			}
+			q.receiveSample(reply.sample)
+		case view := <-q.superseded:
+			q.receiveSample(sample{view, r.Partitions.GetSequence()})
 		case <-due:
 			return nil, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
+		}
+		if c, err := q.checkCandidates(ctx); c != nil || err != nil {
+			return c, err
 		}
 	}
 }

@@ -102,7 +102,8 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 
 func (a *attempt) newSubmission(request *head.Request) *partition.Submission {
 	submission := a.partitions.NewAttemptSubmission(request, a.conditionFreshness, a.statusView)
-	if a.call.failureCount > 0 || a.call.hasYielded || a.call.expectsRace {
+	// Nobody waits for the Prewrite of a call that races for a key in another head.
+	if (a.call.failureCount > 0 || a.call.hasYielded || a.call.expectsRace) && (request.Kind != head.KindPrewrite || !a.turn.isGranted() || a.call.hasVaryingPrewrites) {
 		submission.MarkContended()
 	}
 	return submission

@@ -116,6 +116,9 @@ func (a *attempt) checkForBlockers(ctx context.Context) error {
 	if a.call.isLocking || a.turn.isFromOwner() {
 		return nil
 	}
+	if a.skipCrowdedRound(ctx) {
+		return &retryError{cause: telemetry.CommitWaiting}
+	}
 	// A Commit can wait for its turn to write, but a writer would invalidate its reads.
 	commit := &part{view: a.statusView, items: items{reads: a.plan.commit.reads}}
 	blockers := findBlockers(a.owner, append(slices.Clip(a.plan.prewrites), commit)...)

@@ -78,7 +78,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 	}
 	submission.JoinTrace(ctx)
 	submission.SendRequest(a.statusView)
-	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.hasPrewrites {
+	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.race.hasPrewrites {
 		a.lastPrewriteDuration.Store(int64(time.Since(a.lease.startedAt)))
 	}
 	result, err := a.waitForCommit(ctx, submission)

@@ -49,7 +49,7 @@ func (a *attempt) recordContendedKeys(blockers []conflict.Blocker, parts ...*par
 
 // hasBusyWrite reports whether p writes a key that has just had two versions, or rewrites one that a closure has just rewritten.
 func (a *attempt) hasBusyWrite(p *part) bool {
-	minTimestamp := a.maxWallTime - uint64(a.store.GetDelay(policy.BusyKeyAge).Microseconds())
+	minTimestamp := a.maxWallTime - uint64(a.store.GetDelay(policy.RecentCommitAge).Microseconds())
 	isOverwritten := func(write head.Write) bool {
 		return write.IsUnconditional() && len(p.view.History) > 0 && slices.ContainsFunc(
 			tree.SelectEntries(p.view.History, head.GetHistoryRange(keyrange.ForKey(write.Key))),

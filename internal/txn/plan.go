@@ -224,7 +224,7 @@ func (a *attempt) hasContendedAdd(ctx context.Context, p *part) bool {
 			entry, _ = a.partitions.PreviewVersion(ctx, write.Key)
 			found = entry.Timestamp != 0
 		}
-		return found && entry.Timestamp+uint64(policy.AddContentionMemory.Microseconds()) > a.maxWallTime ||
+		return found && entry.Timestamp+uint64(policy.ContendedKeyMemory.Microseconds()) > a.maxWallTime ||
 			slices.ContainsFunc(p.view.Intents, func(in head.Intent) bool { return in.HasWriteIn(keyrange.ForKey(write.Key)) })
 	})
 }
@@ -236,8 +236,7 @@ func (a *attempt) loadDedicatedPrimary(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	// The random half lets a status object that is too busy split.
-	suffix := binary.BigEndian.AppendUint64(nil, xxhash.Sum64String(start)<<32|a.Settings.GetRandom()>>32)
+	suffix := binary.BigEndian.AppendUint32(nil, uint32(xxhash.Sum64String(start)))
 	return a.loadPrimary(ctx, keyrange.StatusNamespace+string(suffix))
 }
 
@@ -257,7 +256,7 @@ func (p *part) hasChainedRead() bool {
 // takeUnlockedReads removes the parts whose reads are validated without locks, and returns those reads.
 func takeUnlockedReads(parts []*part) (rest []*part, reads []head.Read) {
 	for _, p := range parts {
-		if len(p.writes) == 0 && p.view.Load.IsShared() && len(reads)+len(p.reads) <= policy.MaxUnlockedReadCount {
+		if len(p.writes) == 0 && p.view.Load.IsShared() && len(reads)+len(p.reads) <= policy.MaxSmallCount {
 			reads = append(reads, p.reads...)
 		} else {
 			rest = append(rest, p)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
@@ -88,7 +89,11 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partition.Submission) (partition.Result, error) {
 	a.addPrewritten(p)
 	submission.JoinTrace(ctx)
-	submission.SendRequest(p.view)
+	if ended := slices.DeleteFunc(a.listRivals(p), conflict.Blocker.IsPending); len(ended) > 0 {
+		a.resolver.ResendAfterBlockers(p.view, ended, submission)
+	} else {
+		submission.SendRequest(p.view)
+	}
 	result, err := a.waitForOutcome(ctx, submission, p)
 	if result.Code == head.CodeBelowWatermark && a.isPrewritten(p, result.View) {
 		// A request that was blocked for long applies just before the watermark passes, which then drops its result.

@@ -50,7 +50,7 @@ func (a *attempt) recordPrewrite(p *part, outcome head.Outcome) (isDeferred bool
 	switch {
 	case outcome.Rejection.Reason == head.ReasonNone:
 		a.repair.accepted = append(a.repair.accepted, p)
-	case outcome.Rejection.Reason == head.ReasonStaleRead && a.repair.count < policy.MaxRepairCount:
+	case outcome.Rejection.Reason == head.ReasonStaleRead && a.repair.count < policy.MaxRerunCount:
 		a.repair.rejected = append(a.repair.rejected, p.span)
 		return true
 	}

@@ -34,7 +34,7 @@ func (d *dependencies) recordSharedReads(views []*partition.View) {
 
 func (d *dependencies) hasRecentSharedRead(view *partition.View) bool {
 	readAt, found := d.sharedReadTimes.Peek(view.Keys.Start)
-	return found && time.Since(readAt) < policy.ReservationIdleTimeout
+	return found && time.Since(readAt) < d.store.GetDelay(policy.ContentionMemory)
 }
 
 // reserveTimestamps raises the clock of key's head to at least required. Of the instances
@@ -42,7 +42,7 @@ func (d *dependencies) hasRecentSharedRead(view *partition.View) bool {
 func (d *dependencies) reserveTimestamps(ctx context.Context, view *partition.View, key string, required uint64) error {
 	view, isWinner, err := d.submitReservation(ctx, view, key, required)
 	if isWinner && d.hasRecentSharedRead(view) {
-		d.Tasks.StartTask(policy.MaxReservationDuration, func(ctx context.Context) { d.renewReservation(ctx, view, key) })
+		d.scheduleRenewal(view, key, time.Now())
 	}
 	return err
 }
@@ -57,16 +57,18 @@ func (d *dependencies) submitReservation(ctx context.Context, view *partition.Vi
 	return result.View, err == nil && result.WasNeeded && result.View.Clock == target, err
 }
 
-// renewReservation returns when the instance no longer reads the head, when another task has
-// renewed the reservation first, or after an error. An attempt then reserves for itself.
-func (d *dependencies) renewReservation(ctx context.Context, view *partition.View, key string) {
-	for isWinner, renewedAt := true, time.Now(); isWinner; {
+// scheduleRenewal renews the reservation until the instance no longer reads the head, another
+// task has renewed it first, or a renewal fails. An attempt then reserves for itself.
+func (d *dependencies) scheduleRenewal(view *partition.View, key string, renewedAt time.Time) {
+	d.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 		lead := d.getReservationLead()
 		interval := time.Duration(lead/4) * time.Microsecond
 		if background.SleepUnless(ctx, interval-time.Since(renewedAt), d.Tasks.GetDraining()) != nil || d.Tasks.IsDraining() || !d.hasRecentSharedRead(view) {
 			return
 		}
-		renewedAt = time.Now()
-		view, isWinner, _ = d.submitReservation(ctx, view, key, d.Settings.GetWallMicros()+lead*4/5)
-	}
+		sentAt := time.Now()
+		if view, isWinner, _ := d.submitReservation(ctx, view, key, d.Settings.GetWallMicros()+lead*4/5); isWinner {
+			d.scheduleRenewal(view, key, sentAt)
+		}
+	})
 }

@@ -65,7 +65,8 @@ func (a *attempt) resolveParts(status head.Status) {
 		}
 		keys := p.span
 		keys.Start = max(keys.Start, p.view.Keys.Start)
-		if a.repair != nil && status.State == head.StateCommitted && !p.view.IsPartial() {
+		// A queue for a key probably has a next call, whose Prewrite carries the Resolve.
+		if status.State == head.StateCommitted && !p.view.IsPartial() && (a.repair != nil || len(a.listRivals(p)) > 1) {
 			a.resolver.StartResolvingLater(keys, status)
 		} else {
 			a.resolver.StartResolving(p.view, keys, status)

@@ -91,13 +91,12 @@ func (c *call) planTurn(ctx context.Context, a *attempt, retry *retryError) bool
 			return false
 		}
 		isFairLoss = q.lastRun.runDuration < policy.MaxRaceDuration && !c.hasVaryingPrewrites && a.statusView != nil && (isLate || a.statusView.Keys.ContainsKey(retry.staleKey))
-		backoff := c.Settings.AddJitter(policy.GetRaceBackoff(c.failureCount, a.retained != nil && !c.hasVaryingPrewrites, getRemainingTime(ctx), c.store.GetSlowRoundTrip()))
-		q.backoffEnd = time.Now().Add(backoff)
+		a.recordLostRace(ctx)
 	}
 	if q.lossCount++; !isFairLoss {
 		q.unfairLossCount++
 	}
-	if q.lossCount <= policy.MaxRaceCount && q.unfairLossCount <= policy.MaxTurnLossCount {
+	if q.lossCount <= policy.MaxRaceCount && q.unfairLossCount <= policy.MaxRerunCount {
 		q.key = key
 	}
 	return q.key != ""

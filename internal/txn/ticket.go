@@ -1,10 +1,14 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/conflict"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -12,6 +16,18 @@ import (
 // Without an owner, no process sees the whole queue for a key. A call's ticket is the time at which it joined, and
 // the ID of its attempt carries that ticket into the version that it writes. A reader of the version so learns how long the
 // winner has waited, and sends no PUT until it has waited almost as long. Only the oldest calls race, and the queue costs no write.
+//
+// Calls that arrive together have the same ticket. Each races for one round, and then backs off for a random time. A call
+// with prewrites sees the intents of its rivals, and skips a round in which there are enough older ones.
+
+// raceState is what a call knows of the races for its key.
+type raceState struct {
+	// key is the recently rewritten key that the call rewrites too, or "". hasPrewrites means that it also writes other heads.
+	key          string
+	hasPrewrites bool
+	// startedAt is the start of its first round. roundStartedAt is that of the current one, or zero.
+	startedAt, roundStartedAt time.Time
+}
 
 const (
 	// ticketMarker is the first byte of an ID with a ticket. The next three have the ticket in milliseconds, modulo ticketModulus.
@@ -22,7 +38,7 @@ const (
 // setTicket stores the call's ticket in id. The time for its prewrites is no wait, so it does not count.
 func (c *call) setTicket(id *tree.TransactionID) {
 	age := time.Since(c.startedAt)
-	if c.queue.hasPrewrites {
+	if c.queue.race.hasPrewrites {
 		age -= max(time.Duration(c.lastPrewriteDuration.Load()), c.store.GetDelay(policy.PrewriteDuration))
 	}
 	ticket := c.partitions.GetMaxWallMicros()/1000 - uint64(age.Milliseconds())
@@ -52,7 +68,7 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 			continue
 		}
 		keys, _ := c.partitions.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
-		q.hasPrewrites = len(keys) < len(t.writes)
+		q.race.key, q.race.hasPrewrites = version.Key, len(keys) < len(t.writes)
 		idleTime := time.Duration(c.partitions.GetMaxWallMicros()-version.Timestamp) * time.Microsecond
 		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
@@ -61,4 +77,44 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		}
 	}
 	return false
+}
+
+// listRivals returns the attempts with tickets that have intents in the head of p and share the status object of a. It sends no lookup.
+func (a *attempt) listRivals(p *part) (rivals []conflict.Blocker) {
+	for index := 0; a.call.queue.race.hasPrewrites && index < len(p.view.Intents); index++ {
+		if owner := p.view.Intents[index].Owner; owner.ID[0] == ticketMarker && a.statusView.Keys.ContainsKey(owner.PrimaryKey) {
+			rival := conflict.Blocker{Owner: owner}
+			if position := slices.IndexFunc(a.statusView.Statuses, func(status head.Status) bool { return status.Attempt == owner.Attempt }); position >= 0 {
+				rival.Status = a.statusView.Statuses[position]
+			}
+			rivals = append(rivals, rival)
+		}
+	}
+	return rivals
+}
+
+// skipCrowdedRound reports whether the heads of the plan show enough older rivals. The call then backs off without its prewrites.
+func (a *attempt) skipCrowdedRound(ctx context.Context) bool {
+	isCrowded := !a.turn.hasPrediction() && slices.ContainsFunc(a.plan.prewrites, func(p *part) bool {
+		return len(slices.DeleteFunc(a.listRivals(p), func(rival conflict.Blocker) bool {
+			return !rival.HasPriorityOver(&a.owner) || !a.resolver.MayBeRunning(rival)
+		})) >= policy.MaxRivalCount
+	})
+	if isCrowded {
+		a.call.queue.key = a.call.queue.race.key
+		a.recordLostRace(ctx)
+	}
+	return isCrowded
+}
+
+// recordLostRace sets a backoff if the end of a is that of the call's round. An attempt that can retain its intents is a whole round.
+func (a *attempt) recordLostRace(ctx context.Context) {
+	race, roundTrip := &a.call.queue.race, a.store.GetSlowRoundTrip()
+	race.roundStartedAt = cmp.Or(race.roundStartedAt, a.lease.startedAt, time.Now())
+	race.startedAt = cmp.Or(race.startedAt, race.roundStartedAt)
+	isSkipped := len(a.plan.prewrites) > 0 && len(a.prewritten) == 0
+	if isSkipped || len(a.prewritten) > 0 && !a.call.hasVaryingPrewrites || time.Since(race.roundStartedAt) >= policy.GetRaceRoundDuration(roundTrip) {
+		backoff := a.Settings.AddJitter(policy.GetRoundBackoff(time.Since(race.startedAt), getRemainingTime(ctx), roundTrip))
+		race.roundStartedAt, a.call.queue.backoffEnd = time.Time{}, time.Now().Add(backoff)
+	}
 }

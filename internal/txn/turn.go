@@ -40,8 +40,7 @@ type queuePosition struct {
 	lossCount, unfairLossCount int
 	// backoffEnd is when a turn without an owner may start.
 	backoffEnd time.Time
-	// hasPrewrites means that the call writes other heads than that of key. See ticket.go.
-	hasPrewrites bool
+	race       raceState
 	// turnDuration and prewriteDuration are those of the last turn.
 	turnDuration, prewriteDuration time.Duration
 	// callDuration is that of the last preview of a key, which estimates a round trip to its owner.
@@ -78,7 +77,7 @@ func (t *activeTurn) includesKey(key string) bool {
 // read counts from the second failure on: a record that all transactions read must not put them all in one queue.
 func (c *call) selectTurnKey(ctx context.Context) string {
 	t, staleCounts := c.queue.lastRun, c.queue.staleCounts
-	if t == nil || c.isLocking || t.readCount > policy.MaxTurnKeyCount || t.runDuration >= time.Duration(policy.MaxTurnDuration) {
+	if t == nil || c.isLocking || t.readCount > policy.MaxTurnKeyCount || t.runDuration >= time.Duration(policy.MaxExclusiveDuration) {
 		return ""
 	}
 	var rewrittenKey, readKey string

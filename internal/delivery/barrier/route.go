@@ -108,7 +108,7 @@ func (r *route) getDelay(s *headState, view *delivery.View, request *head.Reques
 		}
 	}
 	if delay > 0 {
-		delay = min(delay, r.store.GetDelay(policy.MaxBarrierTimeout))
+		delay = min(delay, r.store.GetDelay(policy.MaxExclusiveDuration))
 	}
 	return delay
 }

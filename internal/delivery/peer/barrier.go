@@ -52,7 +52,7 @@ func (s *Service) PlaceBarrier(ctx context.Context, start string, b barrier.Barr
 func (s barrierServer) servePlacement(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
 	start := d.GetString()
 	b := barrier.Barrier{ID: d.GetUint(), Keys: keyrange.NewSet(codec.GetList(d, getKeys)...), DelaysCommits: d.GetBool()}
-	b.Timeout = min(time.Duration(d.GetInt()), s.store.GetDelay(policy.MaxBarrierTimeout))
+	b.Timeout = min(time.Duration(d.GetInt()), s.store.GetDelay(policy.MaxExclusiveDuration))
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}

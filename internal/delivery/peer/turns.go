@@ -106,7 +106,7 @@ func (s *Service) grantTurn(ctx context.Context, d *codec.Decoder, start string,
 }
 
 func (s *Service) getTurnDuration(d *codec.Decoder) time.Duration {
-	return min(max(time.Duration(d.GetInt()), 0), s.store.GetDelay(policy.MaxTurnDuration))
+	return min(max(time.Duration(d.GetInt()), 0), s.store.GetDelay(policy.MaxExclusiveDuration))
 }
 
 func putVersion(e *codec.Encoder, version turn.Version) {
@@ -154,5 +154,5 @@ func (s *Service) ReleaseTurn(start, key string, transaction tree.TransactionID)
 	e.PutString(start)
 	e.PutString(key)
 	head.PutTransactionID(&e, transaction)
-	s.Tasks.StartTask(s.store.GetDelay(policy.MaxTurnDuration), func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
+	s.Tasks.StartTask(s.store.GetDelay(policy.MaxExclusiveDuration), func(ctx context.Context) { _, _ = s.CallOwner(ctx, HashHead(start), methodReleaseTurn, e.Bytes) })
 }

@@ -33,7 +33,7 @@ func (t *Table) AnnounceWrites(announcement Announcement, view *delivery.View) b
 		for _, q := range m.queues {
 			delay = max(delay, t.getRecentDelayLocked(q)*5/4)
 		}
-		m.announcedAt, delay = time.Now(), min(delay, t.getDelay(policy.MaxTurnDuration))
+		m.announcedAt, delay = time.Now(), min(delay, t.getDelay(policy.MaxExclusiveDuration))
 		t.setVersionsLocked(m, announcement.Commit)
 		t.predictTimestampLocked(m, announcement.Commit, view, delay)
 		t.passTurnLocked(m)

@@ -83,7 +83,7 @@ func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOt
 	for _, p := range commits {
 		m := t.members[p.Request.Owner.ID]
 		isEarly := !m.hasEnded() && (hasPredecessor(m) || time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp)
-		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxTurnDuration) {
+		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxExclusiveDuration) {
 			continue
 		}
 		if !m.hasEnded() && m.commit != nil {

@@ -121,7 +121,7 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m) {
 		// A cancelled request has no outcome, so only a further check notices it.
 		for isOver := false; !isOver; isOver = background.IsClosed(m.granted) {
-			if background.SleepUnless(waitContext, t.getDelay(policy.MaxTurnDuration), awaited) != nil {
+			if background.SleepUnless(waitContext, t.getDelay(policy.MaxExclusiveDuration), awaited) != nil {
 				return Grant{}, ctx.Err()
 			}
 		}
@@ -135,7 +135,7 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 	}
 	versions = slices.DeleteFunc(addStoredVersions(versions, view, &request), func(version Version) bool { return !view.Keys.ContainsKey(version.Key) })
 	if slices.ContainsFunc(versions, func(version Version) bool { return version.IsUnknown }) {
-		request.TurnTimeout += t.getDelay(policy.TurnReadTime)
+		request.TurnTimeout += t.getDelay(policy.PrewriteDuration)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

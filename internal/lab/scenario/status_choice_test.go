@@ -17,3 +17,19 @@ func TestOverlappingTransactionsKeepTheirStatusObject(t *testing.T) {
 		}, withLongExpiry)
 	}
 }
+
+func TestWritersOfOnePartitionShareTheirDedicatedStatusObject(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const writerCount = 8
+		for _, suffix := range formatKeys("%d=pending", writerCount) {
+			c.openInstance(withDedicatedStatus).pauseBeforeFlip(putValues("a"+suffix, "b/first"+suffix, "b/second"+suffix))
+		}
+		intents := c.loadHead("b").Intents
+		requireEqual(c.t, "intentCount", len(intents), writerCount)
+		for _, intent := range intents {
+			requireEqual(c.t, "primary key", intent.PrimaryKey, intents[0].PrimaryKey)
+		}
+		c.openInstance(withDedicatedStatus).pauseBeforeFlip(putValues("c=pending"))
+		requireEqual(c.t, "another partition has that primary key", c.loadHead("c").Intents[0].PrimaryKey == intents[0].PrimaryKey, false)
+	}, withLongExpiry)
+}

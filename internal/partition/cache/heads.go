@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -35,6 +36,8 @@ type Heads struct {
 	// fetches has the lock of each head. A change of a head's entry in views needs it too.
 	fetches *delivery.Fetches[delivery.View]
 	views   *Cache[string, *delivery.View]
+	// subscribers belongs to SubscribeToSupersededViews.
+	subscribers keyed.Map[[]chan<- *delivery.View]
 }
 
 // NewHeads returns an empty cache of at most budget bytes.
