@@ -178,11 +178,6 @@ func (m *Manager) StartReload(start string) {
 	})
 }
 
-// SubscribeToSupersededViews is cache.Heads.SubscribeToSupersededViews.
-func (m *Manager) SubscribeToSupersededViews(start string, views chan<- *View) (unsubscribe func()) {
-	return m.heads.SubscribeToSupersededViews(start, views)
-}
-
 // FindCachedHead returns the cached view that owns key, of any age, or nil.
 func (m *Manager) FindCachedHead(ctx context.Context, key string) *View {
 	start, err := m.Directory.FindStart(ctx, directory.Position{Key: key})

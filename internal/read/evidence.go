@@ -45,8 +45,8 @@ type evidence struct {
 	states map[tree.TransactionID]head.State
 	// intents caches selectIntents, which every candidate repeats.
 	intents map[partition.Segment][]*head.Intent
-	// candidates has the instants that may be valid. refuted has the last ones that a late reply could still show to be.
-	candidates, refuted []candidate
+	// candidates has the instants that have not been refuted.
+	candidates []candidate
 }
 
 func newEvidence(nodes tree.Source, getSequence func() uint64) evidence {
@@ -72,9 +72,6 @@ func (e *evidence) addSample(added sample, sequence uint64) {
 	for index, other := range slices.Backward(e.samples) {
 		if other.view.Keys.Start == view.Keys.Start {
 			oldestIndex, count = index, count+1
-			if other.view.Revision > view.Revision {
-				e.restoreCandidates(view.Sequence)
-			}
 		}
 		if isSameRevision(other.view, view) {
 			sentAt, receivedAt = max(sentAt, other.view.Sequence), min(receivedAt, other.receivedAt)
@@ -92,15 +89,6 @@ func (e *evidence) addSample(added sample, sequence uint64) {
 	e.samples = append(e.samples, added)
 	e.addCandidate(candidate{view, min(sentAt, receivedAt), receivedAt})
 	e.addCandidate(candidate{nil, sequence, sequence})
-}
-
-func (e *evidence) restoreCandidates(maxSequence uint64) {
-	e.refuted = slices.DeleteFunc(e.refuted, func(instant candidate) bool {
-		if instant.upper <= maxSequence {
-			e.candidates = append(e.candidates, instant)
-		}
-		return instant.upper <= maxSequence
-	})
 }
 
 func (e *evidence) addCandidate(added candidate) {
@@ -149,9 +137,6 @@ func (e *evidence) selectCut(ctx context.Context, ranges keyrange.Set, minSequen
 		c, err := e.checkCandidate(ctx, instant, ranges)
 		if errors.Is(err, errChanged) {
 			e.candidates = slices.Delete(e.candidates, index, index+1)
-			if instant.anchor != nil {
-				e.refuted = append(e.refuted[max(len(e.refuted)-policy.MaxRunningRoundCount, 0):], instant)
-			}
 		} else if !errors.Is(err, errTooFewSamples) {
 			return c, err
 		}

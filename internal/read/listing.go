@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // MaxStrictPartitionCount is the most partitions of a strictly serializable listing.
@@ -63,6 +65,8 @@ func (r Reader) openListingSession(ctx context.Context, scan Scan, options Optio
 			return s, err
 		}
 	}
+	s.startAdvancingIdleClocks(ctx)
+	r.Partitions.RecordRangeRead(scan.Keys) // The cut covers more than the first page.
 	err = r.newCutSearch(ctx, s, options).readAtCut(ctx, func(atCut *Session) error {
 		s = atCut
 		segments, _ := s.cut.findSegments([]keyrange.Range{scan.Keys})
@@ -109,7 +113,7 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 	if err := s.sealAppends(ctx); err != nil {
 		return err
 	}
-	snapshot := s.coverCommits()
+	snapshot := s.coverCommits(ctx)
 	groups := make([][]exclusion, len(s.pins))
 	err := background.RunParallel(ctx, len(s.pins), func(ctx context.Context, index int) (err error) {
 		groups[index], err = s.reader.listExclusions(ctx, s.pins[index], snapshot.Timestamp)
@@ -140,27 +144,85 @@ func addID(ids []tree.TransactionID, id tree.TransactionID) []tree.TransactionID
 	return append(ids, id)
 }
 
-// coverCommits returns a snapshot with every commit that the session has seen. It names the
-// committed intents above all versions, so that the snapshot of one head needs no PUT.
-func (s *Session) coverCommits() *Snapshot {
-	timestamp := s.minTimestamp
-	for _, p := range s.pins {
-		if len(p.reads) > 0 { // An anchor may be only a status object.
-			timestamp = max(timestamp, p.view.MaxCommitTimestamp)
-		}
+// coverCommits returns a snapshot with every commit that the session has seen. It names the commits above
+// its timestamp, so that it needs no PUT in one head, and none in several heads that are all being written.
+func (s *Session) coverCommits(ctx context.Context) (snapshot *Snapshot) {
+	lowest, highest := s.getTimestampBounds()
+	if snapshot, err := s.listCommitsAbove(ctx, lowest); err == nil && len(snapshot.Included) <= maxListedCount {
+		return snapshot
 	}
-	snapshot := NewSnapshot(timestamp)
-	for _, p := range s.pins {
-		for _, id := range p.observed {
-			if committedAt := p.statuses[id].Timestamp; committedAt > timestamp {
-				snapshot.Included, snapshot.MaxTimestamp = addID(snapshot.Included, id), max(snapshot.MaxTimestamp, committedAt)
-			}
-		}
-	}
-	if len(snapshot.Included) > maxListedCount {
+	if snapshot = s.listIntentsAbove(highest); len(snapshot.Included) > maxListedCount {
 		return NewSnapshot(snapshot.MaxTimestamp)
 	}
 	return snapshot
+}
+
+// getTimestampBounds returns the timestamps that a snapshot of the session can have. No version in its
+// heads is above highest. lowest is the lowest of their clocks that is recent and not below a history floor.
+func (s *Session) getTimestampBounds() (lowest, highest uint64) {
+	pins := slices.DeleteFunc(slices.Clone(s.pins), func(p *pin) bool { return len(p.reads) == 0 }) // An anchor may be only a status object.
+	highest, limit := s.minTimestamp, s.minTimestamp
+	for _, p := range pins {
+		if highest = max(highest, p.view.MaxCommitTimestamp); p.view.IsPartial() { // It does not list its commits.
+			limit = max(limit, p.view.MaxCommitTimestamp)
+		}
+		limit = max(limit, p.view.HistoryFloors.GetMinTimestamp(p.view.Keys, head.FloorFilter{IncludesRecords: true}))
+	}
+	lowest, maxAge := highest, uint64(s.reader.Store.GetDelay(policy.RecentCommitAge).Microseconds())
+	for _, p := range pins {
+		if clock := p.view.Clock; clock >= limit && clock+maxAge >= highest {
+			lowest = min(lowest, clock)
+		}
+	}
+	return lowest, highest
+}
+
+// startAdvancingIdleClocks starts the PUTs that fixSnapshot will need, so that they overlap the search for a cut. No result depends on them.
+func (s *Session) startAdvancingIdleClocks(ctx context.Context) {
+	timestamp, _ := s.getTimestampBounds()
+	for _, p := range s.pins {
+		if p.view.Clock < timestamp && s.reader.Partitions.Peers == nil {
+			s.reader.startPrefetch(ctx, func(ctx context.Context) error {
+				_, err := s.reader.Partitions.AdvanceContendedClock(ctx, p.view, p.view.Keys.Start, timestamp)
+				return err
+			})
+		}
+	}
+}
+
+// listIntentsAbove returns the snapshot at timestamp that includes the committed intents that the session has seen.
+func (s *Session) listIntentsAbove(timestamp uint64) *Snapshot {
+	snapshot := NewSnapshot(timestamp)
+	for _, p := range s.pins {
+		for _, id := range p.observed {
+			snapshot.includeCommit(id, p.statuses[id].Timestamp)
+		}
+	}
+	return snapshot
+}
+
+// listCommitsAbove is listIntentsAbove that includes the versions and range deletions too.
+func (s *Session) listCommitsAbove(ctx context.Context, timestamp uint64) (*Snapshot, error) {
+	var mutex sync.Mutex
+	snapshot := s.listIntentsAbove(timestamp)
+	includeCommit := func(id tree.TransactionID, committedAt uint64) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		snapshot.includeCommit(id, committedAt)
+	}
+	return snapshot, background.RunParallel(ctx, len(s.pins), func(ctx context.Context, index int) (err error) {
+		p := s.pins[index]
+		for _, keys := range p.getRanges() {
+			err = errors.Join(err, s.reader.visitCommitsBetween(ctx, partition.Segment{Keys: keys, View: p.view}, timestamp, p.view.MaxCommitTimestamp, includeCommit))
+		}
+		return err
+	})
+}
+
+func (s *Snapshot) includeCommit(id tree.TransactionID, timestamp uint64) {
+	if timestamp > s.Timestamp {
+		s.Included, s.MaxTimestamp = addID(s.Included, id), max(s.MaxTimestamp, timestamp)
+	}
 }
 
 // listExclusions advances the clocks of p's reads to timestamp. It returns the writers

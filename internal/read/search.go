@@ -42,9 +42,6 @@ type cutSearch struct {
 	replies                       chan sampleReply
 	closed                        chan struct{}
 	roundCount, runningRoundCount int
-	// superseded receives the replies that the cache withholds from a round. subscriptions ends that, by start key.
-	superseded    chan *partition.View
-	subscriptions map[string]func()
 }
 
 // sampleReply is a sample or, if that has no view, the end of round.
@@ -67,7 +64,6 @@ type target struct {
 func (r Reader) newCutSearch(ctx context.Context, first *Session, options Options) *cutSearch {
 	q := &cutSearch{reader: r, options: options, minSequence: first.pins[0].loadedAt, replies: make(chan sampleReply), closed: make(chan struct{})}
 	q.evidence, q.isContended, q.barriers = newEvidence(r.Partitions.Objects, r.Partitions.GetSequence), first.countChangingHeads() > 1, r.newBarriers()
-	q.superseded, q.subscriptions = make(chan *partition.View, maxSampleCount), map[string]func(){}
 	q.addSession(ctx, first)
 	return q
 }
@@ -109,14 +105,6 @@ func (q *cutSearch) hasSample(view *partition.View) bool {
 	return slices.ContainsFunc(q.samples, func(known sample) bool { return known.view == view })
 }
 
-func (q *cutSearch) closeSearch() {
-	q.barriers.releaseBarriers()
-	close(q.closed)
-	for _, unsubscribe := range q.subscriptions {
-		unsubscribe()
-	}
-}
-
 // receiveSample is addSample with the final statuses that the instance knows for the intents of received.
 func (q *cutSearch) receiveSample(received sample) {
 	var statuses []head.Status
@@ -136,7 +124,8 @@ func (q *cutSearch) receiveSample(received sample) {
 // cut, with the ranges that use has read too, for as long as use returns errChanged.
 func (q *cutSearch) readAtCut(ctx context.Context, use func(*Session) error) error {
 	r := q.reader
-	defer q.closeSearch()
+	defer close(q.closed)
+	defer q.barriers.releaseBarriers()
 	for failureCount := 0; ; failureCount++ {
 		c, err := q.findCut(ctx)
 		if err != nil {
@@ -210,11 +199,6 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 	if spacing != isSequential && q.runningRoundCount < policy.MaxRunningRoundCount && !r.Overload.IsOverloaded() {
 		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
 		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
-		for _, t := range targets {
-			if q.subscriptions[t.start] == nil {
-				q.subscriptions[t.start] = r.Partitions.SubscribeToSupersededViews(t.start, q.superseded)
-			}
-		}
 	}
 	for round := q.startRound(ctx, targets, freshness); ; {
 		select {
@@ -229,15 +213,13 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 				continue
 			}
 			q.receiveSample(reply.sample)
-		case view := <-q.superseded:
-			q.receiveSample(sample{view, r.Partitions.GetSequence()})
+			if c, err := q.checkCandidates(ctx); c != nil || err != nil {
+				return c, err
+			}
 		case <-due:
 			return nil, nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
-		}
-		if c, err := q.checkCandidates(ctx); c != nil || err != nil {
-			return c, err
 		}
 	}
 }

@@ -12,6 +12,9 @@ var readMutations = []Mutation{
 	{"cursor-includes-unseen-range-deletion", scenarios, "TestCursorExcludesLaterRangeDeletionBelowItsTimestamp", []Edit{
 		{"internal/read/listing.go", `visit(deletion.Transaction, deletion.Timestamp)`, ``},
 	}},
+	{"cursor-omits-version-above-its-timestamp", scenarios, "TestCursorOverRecentlyWrittenHeadsNeedsNoPut", []Edit{
+		{"internal/read/listing.go", `timestamp, p.view.MaxCommitTimestamp, includeCommit)`, `timestamp, timestamp, includeCommit)`},
+	}},
 	{"listing-follows-timestamp-order", scenarios, "TestRangeReadFollowsRealTimeAtAnyClockOffset", []Edit{
 		{"internal/read/listing.go", `countHeads(segments) > MaxStrictPartitionCount`, `countHeads(segments) > 1`},
 	}},

@@ -117,6 +117,7 @@ func TestCursorExcludesLaterCommitsBelowItsTimestamp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				c.operator.commitValues("b1=old")
+				time.Sleep(time.Second) // The listing advances only the clock of an idle head.
 				c.operator.commitValues("a1=old", "a2=old", "a3=old")
 				reader, writer := c.openInstance(), c.openInstance(withSlowClock)
 				advance := reader.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
@@ -141,6 +142,7 @@ func TestCursorExcludesLaterRangeDeletionBelowItsTimestamp(t *testing.T) {
 	for _, isCompacted := range []bool{false, true} {
 		runScenario(t, threePartitions, func(c *cluster) {
 			c.operator.commitValues("b1=old", "b2=old")
+			time.Sleep(time.Second) // The listing advances only the clock of an idle head.
 			c.operator.commitValues("a1=old")
 			reader, deleter := c.openInstance(), c.openInstance(withSlowClock)
 			advance := reader.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
@@ -172,6 +174,26 @@ func TestPageOfOneHeadWithCommittedIntentNeedsNoPut(t *testing.T) {
 		requireEqual(c.t, "putCount", len(reader.GetRequests(matchPut)), 0)
 		requireEqual(c.t, "listing from an older cache", second.listRemainder(query, first), expected)
 		c.operator.commitValues("a3=later", "a6=later")
+		c.compactDatabase()
+		requireEqual(c.t, "listing from the trees", c.openInstance().listRemainder(query, first), expected)
+	}, withSmallNodes)
+}
+
+// The cursor has the clock of a's head as its timestamp, and names the later commits in b's.
+func TestCursorOverRecentlyWrittenHeadsNeedsNoPut(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues("b1=old", "b2=old", "b3=old")
+		reader, query := c.openInstance(), ledger.Query{End: "c", Limit: 1}
+		c.operator.commitValues("a1=old", "a2=old")
+		c.operator.commitValues("b1=new", "b2="+absent)
+		c.operator.commitValues("b4=new")
+		reader.ClearRequests()
+		first := reader.listPage(query, "")
+		const expected = "a1=old a2=old b1=new b3=old b4=new"
+		requireEqual(c.t, "listing", reader.listRemainder(query, first), expected)
+		requireEqual(c.t, "putCount", len(reader.GetRequests(matchPut)), 0)
+		c.openInstance(withSlowClock).commitValues("a2=later")
+		c.operator.commitValues("b1=later", "b2=later", "b3="+absent)
 		c.compactDatabase()
 		requireEqual(c.t, "listing from the trees", c.openInstance().listRemainder(query, first), expected)
 	}, withSmallNodes)

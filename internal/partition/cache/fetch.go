@@ -79,7 +79,7 @@ func (h storedHead) FetchView(ctx context.Context, beginRequest func() (uint64, 
 	if cached == nil || view.Head != cached.Head || view.HasAbsorbed {
 		h.observer.NoticeFetchedLinks(view)
 	}
-	if view = h.storeFetchedView(view); len(view.Intents) > 0 {
+	if view = h.StoreView(view); len(view.Intents) > 0 {
 		h.observer.NoticeFetchedIntents(view)
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
-	"github.com/nuvola-fleet/ledger/internal/base/keyed"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -36,8 +35,6 @@ type Heads struct {
 	// fetches has the lock of each head. A change of a head's entry in views needs it too.
 	fetches *delivery.Fetches[delivery.View]
 	views   *Cache[string, *delivery.View]
-	// subscribers belongs to SubscribeToSupersededViews.
-	subscribers keyed.Map[[]chan<- *delivery.View]
 }
 
 // NewHeads returns an empty cache of at most budget bytes.
