@@ -21,3 +21,6 @@ The first reads of such a key look up its status, which is one more round trip, 
 So only the intent of one small insert waits, never one in a combined head, and only after its instance has committed 24 of them: a command or a quiet application resolves at once.
 
 No stored field marks these intents. Others recognise them by their shape, and so also leave an abandoned insert alone until a batch or a call for its key meets it.
+
+They also made `abandoned` report a growing backlog in short runs. In 240 s at scale 0.01, the count of all intents rose for 50 s and then stayed between 2,000 and 2,440.
+The oldest abandoned intent was 3.3 s old, and the benchmark now judges that age.

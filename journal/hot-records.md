@@ -64,7 +64,36 @@ It costs raw keys 15% of their rate. At 10 calls per second it lowers their p99 
 A later run fell to 4 commits per second. A Prewrite that the watermark had refused was listed twice, so the call seemed to write something else in each run, and ended up taking a lock.
 One lock among 300 racers turns combining on, and they do not recover from that. With the list corrected, seeds 1 to 4 commit 21 to 25 per second in the 25 s after a warm-up of 10 s, at 65 to 97 requests each.
 
-Advisory locks stay for what neither kind of turn serves: transactions on many heads, slow closures, and calls that lose to blind writers without an owner.
+## Calls that arrive together
+
+300 writers that start at once have one ticket. All of them prewrote, raced for a second, dropped their intents and backed off, over and over. Through a combiner such a round takes
+about 30 requests. `hot-closure --api table`, in a window of 24 to 40 s after a warm-up of 4:
+
+| Rule | Commits/s | Requests each |
+| --- | --- | --- |
+| Before | 23.6 | 128 |
+| A lost round postpones the ticket (12 s window) | 26.8 | 93. The winners then report no wait, so new calls overtake |
+| The backoff follows the count of intents, and only the last 240 ms of tickets race | 15.2 | 73 |
+| A call skips its round if it sees 8 older rivals, with a narrow admission too | 15.1 | 62 |
+| The same, with admission from 90% of the winner's age | 19.9 | 54 |
+| And the median age of five winners | 20.4 | 55. Removed |
+| Instead, 10 rivals, and a Prewrite carries the Resolves of those that have ended | 20.7 | 50 |
+| **16 rivals, and backoffs of up to 4 s** (after a warm-up of 20 s) | 23.0 | 38 |
+
+Wrong guess: that a narrow admission saves requests. In a closed loop the tickets are as far apart as the last commits were, so a low rate repeats itself.
+Sleeping for three quarters of the wait instead of half saves 2 requests, and costs raw keys 3 commits per second. Raw keys have 24.9 and 19 requests, against 26.0 and 20 before.
+
+Of the 38 requests, about 11 are races, 7 checks of the ticket, 13 the Prewrite and its polls, 3 the combiner's and 3 the poll for `ledger top`. A window that includes the first 15 s still misses the limit of 40.
+
+## Why there are three places for one queue
+
+Turns, tickets and advisory locks all order calls by age, and differ in where the order is kept. None can replace another:
+
+| Kept in | Cannot serve |
+| --- | --- |
+| An owner's memory | Store-only mode: a turn through a combiner takes four round trips, so 5 per second |
+| The winner's ID | A slow closure, or one beside blind writers: it excludes nobody, so they never win |
+| Advisory locks | A hot key: each handover takes three round trips, so 4 per second |
 
 ## Writes without reads
 
@@ -76,8 +105,9 @@ Advisory locks stay for what neither kind of turn serves: transactions on many h
 | 10 abandoned transactions of 100 KB per second, store-only | Publish p99 3,210 ms | 746 ms | Half of a head's intent space is for small requests |
 | Three rewrites of 20 keys in two combined heads | 1,630 ms | 1,545; 860-1,090 | A retry races beside the combiner; also, an invalidated attempt ends at once |
 
-In about 6% of the runs of the first row, the p99 is 1.1 to 1.7 s. In two traces the slow calls were those of the first 1.5 s, while the instances still chose different status objects.
-Applying blocked Commits before blocked Prewrites, and learning from blockers that had ended, gained nothing: 8 of 120 runs against 7.
+In about 6% of the runs of the first row, the p99 was 1.1 to 1.7 s. Wrong guess: that the instances took long to agree on a status object. Applying blocked Commits before blocked Prewrites,
+and learning from blockers that had ended, gained nothing. The store had no latency while the peers started, so the first slow replies counted as refusals, and the owners paced their GETs by 300 to 750 ms.
+A reply is now overdue no sooner on a fast store, and 48 runs had a p99 of at most 471 ms.
 
 Overwrites of contended keys in two partitions still conflict in one of them. Turns give them 8 to 10 commits per second, and locks about 3.
 Stacking their intents was rejected on paper. With two status objects, the lower timestamp can flip last, after a reader has seen the higher one without it. With one, the Resolves must apply

@@ -74,10 +74,36 @@ Appends:
 - Each read sent its own overlapping rounds. With 16 status objects a page took 230 GETs. A round now accepts another read's GET that is younger than three quarters of the interval, which gave 119. Three later runs of Ranges had a write p90 of 693 to 761 ms without owners.
 - Polling a combined head at once for a posted clock advance lowered that step's median from 103 to 79 ms, and left its p90 at 190.
 
+## Faster first pages
+
+Pages without owners. Each range has 12 runs of 40 pages.
+
+| Change, each on top of the last | p50, ms | p90, ms |
+| --- | --- | --- |
+| Before (2 runs) | 336-344 | 599-704 |
+| **The cursor takes the lowest recent clock and names the commits above it. Idle heads are advanced during the search. Three heads are sampled every 5 ms** | 202-255 | 328-553 |
+| The search also gets the replies that the cache supersedes, and retries refuted instants with them | 182-257 | 287-570 |
+| Eight heads are sampled every 5 ms too, for 500 ms | 172-217 | 262-400 |
+
+The third row is the commit "Let racers see their rivals, and sample superseded replies". In 24 runs it lowered the count of pages above 350 ms from 151 to 135, so I removed it. The fourth takes 1,600 GETs per second and read.
+
+Wrong guess: that the sampling was still too coarse. Three quarters of the slow pages came after second 5, when the two heads had split into about seven. A combiner then
+no longer puts several commits into one revision, and only a seventh of them flip on the anchor.
+
+## Dedicated status objects
+
+Each attempt drew one of 16 at random, so a page of pending appends needed an instant without a flip on 15 heads. The status object now follows from the partition of the append,
+or else from that of most writes. It takes half as many requests as that partition, so it is never the busier one. `listing --status dedicated`, one run each, p99 in ms:
+
+| Mode | Status object | Newest page | Random page | Append |
+| --- | --- | --- | --- | --- |
+| Store-only | Random | 1,833 | 2,391 | |
+| | **By partition** | 348 | 359 | 537 |
+| Peers | Random | 950 | 1,764 | 611 |
+| | **By partition** | 301 | 507 | 253 |
+
 ## Limits found
 
-- A first page over two busy heads without owners has a p90 of about 600 ms: 480 to 500 for the cut, and up to 190 to advance the clocks through a combiner. Unshared GETs every 5 ms brought the
-  first part to 325 ms. Naming the newest versions in the cursor would remove the second, but lowers its timestamp towards the floors of erasures. Neither is built.
 - Delayed appends commit with their earlier timestamps, often below the reader's last entry, and the read then starts again. A release could advance the clock first.
 
 ## First reads

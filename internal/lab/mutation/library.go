@@ -55,7 +55,7 @@ var libraryMutations = []Mutation{
 		{"internal/read/listing.go", `snapshot.StableTimestamp = min(snapshot.StableTimestamp, excluded.minTimestamp-1)`, ``},
 	}},
 	{"cursor-in-one-head-accepts-committed-intent", scenarios, "TestCursorInOneHeadIncludesCommittedIntent", []Edit{
-		{"internal/read/listing.go", `committedAt > timestamp {`, `false {`},
+		{"internal/read/listing.go", `snapshot.includeCommit(id, p.statuses[id].Timestamp)`, `_ = id`},
 	}},
 	{"any-intent-completes-prewrite", scenarios, "TestIntentOfAnotherPartDoesNotCompletePrewrite", []Edit{
 		{"internal/txn/prewrite.go", ` && in.HasWriteIn(p.writes[0].GetRoutingRange())`, ``},

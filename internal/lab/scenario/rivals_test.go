@@ -1,21 +1,30 @@
 package scenario_test
 
 import (
+	"cmp"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// openRacer returns an instance that has just lost a race for the key a, so that its next call has a ticket.
-func (c *cluster) openRacer() *instance {
-	racer := c.openInstance(withLongExpiry)
-	loser := racer.pauseBeforeFlip(appendSuffix("a", ""))
-	c.operator.commitTransaction(appendSuffix("a", ""))
-	loser.resumeFlip().requireCommit()
-	return racer
+// pauseRacer returns a call of rewriteAndInsert that has its intent. Its first run only loses a race, which gives it a ticket.
+func (c *cluster) pauseRacer(racer *instance, index int) *call {
+	runCount := 0
+	return racer.pauseBeforeFlip(func(tx *ledger.Tx) error {
+		if runCount++; runCount > 1 {
+			return rewriteAndInsert(index)(tx)
+		}
+		pause := <-racer.beforeFlip
+		racer.beforeFlip <- func() {
+			c.operator.commitTransaction(appendSuffix("a", ""))
+			racer.beforeFlip <- pause
+		}
+		return appendSuffix("a", "")(tx)
+	})
 }
 
 func rewriteAndInsert(index int) closure {
@@ -26,20 +35,15 @@ func TestRacerSkipsPrewritesBehindManyOlderRivals(t *testing.T) {
 	for rivalCount, expectsPrewrite := range map[int]bool{policy.MaxRivalCount - 1: true, policy.MaxRivalCount: false} {
 		runScenario(t, threePartitions, func(c *cluster) {
 			c.operator.commitValues("a=0")
-			rival := c.openRacer()
-			commits := rival.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+			var oldest *call
 			for index := range rivalCount {
-				rival.startTransaction(rewriteAndInsert(index))
+				oldest = cmp.Or(oldest, c.pauseRacer(c.openInstance(withLongExpiry), index))
 			}
-			time.Sleep(6 * scenario.RoundTrip)
-			requireEqual(c.t, "intentCount", len(c.loadHead("b").Intents), rivalCount)
 			racer := c.openInstance()
-			own := racer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
 			last := racer.startTransaction(rewriteAndInsert(rivalCount))
-			time.Sleep(6 * scenario.RoundTrip)
+			time.Sleep(10 * scenario.RoundTrip)
 			requireEqual(c.t, "hasPrewritten", len(racer.GetRequests(c.matchHead(scenario.MethodPut, "b"))) > 0, expectsPrewrite)
-			commits.ReleaseRequests()
-			own.ReleaseRequests()
+			oldest.resumeFlip().requireCommit()
 			last.requireCommit()
 		})
 	}
@@ -48,9 +52,9 @@ func TestRacerSkipsPrewritesBehindManyOlderRivals(t *testing.T) {
 func TestPrewriteOfRacerResolvesOnlyEndedRivals(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=0")
-		pending := c.openRacer().pauseBeforeFlip(rewriteAndInsert(1))
-		winner := c.openRacer()
-		committed := winner.pauseBeforeFlip(rewriteAndInsert(2))
+		pending := c.pauseRacer(c.openInstance(withLongExpiry), 1)
+		winner := c.openInstance(withLongExpiry)
+		committed := c.pauseRacer(winner, 2)
 		winner.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
 		committed.resumeFlip().requireCommit()
 		c.openInstance().pauseBeforeFlip(rewriteAndInsert(3))

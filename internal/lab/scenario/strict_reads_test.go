@@ -438,9 +438,13 @@ func TestPausedReaderDelaysWritersBrieflyAndReadsOneState(t *testing.T) {
 		c.operator.commitTransaction(transfer)
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("c", "d")
 		matchA := c.matchHead(scenario.MethodGet, "a")
-		pause := reader.HoldRequests(scenario.MatchAfter(matchPut, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
+		matchBarrier := func(request scenario.Request) bool {
+			next, err := head.DecodeAnyHead(request.Body)
+			return err == nil && len(next.Intents) > 0
+		}
+		pause := reader.HoldRequests(scenario.MatchAfter(matchBarrier, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
 		// Each cut outlasts the interval between the combiner's PUTs, so that none succeeds without barriers.
-		reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 3*scenario.RoundTrip)
+		reader.DelayReplies(matchGet, 3*scenario.RoundTrip)
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
 		c.waitForMatch(pause)
 		requireEqual(c.t, "barrierCount", len(c.loadHead("a").Intents), 1)
