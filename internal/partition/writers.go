@@ -2,6 +2,7 @@ package partition
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -43,6 +44,16 @@ func (m *Manager) LoadKeyForWrite(ctx context.Context, key string, freshness Fre
 		return m.LoadHeadForWrite(ctx, key, freshness)
 	}
 	return m.LoadPartialView(ctx, head.Extent{Keys: keyrange.ForKey(key)}, freshness)
+}
+
+// HasRevisionAges reports whether LoadRevisionAge is probably exact for key. A head with replicas is busy and has a lasting owner.
+func (m *Manager) HasRevisionAges(key string) bool {
+	return m.Peers != nil && len(m.Peers.GetSliceMap(m.Directory.FindKnownStart(key)).Slices) > 0
+}
+
+// LoadRevisionAge returns a lower bound of the time since the head of key reached revision. It needs peer mode.
+func (m *Manager) LoadRevisionAge(ctx context.Context, key string, revision uint64) (time.Duration, error) {
+	return m.Peers.LoadRevisionAge(ctx, m.Directory.FindKnownStart(key), key, revision)
 }
 
 // NewAttemptSubmission is NewSubmission for a request of an attempt whose status object is status.

@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -52,6 +53,9 @@ func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View,
 	})
 	if err != nil {
 		return 0
+	}
+	if state := a.call.idempotency; state != nil && slices.ContainsFunc(checks, func(check head.Write) bool { return check.Key == state.RecordKey }) {
+		state.wasRecordAbsent.Store(true)
 	}
 	return recent.Revision
 }

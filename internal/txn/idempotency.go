@@ -1,10 +1,12 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -43,8 +45,8 @@ type IdempotencyKey struct {
 //   - Every write of a record is conditional on its previous state. A refusal
 //     therefore invalidates every Commit and Prewrite that was built before it.
 //   - Every call that has failed began at least the age of a refusal before that was stored.
-//   - A call commits over a refusal only if its first read of the head had that refusal, and ended within
-//     its age. The call then began after every failed one. That compares durations, so no clock offset matters.
+//   - A call commits over a refusal only if that was stored before the call was as old as the refusal's age. The call then began
+//     after every failed one. Its first read of the head, or the head's owner, shows that. Only durations are compared, so no clock offset matters.
 type Idempotency struct {
 	IdempotencyKey
 	// priority is the convergent time at which the call began.
@@ -52,6 +54,7 @@ type Idempotency struct {
 	// freshness is that of the next RunTransaction. The first one shares the GET of firstView.
 	freshness partition.Freshness
 	// firstView is the record's head when the call began. It and the next two fields are set before hasFirstView is closed.
+	// hasFirstView is nil if the call asks the head's owner instead.
 	firstView         *partition.View
 	firstViewErr      error
 	firstReadDuration time.Duration
@@ -64,6 +67,8 @@ type Idempotency struct {
 	latestStart time.Time
 	// ordinaryDigest is that of the value at LegacyKey, once that is known not to be a record.
 	ordinaryDigest head.Digest
+	// wasRecordAbsent means that the last absence check has found no record.
+	wasRecordAbsent atomic.Bool
 	// hasFailed means that the closure or a condition has failed on consistent reads.
 	hasFailed bool
 	// isRefusing means that the call is writing its refusal.
@@ -77,11 +82,13 @@ type Idempotency struct {
 func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
 	state := &Idempotency{
 		IdempotencyKey: key, latestStart: key.StartedAt, priority: r.store.GetConvergentMicros(),
-		freshness: r.partitions.RequireFresh(), hasFirstView: make(chan struct{}),
+		freshness: r.partitions.RequireFresh(),
 	}
-	loadContext, cancel := context.WithCancel(ctx)
-	defer cancel()
-	r.newCall(state).startLoadingFirstView(loadContext)
+	if r.Settings.DedicatedStatus || !r.partitions.HasRevisionAges(key.RecordKey) { // With dedicated status a refusal starts as an intent.
+		loadContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		r.newCall(state).startLoadingFirstView(loadContext)
+	}
 	commit, outcome := runCall(state)
 	// After errSlowFirstRead, a refusal with a higher age lets the next call from an equally slow process commit.
 	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
@@ -102,12 +109,26 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 // startLoadingFirstView reads the record's head beside the closure. The plan of the commit shares that GET.
 func (c *call) startLoadingFirstView(ctx context.Context) {
 	state := c.idempotency
-	c.Tasks.StartGoroutine(func(context.Context) {
+	state.hasFirstView = make(chan struct{})
+	c.Tasks.StartRequest(func() {
 		defer close(state.hasFirstView)
 		state.firstView, state.firstViewErr = c.partitions.LoadKeyForWrite(ctx, state.RecordKey, c.getPlanFreshness())
-		// The monotonic clock stops while the machine is suspended, and the wall clock can step back.
-		state.firstReadDuration = max(time.Since(state.StartedAt), time.Since(state.StartedAt.Round(0)))
+		state.firstReadDuration = state.getAge()
 	})
+}
+
+// getAge returns an upper bound of the time since the call began. The monotonic clock stops while the machine is suspended, and the wall clock can step back.
+func (k *IdempotencyKey) getAge() time.Duration {
+	return max(time.Since(k.StartedAt), time.Since(k.StartedAt.Round(0)))
+}
+
+// measureFirstRead returns the duration of the first read, or an estimate if the call makes none.
+func (c *call) measureFirstRead() time.Duration {
+	if c.idempotency.hasFirstView == nil {
+		return c.store.GetRoundTrip()
+	}
+	<-c.idempotency.hasFirstView
+	return c.idempotency.firstReadDuration
 }
 
 // addRecordWrites makes t write the record, on condition that it is as the call last read it, or absent.
@@ -117,8 +138,7 @@ func (c *call) addRecordWrites(ctx context.Context, t *Transaction) error {
 	if state.isRefusing && state.IsFailureFinal && state.isRefusalOwn {
 		value = newFinalRefusal(state.RequestDigest)
 	} else if state.isRefusing {
-		<-state.hasFirstView
-		if err := background.SleepFor(ctx, policy.GetRefusalAge(state.firstReadDuration)-time.Since(state.latestStart)); err != nil {
+		if err := background.SleepFor(ctx, policy.GetRefusalAge(c.measureFirstRead())-time.Since(state.latestStart)); err != nil {
 			return err
 		}
 		value = record{refusalAge: time.Since(state.latestStart), nonce: c.Settings.GetRandom()}
@@ -144,6 +164,9 @@ func (c *call) checkRefusalPrecedesCall(ctx context.Context) error {
 	if state.refusalAge == 0 {
 		return nil
 	}
+	if state.hasFirstView == nil {
+		return c.checkRefusalAtOwner(ctx)
+	}
 	if <-state.hasFirstView; state.firstViewErr != nil {
 		return state.firstViewErr
 	}
@@ -162,6 +185,37 @@ func (c *call) checkRefusalPrecedesCall(ctx context.Context) error {
 		return errSlowFirstRead
 	}
 	return nil
+}
+
+// checkRefusalAtOwner is checkRefusalPrecedesCall without a first view.
+func (c *call) checkRefusalAtOwner(ctx context.Context) error {
+	state := c.idempotency
+	if state.getAge() < state.refusalAge {
+		return nil
+	}
+	if state.refusal.Revision == 0 {
+		return errSlowFirstRead
+	}
+	storedAge, err := c.partitions.LoadRevisionAge(ctx, state.RecordKey, state.refusal.Revision)
+	switch {
+	case err != nil:
+		return cmp.Or(ctx.Err(), errSlowFirstRead)
+	case state.getAge()-storedAge >= state.refusalAge:
+		return errSuperseded
+	}
+	return nil
+}
+
+// mayHaveRecord reports whether a run that has failed with outcome reads the record. If its absence
+// check has just missed that, the condition of the refusal that follows is enough to find a concurrent commit.
+func (c *call) mayHaveRecord(outcome error) bool {
+	return !c.idempotency.wasRecordAbsent.Swap(false) || c.idempotency.isRecordCondition(outcome) || !errors.As(outcome, new(*ConditionError))
+}
+
+// isRecordCondition reports whether outcome is a failed condition of the record itself.
+func (k *IdempotencyKey) isRecordCondition(outcome error) bool {
+	condition, isCondition := errors.AsType[*ConditionError](outcome)
+	return isCondition && (condition.Key == k.RecordKey || condition.Key == k.LegacyKey+keyrange.RecordMarker)
 }
 
 // findReplay reads the record after a run that ended with outcome. It returns the
@@ -185,8 +239,7 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 	default:
 		return Commit{Timestamp: entry.Timestamp, Transaction: entry.Transaction, IsReplay: true, Result: stored.result}, nil
 	}
-	condition, isCondition := errors.AsType[*ConditionError](outcome)
-	if isCondition && (condition.Key == state.RecordKey || condition.Key == state.LegacyKey+keyrange.RecordMarker) {
+	if state.isRecordCondition(outcome) {
 		return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
 	}
 	return Commit{}, nil

@@ -265,7 +265,7 @@ func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commi
 // call's commit if the idempotency key has one, else outcome if the reads that led
 // to it were consistent. If a condition failed, they must have lasted until then.
 func (c *call) confirmOutcome(ctx context.Context, t *Transaction, outcome error, isCondition bool) (Commit, error) {
-	if c.idempotency != nil {
+	if c.idempotency != nil && c.mayHaveRecord(outcome) {
 		if replay, err := c.findReplay(ctx, outcome); err != nil || replay.IsReplay {
 			return replay, err
 		}

@@ -51,6 +51,7 @@ type revisionCache struct {
 	mutex        sync.Mutex
 	revisions    *simplelru.LRU[revisionKey, *servedRevision]
 	size, budget int
+	log          revisionLog
 }
 
 func newRevisionCache(budget int) *revisionCache {
@@ -91,6 +92,7 @@ func (c *revisionCache) retainStoredView(view *delivery.View) *servedView {
 	if served == nil {
 		served = &servedRevision{head.NewSlice(view.Head), view.MemorySize}
 		c.retainRevision(served)
+		c.log.recordRevision(view)
 	}
 	return &servedView{servedRevision: served, sequence: view.Sequence, requestedAt: view.RequestedAt, stored: view}
 }

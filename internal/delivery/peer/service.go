@@ -48,6 +48,7 @@ const (
 	methodFollowSlice
 	methodReportLoads
 	methodAnnounceEdit
+	methodReadRevisionAge
 )
 
 // Nodes is the node cache of an instance.
@@ -135,6 +136,7 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.HandleMethod(methodPrepareUnit, "peer.prepare_unit", s.servePreparation)
 	s.Mesh.HandleMoves(s.prepareMove)
 	s.HandleMethod(methodAnnounceEdit, "peer.announce_edit", s.serveEdit)
+	s.handleHeadMethod(methodReadRevisionAge, "peer.read_revision_age", s.serveRevisionAge)
 	s.handleHeadMethod(methodSubmitRequest, "peer.submit_request", s.serveRequest)
 	s.handleHeadMethod(methodSubscribe, "peer.subscribe", s.serveSubscriptions)
 	s.HandleMethod(methodNotify, "peer.notify", s.serveNotification)

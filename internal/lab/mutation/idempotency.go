@@ -44,6 +44,18 @@ var idempotencyMutations = []Mutation{
 	{"slow-call-keeps-refusal-age", scenarios, "TestSlowProcessesCommitAfterFailureInFastOne", []Edit{
 		{"internal/txn/idempotency.go", ` && !errors.Is(outcome, errSlowFirstRead)`, ``},
 	}},
+	{"owner-dates-refusal-by-earlier-revision", scenarios, "TestFailedRepetitionRejectsCallWithoutFirstRead", []Edit{
+		{peerPackage + "/revision_ages.go", `logged.revision >= revision && `, ``},
+	}},
+	{"owner-dates-refusal-by-other-head", peerPackage, "TestRevisionLogNeverOverstatesAnAge", []Edit{
+		{peerPackage + "/revision_ages.go", ` && logged.keys.ContainsKey(key)`, ``},
+	}},
+	{"call-without-first-read-ignores-its-age", scenarios, "TestFailedRepetitionRejectsCallWithoutFirstRead", []Edit{
+		{"internal/txn/idempotency.go", `state.getAge()-storedAge >=`, `-storedAge >=`},
+	}},
+	{"stale-absence-hides-record", scenarios, "TestFailedInsertReplaysCommitThatReplicaHasNotSeen", []Edit{
+		{"internal/txn/idempotency.go", ` || c.idempotency.isRecordCondition(outcome)`, ``},
+	}},
 	{"record-ends-wait", scenarios, "TestIdempotencyRecordEndsNoWait", []Edit{
 		{"internal/read/validate.go", `if s.isAwaited != nil {`, `if false {`},
 	}},
