@@ -2,9 +2,6 @@ package policy
 
 import "time"
 
-// ObservationInterval is the least time between the revisions of a head that a caller records for the validation of its reads.
-const ObservationInterval = Interval(80 * time.Millisecond)
-
 // minGroupCommitCount arrivals at random times have a mean in the first third of an interval with a probability of 1%.
 const minGroupCommitCount = 16
 

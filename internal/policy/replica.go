@@ -10,9 +10,6 @@ const (
 	ReplicaFetchInterval = Interval(25 * time.Millisecond)
 	// OwnerReplyTimeout is how long a replica waits for the owner before it sends a GET too.
 	OwnerReplyTimeout = Timeout(120 * time.Millisecond)
-	// ReplicaHedgeDelay is how long a caller waits before it sends its read to another member too.
-	// That member may have no node of the slice, so the delay allows for three GETs in sequence.
-	ReplicaHedgeDelay = Timeout(3 * ReferenceRoundTrip)
 	// LoadReportCount is how often a validator reports to the owner between two plans of the slices.
 	LoadReportCount = 12
 	// MaxReplicaViewAge bounds the age of a replica's answer to a read that accepts any revision.

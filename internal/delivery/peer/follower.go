@@ -141,7 +141,7 @@ func (f *follower) fetchSlice(ctx context.Context, freshness delivery.Freshness)
 		return view, err
 	}
 	// An overloaded owner refuses the call before any commit. The hedge then serves all reads of the slice, so it gets reserved tokens.
-	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, policy.OwnerReplyTimeout, requestSlice, bypassOwner)
+	view, err := runHedged(overload.WithPriority(ctx, overload.PriorityMaintenance), s, s.store.GetDelay(policy.OwnerReplyTimeout), requestSlice, bypassOwner)
 	if err != nil {
 		return nil, err
 	}

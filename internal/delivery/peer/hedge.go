@@ -6,15 +6,14 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/overload"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // runHedged returns the result of call. After delay it runs hedge too, if the budget permits, and the first success counts.
-func runHedged[Result any](ctx context.Context, s *Service, delay policy.Delay, call, hedge func(context.Context) (*Result, error)) (*Result, error) {
+func runHedged[Result any](ctx context.Context, s *Service, delay time.Duration, call, hedge func(context.Context) (*Result, error)) (*Result, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var hedged atomic.Pointer[Result]
-	timer := time.AfterFunc(s.store.GetDelay(delay), func() {
+	timer := time.AfterFunc(delay, func() {
 		if !s.Overload.TakeToken(overload.GetPriority(ctx), 0) {
 			return
 		}

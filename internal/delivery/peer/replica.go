@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
@@ -41,19 +42,25 @@ func (s *Service) callReplica(ctx context.Context, target replica, method mesh.M
 		e.PutUint(unit)
 		return e.Bytes
 	}
-	return decompressReply(runHedged(ctx, s, policy.ReplicaHedgeDelay, func(ctx context.Context) (*codec.Decoder, error) {
+	return decompressReply(runHedged(ctx, s, s.getHedgeDelay(method), func(ctx context.Context) (*codec.Decoder, error) {
 		return s.CallOwner(ctx, units[target.index], method, addTarget(request, units[target.index]))
 	}, func(ctx context.Context) (*codec.Decoder, error) {
 		member, found := s.Mesh.FindAlternate(units[target.index])
 		if len(units) > 1 {
 			member, found = s.Mesh.FindOwner(units[(target.index+1)%len(units)])
 		}
-		if !found {
+		if !found || s.Overload.IsShortOfCPU() {
 			return nil, ErrNoOwner
 		}
 		s.Telemetry.CountEvent(telemetry.ReplicaHedged)
 		return s.CallMember(ctx, member, method, addTarget(slices.Clip(request), 0))
 	}))
+}
+
+// getHedgeDelay lets a replica bypass its owner first. It grows when all calls are late, because the other member may have no node of the slice.
+func (s *Service) getHedgeDelay(method mesh.Method) time.Duration {
+	bypassDelay := s.store.GetDelay(policy.OwnerReplyTimeout)
+	return bypassDelay + max(bypassDelay, s.Mesh.GetLateDelay(method))
 }
 
 // finishReplicaRequest reads what callReplica has appended, and counts the read.

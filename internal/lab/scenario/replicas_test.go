@@ -152,7 +152,7 @@ func TestLateReadIsHedgedToAnotherMember(t *testing.T) {
 		f.caller.requireValues("a7=" + absent) // It loads the directory.
 		startedAt := time.Now()
 		f.caller.requireValues("a1=1")
-		if elapsed, limit := time.Since(startedAt), time.Duration(policy.ReplicaHedgeDelay)+2*scenario.RoundTrip; elapsed > limit {
+		if elapsed, limit := time.Since(startedAt), time.Duration(2*policy.OwnerReplyTimeout)+2*scenario.RoundTrip; elapsed > limit {
 			c.t.Errorf("the read took %v, expected at most %v", elapsed, limit)
 		}
 		f.caller.requireEvent("replica:hedged")

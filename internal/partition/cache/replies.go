@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 const (
@@ -23,7 +22,7 @@ type replyHistory struct {
 	// view has the highest revision so far, and no Sequence.
 	view       delivery.View
 	receivedAt time.Time
-	// observations are at least policy.ObservationInterval apart, oldest first.
+	// observations are at least a round trip apart, oldest first.
 	observations []observation
 	observedAt   time.Time
 }
@@ -60,7 +59,7 @@ func (r *Replies) RecordReply(view *delivery.View) {
 	if found && previous.view.Keys.ContainsRange(view.Keys) { // The revisions before a merge say nothing about the absorbed keys.
 		next.observations, next.observedAt = previous.observations, previous.observedAt
 	}
-	if time.Since(next.observedAt) >= r.heads.store.GetDelay(policy.ObservationInterval) {
+	if time.Since(next.observedAt) >= r.heads.store.GetSlowRoundTrip() {
 		next.observations = next.observations[max(len(next.observations)+1-maxObservationCount, 0):]
 		next.observations, next.observedAt = append(next.observations, observation{view.Revision, r.heads.GetSequence()}), next.receivedAt
 	}
