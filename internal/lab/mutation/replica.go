@@ -35,10 +35,10 @@ var replicaMutations = []Mutation{
 	{"replica-scans-beyond-its-slice", scenarios, "TestListingAcrossSlicesSurvivesMovesAndDeathsOfReplicas", []Edit{
 		{peerPackage + "/trees.go", `options.Keys = options.Keys.IntersectRange(bounds)`, ``},
 	}},
-	{"replica-reuses-search-of-earlier-buffer", scenarios, "TestReplicaConfirmsEachStrongReadThroughTheOwner", []Edit{
+	{"replica-reuses-search-of-earlier-buffer", scenarios, "TestReplicaSearchesAgainAfterChange", []Edit{
 		{"internal/format/head/slice.go", `tree.SelectEntries(other.Live, keys)`, `tree.SelectEntries(s.Live, keys)`},
 	}},
-	{"replica-reuses-search-of-earlier-tree", scenarios, "TestReplicaSearchesAgainAfterFlush", []Edit{
+	{"replica-reuses-search-of-earlier-tree", scenarios, "TestReplicaSearchesAgainAfterChange", []Edit{
 		{"internal/format/head/slice.go", `s.TreeVersion == other.TreeVersion && `, ``},
 	}},
 	{"slice-retains-changed-entry", "internal/format/head", "TestSliceMatchesItsHeadAfterEachChange", []Edit{

@@ -243,13 +243,17 @@ func TestSlicesFollowReadsAndSplits(t *testing.T) {
 	})
 }
 
-// The replica searches its last revision while it waits for the owner. The key is in the buffer of neither revision.
-func TestReplicaSearchesAgainAfterFlush(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		f := c.openReplicaFleet()
-		f.caller.requireValues("a1=" + absent)
-		f.owner.commitTransaction(insertValue("a1", "1"))
-		c.flushHead("a1")
-		f.caller.requireValues("a1=1")
-	})
+// The replica searches its last revision while it waits for the owner. After a flush, the key is in the buffer of neither revision.
+func TestReplicaSearchesAgainAfterChange(t *testing.T) {
+	for _, isFlushed := range []bool{false, true} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			f := c.openReplicaFleet()
+			f.caller.requireValues("a1=" + absent)
+			f.owner.commitTransaction(joinClosures(putValues("a0=0"), insertValue("a1", "1"))) // The commit record is in the history of a0.
+			if isFlushed {
+				c.flushHead("a1")
+			}
+			f.caller.requireValues("a1=1")
+		})
+	}
 }
