@@ -6,38 +6,12 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
 )
-
-// maxNonBlockingSize is how many bytes a socket accepts at once even if its peer is paused. A
-// caller writes a request itself only within that size, because a write ignores its context.
-const maxNonBlockingSize = socketBufferSize / 16
-
-// client is a connection to one peer.
-type client struct {
-	*link
-	receiveBudget *byteBudget
-	// connected is closed when either dialError or link is set.
-	connected chan struct{}
-	dialError error
-	// release removes the client from its Transport and closes its socket.
-	release context.CancelFunc
-
-	mutex sync.Mutex
-	// calls has the calls that wait for a reply. It is nil once the connection has failed with readError.
-	calls                 map[tag]*pendingCall
-	readError             error
-	callCount, replyCount uint64
-	// maxUnreadSize counts the bytes sent since every request had a reply.
-	maxUnreadSize int
-	// progressAt is the time of the last reply, or of the first request since every request had one.
-	progressAt time.Time
-}
 
 type callResult struct {
 	reply []byte
@@ -86,19 +60,21 @@ func (t *Transport) SendRequest(ctx context.Context, target transport.Endpoint, 
 	return call.reply, call.err
 }
 
-func (c *client) startCall(header transport.Header, request []byte, call *pendingCall) (tag, error) {
+func (c *connection) startCall(header transport.Header, request []byte, call *pendingCall) (tag, error) {
 	c.mutex.Lock()
 	switch unansweredCount := c.callCount - c.replyCount; {
 	case c.readError != nil || unansweredCount >= maxCallCount:
 		defer c.mutex.Unlock()
 		return 0, cmp.Or(c.readError, transport.ErrUnsent)
 	case unansweredCount == 0:
-		c.maxUnreadSize, c.progressAt = 0, time.Now()
+		c.readSize, c.progressAt = c.requestedSize, time.Now()
 	}
 	c.callCount++
-	c.maxUnreadSize += frameHeaderSize + len(request)
-	callTag, mayBlock := newTag(c.callCount, header), c.maxUnreadSize <= maxNonBlockingSize
-	c.calls[callTag] = call
+	callTag, mayBlock := newTag(c.callCount, header), c.countMessageLocked(request)
+	if c.isAccepted {
+		callTag |= reverseFlag
+	}
+	c.calls[callTag], c.requestedSize = call, c.sentSize
 	c.mutex.Unlock()
 	if c.writer.sendMessage(callTag, request, mayBlock) != nil {
 		c.finishCall(callTag, callResult{err: transport.ErrUnsent})
@@ -107,14 +83,14 @@ func (c *client) startCall(header transport.Header, request []byte, call *pendin
 }
 
 // cancelCall returns the time since progressAt. The call counts as unanswered until its reply arrives.
-func (c *client) cancelCall(callTag tag) time.Duration {
+func (c *connection) cancelCall(callTag tag) time.Duration {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	delete(c.calls, callTag)
 	return time.Since(c.progressAt)
 }
 
-func (c *client) finishCall(callTag tag, result callResult) {
+func (c *connection) finishCall(callTag tag, result callResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.progressAt = time.Now()
@@ -124,33 +100,17 @@ func (c *client) finishCall(callTag tag, result callResult) {
 	}
 }
 
-// reserveMessage refuses the reply to a cancelled call.
-func (c *client) reserveMessage(callTag tag, size int) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.calls[callTag] != nil && c.receiveBudget.reserveBytes(size)
-}
-
-func (c *client) releaseMessage(size int) { c.receiveBudget.releaseBytes(size) }
-
-// receiveReplies runs until the connection fails, and then fails the calls.
-func (c *client) receiveReplies(context.Context) {
-	for {
-		replyTag, reply, err := c.reader.readMessage()
-		switch c.releaseMessage(len(reply)); {
-		case err != nil:
-			c.failCalls(err)
-			return
-		case replyTag&refusalFlag != 0:
-			err = transport.ErrRefused
-		case len(reply) == 0:
-			err = transport.ErrOverloaded
-		}
-		c.finishCall(replyTag&^refusalFlag, callResult{reply, err})
+func (c *connection) receiveReply(replyTag tag, reply []byte) {
+	result := callResult{reply: reply}
+	if replyTag&refusalFlag != 0 {
+		result.err = transport.ErrRefused
+	} else if len(reply) == 0 {
+		result.err = transport.ErrOverloaded
 	}
+	c.finishCall(replyTag&^refusalFlag, result)
 }
 
-func (c *client) failCalls(err error) {
+func (c *connection) failCalls(err error) {
 	c.release()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -160,54 +120,47 @@ func (c *client) failCalls(err error) {
 	c.calls, c.readError = nil, err
 }
 
-func (t *Transport) getClient(target transport.Endpoint) *client {
+// getClient returns the connection for calls to target. It dials unless there is one, in either direction.
+func (t *Transport) getClient(target transport.Endpoint) *connection {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if c := t.clients[target]; c != nil {
+	if c := t.clients[target.Key]; c != nil {
+		return c
+	}
+	if c := t.callers[target.Key]; c != nil && c.isDuplex {
 		return c
 	}
 	return t.startClientLocked(target)
 }
 
-func (t *Transport) startClientLocked(target transport.Endpoint) *client {
-	lifetime, cancel := context.WithCancel(t.tasks.GetContext())
-	c := &client{receiveBudget: &t.receiveBudget, connected: make(chan struct{})}
-	c.release = sync.OnceFunc(func() {
-		cancel()
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.clients, target)
-	})
-	t.clients[target] = c
+func (t *Transport) startClientLocked(target transport.Endpoint) *connection {
+	c := t.newConnection(t.tasks.GetContext(), target.Key)
+	t.clients[target.Key] = c
 	t.tasks.StartGoroutine(func(context.Context) {
-		defer close(c.connected)
-		connection, err := t.dialPeer(lifetime, target)
-		if c.dialError = err; err != nil {
-			c.release()
+		stream, err := t.dialPeer(c.ctx, target)
+		if err == nil {
+			c.startReading(stream)
 			return
 		}
-		c.link, c.calls = t.newLink(connection, c), map[tag]*pendingCall{}
-		t.tasks.StartGoroutine(c.receiveReplies) // A new goroutine does not have the large stack of the handshake.
+		c.dialError = err
+		c.release()
+		close(c.connected)
 	})
 	return c
 }
 
-// dialPeer returns a connection that closes when lifetime ends.
-func (t *Transport) dialPeer(lifetime context.Context, target transport.Endpoint) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(lifetime, handshakeTimeout)
+func (t *Transport) dialPeer(ctx context.Context, target transport.Endpoint) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", target.Address)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(lifetime, func() { socket.Close() })
-	connection := tls.Client(configureSocket(socket), t.buildTLSConfig())
-	key, err := runHandshake(ctx, connection)
-	if err != nil {
-		return nil, err
-	}
+	stream := tls.Client(configureSocket(socket), t.buildTLSConfig())
+	key, err := runHandshake(ctx, stream)
 	if key != target.Key {
-		return nil, fmt.Errorf("the key of %s differs from its key in the roster", target.Address)
+		socket.Close()
+		return nil, cmp.Or(err, fmt.Errorf("the key of %s differs from its key in the roster", target.Address))
 	}
-	return connection, nil
+	return stream, err
 }

@@ -2,7 +2,6 @@ package tlsnet
 
 import (
 	"bufio"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -72,7 +71,7 @@ func (m *partialMessage) takeFragment() []byte {
 // receiver decides, by its first frame header, whether a message gets any memory.
 type receiver interface {
 	reserveMessage(messageTag tag, size int) bool
-	releaseMessage(size int)
+	releaseMessage(messageTag tag, size int)
 }
 
 // frameReader is used by one goroutine.
@@ -112,9 +111,9 @@ func (r *frameReader) readMessage() (tag, []byte, error) {
 }
 
 func (r *frameReader) discardMessages() {
-	for _, message := range r.incomplete {
+	for messageTag, message := range r.incomplete {
 		if message.body != nil {
-			r.receiver.releaseMessage(message.size)
+			r.receiver.releaseMessage(messageTag, message.size)
 		}
 	}
 	r.incomplete = nil
@@ -132,7 +131,7 @@ func (r *frameReader) readFrame() (messageTag tag, message incomingMessage, err 
 		return messageTag, message, fmt.Errorf("peer message size %d exceeds %d bytes", size, transport.MaxMessageSize)
 	case isContinued && message.size != int(size):
 		return messageTag, message, fmt.Errorf("peer message size changed from %d to %d", message.size, size)
-	case len(r.incomplete) > maxCallCount:
+	case len(r.incomplete) > maxMessageCount:
 		return messageTag, message, errTooManyCalls
 	case !isContinued:
 		if message.size = int(size); r.receiver.reserveMessage(messageTag, message.size) {
@@ -172,7 +171,7 @@ var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, max
 // sendMessage queues a message for the writing goroutine. If there is none and mayBlock is set, it
 // writes a message of one frame itself, because a new goroutine would wake another thread.
 func (w *frameWriter) sendMessage(messageTag tag, body []byte, mayBlock bool) error {
-	if w.unsentCount.Load() > maxCallCount {
+	if w.unsentCount.Load() > maxMessageCount {
 		w.socket.Close()
 		return errTooManyCalls
 	}
@@ -246,12 +245,6 @@ func writeFrame(buffer *bufio.Writer, message *partialMessage) {
 	}
 }
 
-// link is the part of a connection that both ends share.
-type link struct {
-	reader frameReader
-	writer frameWriter
-}
-
 // configureSocket returns the connection to use for socket.
 func configureSocket(socket net.Conn) net.Conn {
 	tcpSocket, isTCP := socket.(*net.TCPConn)
@@ -261,11 +254,4 @@ func configureSocket(socket net.Conn) net.Conn {
 	// The default values cost only latency and packets.
 	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
 	return rawio.WrapConnection(tcpSocket)
-}
-
-func (t *Transport) newLink(connection *tls.Conn, receiver receiver) *link {
-	return &link{
-		reader: frameReader{connection: connection, receiver: receiver},
-		writer: frameWriter{connection: connection, socket: connection.NetConn(), budget: &t.sendBudget},
-	}
 }

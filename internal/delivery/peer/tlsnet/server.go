@@ -21,6 +21,7 @@ const (
 
 // ServeRequests implements transport.Transport. It closes the listener.
 func (t *Transport) ServeRequests(ctx context.Context, server transport.Server) {
+	t.server.Store(&server)
 	defer t.signals.Close()
 	defer t.handlers.Close()
 	defer t.tasks.Close(ctx)
@@ -35,82 +36,43 @@ func (t *Transport) ServeRequests(ctx context.Context, server transport.Server) 
 			_ = background.SleepFor(ctx, acceptRetryDelay) // The loop condition checks ctx.
 			continue
 		}
-		lifetime, cancel := context.WithCancel(ctx)
-		context.AfterFunc(lifetime, func() { socket.Close() })
-		handshakeCtx, cancelHandshake := context.WithTimeout(lifetime, handshakeTimeout)
+		handshakeCtx, cancelHandshake := context.WithTimeout(ctx, handshakeTimeout)
 		handshakes.Add(index, cancelHandshake)
 		t.tasks.StartGoroutine(func(context.Context) {
 			defer handshakes.Remove(index)
-			connection := tls.Server(configureSocket(socket), t.buildTLSConfig())
-			key, err := runHandshake(handshakeCtx, connection)
+			stream := tls.Server(configureSocket(socket), t.buildTLSConfig())
+			key, err := runHandshake(handshakeCtx, stream)
 			if err != nil || !server.AuthorizeKey(handshakeCtx, key) {
-				cancel()
+				socket.Close()
 				return
 			}
-			s := &session{ctx: lifetime, cancel: cancel, server: server, key: key}
-			s.link = t.newLink(connection, s)
-			// A new goroutine does not have the large stack of the handshake.
-			t.tasks.StartGoroutine(func(context.Context) { t.serveSession(s) })
+			t.addCaller(t.newConnection(ctx, key), stream)
 		})
 	}
 	<-ctx.Done()
 }
 
-// serveSession replaces the caller's previous connection.
-func (t *Transport) serveSession(s *session) {
+// addCaller replaces the previous connection that the peer has dialed.
+func (t *Transport) addCaller(c *connection, stream *tls.Conn) {
 	t.mutex.Lock()
-	previous := t.callers[s.key]
-	t.callers[s.key] = s
+	previous := t.callers[c.peerKey]
+	t.callers[c.peerKey], c.isAccepted = c, true
+	c.startReading(stream)
 	t.mutex.Unlock()
 	if previous != nil {
-		previous.cancel()
-	}
-	t.receiveRequests(s)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.callers[s.key] == s {
-		delete(t.callers, s.key)
-	}
-}
-
-// session is a connection from one authenticated peer.
-type session struct {
-	*link
-	ctx context.Context
-	// cancel closes the socket.
-	cancel context.CancelFunc
-	server transport.Server
-	key    transport.Key
-}
-
-func (s *session) reserveMessage(callTag tag, size int) bool {
-	return s.server.ReserveHandler(callTag.getHeader().Priority, size)
-}
-
-func (s *session) releaseMessage(size int) { s.server.ReleaseHandler(size) }
-
-// receiveRequests runs until the connection fails. A refused request gets neither a buffer nor a goroutine.
-func (t *Transport) receiveRequests(s *session) {
-	defer s.cancel()
-	for {
-		callTag, request, err := s.reader.readMessage()
-		if err != nil {
-			return
-		}
-		if request == nil {
-			s.sendReply(callTag, nil)
-			continue
-		}
-		t.handlers.StartJob(receivedCall{transport.Call{Header: callTag.getHeader(), Caller: s.key, Request: request, ReceivedAt: time.Now()}, s, callTag})
+		previous.release()
 	}
 }
 
 // sendReply sends a refusal if reply is empty.
-func (s *session) sendReply(callTag tag, reply []byte) {
+func (c *connection) sendReply(callTag tag, reply []byte, mayBlock bool) {
 	if len(reply) == 0 {
 		callTag = callTag.getRefusal()
 	}
-	if s.writer.sendMessage(callTag, reply, true) != nil {
-		_ = s.writer.sendMessage(callTag, nil, true) // It fails only if it has closed the socket.
+	c.mutex.Lock()
+	mayBlock = c.countMessageLocked(reply) || mayBlock
+	c.mutex.Unlock()
+	if c.writer.sendMessage(callTag, reply, mayBlock) != nil {
+		_ = c.writer.sendMessage(callTag, nil, mayBlock) // It fails only if it has closed the socket.
 	}
 }

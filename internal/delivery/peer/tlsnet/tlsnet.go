@@ -15,6 +15,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unicode"
 
@@ -24,19 +25,20 @@ import (
 )
 
 const (
-	// protocolName is negotiated in the handshake. An incompatible change to messages needs a new one.
-	protocolName = "ledger-peer/1"
+	// A protocol is negotiated in the handshake. An incompatible change to messages needs a new one. The second release has only simplexProtocol.
+	simplexProtocol, duplexProtocol = "ledger-peer/1", "ledger-peer/2"
 	// dialTimeout ends the growing pauses of TCP between its attempts to connect.
 	dialTimeout = 3 * time.Second
 	// handshakeTimeout includes the server's GET of the roster, and the handshakes of a whole fleet that restarts.
 	handshakeTimeout = 10 * time.Second
-	// maxCallCount bounds the unanswered requests of one connection.
-	maxCallCount = 4096
+	// maxCallCount bounds the unanswered requests of one end of a connection, and maxMessageCount adds its replies.
+	maxCallCount    = 4096
+	maxMessageCount = 2 * maxCallCount
 	// maxHostLength is the limit of a DNS name.
 	maxHostLength = 253
 )
 
-// Transport implements transport.Transport. It has at most one connection to, and one from, each peer.
+// Transport implements transport.Transport. Two peers share one connection, unless both dial at the same time.
 type Transport struct {
 	listener    net.Listener
 	endpoint    transport.Endpoint
@@ -48,9 +50,12 @@ type Transport struct {
 	signals  *handoff.Pool
 	handlers *handoff.Workers[receivedCall]
 
-	mutex   sync.Mutex
-	clients map[transport.Endpoint]*client
-	callers map[transport.Key]*session
+	// server is set by ServeRequests.
+	server atomic.Pointer[transport.Server]
+
+	mutex sync.Mutex
+	// clients has the connections that this end has dialed, and callers those that it has accepted.
+	clients, callers map[transport.Key]*connection
 }
 
 // NewTransport generates a key that never leaves the process. An empty advertisedAddress means the address of listener.
@@ -74,7 +79,7 @@ func NewTransport(listener net.Listener, advertisedAddress string) (*Transport, 
 	return &Transport{
 		listener: listener, endpoint: transport.Endpoint{Address: address, Key: transport.Key(publicKey)},
 		certificate: tls.Certificate{Certificate: [][]byte{certificate}, PrivateKey: privateKey},
-		tasks:       background.NewGroup(), clients: map[transport.Endpoint]*client{}, callers: map[transport.Key]*session{},
+		tasks:       background.NewGroup(), clients: map[transport.Key]*connection{}, callers: map[transport.Key]*connection{},
 		signals: signals, handlers: handoff.NewWorkers(signals, receivedCall.serveCall),
 	}, nil
 }
@@ -100,7 +105,7 @@ func (t *Transport) GetEndpoint() transport.Endpoint { return t.endpoint }
 // private key of its certificate, and the caller compares the public key with the roster.
 func (t *Transport) buildTLSConfig() *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, NextProtos: []string{protocolName}, Certificates: []tls.Certificate{t.certificate},
+		MinVersion: tls.VersionTLS13, NextProtos: []string{duplexProtocol, simplexProtocol}, Certificates: []tls.Certificate{t.certificate},
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 }
@@ -112,8 +117,8 @@ func runHandshake(ctx context.Context, connection *tls.Conn) (transport.Key, err
 	}
 	state := connection.ConnectionState()
 	key, isEd25519 := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !isEd25519 || state.NegotiatedProtocol != protocolName {
-		return transport.Key{}, fmt.Errorf("%v does not use protocol %s", connection.RemoteAddr(), protocolName)
+	if !isEd25519 || state.NegotiatedProtocol == "" {
+		return transport.Key{}, fmt.Errorf("%v does not use protocol %s", connection.RemoteAddr(), duplexProtocol)
 	}
 	return transport.Key(key), nil
 }

@@ -251,7 +251,10 @@ func TestHandlerHasDeadlineAndPriorityOfItsCaller(t *testing.T) {
 // The first release matches a reply by its whole tag, and takes an empty one for an overload.
 func TestCallerOfFirstReleaseGetsItsSequenceNumbers(t *testing.T) {
 	caller, target := startServer(t), startServer(t)
-	connection := tls.Client(dialSocket(t, target), startServer(t).buildTLSConfig())
+	legacy := startServer(t)
+	settings := legacy.buildTLSConfig()
+	settings.NextProtos = []string{simplexProtocol}
+	connection := tls.Client(dialSocket(t, target), settings)
 	for sequence, expected := range [][]byte{buildFrame(0, 5, 5), buildFrame(1, 0, 0)} {
 		_, _ = connection.Write(buildFrame(uint64(sequence), 5, 5)) // The read reports an error.
 		reply := make([]byte, len(expected))
@@ -259,6 +262,26 @@ func TestCallerOfFirstReleaseGetsItsSequenceNumbers(t *testing.T) {
 			t.Errorf("reply=%x err=%v, expected %x", reply, err, expected)
 		}
 		fillServer(t, []*echoServer{caller}, target, overload.PriorityNewCommit)
+	}
+	requireEcho(t, target, legacy, 10) // That needs a connection of its own.
+}
+
+func TestPeersShareOneConnection(t *testing.T) {
+	first, second := startServer(t), startServer(t)
+	requireEcho(t, first, second, 10)
+	var group sync.WaitGroup
+	for _, size := range []int{1, 1, 300, maxFragmentSize + 1, 1 << 20, 4 << 20} {
+		group.Go(func() { requireEcho(t, first, second, size) })
+		group.Go(func() { requireEcho(t, second, first, size) })
+	}
+	group.Wait()
+	if !second.getClient(first.endpoint).isAccepted {
+		t.Error("the second peer has dialed, expected it to use the accepted connection")
+	}
+	first.refusedKey.Store(&second.endpoint.Key)
+	expectedCount := first.handledCount.Load()
+	if _, err := second.SendRequest(t.Context(), first.endpoint, []byte("request")); err == nil || first.handledCount.Load() != expectedCount {
+		t.Errorf("err=%v handledCount=%d after an eviction, expected an error and %d", err, first.handledCount.Load(), expectedCount)
 	}
 }
 
@@ -330,7 +353,7 @@ func TestSmallMessageOvertakesLargeOne(t *testing.T) {
 type budgetReceiver struct{ byteBudget }
 
 func (r *budgetReceiver) reserveMessage(_ tag, size int) bool { return r.reserveBytes(size) }
-func (r *budgetReceiver) releaseMessage(size int)             { r.releaseBytes(size) }
+func (r *budgetReceiver) releaseMessage(_ tag, size int)      { r.releaseBytes(size) }
 
 type inputConnection struct {
 	net.Conn
@@ -352,7 +375,7 @@ func FuzzReadMessage(f *testing.F) {
 		decodedSize := 0
 		for _, body, err := reader.readMessage(); err == nil; _, body, err = reader.readMessage() {
 			decodedSize += frameHeaderSize + len(body)
-			budget.releaseMessage(len(body))
+			budget.releaseBytes(len(body))
 		}
 		if leakedSize := budget.usedSize.Load() - reservedSize; decodedSize > len(input) || leakedSize != 0 {
 			t.Errorf("input size %d: decodedSize=%d leakedSize=%d", len(input), decodedSize, leakedSize)

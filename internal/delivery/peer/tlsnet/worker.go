@@ -7,15 +7,15 @@ import (
 
 type receivedCall struct {
 	transport.Call
-	session *session
-	tag     tag
+	connection *connection
+	tag        tag
 }
 
 func (c receivedCall) serveCall() {
 	background.GrowStack[[10 << 10]byte]()
-	if reply, isAuthorized := c.RunHandler(c.session.ctx, c.session.server); isAuthorized {
-		c.session.sendReply(c.tag, reply)
+	if reply, isAuthorized := c.RunHandler(c.connection.ctx, *c.connection.transport.server.Load()); isAuthorized {
+		c.connection.sendReply(c.tag, reply, true)
 	} else {
-		c.session.cancel()
+		c.connection.release()
 	}
 }
