@@ -204,3 +204,27 @@ func TestHeadThatSlowsEachOwnerMovesRarely(t *testing.T) {
 		t.Errorf("headMoveCount=%d in 10 minutes, expected at most 4", f.headMoveCount)
 	}
 }
+
+func TestNewReplicasAreSpreadInOneRound(t *testing.T) {
+	f := newFleetModel(1, 100, 20, 0)
+	for index := range 80 {
+		f.loads = append(f.loads, UnitLoad{f.random.Uint64(), f.loads[index%20].Unit, 40})
+	}
+	f.runRounds(1)
+	_, unitCounts := f.countUnits(f.ids...)
+	if crowded := slices.DeleteFunc(unitCounts, func(count int) bool { return count <= 1 }); len(crowded) > 8 {
+		t.Errorf("%d members have several units, expected at most 8, where the hash gives about 26", len(crowded))
+	}
+}
+
+func TestRestartedFleetDoesNotWaitForReadyMembers(t *testing.T) {
+	var tracker Tracker
+	var observations []Observation
+	for id := range MemberID(5) {
+		tracker.RecordReport(&Report{Member: id, Uptime: time.Second + time.Duration(id)}, time.Unix(100, 0))
+		observations = append(observations, Observation{ID: id})
+	}
+	if members := tracker.TakeSnapshot(observations, modelMinLag, time.Unix(100, 0)).Members; slices.ContainsFunc(members, func(m MemberState) bool { return !m.IsReady }) {
+		t.Errorf("members=%+v, expected all to be ready", members)
+	}
+}

@@ -18,9 +18,9 @@ import (
 type peerFaultKind string
 
 const (
-	// peerReplyLoss handles incoming requests, and then resets their connections.
+	// peerReplyLoss drops what the instance sends on the connections that it has accepted, and then resets them.
 	peerReplyLoss peerFaultKind = "peer_reply_loss"
-	// peerRequestDelay delivers incoming requests when the fault ends.
+	// peerRequestDelay delivers what it receives on those when the fault ends.
 	peerRequestDelay peerFaultKind = "peer_request_delay"
 	// peerPartition drops the requests to about half of the peers, so that heads get a second owner.
 	peerPartition peerFaultKind = "peer_partition"

@@ -1,9 +1,11 @@
 package scenario_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -58,4 +60,31 @@ func TestPrefetchOfNamespaceSavesOneTreeLevelInEachHead(t *testing.T) {
 		// The next level is then fetched beside the GET that confirms the head.
 		requireEqual(t, mode+": saved round trips", roundTripCounts[false]-roundTripCounts[true], 2)
 	}
+}
+
+func TestOpeningWithoutCreateTakesTwoRoundTrips(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		requireEqual(c.t, "roundTripCount", measureRoundTrips(func() { c.openShortLivedInstance(ledger.WithoutCreate()) }), 2)
+	})
+}
+
+// The prefetch leaves the reader a view of its own head that precedes its read of the other one.
+func TestPrefetchOfOwnHeadCausesNoSecondPass(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues(append(makePairs(formatKeys("c%03d", 300), "1"), "a=1")...)
+		c.compactDatabase()
+		reader := c.openFleet(1).members[0]
+		reader.requireValues("c100=1")
+		var closureEnd time.Time
+		requireNoError(c.t, reader.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
+			engine.UnwrapHandle(reader.DB).GetReader().PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
+			reader.requireValues("c100=1")
+			time.Sleep(2 * scenario.RoundTrip)
+			_, firstErr := tx.GetValue("a")
+			_, secondErr := tx.GetValue("c200")
+			closureEnd = time.Now()
+			return errors.Join(firstErr, secondErr)
+		}))
+		requireAtMost(c.t, "time after the closure", time.Since(closureEnd), 0)
+	}, withSmallNodes)
 }

@@ -93,3 +93,21 @@ func TestFormerOwnerReturnsQueuedRequestToItsCaller(t *testing.T) {
 		requireNoError(c.t, waitForChannel(c.t, "drain", drained))
 	})
 }
+
+func TestClosingOwnerHandsOverItsCachedNodes(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.operator.commitValues(makePairs(formatKeys("a%03d", 100), "1")...)
+		c.compactDatabase()
+		f := c.openFleet(4, withFixedSlices)
+		owner, caller := f.selectRoles("a")
+		for range 150 {
+			caller.requireValues("a050=1")
+		}
+		requireNoError(c.t, owner.Close(c.t.Context()))
+		successor := f.findOwner(caller, "a")
+		missCount := successor.getCounter("cache.lookups:node_miss")
+		caller.requireValues("a050=1")
+		requireEqual(c.t, "nodes that the successor lacked", successor.getCounter("cache.lookups:node_miss")-missCount, 0)
+		requireEqual(c.t, "moves", f.sumCounters("peer.health:moved"), 1)
+	}, withSmallNodes)
+}

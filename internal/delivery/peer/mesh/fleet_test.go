@@ -31,10 +31,11 @@ const (
 
 // testFleet is a set of instances in virtual time, on a store whose requests take 20 to 80 ms.
 type testFleet struct {
-	t         *testing.T
-	store     objectstore.Store
-	network   *memnet.Network
-	instances []*testInstance
+	t           *testing.T
+	store       objectstore.Store
+	network     *memnet.Network
+	instances   []*testInstance
+	prepareMove MovePreparer
 	// putCount includes LISTs, which have the same price.
 	getCount, putCount atomic.Int64
 	// assignmentGetCount is the part of getCount that reads the stored assignment.
@@ -86,6 +87,7 @@ func (f *testFleet) createInstanceOn(peers transport.Transport, database storeio
 	member.Mesh = NewMesh(client, storeio.NewNames(database))
 	member.getLag = func() time.Duration { return time.Duration(member.schedulingDelay.Load()) }
 	member.getCPUTime = func() time.Duration { return client.GetUptime() * time.Duration(member.cpuPercentage.Load()) / 100 }
+	member.HandleMoves(f.prepareMove)
 	member.HandleMethod(methodEcho, func(_ context.Context, payload []byte) ([]byte, error) { return payload, nil })
 	member.HandleMethod(methodSleep, func(ctx context.Context, payload []byte) ([]byte, error) {
 		duration, err := time.ParseDuration(string(payload))

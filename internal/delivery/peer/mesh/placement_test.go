@@ -199,9 +199,18 @@ func TestReturningZoneTakesNoHeadBack(t *testing.T) {
 		setCut(true)
 		time.Sleep(25 * time.Second)
 		expected := f.waitForAssignment(members[5:], headCount, time.Second)
+		failureCount := f.sumCounter("peer.health:unreachable")
 		setCut(false)
-		f.waitForRoster(members, 15*time.Second)
+		for _, returned := range members[:5] {
+			if _, isFound := returned.FindOwner(0); isFound {
+				t.Error("a member uses its outdated assignment before it has read the roster")
+			}
+		}
+		t.Log(f.waitForRoster(members, 15*time.Second))
 		time.Sleep(5 * time.Second)
+		if count := f.sumCounter("peer.health:unreachable") - failureCount; count != 0 {
+			t.Errorf("%d connections failed after the return, expected 0", count)
+		}
 		if owners := f.waitForAssignment(members, headCount, 2*time.Second); !slices.Equal(owners, expected) {
 			t.Errorf("owners=%v, expected %v", owners, expected)
 		}
