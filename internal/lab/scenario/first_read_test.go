@@ -2,6 +2,7 @@ package scenario_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -73,13 +74,17 @@ func TestPrefetchOfOwnHeadCausesNoSecondPass(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues(append(makePairs(formatKeys("c%03d", 300), "1"), "a=1")...)
 		c.compactDatabase()
-		reader := c.openFleet(1).members[0]
-		reader.requireValues("c100=1")
+		f := c.openFleet(4)
+		reader := f.rankMembers("c")[0]
+		for ; reader == f.rankMembers("a")[0]; reader = f.rankMembers("c")[0] {
+			requireNoError(c.t, reader.Close(c.t.Context()))
+			f.members[slices.Index(f.members, reader)] = f.openMember()
+			time.Sleep(2 * policy.RosterPollInterval)
+		}
 		var closureEnd time.Time
 		requireNoError(c.t, reader.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
 			engine.UnwrapHandle(reader.DB).GetReader().PrefetchNamespace(c.t.Context(), keyrange.UserNamespace)
-			reader.requireValues("c100=1")
-			time.Sleep(2 * scenario.RoundTrip)
+			time.Sleep(4 * scenario.RoundTrip)
 			_, firstErr := tx.GetValue("a")
 			_, secondErr := tx.GetValue("c200")
 			closureEnd = time.Now()
