@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -79,4 +80,23 @@ func TestFailedSubsetOfObjectsGetsFewRepeatsAndDelaysNoOthers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSharedRequestIsRetriedWithoutTokens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const minRequestCount = 8
+		store := &partlyFailedStore{failure: objectstore.ErrThrottled}
+		err := UseClient(t.Context(), store, []func(*config.Config){}, func(client *Client) error {
+			for client.Overload.TakeToken(overload.PriorityInDoubt, 0) {
+				continue
+			}
+			ctx, cancel := context.WithTimeout(WithSharedRequests(t.Context()), time.Second)
+			defer cancel()
+			_, err := client.GetObject(ctx, failedPrefix+"node", objectstore.NoETag)
+			return err
+		})
+		if requestCount := store.failedCount.Load(); !errors.Is(err, context.DeadlineExceeded) || requestCount < minRequestCount {
+			t.Errorf("err=%v requestCount=%d, expected a timeout and at least %d", err, requestCount, minRequestCount)
+		}
+	})
 }

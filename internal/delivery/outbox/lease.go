@@ -31,7 +31,7 @@ func (g *group) watchLease(ctx context.Context) {
 				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
-		pause = max(g.getLeaseTimeout()-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.PollInterval))
+		pause = max(min(g.getLeaseTimeout()-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.LeaseTimeout)), g.store.GetDelay(policy.PollInterval))
 		if err != nil {
 			g.reportFailure(ctx, "acquire lease", err)
 			pause = g.store.GetDelay(policy.CombinerRequestTimeout)

@@ -95,9 +95,6 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) {
 	var unposted []*Posting
 	for _, p := range requests {
-		if p.Request.Kind == head.KindHold && r.hasPostedCommit(view, p.Request) {
-			continue
-		}
 		r.adoptConditionalCommit(view, p)
 		posting, repostCount := r.postings[p], 0
 		if posting != nil && posting.ReachesHead(view) {
@@ -121,16 +118,6 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 	if len(unposted) > 0 {
 		r.postToGroup(view.Load.Group, unposted...)
 	}
-}
-
-// hasPostedCommit reports whether the Commit of hold's attempt is posted, and can be applied. The Hold would arrive after it.
-func (r *route) hasPostedCommit(view *delivery.View, hold *head.Request) bool {
-	for p := range r.postings {
-		if p.Request.Kind == head.KindCommit && p.Request.Owner.ID == hold.Owner.ID && !p.IsFinished && !view.Head.IsOverloaded(p.Request, r.Settings) {
-			return true
-		}
-	}
-	return false
 }
 
 // finishFailedPostings ends the requests whose outbox cannot be written, and reports whether there were any.

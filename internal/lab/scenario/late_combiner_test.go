@@ -1,0 +1,69 @@
+package scenario_test
+
+import (
+	"context"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// The combiner's PUTs are held for less than the time after which senders write the head themselves.
+func TestCommitBehindLatePostingIsRefusedBeforeItsPrewrite(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openInstance(withCombining)
+		headPut := c.matchHead(scenario.MethodPut, "a")
+		combiner := c.electCombiner()
+		writer.commitValues("a/warm-up=1")
+		puts := combiner.HoldRequests(headPut)
+		late := writer.startTransaction(putValues("a/late=1", "b/late=1"))
+		time.Sleep(time.Second)
+		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := writer.RunTransaction(ctx, putValues("a/refused=1", "c/refused=1"))
+		requireErrorIs(c.t, err, ledger.ErrRetryable)
+		requireEqual(c.t, "prewriteCount", len(writer.GetRequests(c.matchHead(scenario.MethodPut, "c"))), 0)
+		puts.ReleaseRequests()
+		late.requireCommit()
+		c.requireValues("a/refused=" + absent)
+	})
+}
+
+func TestHeadLeavesGroupWhoseDirectoryIsUnavailable(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance(withCombining)
+		combiner := c.electCombiner()
+		for _, i := range []*instance{writer, combiner} {
+			i.FailRequests(func(request scenario.Request) bool { return strings.Contains(request.Name, "/outboxes/1/") }, objectstore.ErrThrottled)
+		}
+		writer.commitValues("a=1")
+		requireEqual(c.t, "group", c.loadHead("a").Load.Group, 2)
+	})
+}
+
+func TestCombinerThatIsDeniedCPUResignsWithinTwoSeconds(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		var lag atomic.Int64
+		throttled := c.openInstance(withCombining, func(settings *config.Config) {
+			settings.GetCPUTime = func() time.Duration { return 0 }
+			settings.MeasureLag = func(ctx context.Context, interval time.Duration) time.Duration {
+				return background.MeasureSchedulingDelay(ctx, interval) + time.Duration(lag.Load())
+			}
+		})
+		writers := c.openInstances(6, withCombining)
+		c.markHot("a")
+		throttled.commitValues("a/election=1")
+		requireEqual(c.t, "IsCombiner at the start", throttled.GetStats().IsCombiner, true)
+		if longest := runIncrements(c, writers, 3*time.Second, func() { lag.Store(int64(80 * time.Millisecond)) }); longest > time.Second {
+			c.t.Errorf("a commit took %v, expected at most 1s", longest)
+		}
+		throttled.requireEvent("combining:starved")
+		requireEqual(c.t, "IsCombiner at the end", throttled.GetStats().IsCombiner, false)
+	})
+}
