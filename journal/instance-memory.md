@@ -43,3 +43,16 @@ other changes of that hour. The last is three later runs.
 
 The limit has a cost: without it the polls, which need one round trip, survive an overload at the expense of the publishes. With it,
 both fail in the same proportion.
+
+## Caches under a memory limit
+
+With 5,000 waits and 1,200 peer connections, fixed caches left the heap no room below `GOMEMLIMIT`. [The waits' entry](subscriptions.md#three-million-agents) has the run.
+
+| Option | Verdict |
+| --- | --- |
+| A smaller default | Every user pays in GETs for the few that are near their limit |
+| Subtract a size per wait and per connection | It misses the application's own memory, which is the larger part of a real long poll |
+| Shrink when the live heap exceeds a share of the limit | A process with 3 of 4 GB in use would lose its cache, and gain 1% |
+| **After each collection, at most a third of what the rest of the process leaves** | Chosen. A cached byte took about half a byte of fragmentation, and needs one of room for garbage. Without a limit, or far from it, nothing changes |
+
+The resident set is still the limit plus about 33 MiB, because the collector uses what it is given. A lower one takes a lower limit, which this rule makes safe.

@@ -72,3 +72,59 @@ publish was answered, wake-ups were prompt after 10 s, and the second phase had 
   org's owner cannot serve a read for each. A notification would have to carry the version, from a revision that the store has confirmed.
 - A start of 8,000 agents per second in 12 instances overloaded the owners for some seconds, and the following 25 s had twice the bill.
 - The stack halves only while the frames above the wait are small. A deep HTTP handler keeps 16 KiB.
+
+## Three million agents
+
+At `c8ae5f1`, 600 real instances left 5,527 agents without a current answer, with a `notify` p99 of 6 s. I looked for a lost wake-up first, and found none.
+The slowest calls came from three machines, and had expired before an instance read them. That suggests a few instances that were over 5 s behind.
+
+No machine holds 3 million agents, so two reproductions each keep one side at its full size:
+
+| Side | Command | What it keeps |
+| --- | --- | --- |
+| An instance | `ledger bench watch --peers --scale 0.025 --instances 8 --zipf 1.1 --records 3000000 --org-partitions 16 --slug-partitions 2 --set MergeDelay=0`, with a temporary patch that opens 1,200 TLS connection ends in each process | 5,000 agents, 530 wake-ups per second, full caches, the memory limit |
+| A hot slice | `TestVirtual` with `-workload=watch -peers -scale=1 -top-orgs=2 -records=80000000 -cores=0.5 -warm-up=8s -connect-at=8s`, patched to 30% of the agents | 600 subscribers, and the publishes and reads of the two busiest orgs |
+
+### Messages at full load
+
+Calculated, per instance: its agents watch 4,770 keys of 3,380 orgs. 470 of those keys change per second, 345 of them in the ten busiest orgs.
+
+| Calls per second in the fleet | Grows with | Count |
+| --- | --- | --- |
+| Notifications of the other orgs | Changes. Each has one key | 77,000, calculated |
+| Notifications of the ten busiest | Instances times slices with their pointers, at about 6 per second | 36,000 if each org is in one slice; up to 200,000 if not |
+| Renewals | Instances | 12,000 at most |
+| First reads | Agents, before this change | 2.9 million in all. The run made up to 180,000 replica reads per second |
+
+### Changes
+
+The machine ran other work, so latencies are only indications. Each figure is one run.
+
+| Finding | Change | Gain |
+| --- | --- | --- |
+| The heap goal equalled the live heap: 112 MiB, beside 51 of stacks and 32 of fragmentation. The collector ran 8 times per second | The [caches shrink](instance-memory.md#caches-under-a-memory-limit) | 12 MiB of live heap |
+| A wait subscribed on its caller's stack, which grew to 8 KiB | The step that has read also subscribes | Stacks 51 to 28 MiB. With the row above: 0.8 collections per second, the median instance from 105% of a core to 35%, `notify` p99 731 to 317 ms |
+| The attributes of the duration metric grew each stack as its wait ended | They are built once | 2.5% of the CPU time, by the profile |
+| Each first read was a call | One call reads up to 32 keys of a slice | 2,400 agents connect with 83 calls, where each had made one |
+| A burst of first reads cut the pointers of the busiest org into many slices, and each slice then notified every instance. The cuts stayed, because the notifications kept each piece busy | Reads of waits count as notifications, which add replicas and never cut | Two orgs: 42,700 to 11,000 notifications per second; `connect` p99 2,382 to 887 ms |
+| Subscribers learned of new replicas only from reads. One owner still sent 1,390 notifications per second after it had replicas | Notifications carry the slice map | Six orgs: the busiest instance from 29% of a core to 19%, and it is no owner any more |
+| 48 waits on a stalled head took all slots of an instance, for as long as it stalled | A slow step is cancelled while the slots are full, and gets twice the time in its next try | A scenario test: from never to under 4 s |
+| Calls for waits had the lowest priority and no deadline | They have that of reads. Their count is bounded now | Not measured alone |
+| Without a member, waits polled whole heads outside the fallback budget | One budgeted poll per head | Not measured. Calculated: 160,000 GETs per second in a peer cut |
+
+A batch needs thousands of pending reads, and a closure that blocks in a read holds 32 KiB of stack. So beyond 16 blocked closures the read fails, and the closure runs again.
+The batches replace the newest-first queue and the rate limit of subscriptions.
+
+### Options that were not built
+
+| Option | Why not |
+| --- | --- |
+| A subscription that returns the first value | As many calls as a batched read and a batched subscription, and a second way to prove freshness |
+| Relays that join the notifications of many slices | Calculated: half of the calls, for one more hop, a batching delay and another kind of failure |
+| Smaller TLS records, whose buffers take 10 MiB | About 5 MiB, for more system calls per large reply |
+
+### What remains
+
+- A hot slice gets its replicas one plan after the agents connect. In that second, `publish` p99 of its org was 1.5 s in virtual time. No publish failed.
+- The connect burst leaves 25 to 30 MiB of fragmentation, probably because waits and garbage share size classes.
+- The benchmark gives each agent a new goroutine. An HTTP handler has a larger stack and its own buffers.
