@@ -55,4 +55,6 @@ With 5,000 waits and 1,200 peer connections, fixed caches left the heap no room 
 | Shrink when the live heap exceeds a share of the limit | A process with 3 of 4 GB in use would lose its cache, and gain 1% |
 | **After each collection, at most a third of what the rest of the process leaves** | Chosen. A cached byte took about half a byte of fragmentation, and needs one of room for garbage. Without a limit, or far from it, nothing changes |
 
-The resident set is still the limit plus about 33 MiB, because the collector uses what it is given. A lower one takes a lower limit, which this rule makes safe.
+The resident set is still the limit plus 33 to 38 MiB, because the collector uses what it is given. A lower one takes a lower limit.
+Eight instances of `fleet --peers --api table` with 1,200 connection ends each peaked at 235 MiB under 200 MiB, and at 196 under 158. They took 1,732 and 1,694 µs
+per operation, in one run each on a busy machine.

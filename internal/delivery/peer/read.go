@@ -28,6 +28,8 @@ type headQuery struct {
 	extent   head.Extent
 	// needsOwner is not sent.
 	needsOwner bool
+	// isForWait is not sent to an earlier release.
+	isForWait bool
 }
 
 func putHeadQuery(e *codec.Encoder, query *headQuery) {
@@ -38,7 +40,22 @@ func putHeadQuery(e *codec.Encoder, query *headQuery) {
 }
 
 func getHeadQuery(d *codec.Decoder) headQuery {
-	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false}
+	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false, false}
+}
+
+// getSlicedQuery reads what sendQuery sends in a fleet without earlier releases.
+func getSlicedQuery(d *codec.Decoder) (query headQuery, knownVersion uint64) {
+	query, knownVersion = getHeadQuery(d), d.GetUint()
+	query.isForWait = d.GetBool()
+	return query, knownVersion
+}
+
+// getLoad counts the read of waits as a notification. Both carry all due keys of a slice, so a cut would multiply them.
+func (q *headQuery) getLoad() slicing.Load {
+	if q.isForWait {
+		return slicing.Load{Key: q.extent.Keys.Start, NotificationCount: 1}
+	}
+	return slicing.Load{Key: q.extent.Keys.Start, ReadCount: 1}
 }
 
 // isRead returns false for a query that an owner answers without the store.
@@ -59,7 +76,7 @@ func (s *Service) getFreshness(q *headQuery) delivery.Freshness {
 
 // LoadPartialView returns a partial view of the head that starts at start, or ErrNoOwner.
 func (s *Service) LoadPartialView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
-	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner})
+	return s.loadPartialView(ctx, &headQuery{start: start, isStrong: freshness.Sequence != 0, maxAge: freshness.MaxAge, extent: *extent, needsOwner: freshness.NeedsOwner, isForWait: freshness.SharesCalls})
 }
 
 // PreviewHead is LoadPartialView for the last revision that the owner knows.
@@ -92,6 +109,7 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 	}
 	known := s.sliceMaps.getMap(query.start)
 	e.PutUint(known.Version)
+	e.PutBool(query.isForWait)
 	if target := s.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&
 		query.suitsReplica() && known.GetKeys().ContainsRange(query.extent.Keys) {
 		d, err := s.callReplica(ctx, target, methodReadReplica, e.Bytes)
@@ -110,7 +128,7 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 }
 
 func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	query, knownVersion := getHeadQuery(d), d.GetUint()
+	query, knownVersion := getSlicedQuery(d)
 	if err := d.FinishDecoding(); err != nil {
 		return err
 	}
@@ -119,7 +137,7 @@ func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec
 		return err
 	}
 	if query.suitsReplica() {
-		s.recordLoad(&view.Slice, slicing.Load{Key: query.extent.Keys.Start, ReadCount: 1})
+		s.recordLoad(&view.Slice, query.getLoad())
 	}
 	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
 	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)

@@ -82,13 +82,13 @@ func (s *Service) finishReplicaRequest(d *codec.Decoder, start string) (*followe
 }
 
 func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *codec.Encoder) error {
-	query, knownVersion := getHeadQuery(d), d.GetUint()
+	query, knownVersion := getSlicedQuery(d)
 	f, err := s.finishReplicaRequest(d, query.start)
 	if err != nil {
 		return err
 	}
 	s.Telemetry.CountEvent(telemetry.ReplicaRead)
-	f.recordLoad(slicing.Load{Key: query.extent.Keys.Start, ReadCount: 1})
+	f.recordLoad(query.getLoad())
 	ctx = markRead(ctx)
 	var prepared preparedFragments
 	limits := fragmentLimits{bounds: f.bounds}

@@ -135,7 +135,8 @@ func (s *Service) sendBatch(ctx context.Context, batch *readBatch) {
 	defer cancel()
 	releaseCall := func() { s.updateWaitReads(func(r *waitReads) { r.callCount-- }) }
 	stallTimer := time.AfterFunc(s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)), releaseCall)
-	if batch.view, batch.err = s.LoadPartialView(ctx, batch.start, s.host.RequireFresh(), newBatchExtent(batch.keys)); batch.err == nil {
+	freshness := delivery.Freshness{Sequence: s.host.RequireFresh().Sequence, SharesCalls: true}
+	if batch.view, batch.err = s.LoadPartialView(ctx, batch.start, freshness, newBatchExtent(batch.keys)); batch.err == nil {
 		s.storeWaitViews(batch.view, batch.keys)
 	}
 	if stallTimer.Stop() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -256,5 +257,20 @@ func TestInstanceThatOnlyWaitsMovesToNewReplica(t *testing.T) {
 			requireEqual(c.t, "value", waitForChannel(c.t, "wake-up", values), fmt.Sprint(index))
 		}
 		requireEqual(c.t, "notifications of the new replica", f.upper.getCounter("replica:notified"), 1)
+	})
+}
+
+// Each further slice would send its own notifications to every instance.
+func TestReadsOfWaitsAddReplicasWithoutCuttingSlice(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		f := c.openFleet(6, func(settings *config.Config) { settings.MinReplicaReadRate = 2 })
+		for index := range 700 {
+			f.members[index%len(f.members)].followKey(fmt.Sprintf("a%03d", index*37%701))
+			time.Sleep(10 * time.Millisecond)
+		}
+		planned := f.members[0].getPeers().GetSliceMap(c.loadHead("a").Keys.Start).Slices
+		if len(planned) != 1 || len(planned[0].Units) < 2 {
+			c.t.Errorf("slices=%v, expected one with several replicas", planned)
+		}
 	})
 }
