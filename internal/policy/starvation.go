@@ -23,7 +23,8 @@ func ShouldReadContentionMarker(revision uint64, requestRate float64) bool {
 }
 
 // GetUploadAllowance returns how long a PUT may take without a hedge while the instance has outstandingSize
-// bytes of PUTs in flight. A hedge would slow all of them down. Less than a second's worth explains no delay.
-func GetUploadAllowance(outstandingSize int64) time.Duration {
-	return time.Duration(max(outstandingSize-minUploadRate, 0)) * time.Second / minUploadRate
+// bytes of PUTs in flight. A hedge would slow all of them down. Less than a second's worth on the slowest link explains no delay.
+// uploadRate is the bytes per second that a recent PUT has reached, or 0.
+func GetUploadAllowance(outstandingSize, uploadRate int64) time.Duration {
+	return time.Duration(max(outstandingSize-minUploadRate, 0)) * time.Second / time.Duration(max(uploadRate/2, minUploadRate))
 }

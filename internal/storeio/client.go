@@ -40,6 +40,7 @@ type Client struct {
 	exchangeCount   atomic.Int64
 	// uploadSize is the bytes of the PUTs in flight.
 	uploadSize atomic.Int64
+	uploadRate uploadRate
 	// isUnverified means that the last ProbeFalseConditions failed.
 	isUnverified atomic.Bool
 	writeGate    atomic.Pointer[WriteGate]

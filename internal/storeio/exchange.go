@@ -206,7 +206,7 @@ func (x *exchange) recordAnswer(result reply) {
 // shouldResend reports whether to send a retry, or a hedge beside the requests that have no reply yet.
 func (x *exchange) shouldResend() bool {
 	isHedge := x.outstandingCount > 0
-	if isHedge && x.unrejectedPutCount > 0 && time.Since(x.sentAt) < policy.GetUploadAllowance(x.client.uploadSize.Load()) {
+	if isHedge && x.unrejectedPutCount > 0 && time.Since(x.sentAt) < policy.GetUploadAllowance(x.client.uploadSize.Load(), x.client.uploadRate.getRate()) {
 		return false
 	}
 	isOverdue := isHedge && !time.Now().Before(x.overloadAt)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -64,7 +65,11 @@ func (x *exchange) sendPut(body []byte, expectedETag objectstore.ETag) {
 	x.client.uploadSize.Add(int64(len(body)))
 	x.sendRequest(telemetry.StorePut, &x.client.putLatency, func(ctx context.Context) reply {
 		defer x.client.uploadSize.Add(-int64(len(body)))
+		sentAt := time.Now()
 		eTag, err := x.client.store.PutObject(ctx, x.name, body, expectedETag)
+		if err == nil {
+			x.client.uploadRate.recordPut(len(body), time.Since(sentAt))
+		}
 		return reply{object: objectstore.Object{Body: body, ETag: eTag}, err: err, isPut: true}
 	})
 }
