@@ -8,10 +8,14 @@ const maxIntentSize, maxSmallRequestSize = 1 << 20, 16 << 10
 
 // IsOverloaded reports whether h must be flushed before it takes the writes of r. The
 // additional space of a coarse head is only for requests that are smaller than a flush.
+// An attempt that has locks in h gets more space still, because their queue would wait for the flush too.
 func (h *Head) IsOverloaded(r *Request, settings *config.Config) bool {
 	shape := h.GetShape(settings)
 	if h.Load.IsCoarse && r.GetSize() >= shape.FlushSize {
 		shape.MaxHeadSize = max(settings.MaxHeadSize, 3*shape.FlushSize) // PlanFlush leaves less.
+	}
+	if len(r.Writes) > 0 && h.FindIntent(r.Owner.ID) != nil {
+		shape.MaxHeadSize += settings.MaxHeadSize
 	}
 	return len(r.Writes) > 0 && GetEntriesSize(h.Live)+GetEntriesSize(h.History) > shape.MaxHeadSize || h.hasTooManyDeletions(r)
 }

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 func TestLargeIntentsLeaveSpaceForSmallRequests(t *testing.T) {
@@ -22,5 +25,19 @@ func TestLargeIntentsLeaveSpaceForSmallRequests(t *testing.T) {
 	}
 	if blockers := h.FindBlockers(newRequest(0, maxSmallRequestSize-1)); len(h.Intents) < 4 || len(blockers) > 0 || h.GetWriteSize() > maxIntentSize {
 		t.Errorf("intentCount=%d writeSize=%d blockerCount=%d, expected several intents below maxIntentSize and no blocker", len(h.Intents), h.GetWriteSize(), len(blockers))
+	}
+}
+
+func TestFullHeadHasBoundedSpaceForLockHolder(t *testing.T) {
+	settings := config.NewConfig()
+	holder, other := &Request{Writes: []Write{{Key: "a"}}}, &Request{Writes: []Write{{Key: "b"}}}
+	holder.Owner.ID[0] = 1
+	for sizeRatio, isHolderRefused := range map[int]bool{1: false, 2: true} {
+		var h Head
+		h.Live = []tree.Entry{{Key: "c", Value: strings.Repeat("v", sizeRatio*settings.MaxHeadSize)}}
+		h.placeIntent(holder.Owner, nil, []Lock{{IsAdvisory: true}})
+		if !h.IsOverloaded(other, settings) || h.IsOverloaded(holder, settings) != isHolderRefused {
+			t.Errorf("sizeRatio=%d: expected a refusal of the other request, and isHolderRefused=%t", sizeRatio, isHolderRefused)
+		}
 	}
 }
