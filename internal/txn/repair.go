@@ -115,6 +115,9 @@ func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 		a.repair != nil || len(a.owner.UnlockedReads)+len(a.uploads) > 0 {
 		return false
 	}
+	if slices.ContainsFunc(a.prewritten, a.hasContendedWrite) {
+		return false // The closure with the next turn may wait for these intents.
+	}
 	if a.releaseTurn(); c.queue.lossCount >= policy.MaxRaceCount || time.Since(a.lease.startedAt) >= time.Duration(a.owner.Expiry)*time.Microsecond {
 		return false
 	}

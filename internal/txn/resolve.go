@@ -27,12 +27,17 @@ func (a *attempt) resolveAttempt() {
 	status := a.status
 	if status.State != head.StateCommitted {
 		status = head.Status{Attempt: a.owner.Attempt, State: head.StateAborted}
-		// The Abort of an attempt that has lost a race would only join that race.
-		if a.lease.holdTime != 0 || a.retained == nil && slices.ContainsFunc(a.prewritten, func(p *part) bool { return !p.isRejected }) { // Others may be polling the status.
+		if a.lease.holdTime != 0 || slices.ContainsFunc(a.prewritten, a.mayHaveWaiters) {
 			a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)
 		}
 	}
 	a.resolveParts(status)
+}
+
+// mayHaveWaiters reports whether others may be polling the attempt's status for the intent of p. Without an Abort, they would do so until its lease expires.
+// The Abort of an attempt that has lost a race joins that race, so it is omitted for new keys, which others seldom need.
+func (a *attempt) mayHaveWaiters(p *part) bool {
+	return !p.isRejected && (a.retained == nil || slices.ContainsFunc(p.writes, func(write head.Write) bool { return !write.IsAbsenceCheck() && !isAppend(write) }))
 }
 
 // newStatusRequest returns a Hold or an Abort.
