@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -29,20 +30,42 @@ func (r *Resolver) MeasureQueue(ctx context.Context, blockers []Blocker) (_ poli
 	return policy.Queue{}, nil
 }
 
-// countTurns returns the length of the longest chain in queue in which each attempt shares a key
-// with the previous one. A locked range counts as sharing a key with every attempt.
+// countTurns returns the length of the longest chain in queue in which each attempt has to wait for the previous one.
 func countTurns(queue []Blocker) (turnCount int) {
-	lastTurns, lastRangeTurn := map[string]int{}, 0
+	// lastTurns has the last turns with any lock, and with an exclusive lock, on some keys.
+	type lastTurns struct{ locked, exclusive int }
+	byKey, byRange := map[keyrange.Range]lastTurns{}, map[keyrange.Range]lastTurns{}
 	for _, b := range queue {
-		turn := lastRangeTurn + 1
+		turn := 1
 		for _, lock := range b.locks {
-			turn = max(turn, lastTurns[lock.Keys.Start]+1)
-		}
-		if slices.ContainsFunc(b.locks, func(lock head.Lock) bool { return !lock.Keys.IsSingleKey() }) {
-			turn, lastRangeTurn = turnCount+1, turnCount+1
+			followTurns := func(last lastTurns) {
+				if turn = max(turn, last.exclusive+1); lock.IsExclusive {
+					turn = max(turn, last.locked+1)
+				}
+			}
+			followOverlapping := func(earlier map[keyrange.Range]lastTurns) {
+				for keys, last := range earlier {
+					if keys.OverlapsRange(lock.Keys) {
+						followTurns(last)
+					}
+				}
+			}
+			if followOverlapping(byRange); lock.Keys.IsSingleKey() {
+				followTurns(byKey[lock.Keys])
+			} else {
+				followOverlapping(byKey)
+			}
 		}
 		for _, lock := range b.locks {
-			lastTurns[lock.Keys.Start] = turn
+			turns := byRange
+			if lock.Keys.IsSingleKey() {
+				turns = byKey
+			}
+			last := turns[lock.Keys]
+			if last.locked = max(last.locked, turn); lock.IsExclusive {
+				last.exclusive = turn
+			}
+			turns[lock.Keys] = last
 		}
 		turnCount = max(turnCount, turn)
 	}
@@ -51,7 +74,10 @@ func countTurns(queue []Blocker) (turnCount int) {
 
 // HasQueue reports whether attempts among blockers are waiting for their turn. A single one with advisory locks is no
 // reason for others to queue too: turns take longer than races, so a queue would outlast the contention that started it.
-func (r *Resolver) HasQueue(blockers []Blocker) bool { return len(r.selectQueued(blockers)) > 1 }
+func (r *Resolver) HasQueue(blockers []Blocker) bool { return r.CountQueued(blockers) > 1 }
+
+// CountQueued returns how many of blockers have a position in a queue.
+func (r *Resolver) CountQueued(blockers []Blocker) int { return len(r.selectQueued(blockers)) }
 
 // selectQueued returns those of blockers that have advisory locks, and are not known to have ended.
 func (r *Resolver) selectQueued(blockers []Blocker) []Blocker {

@@ -33,7 +33,7 @@ func queueAttempt(t *testing.T, manager *partition.Manager, number byte) Blocker
 	t.Helper()
 	attempt := head.Attempt{ID: tree.TransactionID{number}, PrimaryKey: testKey, BaseRevision: partitiontest.LoadHead(t, manager, "key").Revision}
 	owner := head.Owner{Attempt: attempt, Priority: manager.Store.GetConvergentMicros(), CreatedAt: manager.Store.GetConvergentMicros(), Expiry: 1e6}
-	return AddBlockers(nil, submitRequest(t, manager, head.KindPrewrite, owner, head.Lock{Keys: keyrange.ForKey(testKey), IsAdvisory: true}), owner)[0]
+	return AddBlockers(nil, submitRequest(t, manager, head.KindPrewrite, owner, head.Lock{Keys: keyrange.ForKey(testKey), IsExclusive: true, IsAdvisory: true}), owner)[0]
 }
 
 func TestWaiterAbortsOnlyExpiredOrYoungerBlockers(t *testing.T) {
@@ -94,16 +94,17 @@ func TestQueueOfDeadAttemptsCountsAsEmpty(t *testing.T) {
 	})
 }
 
+// A lower-case letter is an exclusive lock on that key, and an upper-case one a shared lock. "*" and "+" are shared locks on all keys and on those from "c".
 func TestAttemptsOnDisjointKeysShareATurn(t *testing.T) {
-	for attempts, expected := range map[string]int{"a b c": 1, "a ab c bc": 3, "a b * c": 3} {
+	for attempts, expected := range map[string]int{"a b c": 1, "a ab c bc": 3, "a b * c": 3, "A A A": 1, "a A A a": 3, "a * * *": 2, "a + b": 1, "c + d": 3} {
 		var queue []Blocker
 		for keys := range strings.FieldsSeq(attempts) {
 			var b Blocker
 			for key := range strings.SplitSeq(keys, "") {
-				b.locks = append(b.locks, head.Lock{Keys: keyrange.ForKey(key)})
+				b.locks = append(b.locks, head.Lock{Keys: keyrange.ForKey(strings.ToLower(key)), IsExclusive: key >= "a"})
 			}
-			if keys == "*" {
-				b.locks = []head.Lock{{}}
+			if locked, isRange := map[string]keyrange.Range{"*": {}, "+": {Start: "c"}}[keys]; isRange {
+				b.locks = []head.Lock{{Keys: locked}}
 			}
 			queue = append(queue, b)
 		}

@@ -84,6 +84,11 @@ func GetQueueBackoff(queue Queue, totalBackoff, expiry, roundTrip time.Duration)
 	return min(max(totalBackoff, queue.estimateDuration(roundTrip), time.Millisecond), MaxLeaseFactor*expiry)
 }
 
+// GetMaxQueueBackoff leaves half of remaining to the next check, unless that is too little for a turn.
+func GetMaxQueueBackoff(remaining, roundTrip time.Duration) time.Duration {
+	return max(remaining/2, ownTurnRoundTrips*roundTrip, time.Millisecond)
+}
+
 // The polls and the cleanup of intents.
 const (
 	// MaxStatusPollCount bounds the outstanding polls of one blocker.

@@ -44,40 +44,74 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	if err := a.prewriteParts(ctx, parts); err != nil {
 		return err
 	}
-	blockers := findBlockers(a.owner, a.prewritten...)
-	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
-		return err
-	}
-	a.announceWait(blockers)
+	return a.waitForPredecessors(ctx)
+}
+
+// waitForPredecessors returns once no attempt is ahead of a, which has placed its locks.
+func (a *attempt) waitForPredecessors(ctx context.Context) error {
 	a.lease.waitCount.Add(1)
 	defer a.lease.waitCount.Add(-1)
 	ctx, cancel := a.limitWait(ctx)
 	defer cancel()
-	err = a.resolver.WaitForBlockers(ctx, &a.owner, blockers)
-	if slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.HasPriorityOver(&a.owner) }) {
-		a.call.freshness = a.partitions.RequireFresh() // Only an older attempt can have written after the locks were placed.
+	var ended []conflict.Blocker
+	for parts := a.prewritten; ; {
+		blockers := slices.DeleteFunc(findBlockers(a.owner, parts...), func(b conflict.Blocker) bool {
+			return slices.ContainsFunc(ended, func(other conflict.Blocker) bool { return other.ID == b.ID })
+		})
+		if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
+			return err
+		}
+		a.announceWait(blockers)
+		err := a.resolver.WaitForBlockers(ctx, &a.owner, blockers)
+		if err != nil || !slices.ContainsFunc(blockers, func(b conflict.Blocker) bool { return b.HasPriorityOver(&a.owner) }) {
+			return err // Only an older attempt can have written after the locks were placed.
+		}
+		// Locks do not arrive in the order of their priorities, so the heads that the closure is going to read may show further predecessors.
+		ended, a.call.freshness = append(ended, blockers...), a.partitions.RequireFresh()
+		if parts, err = a.call.previewParts(ctx, a.prewritten); err != nil {
+			return err
+		}
 	}
-	return err
+}
+
+// previewPart returns p with a view that has the intents on its keys.
+func (c *call) previewPart(ctx context.Context, p part) (_ *part, err error) {
+	p.view, err = c.partitions.PreviewRange(ctx, p.span, c.freshness)
+	return &p, err
+}
+
+func (c *call) previewParts(ctx context.Context, parts []*part) ([]*part, error) {
+	previews := make([]*part, len(parts))
+	return previews, background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
+		previews[index], err = c.previewPart(ctx, *parts[index])
+		return err
+	})
 }
 
 // planLocks returns the parts of the call's locks, once it may join their queue.
 func (c *call) planLocks(ctx context.Context) ([]*part, error) {
 	for {
 		parts, err := c.planParts(ctx, items{locks: c.previous.getLocks(c.locksBlindWrites)}, c.getPlanFreshness())
-		blockers, isAdmitted := findBlockers(youngest, parts...), c.queueCount > 0
-		if err == nil && !isAdmitted {
-			isAdmitted, err = c.passOrBackOff(ctx, blockers)
+		previews := parts
+		if slices.ContainsFunc(parts, func(p *part) bool { return p.view.IsPartial() }) { // That of a plan may lack every intent.
+			previews, err = c.previewParts(ctx, parts)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if isAdmitted {
-			// It goes last. Overtaking would waste the run of the first member, which would then overtake the next.
-			if c.queueCount++; c.queueCount <= policy.MaxRequeueCount && c.resolver.HasQueue(blockers) {
-				c.priority = c.store.GetConvergentMicros()
+		blockers := findBlockers(youngest, previews...)
+		if c.queueCount == 0 {
+			if isShort, err := c.passOrBackOff(ctx, blockers); err != nil {
+				return nil, err
+			} else if !isShort {
+				continue
 			}
-			return parts, nil
 		}
+		// It goes last. Overtaking would waste the run of the first member, which would then overtake the next.
+		if c.queueCount++; c.queueCount <= policy.MaxRequeueCount && (c.queueCount > 1 || c.resolver.CountQueued(blockers) > 0) {
+			c.priority = c.store.GetConvergentMicros()
+		}
+		return parts, nil
 	}
 }
 
@@ -102,7 +136,7 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 	defer func() { c.freshness, c.priority = c.partitions.RequireFresh(), c.store.GetConvergentMicros() }()
 	backoff := c.Settings.AddJitter(policy.GetQueueBackoff(queue, c.totalBackoff, expiry, roundTrip))
 	c.totalBackoff += backoff
-	return false, background.SleepBeforeRetry(ctx, backoff)
+	return false, background.SleepFor(ctx, min(backoff, policy.GetMaxQueueBackoff(getRemainingTime(ctx), roundTrip)))
 }
 
 // waitForWriters waits for the attempts that are about to write keys, since a read of the old values would fail validation.
@@ -115,7 +149,14 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns
 		}
 	}
 	parts := make([]*part, len(groups))
-	if err := c.yieldToWriters(ctx, groups, parts); err != nil || !mayTakeTurn {
+	for index, group := range groups {
+		parts[index] = &part{}
+		for _, key := range group {
+			parts[index].reads = append(parts[index].reads, head.Read{Keys: keyrange.ForKey(key)})
+			parts[index].addSpan(keyrange.ForKey(key))
+		}
+	}
+	if err := c.yieldToWriters(ctx, parts, len(keys)); err != nil || !mayTakeTurn {
 		return nil, err
 	}
 	for index, key := range keys {
@@ -126,26 +167,16 @@ func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns
 	return keysWithTurns, nil
 }
 
-// yieldToWriters is waitForWriters that sets parts to the last preview of each group of keys.
-func (c *call) yieldToWriters(ctx context.Context, groups [][]string, parts []*part) error {
-	keyCount := 0
-	for index, keys := range groups {
-		p := &part{}
-		for _, key := range keys {
-			p.reads = append(p.reads, head.Read{Keys: keyrange.ForKey(key)})
-			p.addSpan(keyrange.ForKey(key))
-		}
-		parts[index], keyCount = p, keyCount+len(keys)
-	}
+// yieldToWriters is waitForWriters for the keyCount reads of parts. It replaces those by their last previews.
+func (c *call) yieldToWriters(ctx context.Context, parts []*part, keyCount int) error {
 	for yieldCount := 0; ; {
 		sentAt := time.Now()
 		err := background.RunParallel(ctx, len(parts), func(ctx context.Context, index int) (err error) {
-			p := parts[index]
-			if p.view, err = c.partitions.PreviewRange(ctx, p.span, c.freshness); err != nil {
+			if parts[index], err = c.previewPart(ctx, *parts[index]); err != nil {
 				return err
 			}
 			// Most intents of wide attempts are committed, since those resolve late. This lookup overlaps the GETs of the other heads.
-			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, p), func(b conflict.Blocker) bool { return !b.IsWide() }))
+			return c.resolver.LoadStatuses(ctx, slices.DeleteFunc(findBlockers(youngest, parts[index]), func(b conflict.Blocker) bool { return !b.IsWide() }))
 		})
 		if c.queue.callDuration = time.Since(sentAt); err != nil {
 			return err

@@ -184,8 +184,10 @@ func (a *attempt) newTransaction(ctx context.Context) (*Transaction, error) {
 	if err != nil {
 		return nil, err
 	}
+	freshness := c.freshness
+	freshness.NeedsOwner = c.isLocking // The queue would wait while a replica fetches the nodes that the owner has just written.
 	t := &Transaction{
-		session: c.reader.NewSession(c.freshness, a.owner.ID), call: c, attemptID: a.owner.ID, writes: map[string][]head.Write{},
+		session: c.reader.NewSession(freshness, a.owner.ID), call: c, attemptID: a.owner.ID, writes: map[string][]head.Write{},
 		turn: a.turn, knownReads: known, isSpeculative: a.turn.isGranted(), maySpeculate: c.partitions.Peers != nil && c.queue.lastRun == nil,
 		hasIntents: c.isLocking || a.repair != nil,
 	}
