@@ -29,7 +29,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if slices.ContainsFunc(requests, func(p *delivery.Pending) bool { return p.IsUnattended }) {
 		return nil, r.dropReceivedRequests(ctx, view, requests)
 	}
-	if r.finishFailedPostings(requests) {
+	if rejectStaleCommits(ctx, view, requests) || r.finishFailedPostings(requests) {
 		return nil, nil
 	}
 	if r.postRequests(view, requests); r.shouldRace(requests) {

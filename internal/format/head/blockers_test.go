@@ -49,3 +49,21 @@ func BenchmarkFindBlockers(b *testing.B) {
 		})
 	}
 }
+
+func TestOnlyAReadThatCannotBecomeValidIsOverwritten(t *testing.T) {
+	h := Contents{Live: []tree.Entry{{Key: "key", Revision: 5, Transaction: tree.TransactionID{2}}}}
+	for name, test := range map[string]struct {
+		read          Read
+		isOverwritten bool
+	}{
+		"earlier":  {Read{Revision: 4}, true},
+		"current":  {Read{Revision: 5}, false},
+		"chained":  {Read{Revision: 4, Observed: []tree.TransactionID{{1}}, IsChained: true}, false},
+		"observer": {Read{Revision: 4, Observed: []tree.TransactionID{{1}}}, false},
+	} {
+		test.read.Keys = keyrange.ForKey("key")
+		if _, found := h.FindOverwrittenRead(t.Context(), &Request{Reads: []Read{test.read}}); found != test.isOverwritten {
+			t.Errorf("%s: found=%t, expected %t", name, found, test.isOverwritten)
+		}
+	}
+}

@@ -67,6 +67,19 @@ func (h *Contents) HasChanged(ctx context.Context, source tree.Source, read Read
 	return h.HasSelectedChange(ctx, source, read, func(string) bool { return true })
 }
 
+// FindOverwrittenRead returns the start of a read of r that a buffered version has invalidated, so that no later revision accepts r either.
+// It skips the reads that can become valid: those that name other attempts, whose versions may supersede the buffered one.
+func (h *Contents) FindOverwrittenRead(ctx context.Context, r *Request) (key string, found bool) {
+	buffer := Contents{Live: h.Live}
+	for _, read := range r.Reads {
+		// Only the read of a node can fail.
+		if hasChanged, _ := buffer.HasChanged(ctx, nil, read); hasChanged && len(read.Observed) == 0 {
+			return read.Keys.Start, true
+		}
+	}
+	return "", false
+}
+
 // HasSelectedChange is HasChanged without the versions of the keys that selectsKey rejects.
 func (h *Contents) HasSelectedChange(ctx context.Context, source tree.Source, read Read, selectsKey func(string) bool) (bool, error) {
 	if h.RangeDeletions.hasUnseenDeletion(&read) || h.HistoryFloors.hidesChange(&read) {

@@ -87,6 +87,9 @@ var libraryMutations = []Mutation{
 	{"reject-without-put-despite-copy", scenarios, "TestRejectedRequestDoesNotApplyFromOutboxLater", []Edit{
 		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply &&`, `head.ReasonNone && !p.IsUnattended &&`},
 	}},
+	{"reject-chained-read-despite-copy", heads, "TestOnlyAReadThatCannotBecomeValidIsOverwritten", []Edit{
+		{"internal/format/head/versions.go", `hasChanged && len(read.Observed) == 0`, `hasChanged`},
+	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
 		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},
 	}},
