@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/partition/queue"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -88,6 +89,7 @@ func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.G
 func (h routeHost) PrepareRevision(next *head.Head) {
 	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
+	next.Load.ClaimTimeout = h.Store.GetDelay(policy.Timeout(head.MinClaimTimeout))
 	if h.edits.findTask(next.Keys.Start) != nil {
 		next.RenewClaim(h.Store.GetConvergentMicros())
 	}

@@ -36,6 +36,8 @@ type Load struct {
 	// ClaimedAt is when an instance took on the next flush or split, which it
 	// plans from ClaimRevision. ClaimCount counts claims since the last success.
 	ClaimedAt, ClaimRevision, ClaimCount uint64
+	// ClaimTimeout replaces MinClaimTimeout if it is longer. It is not stored: the writer of a revision sets it for its store.
+	ClaimTimeout time.Duration
 }
 
 const (
@@ -45,7 +47,6 @@ const (
 	intervalSmoothing  = 8
 	conflictMemory     = 96
 	combineConflicts   = 3
-	claimTimeout       = uint64(2 * microsPerSecond)
 	maxClaimDoublings  = 4
 	maxSplitClaimCount = 3
 	sharedThreshold    = 16
@@ -55,6 +56,9 @@ const (
 	// contendedIntentCount is the count of intents from which read locks raise SharedScore
 	// although ConflictScore is 0, as it is in a head that only its owner writes.
 	contendedIntentCount = 16
+
+	// MinClaimTimeout is how long a first claim lasts on the reference store.
+	MinClaimTimeout = 2 * time.Second
 
 	// SharedClockHeadroom is the count of timestamps that a shared head reserves above a new version.
 	SharedClockHeadroom = 5000
@@ -159,7 +163,7 @@ func (h *Head) getLoadShare(keys keyrange.Range, pieceCount int, environment *En
 }
 
 func (l *Load) isClaimed(wallTime uint64) bool {
-	return l.ClaimCount > 0 && GetDistance(wallTime, l.ClaimedAt) < claimTimeout<<min(l.ClaimCount-1, maxClaimDoublings)
+	return l.ClaimCount > 0 && GetDistance(wallTime, l.ClaimedAt) < uint64(max(l.ClaimTimeout, MinClaimTimeout).Microseconds())<<min(l.ClaimCount-1, maxClaimDoublings)
 }
 
 func (l *Load) releaseClaim() { l.ClaimedAt, l.ClaimRevision, l.ClaimCount = 0, 0, 0 }

@@ -2,6 +2,7 @@ package head
 
 import (
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -24,6 +25,16 @@ func TestOverlappingReadLocksMakeHeadSharedWithoutLostRace(t *testing.T) {
 		}
 		if h.Load.IsShared() != areOverlapping {
 			t.Errorf("areOverlapping=%v: IsShared()=%v with SharedScore=%d", areOverlapping, h.Load.IsShared(), h.Load.SharedScore)
+		}
+	}
+}
+
+func TestClaimLastsLongerOnSlowStore(t *testing.T) {
+	for timeout, isTakenOver := range map[time.Duration]bool{0: true, 4 * MinClaimTimeout: false} {
+		var h Head
+		h.HasFrozenNeighbor, h.Load = true, Load{ClaimCount: 1, ClaimTimeout: timeout}
+		if h.ClaimMaintenance(config.NewConfig(), uint64(2*MinClaimTimeout.Microseconds())) != isTakenOver {
+			t.Errorf("timeout=%v: expected isTakenOver=%t", timeout, isTakenOver)
 		}
 	}
 }
