@@ -32,6 +32,7 @@ The exit status is 1 if there is a violation; the record is then saved.`,
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, "seed of the requests and the faults")
 	command.Flags().BoolVar(&options.UsesPeers, "peers", false, "run two thirds of the processes in peer mode")
 	command.Flags().BoolVar(&options.HasHotGroup, "hot", false, "add contended keys and waits, and lower the thresholds for replicas and splits")
+	command.Flags().BoolVar(&options.CutsAllPeers, "cut-peers", false, "with --peers, cut all peer traffic for about half of the time")
 	command.AddCommand(&cobra.Command{
 		Use: "client", Short: "Run one client process of an audit", Hidden: true, Args: requireOperands(),
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -44,6 +45,9 @@ The exit status is 1 if there is a violation; the record is then saved.`,
 func runAudit(command *cobra.Command, options audit.Options) error {
 	if options.Duration <= 0 {
 		return newUsageError("--duration is %v, expected a positive duration", options.Duration)
+	}
+	if options.CutsAllPeers && !options.UsesPeers {
+		return newUsageError("--cut-peers requires --peers")
 	}
 	binaryPath, err := os.Executable()
 	if err != nil {

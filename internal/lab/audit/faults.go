@@ -65,6 +65,18 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 	return r.injectFaults(loadContext, random, 20*time.Second, faults)
 }
 
+// injectCutsOfAllPeers starts cuts until ctx ends. Each outlasts the time that the members need to detect it.
+func (r *run) injectCutsOfAllPeers(ctx context.Context) error {
+	const detectionTime = 5 * time.Second
+	return r.injectFaults(ctx, r.newRandom(2+processCount), 2*detectionTime, faultSet{"all_peers_cut": func(duration time.Duration) error {
+		for index := range processCount {
+			r.processes[index].Load().sendMessage(clientMessage{PeerCutDuration: detectionTime + duration})
+		}
+		time.Sleep(detectionTime + duration)
+		return nil
+	}})
+}
+
 func drawClockOffset(random *rand.Rand) time.Duration {
 	maxOffset := drawElement(random, 300*time.Millisecond, 2*time.Second, 10*time.Second, time.Hour)
 	return time.Duration((2*random.Float64() - 1) * float64(maxOffset))

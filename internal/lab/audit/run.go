@@ -41,6 +41,8 @@ type Options struct {
 	UsesPeers bool
 	// HasHotGroup adds the load and the settings of hot.go.
 	HasHotGroup bool
+	// CutsAllPeers adds cuts of all peer traffic, during which mailboxes carry the commits.
+	CutsAllPeers bool
 }
 
 type run struct {
@@ -136,6 +138,9 @@ func (r *run) runLoad(ctx context.Context) error {
 	defer cancel()
 	if r.HasHotGroup {
 		r.startHotLoad(loadContext, group)
+	}
+	if r.CutsAllPeers {
+		group.Go(func() error { return r.injectCutsOfAllPeers(loadContext) })
 	}
 	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
 	group.Go(func() error {
