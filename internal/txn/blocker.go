@@ -78,7 +78,8 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 	if a.call.needsLocks(blockers) {
 		return &retryError{cause: telemetry.CommitWaiting}
 	}
-	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.IsPartial()) { // A plan sees no intent in a partial view.
+	// A plan sees no intent in a partial view. With dedicated status, a new plan turns no other write into an intent.
+	if a.recordContendedKeys(blockers, p) && (wasBlocked || p.view.IsPartial() || a.Settings.DedicatedStatus) {
 		return &retryError{cause: telemetry.CommitWaiting, shouldReplan: true}
 	}
 	if err := a.resolver.LoadStatuses(ctx, blockers); err != nil {
