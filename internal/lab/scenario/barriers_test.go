@@ -181,7 +181,13 @@ func TestOwnerBarriersEndReadsAndDelayCommitsByOneRoundTrip(t *testing.T) {
 		requireAtMost(c.t, "median roundTripCount of a commit", commitRoundTrips[commitCount/2], unloadedRoundTripCount+1)
 		requireAtMost(c.t, "roundTripCount of a read", slices.Max(readRoundTrips), 12)
 		requireEqual(c.t, "storedBarrierCount", reader.getCounter("retries:snapshot"), 0)
-		f.findOwner(reader, "b").requireEvent("owner:barrier")
+		var barrierCount uint64
+		for _, m := range f.members { // A head may move to another member during the load.
+			barrierCount += m.getCounter("owner:barrier")
+		}
+		if expected := uint64(2 * len(readRoundTrips)); barrierCount < expected {
+			c.t.Fatalf("barrierCount=%d, expected at least %d: each read needs one for its range and some for status objects", barrierCount, expected)
+		}
 	})
 }
 
