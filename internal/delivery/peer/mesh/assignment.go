@@ -3,7 +3,6 @@ package mesh
 import (
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -76,8 +75,13 @@ func (m *Mesh) installAssignment(assignment *placement.Assignment) {
 	if assignment.Version <= m.getTable().Version {
 		return
 	}
-	if _, moved := m.getTable().ListMoves(assignment); slices.ContainsFunc(moved, func(unit placement.Unit) bool { return unit.Member == m.self.ID }) {
-		m.handoverAt.Store(int64(m.store.GetUptime()))
+	_, moved := m.getTable().ListMoves(assignment)
+	for _, unit := range moved {
+		if unit.Member == m.self.ID {
+			m.handoverAt.Store(int64(m.store.GetUptime()))
+		} else if p := m.peers[unit.Member]; p != nil && p.getHealth() != placement.Healthy {
+			m.requestCheckLocked(p) // This instance may have missed its recovery.
+		}
 	}
 	m.storeViewLocked(m.view.Load(), assignment)
 }
