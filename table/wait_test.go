@@ -143,7 +143,7 @@ func TestBurstOfWaitsOnRecordsReturnsEachRecord(t *testing.T) {
 		for index := range waitCount {
 			waits.Go(func() {
 				var record table.Record[agentKey, agent]
-				err := member.DB.WaitUntil(t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+				err := member.WaitUntil(t.Context(), func(tx *ledger.ReadTx) (bool, error) {
 					record, _ = s.agents.GetRecord(tx, agentKey{fmt.Sprint(index), 1}) // A run that ignores the error must not count either.
 					return true, nil
 				})
