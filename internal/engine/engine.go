@@ -154,6 +154,10 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 	if name == "transaction" || name == "resolve_token" {
 		priority = overload.PriorityNewCommit
 	}
+	if ctx = overload.WithPriority(ctx, priority); e.resolver.Partitions.ShouldShedRead(ctx) {
+		e.resolver.Telemetry.CountEvent(telemetry.AdmissionRefused)
+		return overload.ErrShed
+	}
 	step := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepAdmission, "")
 	admittedAt, err := e.resolver.Overload.AdmitCall(ctx, priority, getGroupName)
 	if step.EndStep(); err != nil {
@@ -162,7 +166,7 @@ func (e *Engine) runAdmitted(ctx context.Context, name string, getGroupName func
 	}
 	defer e.resolver.Overload.FinishCall(admittedAt)
 	background.GrowStack[[20 << 10]byte]() // A call that still waits for admission keeps its small stack.
-	return markRetryable(ctx, run(storeio.MarkStart(overload.WithPriority(ctx, priority))))
+	return markRetryable(ctx, run(storeio.MarkStart(ctx)))
 }
 
 // RunUnboundedOperation runs a scan or a feed. It has no default timeout, and Close ends it.

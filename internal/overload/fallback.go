@@ -69,7 +69,7 @@ func (s *State) ReserveFallback(ctx context.Context, memberCount, size int) (isR
 	if s.fallback.reserveBytes(size, memberCount, s.isStoreBusy()) {
 		return true, nil
 	}
-	if _, hasDeadline := ctx.Deadline(); hasDeadline && GetPriority(ctx) == PriorityRead {
+	if isRefusableRead(ctx) {
 		return false, ErrShed
 	}
 	return false, background.SleepFor(ctx, s.environment.AddJitter(signalMemory/2))

@@ -30,6 +30,7 @@ type State struct {
 	Objects Pacer
 	// Units throttles the calls to overloaded members.
 	Units Throttle
+	Reads ReadRamp
 
 	environment Environment
 

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -144,6 +145,11 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 	return m.heads.LoadView(ctx, start, needed.Freshness)
 }
 
+// ShouldShedRead reports whether an application call with ctx is refused, because an isolation has just ended.
+func (m *Manager) ShouldShedRead(ctx context.Context) bool {
+	return m.Overload.Reads.ShouldShed(ctx, m.Settings.GetRandomFraction) && !m.Peers.Mesh.IsIsolated()
+}
+
 // bypassOwner loads a head from the store within the fallback budget. It returns neither a view nor an error after a wait for that budget.
 func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	expectedSize := 0 // The count of calls before the instance has joined is limited already.
@@ -153,6 +159,9 @@ func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Fresh
 		expectedSize = head.GetShape(m.Settings, true).FlushSize
 	}
 	if isReserved, err := m.Overload.ReserveFallback(ctx, m.Peers.Mesh.GetRosterSize(), expectedSize); !isReserved {
+		if errors.Is(err, overload.ErrShed) && m.Peers.Mesh.IsIsolated() {
+			m.Overload.Reads.RecordRefusal()
+		}
 		return nil, err
 	}
 	defer m.Overload.ReleaseFallback(ctx, expectedSize)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -19,13 +20,14 @@ func ScrubOutboxes(ctx context.Context, store *storeio.Client, names storeio.Nam
 	if err != nil {
 		return err
 	}
-	owners, lastSerials := make([]uint64, len(outboxNames)), make([]uint64, len(outboxNames))
+	earlier := make([]scrubbedContent, len(outboxNames))
 	err = background.RunParallel(ctx, len(outboxNames), func(ctx context.Context, index int) error {
 		object, err := store.GetRequiredObject(ctx, outboxNames[index])
 		stored := decodeContent(codec.KindOutbox, object.Body)
 		for _, posted := range stored.entries {
-			owners[index], lastSerials[index] = stored.owner, max(lastSerials[index], posted.serial)
+			earlier[index].owner, earlier[index].lastSerial = stored.owner, max(earlier[index].lastSerial, posted.serial)
 		}
+		earlier[index].mailboxIDs = mailbox.ListEntryIDs(object.Body)
 		return err
 	})
 	if err != nil {
@@ -35,16 +37,28 @@ func ScrubOutboxes(ctx context.Context, store *storeio.Client, names storeio.Nam
 		return err
 	}
 	return background.RunParallel(ctx, len(outboxNames), func(ctx context.Context, index int) error {
-		return scrubOutbox(ctx, store, outboxNames[index], owners[index], lastSerials[index])
+		return scrubOutbox(ctx, store, outboxNames[index], earlier[index])
 	})
 }
 
-// scrubOutbox removes the requests of owner up to lastSerial, and any content of another format.
-func scrubOutbox(ctx context.Context, store *storeio.Client, name string, owner, lastSerial uint64) error {
+// scrubbedContent is the requests of owner up to lastSerial, or the entries of a mailbox object.
+type scrubbedContent struct {
+	owner, lastSerial uint64
+	mailboxIDs        []uint64
+}
+
+// isReplacedBy reports whether body is a mailbox object without any entry of c. A PUT would race with the writers of that, and lose their calls.
+func (c scrubbedContent) isReplacedBy(body []byte) bool {
+	ids := mailbox.ListEntryIDs(body)
+	return ids != nil && !slices.ContainsFunc(ids, func(id uint64) bool { return slices.Contains(c.mailboxIDs, id) })
+}
+
+// scrubOutbox removes earlier, and any content of another format.
+func scrubOutbox(ctx context.Context, store *storeio.Client, name string, earlier scrubbedContent) error {
 	object, err := store.GetRequiredObject(ctx, name)
-	for isOwn := false; err == nil && !isOwn; {
+	for isOwn := false; err == nil && !isOwn && !earlier.isReplacedBy(object.Body); {
 		stored := decodeContent(codec.KindOutbox, object.Body)
-		later := slices.DeleteFunc(slices.Clone(stored.entries), func(posted entry) bool { return stored.owner == owner && posted.serial <= lastSerial })
+		later := slices.DeleteFunc(slices.Clone(stored.entries), func(posted entry) bool { return stored.owner == earlier.owner && posted.serial <= earlier.lastSerial })
 		if isReadable := stored.wallTime != 0; isReadable && len(later) == len(stored.entries) {
 			return nil
 		}

@@ -18,7 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// An isolated owner opens the mailboxes of its busy heads, and an isolated caller sends the calls of its transactions
+// In a cut, an owner opens the mailboxes of its busy heads, and an isolated caller sends the calls of its transactions
 // there. Only the owner then reads the head and its nodes, as with a working network. A request is a method and its payload.
 
 func isMailboxMethod(method mesh.Method) bool {
@@ -111,16 +111,16 @@ type busyHead struct {
 // isBusy reports whether writers that race for view's head would mostly lose.
 func isBusy(view *delivery.View) bool { return view.Load.InboxCount > 0 || view.Load.Group != 0 }
 
-// noticeServedView starts watchIsolation for a busy head.
+// noticeServedView starts openMailboxOnDemand for a busy head.
 func (s *Service) noticeServedView(view *delivery.View) {
 	if !isBusy(view) {
 		return
 	}
 	s.busyHeads.UpdateState(view.Keys.Start, func(state *busyState) bool {
 		if state.servedAt.IsZero() {
-			s.Tasks.StartGoroutine(busyHead{s, strings.Clone(view.Keys.Start)}.watchIsolation)
+			s.Tasks.StartGoroutine(busyHead{s, strings.Clone(view.Keys.Start)}.openMailboxOnDemand)
 		}
-		state.servedAt, state.requestRate = time.Now(), view.Load.GetRate()
+		*state = busyState{time.Now(), view.Load.GetRate(), view.Load.InboxCount > 1}
 		return true
 	})
 }
@@ -129,18 +129,23 @@ func (s *Service) noticeServedView(view *delivery.View) {
 type busyState struct {
 	servedAt    time.Time
 	requestRate float64
+	// hasInboxTraffic means that instances which cannot call the owner write the head often.
+	hasInboxTraffic bool
 }
 
-// watchIsolation serves the mailbox whenever the instance is isolated, until the head has had no call for a while.
-func (h busyHead) watchIsolation(ctx context.Context) {
+// openMailboxOnDemand serves the mailbox whenever the instance is isolated, until the head has had no call for a while.
+// Traffic in the inboxes may come from isolated members or from store-only instances, so it opens the mailbox only now and then.
+func (h busyHead) openMailboxOnDemand(ctx context.Context) {
+	var closedAt time.Time
 	for isRecent := true; isRecent && background.SleepFor(ctx, h.store.GetDelay(policy.Timeout(policy.InboxInterval))) == nil; {
-		var requestRate float64
+		var last busyState
 		h.busyHeads.UpdateState(h.start, func(state *busyState) bool {
-			requestRate, isRecent = state.requestRate, time.Since(state.servedAt) < h.getMaxIdleTime()
+			last, isRecent = *state, time.Since(state.servedAt) < h.getMaxIdleTime()
 			return isRecent
 		})
-		if isRecent && h.Mesh.IsIsolated() && h.ownsHead(h.start) {
-			h.mailboxes.ServeCalls(ctx, h.start, h, 2*requestRate) // The rate omits Resolves.
+		if isRecent && (h.Mesh.IsIsolated() || last.hasInboxTraffic && time.Since(closedAt) > h.getMaxIdleTime()) && h.ownsHead(h.start) {
+			h.mailboxes.ServeCalls(ctx, h.start, h, 2*last.requestRate) // The rate omits Resolves.
+			closedAt = time.Now()
 		}
 	}
 }

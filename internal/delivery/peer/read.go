@@ -107,7 +107,7 @@ func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decod
 		d, err := s.CallOwner(ctx, HashHead(query.start), methodReadHead, e.Bytes)
 		return d, replica{}, err
 	}
-	known := s.sliceMaps.getMap(query.start)
+	known := s.GetSliceMap(query.start)
 	e.PutUint(known.Version)
 	e.PutBool(query.isForWait)
 	if target := s.selectReplica(known, tree.SectionLive, query.extent.Keys, query.extent.Reverse); target.slice != nil &&

@@ -6,7 +6,7 @@ import (
 )
 
 // As in a large fleet, each head has a high rate, and an instance meets it too rarely to share requests or to keep its nodes.
-// Callers that read the heads themselves need 6 downloads of a head and 4 of a node per publish, with 350 KB.
+// Callers that read the heads themselves need 4 downloads of a head and 3 of a node per publish, with 400 KB.
 func TestPublishInPeerCutCostsFewSmallRequests(t *testing.T) {
 	t.Parallel()
 	options := *NewOptions()
@@ -18,7 +18,7 @@ func TestPublishInPeerCutCostsFewSmallRequests(t *testing.T) {
 	cut := result.Phases[1]
 	requireAllAnswered(t, cut.Operations)
 	for name, cost := range map[string]struct{ total, limit float64 }{
-		"requests":       {cut.Totals["store_gets"] + cut.Totals["store_puts"], 30},
+		"requests":       {cut.Totals["store_gets"] + cut.Totals["store_puts"], 35},
 		"PUTs":           {cut.Totals["store_puts"], 6},
 		"bytes":          {cut.Totals["store_bytes_out"], 120e3},
 		"head downloads": {float64(cut.Counters["cache.lookups:head_miss"]), 0.5},

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -85,10 +86,12 @@ func TestIsolatedCallerCommitsWithoutHeadsOrNodes(t *testing.T) {
 	})
 }
 
-// The partial view in the reply object precedes the last commit.
+// The partial view in the reply object precedes the last commit. The caller knows of replicas, which have no mailbox.
 func TestReadThroughMailboxIsStrong(t *testing.T) {
 	runCutScenario(t, func(f *cutFleet) {
 		f.stopLoops()
+		keys := f.loadHead("a").Keys
+		f.caller.getResolver().Partitions.Peers.StoreSliceMap(keys.Start, slicing.Map{Version: 1, Slices: []slicing.Slice{{Keys: keys, Units: []uint64{1, 2}}}})
 		f.caller.commitValues("a/value=old")
 		f.owner.commitValues("a/value=new")
 		f.caller.commitTransaction(func(tx *ledger.Tx) error {
@@ -134,5 +137,18 @@ func TestMailboxesCloseAfterCutAndErasureEmptiesThem(t *testing.T) {
 		requireEqual(f.t, "requests for slots", len(f.owner.GetRequests(matchMailboxSlot)), 0)
 		f.stopLoops()
 		f.requireErasure(func() error { return f.erasePrefix("a/erased") })
+	})
+}
+
+// The eraser would lose every race for a reply object.
+func TestSlowErasureEndsWhileMailboxesAreOpen(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.caller.commitValues("c/erased=secret", "a/1=1", "a/2=1")
+		stopLoops := f.startClosedLoops([]*member{f.caller}, 4, incrementValues("a"))
+		f.operator.DelayReplies(matchGet, time.Second)
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+		defer cancel()
+		f.requireErasure(func() error { return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}) })
+		stopLoops()
 	})
 }

@@ -80,6 +80,20 @@ func decodeReplyObject(body []byte) replyObject {
 	})
 }
 
+// ListEntryIDs returns a number for each call in a slot, or for the view and each reply in a reply object. It returns nil for any other body.
+func ListEntryIDs(body []byte) (ids []uint64) {
+	for _, c := range decodeSlot(body) {
+		ids = append(ids, c.id)
+	}
+	if decoded := decodeReplyObject(body); decoded.writtenAt != 0 {
+		ids = append(ids, decoded.writtenAt)
+		for _, r := range decoded.replies {
+			ids = append(ids, r.id)
+		}
+	}
+	return ids
+}
+
 // decodeObject returns the zero Content for a body that is absent, damaged or overwritten by an erasure. Callers post again.
 func decodeObject[Content any](kind codec.Kind, body []byte, decode func(*codec.Decoder) Content) (empty Content) {
 	d, err := codec.OpenEnvelope(kind, body)

@@ -82,12 +82,14 @@ func (v *server) writeReplyObject(ctx context.Context, eTag objectstore.ETag, is
 	}
 	next.view = string(view)
 	current, isStored, err := v.store.SwapObject(ctx, storeio.Swap{Name: v.getReplyObjectName(v.start), Body: encodeReplyObject(next, v.Settings.GetRandom()), ExpectedETag: eTag})
-	if v.Telemetry.ReportFailure(ctx, "write mailbox", err); isStored {
-		v.mutex.Lock()
-		defer v.mutex.Unlock()
-		for len(v.storedAt) < len(next.replies) {
-			v.storedAt = append(v.storedAt, time.Now())
-		}
+	v.Telemetry.ReportFailure(ctx, "write mailbox", err)
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for isStored && len(v.storedAt) < len(next.replies) {
+		v.storedAt = append(v.storedAt, time.Now())
+	}
+	if !isStored && err == nil && ListEntryIDs(current.Body) == nil {
+		clear(v.storedAt) // An erasure has removed the stored replies, so they expire at once.
 	}
 	return current.ETag, isStored
 }
