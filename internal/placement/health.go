@@ -46,9 +46,25 @@ func WeighLag(lag, minLag, duration time.Duration) time.Duration {
 }
 
 // IsDeniedCPU reports whether a member that uses coreCount cores lags because of a quota or of other processes.
-// It then gives up all its units. A member that lags with more CPU time is only busy, and PlanAssignment takes a part of them.
+// A member that lags with more CPU time is only busy, and PlanAssignment takes a part of its units.
 func IsDeniedCPU(lag, peerLag, minLag time.Duration, coreCount float64) bool {
 	return isLagging(lag, peerLag, minLag) && coreCount < maxDeniedCoreCount
+}
+
+// CPUUse is what a member has measured of its own process.
+type CPUUse struct {
+	Lag time.Duration
+	// CoreCount is its use of cores during the lag, and UsualCoreCount that before it.
+	CoreCount, UsualCoreCount float64
+}
+
+// HasLostCPU reports whether the member gets at most half of its usual CPU time. No overload has that effect.
+func (u CPUUse) HasLostCPU() bool { return 2*u.CoreCount <= u.UsualCoreCount }
+
+// ShouldGiveUp reports whether the member gives up all its units. While the peers
+// lag too, the lags differ widely by chance, and each move would add the load of a cold cache.
+func (u CPUUse) ShouldGiveUp(peerLag, minLag time.Duration) bool {
+	return IsDeniedCPU(u.Lag, peerLag, minLag, u.CoreCount) && (peerLag < minLag || u.HasLostCPU())
 }
 
 // GetMaxStoreDelay returns how long the store may keep a member with lag waiting, if a PUT takes its peers peerDelay.

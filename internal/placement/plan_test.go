@@ -228,3 +228,21 @@ func TestRestartedFleetDoesNotWaitForReadyMembers(t *testing.T) {
 		t.Errorf("members=%+v, expected all to be ready", members)
 	}
 }
+
+func TestOnlyMemberThatLacksCPUAloneIsDenied(t *testing.T) {
+	const lag, commonLag = 100 * time.Millisecond, 20 * time.Millisecond
+	for name, test := range map[string]struct {
+		use      CPUUse
+		peerLag  time.Duration
+		expected bool
+	}{
+		"quota from the start":     {CPUUse{lag, 0.1, 0}, 0, true},
+		"new quota in an overload": {CPUUse{lag, 0.05, 0.2}, commonLag, true},
+		"outlier in an overload":   {CPUUse{lag, 0.15, 0.12}, commonLag, false},
+		"busy":                     {CPUUse{lag, 0.9, 0.2}, 0, false},
+	} {
+		if isDenied := test.use.ShouldGiveUp(test.peerLag, modelMinLag); isDenied != test.expected {
+			t.Errorf("%s: isDenied=%t, expected %t", name, isDenied, test.expected)
+		}
+	}
+}

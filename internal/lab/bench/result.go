@@ -188,7 +188,7 @@ func mergeResults(results []machineResult) (*report.Report, error) {
 	for index, phase := range options.Phases {
 		phaseOptions := options
 		phaseOptions.Phases = Phases{phase}
-		targets := append(w.getShape(&phaseOptions).targets, phase.getFaultTargets()...)
+		targets := slices.Concat(w.getShape(&phaseOptions).targets, phase.getFaultTargets())
 		if options.LoadFactor*phase.LoadFactor > 1 {
 			targets = append(targets, report.NewUnknownOutcomeTarget(maxUnknownOutcomeShare))
 		}

@@ -17,13 +17,16 @@ type cpuMonitor struct {
 	windowStart   time.Time
 	windowCPUTime time.Duration
 	// weightedTime is the sum of placement.WeighLag in the window, up to checkedAt.
-	weightedTime           time.Duration
-	checkedAt              time.Time
+	weightedTime time.Duration
+	checkedAt    time.Time
+	// usualCoreCount is a moving average over about the last window without a lag.
+	usualCoreCount         float64
 	isLagging, isDeniedCPU bool
 	pingedAt               time.Time
 }
 
 // checkCPU judges a lag that has lasted for a whole window. That excludes a single pause, and gives the peers time to measure a common load.
+// A high lag is judged sooner if the process has lost most of its CPU time.
 // Messages call it too, because a throttled process may not run the goroutine of monitorFitness for seconds.
 func (m *Mesh) checkCPU() {
 	c := &m.cpu
@@ -38,10 +41,16 @@ func (m *Mesh) checkCPU() {
 		return
 	}
 	cpuTime := m.getCPUTime()
-	if coreCount := float64(cpuTime-c.windowCPUTime) / float64(elapsed); !wasLagging || !placement.IsDeniedCPU(lag, 0, minLag, coreCount) {
+	use := placement.CPUUse{Lag: lag, CoreCount: float64(cpuTime-c.windowCPUTime) / float64(max(elapsed, 1)), UsualCoreCount: c.usualCoreCount}
+	if !wasLagging {
+		c.usualCoreCount += (use.CoreCount - c.usualCoreCount) * min(elapsed.Seconds()/policy.LagWindow.Seconds(), 1)
+	}
+	if !wasLagging || !use.ShouldGiveUp(0, minLag) {
 		c.isDeniedCPU = false
+	} else if elapsed < policy.LagWindow && !use.HasLostCPU() {
+		return
 	} else if peerLag, isKnown := m.sampleMedianLag(min(elapsed, policy.LagWindow) / 2); isKnown {
-		c.isDeniedCPU = placement.IsDeniedCPU(lag, peerLag, minLag, coreCount)
+		c.isDeniedCPU = use.ShouldGiveUp(peerLag, minLag)
 	} else if time.Since(c.pingedAt) > policy.MinProbeInterval {
 		c.pingedAt = time.Now()
 		m.checkRandomPeers(policy.ComparedPeerCount) // A busy instance has enough replies without pings.

@@ -106,6 +106,17 @@ func TestUnfitOwnerLosesItsHeadForGood(t *testing.T) {
 	}
 }
 
+func TestOwnersResignAlthoughMostPeersShareTheirStoreOutage(t *testing.T) {
+	runFleet(t, 12, func(_ *testing.T, f *testFleet) {
+		time.Sleep(time.Second)
+		for _, member := range f.instances[:9] {
+			member.isStoreCut.Store(true)
+			member.BeginWrite(0)
+		}
+		f.waitUntil("all of them have resigned", 2*time.Second, func() bool { return f.sumCounter("peer.health:resigned") == 9 })
+	})
+}
+
 func TestFaultOfWholeFleetMovesNothing(t *testing.T) {
 	for name, injectFault := range map[string]func(*testInstance){
 		"overload":   func(i *testInstance) { i.schedulingDelay.Store(int64(100 * time.Millisecond)) },

@@ -50,11 +50,12 @@ func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
 	return result
 }
 
-// requestProbes returns when the probes of most of a few random peers have succeeded.
+// requestProbes returns when the probes of most of a few random peers have succeeded. If the store
+// answers no request of this instance, those may share its outage, so it then asks further peers too.
 func (m *Mesh) requestProbes(ctx context.Context, slot uint64) error {
 	var ids []MemberID
 	for id := range m.iterateRandomPeers() {
-		if !id.IsLegacy() && len(ids) < policy.ProbedPeerCount {
+		if !id.IsLegacy() && len(ids) < maxFanOut {
 			ids = append(ids, id)
 		}
 	}
@@ -62,9 +63,15 @@ func (m *Mesh) requestProbes(ctx context.Context, slot uint64) error {
 		// Legacy members cannot probe. They count as connected, as they resign when the store is silent for them.
 		return background.SleepFor(ctx, 2*m.store.GetSlowRoundTrip())
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var e codec.Encoder
 	e.PutUint(slot)
-	return m.waitForSuccesses(len(ids), max((len(ids)+1)/2, 1), func(index int) error {
+	return m.waitForSuccesses(len(ids), max((min(len(ids), policy.ProbedPeerCount)+1)/2, 1), func(index int) error {
+		if delay := placement.GetMaxStoreDelay(0, 0) * time.Duration(index/policy.ProbedPeerCount) / 2; delay > 0 &&
+			(background.SleepFor(ctx, delay) != nil || m.store.GetSilence() < placement.GetMaxStoreDelay(0, m.getLag())) {
+			return ErrUnavailable
+		}
 		_, err := m.callControl(ctx, ids[index], controlProbeStore, e.Bytes)
 		return err
 	})

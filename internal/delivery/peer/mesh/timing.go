@@ -43,15 +43,15 @@ type falseAlarms struct {
 
 const (
 	falseAlarmInterval = policy.IdlePingInterval / 2
-	falseAlarmRatio    = falseAlarmInterval / policy.MinPingTimeout
+	falseAlarmRatio    = int64(falseAlarmInterval / policy.MinPingTimeout)
 )
 
 func (a *falseAlarms) addFalseAlarm(uptime time.Duration) {
-	a.expiresAt.Store(int64(uptime + falseAlarmRatio*min(a.getExtraDelay(uptime)+policy.MinPingTimeout, policy.MaxPingTimeout/2)))
+	a.expiresAt.Store(int64(uptime) + falseAlarmRatio*int64(min(a.getExtraDelay(uptime)+policy.MinPingTimeout, policy.MaxPingTimeout/2)))
 }
 
 func (a *falseAlarms) getExtraDelay(uptime time.Duration) time.Duration {
-	return max(time.Duration(a.expiresAt.Load())-uptime, 0) / falseAlarmRatio
+	return time.Duration(max(a.expiresAt.Load()-int64(uptime), 0) / falseAlarmRatio)
 }
 
 // getReplyTimeout bounds a message that may include a handshake or a store request.
@@ -81,3 +81,6 @@ func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 		m.requestCheckLocked(p)
 	}
 }
+
+// GetLateDelay returns a time within which nearly all recent calls of method have ended, or 0 before the first.
+func (m *Mesh) GetLateDelay(method Method) time.Duration { return m.callTimes[method].getBound(4) }

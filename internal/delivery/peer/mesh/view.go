@@ -198,11 +198,14 @@ func (m *Mesh) loadRoster(ctx context.Context) error {
 
 // fetchRoster restarts a GET that has no answer. After an outage, its retries would wait for the budget that the application's calls have spent.
 func (m *Mesh) fetchRoster(ctx context.Context, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	var wasCutOff atomic.Bool
 	for {
 		timeout := m.getReplyTimeout() + overload.GetLagTime(m.getLag())
 		attemptContext, cancel := context.WithTimeout(ctx, timeout)
 		timer := time.AfterFunc(timeout/2, func() {
-			m.mayBeEvicted.Store(min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay))
+			// After the outage, one whole attempt gets the time to read the roster.
+			isCutOff := min(m.getIsolatedTime(), m.store.GetSilence()) > m.store.GetDelay(policy.EvictionDelay)
+			m.mayBeEvicted.Store(wasCutOff.Swap(isCutOff) || isCutOff)
 		})
 		object, err := m.store.GetObject(attemptContext, m.names.GetRosterName(), cachedETag)
 		timer.Stop()
