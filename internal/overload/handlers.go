@@ -9,6 +9,8 @@ const (
 	// MaxHandlerMemory bounds the calls that an instance serves for its peers. Each counts as its request plus handlerSize, for its stack and its reply.
 	MaxHandlerMemory = 64 << 20
 	handlerSize      = 32 << 10
+	// MaxTurnWaiterCount bounds the handlers that wait for contended keys, which would otherwise leave none for other keys.
+	MaxTurnWaiterCount = MaxHandlerMemory / handlerSize / 3
 	// minServedShare keeps an instance serving while other code in its process uses the CPU.
 	minServedShare = 1.0 / 16
 )

@@ -97,6 +97,7 @@ type Service struct {
 	announcedEdits  *lru.Cache[string, *announcedEdit]
 	prefetchedNodes *lru.Cache[tree.ObjectID, struct{}]
 	turns           *turn.Table
+	turnWaiterCount atomic.Int64
 	subscriber      *subscriber
 	notifier        notifier
 	waitReads       waitReads

@@ -1,10 +1,12 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mesh"
 	"github.com/nuvola-fleet/ledger/internal/delivery/turn"
@@ -12,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -55,7 +58,9 @@ func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Re
 		return grant, err
 	}
 	if !d.GetBool() {
-		return grant, d.FinishDecoding()
+		// An owner with too many waiters answers at once, and the caller waits here instead.
+		backoff := s.Settings.AddJitter(min(request.WaitTimeout, policy.MaxTurnWait)/2) - time.Since(sentAt)
+		return grant, cmp.Or(d.FinishDecoding(), background.SleepFor(ctx, backoff))
 	}
 	grant.Versions = codec.GetList(d, getVersion)
 	grant.View, err = s.decodeView(d, start, sentAt)
@@ -70,6 +75,11 @@ func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	}
 	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxTurnKeyCount {
 		d.RecordError("the count of a turn's keys is out of range")
+	}
+	defer s.turnWaiterCount.Add(-1)
+	if s.turnWaiterCount.Add(1) > overload.MaxTurnWaiterCount {
+		e.PutBool(false)
+		return nil
 	}
 	grant, err := s.grantTurn(ctx, d, start, request)
 	if e.PutBool(grant.View != nil); grant.View == nil {
