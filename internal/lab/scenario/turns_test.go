@@ -1,6 +1,7 @@
 package scenario_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 )
 
 // rewriteCounters reads and increments each key.
@@ -220,5 +222,29 @@ func TestClosureAmongAddsNeedsNoLock(t *testing.T) {
 		commitCount, _ := stopLoops()
 		c.requireCounter("a", commitCount+1, 200)
 		requireEqual(c.t, "attempts with locks", caller.getCounter("attempts:locked"), 0)
+	})
+}
+
+// The callers outnumber the handlers of the owner, and their key commits 20 times per second.
+func TestWaitersForOneKeyLeaveHandlersForOtherKeys(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		members := c.openFleet(8).members
+		var group sync.WaitGroup
+		ctx, cancel := context.WithCancel(c.t.Context())
+		for index := range 4 * overload.MaxTurnWaiterCount {
+			group.Go(func() {
+				_, _ = members[index%len(members)].RunTransaction(ctx, func(tx *ledger.Tx) error { // Most are cancelled.
+					defer time.Sleep(50 * time.Millisecond)
+					return rewriteCounters("a")(tx)
+				})
+			})
+			time.Sleep(time.Millisecond)
+		}
+		for _, m := range members {
+			requireEqual(c.t, "refusedCount", m.getCounter("peer.calls:overloaded"), 0)
+		}
+		members[0].commitValues("a2=1")
+		cancel()
+		group.Wait()
 	})
 }
