@@ -107,10 +107,14 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 	}
 	replies, progressAt, timer := make(chan pollReply, policy.MaxStatusPollCount*len(blockers)), time.Now(), time.NewTimer(0)
 	defer timer.Stop()
+	turnCount := 0
 	for freshness := r.Partitions.RequireFresh(); !isOver(); {
 		select {
 		case <-timer.C:
-			pause, turnCount := time.Duration(math.MaxInt64), countTurns(r.selectQueued(blockers))
+			if turnCount == 0 {
+				turnCount = countTurns(r.selectQueued(blockers))
+			}
+			pause := time.Duration(math.MaxInt64)
 			for index := range blockers {
 				if b := &waits[index]; b.IsPending() {
 					r.startPoll(ctx, b, freshness, replies)
@@ -126,7 +130,7 @@ func (r *Resolver) WaitForBlockersUnless(ctx context.Context, waiter *head.Owner
 			if b := reply.blocker; b.IsPending() {
 				b.Status, b.pollCount = reply.status, b.pollCount-1
 				if b.needsAbort = r.isOverdue(waiter, b); !b.IsPending() {
-					progressAt = time.Now()
+					progressAt, turnCount = time.Now(), 0
 				}
 			}
 		case <-ctx.Done():

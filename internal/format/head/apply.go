@@ -52,7 +52,7 @@ func (h *Head) FindOutcome(r *Request) Outcome {
 		if !h.Keys.ContainsRange(r.Span) || h.isRefusedByMergeBoundary(r) {
 			return Outcome{Code: CodeWrongRange}
 		}
-		if blockers := h.FindBlockers(r); len(blockers) > 0 {
+		if blockers := h.findFirstBlockers(r, 1); len(blockers) > 0 {
 			return Outcome{Code: CodeBlocked, Blocker: blockers[0]}
 		}
 	}

@@ -201,18 +201,23 @@ func (h *Contents) HasWideLocks() bool {
 }
 
 // FindBlockers returns the other attempts whose intents must be resolved before r can apply.
-func (h *Contents) FindBlockers(r *Request) (blockers []Owner) {
+func (h *Contents) FindBlockers(r *Request) []Owner { return h.findFirstBlockers(r, len(h.Intents)) }
+
+func (h *Contents) findFirstBlockers(r *Request, maxCount int) (blockers []Owner) {
 	var requested keyrange.Set
-	for index := range h.Intents {
+	var selected Intent
+	requestCount, comparedCount := len(r.Writes)+len(r.Reads), 0
+	for index := 0; index < len(h.Intents) && len(blockers) < maxCount; index++ {
 		in := &h.Intents[index]
 		if in.ID == r.Owner.ID || in.IsBarrier() || in.isQueuedBehind(&r.Owner) {
 			continue
 		}
-		if len(r.Writes)+len(r.Reads) > maxPairwiseCount {
+		if comparedCount += len(in.Writes) + len(in.Locks); min(requestCount, comparedCount) > maxPairwiseCount {
 			if requested == nil {
 				requested = r.getKeys()
 			}
-			in = in.selectItems(requested)
+			selected = in.selectItems(requested)
+			in = &selected
 		}
 		if in.conflictsWith(r, h.Clock+1) {
 			blockers = append(blockers, in.Owner)
@@ -229,8 +234,8 @@ func (in *Intent) isQueuedBehind(owner *Owner) bool {
 	return len(in.Writes) == 0 && !in.HasPriorityOver(owner) && !slices.ContainsFunc(in.Locks, func(lock Lock) bool { return !lock.IsAdvisory })
 }
 
-// maxPairwiseCount is the count of a request's items up to which comparing all pairs is faster than sorting.
-const maxPairwiseCount = 16
+// maxPairwiseCount is the count of items up to which comparing all pairs is faster than sorting.
+const maxPairwiseCount = 6
 
 // getKeys returns the keys that r reads or may write.
 func (r *Request) getKeys() keyrange.Set {
@@ -251,7 +256,7 @@ func (w *Write) getTarget() TentativeWrite {
 }
 
 // selectItems returns the intent without the writes and locks that are outside selected.
-func (in Intent) selectItems(selected keyrange.Set) *Intent {
+func (in Intent) selectItems(selected keyrange.Set) Intent {
 	writes, locks, rest := in.Writes, in.Locks, selected
 	in.Writes, in.Locks = nil, nil
 	for index := range writes {
@@ -271,7 +276,7 @@ func (in Intent) selectItems(selected keyrange.Set) *Intent {
 			in.Locks = append(in.Locks, lock)
 		}
 	}
-	return &in
+	return in
 }
 
 func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {

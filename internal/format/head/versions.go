@@ -72,8 +72,10 @@ func (h *Contents) HasChanged(ctx context.Context, source tree.Source, read Read
 func (h *Contents) FindOverwrittenRead(ctx context.Context, r *Request) (key string, found bool) {
 	buffer := Contents{Live: h.Live}
 	for _, read := range r.Reads {
-		// Only the read of a node can fail.
-		if hasChanged, _ := buffer.HasChanged(ctx, nil, read); hasChanged && len(read.Observed) == 0 {
+		if len(read.Observed) > 0 {
+			continue
+		}
+		if hasChanged, _ := buffer.HasChanged(ctx, nil, read); hasChanged { // Only the read of a node can fail.
 			return read.Keys.Start, true
 		}
 	}

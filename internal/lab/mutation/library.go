@@ -88,7 +88,10 @@ var libraryMutations = []Mutation{
 		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply &&`, `head.ReasonNone && !p.IsUnattended &&`},
 	}},
 	{"reject-chained-read-despite-copy", heads, "TestOnlyAReadThatCannotBecomeValidIsOverwritten", []Edit{
-		{"internal/format/head/versions.go", `hasChanged && len(read.Observed) == 0`, `hasChanged`},
+		{"internal/format/head/versions.go", `if len(read.Observed) > 0 {`, `if false {`},
+	}},
+	{"turn-waiters-take-all-handlers", scenarios, "TestWaitersForOneKeyLeaveHandlersForOtherKeys", []Edit{
+		{"internal/delivery/peer/turns.go", `> overload.MaxTurnWaiterCount`, `> 100*overload.MaxTurnWaiterCount`},
 	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
 		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},
