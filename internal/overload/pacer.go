@@ -34,8 +34,8 @@ type Pacer struct {
 }
 
 type objectLoad struct {
-	refusedShare float64
-	refusedAt    time.Time
+	refusedShare         float64
+	refusedAt, repliedAt time.Time
 	// The next GET is due after jitter times the interval from scheduledAt.
 	scheduledAt time.Time
 	jitter      float64
@@ -101,7 +101,7 @@ func (p *Pacer) RecordGet(name string) { p.updateObject(name, p.scheduleGet) }
 // the store's queue is full, a head's PUTs and flushes are slow, so it stays large and its GETs keep the queue full.
 func (p *Pacer) RecordReply(name string, size int, isQueued func() bool) {
 	p.updateObject(name, func(o *objectLoad) {
-		switch {
+		switch o.repliedAt = time.Now(); {
 		case time.Since(o.refusedAt) > objectMemory || !isQueued():
 			o.addSample(0)
 		case o.getDelay() > 0:
@@ -116,6 +116,12 @@ func (p *Pacer) RecordReply(name string, size int, isQueued func() bool) {
 func (p *Pacer) GetInterval(name string) (interval time.Duration) {
 	p.updateObject(name, func(o *objectLoad) { interval = getPacingInterval(o.refusedShare) })
 	return interval
+}
+
+// IsPacedAndServed reports whether name is congested, but has lately had a reply. Its pacing then bounds the retries, and one is likely to succeed.
+func (p *Pacer) IsPacedAndServed(name string) (result bool) {
+	p.updateObject(name, func(o *objectLoad) { result = o.getDelay() > 0 && time.Since(o.repliedAt) < objectMemory })
+	return result
 }
 
 // GetDelay returns the time until the next GET of name is due.

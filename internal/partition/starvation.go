@@ -71,7 +71,7 @@ func (m *Manager) writeContentionMarker(ctx context.Context, view *View) error {
 
 // checkForStarvation reads the contention marker after some of the revisions that this instance writes in quick succession.
 func (m *Manager) checkForStarvation(view *View) {
-	if view.Load.Group != 0 || m.Settings.CombineRate == 0 || !policy.ShouldReadContentionMarker(view.Revision, view.Load.GetRate()) {
+	if view.Load.Group != 0 || m.Settings.CombineRate == 0 || !policy.ShouldReadContentionMarker(view.Revision, view.Load.GetRate(), m.Settings.CombineRate) {
 		return
 	}
 	m.Tasks.StartTask(policy.RoundTimeout, func(ctx context.Context) {

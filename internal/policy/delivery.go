@@ -12,11 +12,8 @@ const (
 	// From ContendedRate requests per second, the first PUT of a head that has had races is polled too.
 	ContendedRate = 1
 
-	// A transaction is about to be among the slowest percent from DirectTailAge, or from
-	// CombinedTailAge if it has a combiner. From MaxTailAge it waits for something else than a PUT.
-	DirectTailAge   = Timeout(190 * time.Millisecond)
-	CombinedTailAge = Timeout(215 * time.Millisecond)
-	MaxTailAge      = Timeout(450 * time.Millisecond)
+	// From TailAge, a transaction is about to be among the slowest percent. From DeliveryTimeout it waits for something else than a PUT.
+	TailAge = Timeout(200 * time.Millisecond)
 )
 
 // GetPutBackoff returns the mean wait of a writer that has lost conflictCount races for a head.

@@ -22,6 +22,12 @@ func GetMinGroupRate(settings *config.Config, roundTrip time.Duration) float64 {
 	return ScaleRate(2*settings.CombineRate, roundTrip)
 }
 
+// GetGroupCapacity returns the requests per second up to which a group takes further heads. On a fast
+// store, the polls of another group would cost more CPU time than its requests.
+func GetGroupCapacity(settings *config.Config, roundTrip time.Duration) float64 {
+	return max(settings.GroupRate, ScaleRate(settings.GroupRate, roundTrip), 1)
+}
+
 // GetCombineRate returns the requests per second from which a contended head is combined,
 // or 0 if none is. It is higher for a head that would have a group to itself.
 func GetCombineRate(settings *config.Config, roundTrip time.Duration, hasActiveGroup bool) float64 {

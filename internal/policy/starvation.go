@@ -10,16 +10,15 @@ const (
 	markerReadInterval = 16
 	// ContentionMarkerRevisionCount is for how many revisions a marker counts.
 	ContentionMarkerRevisionCount = 32 * markerReadInterval
-	// minStarvingRate is the requests per second below which a head leaves gaps for any writer.
-	minStarvingRate = 2
 
 	// minUploadRate, in bytes per second, is the slowest link on which PUTs are not hedged only for sharing it.
 	minUploadRate = 1 << 20
 )
 
 // ShouldReadContentionMarker reports whether the writer of revision checks for starving writers.
-func ShouldReadContentionMarker(revision uint64, requestRate float64) bool {
-	return revision%markerReadInterval == 0 && requestRate >= minStarvingRate
+// Below half of combineRate, a head would leave its group at once.
+func ShouldReadContentionMarker(revision uint64, requestRate, combineRate float64) bool {
+	return revision%markerReadInterval == 0 && requestRate >= combineRate/2
 }
 
 // GetUploadAllowance returns how long a PUT may take without a hedge while the instance has outstandingSize

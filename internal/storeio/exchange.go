@@ -214,7 +214,7 @@ func (x *exchange) shouldResend() bool {
 		x.client.Overload.Objects.RecordRefusal(x.name, x.sentAt)
 	}
 	switch {
-	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || x.isShared && !isHedge:
+	case time.Since(x.sentAt) >= policy.MaxHedgeDelay || !isHedge && (x.isShared || x.client.Overload.Objects.IsPacedAndServed(x.name)):
 		return true
 	case !isHedge && time.Since(x.sentAt) >= x.client.Overload.Objects.LimitDelay(x.name, policy.MaxHedgeDelay):
 		return true

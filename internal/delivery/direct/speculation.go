@@ -18,14 +18,14 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 		swap.PollsObject = swap.PollsObject || p.IsLatencyCritical
 		switch kind := p.Request.Kind; {
 		case view.Load.Group != 0:
-			swap.DuplicatesPut = swap.DuplicatesPut || kind == head.KindCommit && r.hasTailAge(p, policy.CombinedTailAge)
+			swap.DuplicatesPut = swap.DuplicatesPut || kind == head.KindCommit && r.hasTailAge(p, policy.TailAge)
 		case kind == head.KindAdvanceClock:
 			// An owner cannot tell a push from another advance.
 			swap.PollsObject = swap.PollsObject || p.IsForwarded
 		case (kind == head.KindCommit || kind == head.KindPrewrite) && len(p.Request.Reads) == 0 && !isWide:
 			// A request that has reads may be one of many closures on one key, which lose most races and then start over.
 			swap.DuplicatesGet = swap.DuplicatesGet || r.hasTailAge(p, 0)
-			minAge := policy.DirectTailAge
+			minAge := policy.TailAge
 			if p.LostRaceCount > 0 || next.Load.ConflictScore > 0 && next.Load.GetRate() >= policy.ScaleRate(policy.ContendedRate, r.store.GetSlowRoundTrip()) {
 				minAge = 0
 			}
@@ -35,8 +35,8 @@ func (r *route) planSwap(view *delivery.View, next *head.Head, applied []*delive
 	return swap
 }
 
-// hasTailAge reports whether the age of p's transaction is between minAge and policy.MaxTailAge.
+// hasTailAge reports whether the age of p's transaction is between minAge and policy.DeliveryTimeout.
 func (r *route) hasTailAge(p *delivery.Pending, minAge policy.Timeout) bool {
 	age := time.Duration(r.store.GetConvergentMicros()-p.Request.Owner.Priority) * time.Microsecond
-	return age >= r.store.GetDelay(minAge) && age < r.store.GetDelay(policy.MaxTailAge)
+	return age >= r.store.GetDelay(minAge) && age < r.store.GetDelay(policy.DeliveryTimeout)
 }

@@ -29,9 +29,8 @@ func (sample delaySample) getRecentDelay() time.Duration {
 
 func (p *Posting) recordDelayLocked() {
 	if g := p.group; len(p.request.Writes) > 0 {
-		g.lastDelay = delaySample{time.Since(p.firstPostedAt), time.Now()}
 		copy(g.delays[1:], g.delays[:])
-		g.delays[0] = g.lastDelay
+		g.delays[0] = delaySample{time.Since(p.firstPostedAt), time.Now()}
 	}
 }
 
@@ -50,5 +49,5 @@ func (s *Service) EstimateDelay(number uint64) time.Duration {
 			estimate = max(estimate, time.Since(posting.firstPostedAt))
 		}
 	}
-	return max(estimate, g.lastDelay.getRecentDelay(), placement.GetMedian(delays[:]))
+	return max(estimate, placement.GetMedian(delays[:]))
 }

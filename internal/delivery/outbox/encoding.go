@@ -65,3 +65,12 @@ func decodeContent(kind codec.Kind, body []byte) content {
 	}
 	return decoded
 }
+
+// copyRequests replaces requests by copies that do not retain the payload from which they were decoded.
+func copyRequests(requests []*head.Request) {
+	for index, request := range requests {
+		var e codec.Encoder
+		head.PutRequest(&e, request)
+		requests[index] = head.GetRequest(codec.TakeBytes(e.Bytes))
+	}
+}

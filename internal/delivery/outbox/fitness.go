@@ -37,7 +37,7 @@ func (r *role) checkCPU() (isFit bool) {
 	coreCount := float64(r.shortageStart.cpuTime-start.cpuTime) / float64(time.Since(start.takenAt))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	senderLags, minCapacity := r.senderLags, r.Settings.GroupRate/4
+	senderLags, minCapacity := r.senderLags, policy.GetGroupCapacity(r.Settings, policy.ReferenceRoundTrip)/4
 	isDenied := placement.IsDeniedCPU(r.Overload.GetLag(), placement.GetMedian(senderLags[:]), r.Settings.MaxSchedulingDelay, coreCount)
 	canShed := len(r.headRates) > 1 && r.capacity > minCapacity
 	if r.capacity = max(min(r.capacity, r.getRateLocked())/2, minCapacity); !isDenied && (canShed || time.Since(r.startedAt) < policy.GroupSettlingTime) {

@@ -25,17 +25,21 @@ func (s *Service) AssignGroup(h *head.Head) {
 	defer s.mutex.Unlock()
 	switch g := s.getGroupLocked(number); {
 	case !s.combinedHeads.Contains(h.Keys.Start):
-		load.Group = s.selectGroup(h, 1, 0, s.Settings.GroupRate)
+		load.Group = s.selectGroup(h, 1, 0, s.getCapacity())
 		return
 	case g.role != nil:
 		load.Group = g.role.selectNextGroupLocked(h)
 	case time.Since(g.stalledAt) < s.store.GetDelay(policy.DeliveryTimeout):
-		load.Group = s.selectGroup(h, 1, number, s.Settings.GroupRate)
+		load.Group = s.selectGroup(h, 1, number, s.getCapacity())
 	}
 	if load.Group != number {
 		s.Telemetry.CountEvent(telemetry.CombineMoved)
 		load.LastGroup = number
 	}
+}
+
+func (s *Service) getCapacity() float64 {
+	return policy.GetGroupCapacity(s.Settings, s.store.GetUsualRoundTrip())
 }
 
 // selectGroup returns a group for h from first on, other than excluded.
@@ -49,7 +53,7 @@ func (s *Service) selectGroup(h *head.Head, first, excluded uint64, capacity flo
 			rates[other.group] += other.requestRate
 		}
 	}
-	return rates.SelectGroup(first, h.Load.GetRate(), max(capacity, 1), s.Settings.GetRandom())
+	return rates.SelectGroup(first, h.Load.GetRate(), capacity, s.Settings.GetRandom())
 }
 
 // selectNextGroupLocked records a PUT of h, and returns its next group, or 0.

@@ -31,7 +31,7 @@ type role struct {
 	headRates                     map[string]headRate
 	listCount                     int
 	hasListed                     bool
-	// capacity is Config.GroupRate, or less after a shortage of CPU.
+	// capacity is Service.getCapacity, or less after a shortage of CPU.
 	capacity float64
 	// senderLags is a ring with the lags in the last of readCount outboxes.
 	senderLags [senderLagCount]time.Duration
@@ -50,7 +50,7 @@ type slotState struct {
 }
 
 func newRole(g *group) *role {
-	return &role{group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), slots: map[string]*slotState{}, headRates: map[string]headRate{}, capacity: g.Settings.GroupRate}
+	return &role{group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), slots: map[string]*slotState{}, headRates: map[string]headRate{}, capacity: g.getCapacity()}
 }
 
 // pollOutboxes pipelines LISTs until roleContext ends. Reads that have begun go on under ctx.
@@ -62,7 +62,7 @@ func (r *role) pollOutboxes(roleContext, ctx context.Context) {
 				r.Tasks.StartGoroutine(func(context.Context) { r.listOutboxes(ctx) })
 			}
 		})
-		if background.SleepFor(roleContext, r.getInterval(policy.PollInterval)+r.Overload.GetLag()) != nil {
+		if background.SleepFor(roleContext, r.getInterval(policy.PollInterval)) != nil {
 			return
 		}
 	}
@@ -140,5 +140,8 @@ func (r *role) readOutbox(ctx context.Context, name string, state *slotState, is
 			}
 		}
 	})
+	if len(requests) < len(box.entries) {
+		copyRequests(requests)
+	}
 	r.receiveRequests(ctx, requests, r.startedAt)
 }

@@ -32,7 +32,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if rejectStaleCommits(ctx, view, requests) || r.finishFailedPostings(requests) {
 		return nil, nil
 	}
-	if r.postRequests(view, requests); r.shouldRace(requests) {
+	if r.postRequests(view, requests); !view.IsCongested && r.shouldRace(requests) {
 		return requests, nil
 	}
 	return nil, r.waitForResults(ctx, requests, 0)

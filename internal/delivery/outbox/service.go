@@ -71,7 +71,6 @@ type group struct {
 	// combinerLag is from the last change of the lease, which was read at lagReadAt.
 	combinerLag time.Duration
 	lagReadAt   time.Time
-	lastDelay   delaySample
 	// unservedAt is when an instance that declines the role last found no combiner.
 	unservedAt time.Time
 	// stalledAt is when a route last gave up waiting for the combiner. Its PUT then moves the head to another group.
