@@ -60,10 +60,10 @@ func (rates GroupRates) SelectGroup(first uint64, headRate, capacity float64, ra
 	}
 }
 
-// ShouldLeaveGroup reports whether a head of headRate leaves a group of groupRate. A move delays the requests that are
-// on their way, so a group may exceed its capacity by half, and keeps a head that has most of its load.
-func ShouldLeaveGroup(headRate, groupRate, capacity float64) bool {
-	return groupRate > 1.5*capacity && 2*headRate <= groupRate
+// ShouldLeaveGroup reports whether a head of headRate leaves a group whose headCount heads have groupRate. A move delays
+// the requests that are on their way, so a group may exceed its capacity by half, and keeps its busier heads.
+func ShouldLeaveGroup(headRate, groupRate, capacity float64, headCount int) bool {
+	return groupRate > 1.5*capacity && headCount > 1 && headRate*float64(headCount) <= groupRate
 }
 
 // ShouldSeekLowerGroup reports whether a head that has been in a group of groupRate for duration looks for room in a lower one.

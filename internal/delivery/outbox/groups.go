@@ -71,7 +71,7 @@ func (r *role) selectNextGroupLocked(h *head.Head) uint64 {
 	switch {
 	case r.getIdleDurationLocked() > r.store.GetDelay(policy.GroupIdleDelay):
 		next = 0
-	case policy.ShouldLeaveGroup(entry.rate, rate, r.capacity):
+	case policy.ShouldLeaveGroup(entry.rate, rate, r.capacity, len(r.headRates)):
 		next = r.selectGroup(h, r.number+1, 0, r.capacity) // Upward only, so that full groups do not exchange a head.
 	case policy.ShouldSeekLowerGroup(rate, r.capacity, time.Since(entry.joinedAt)):
 		next = min(next, r.selectGroup(h, 1, 0, r.capacity))
