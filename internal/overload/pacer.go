@@ -14,8 +14,8 @@ const (
 	pacingStep = 400 * time.Millisecond
 	// objectMemory is for how long a refusal makes the slow replies of its object count.
 	objectMemory = 5 * time.Second
-	// largeReplySize costs the store as much as several ordinary requests.
-	largeReplySize = 64 << 10
+	// LargeReplySize costs the store as much as several ordinary requests.
+	LargeReplySize = 64 << 10
 	// maxObjectCount bounds the memory of a Pacer.
 	maxObjectCount = 4096
 	// minUrgentDelay is the shortest wait between the requests that decide the outcome of a commit.
@@ -50,7 +50,7 @@ func (o *objectLoad) getDelay() time.Duration {
 }
 
 func (o *objectLoad) addSample(refusedShare float64) {
-	o.refusedShare = min(o.refusedShare+(min(refusedShare, 1)-o.refusedShare)/objectSampleCount, 2.5*overloadedShare)
+	o.refusedShare = min(o.refusedShare+(refusedShare-o.refusedShare)/objectSampleCount, 2.5*overloadedShare)
 }
 
 func (o *objectLoad) isExpired() bool {
@@ -97,7 +97,7 @@ func (p *Pacer) scheduleGet(o *objectLoad) {
 // RecordGet starts the next interval.
 func (p *Pacer) RecordGet(name string) { p.updateObject(name, p.scheduleGet) }
 
-// RecordReply counts a request that the store has served with size bytes. One that isQueued counts as part of a refusal, by its size: while
+// RecordReply counts a request that the store has served with size bytes. One that isQueued counts as size/LargeReplySize refusals: while
 // the store's queue is full, a head's PUTs and flushes are slow, so it stays large and its GETs keep the queue full.
 func (p *Pacer) RecordReply(name string, size int, isQueued func() bool) {
 	p.updateObject(name, func(o *objectLoad) {
@@ -105,9 +105,9 @@ func (p *Pacer) RecordReply(name string, size int, isQueued func() bool) {
 		case time.Since(o.refusedAt) > objectMemory || !isQueued():
 			o.addSample(0)
 		case o.getDelay() > 0:
-			o.addSample(max(float64(size)/largeReplySize, 2*overloadedShare))
+			o.addSample(max(float64(size)/LargeReplySize, 2*overloadedShare))
 		default:
-			o.addSample(float64(size) / largeReplySize)
+			o.addSample(float64(size) / LargeReplySize)
 		}
 	})
 }

@@ -20,7 +20,7 @@ func TestQueuedRepliesAfterOneRefusalPaceOnlyLargeObject(t *testing.T) {
 	for _, test := range []struct {
 		size                    int
 		isQueued, expectsPacing bool
-	}{{largeReplySize, true, true}, {largeReplySize, false, false}, {largeReplySize / 8, true, false}} {
+	}{{LargeReplySize, true, true}, {LargeReplySize, false, false}, {LargeReplySize / 8, true, false}} {
 		synctest.Test(t, func(t *testing.T) {
 			pacer := &NewState(Environment{AddJitter: func(mean time.Duration) time.Duration { return mean }}).Objects
 			pacer.RecordRefusal("head", time.Now())

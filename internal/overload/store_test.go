@@ -41,7 +41,7 @@ func TestOnlyFrequentRefusalsAreAnOverload(t *testing.T) {
 				if s.RecordStoreAnswer(isRefused); isRefused {
 					s.Objects.RecordRefusal("head", time.Now())
 				} else {
-					s.Objects.RecordReply("head", largeReplySize, func() bool { return false })
+					s.Objects.RecordReply("head", LargeReplySize, func() bool { return false })
 				}
 				hasToken := !isRefused || s.TakeToken(PriorityRead, 0)
 				if !isRefused || hasToken && random.Float64() >= refusedShare {

@@ -127,6 +127,9 @@ func (c *Client) recordReply(name string, tracker *latencyTracker, result reply)
 		c.Overload.RecordStoreLatency(time.Duration(tracker.median.Load()), tracker.getQuantile())
 	}
 	c.unansweredSince.Store(0)
+	if size >= overload.LargeReplySize && c.WasThrottled() && c.Overload.IsQueuedReply(latency) {
+		c.Overload.Objects.RecordRefusal(name, result.sentAt) // Such replies are the likely cause of the refusals for other objects.
+	}
 	c.Overload.Objects.RecordReply(name, size, func() bool { return c.Overload.IsQueuedReply(latency) })
 }
 
