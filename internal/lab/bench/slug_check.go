@@ -35,7 +35,13 @@ func (d *driver) confirmSlugs(ctx context.Context, own, checked []*attempt) {
 	readCtx, cancel := context.WithTimeout(ctx, d.options.MachineTimeout)
 	defer cancel()
 	_ = runInParallel(readCtx, len(batches), groupConcurrency, func(ctx context.Context, index int) error {
-		return d.confirmSlugBatch(ctx, batches[index])
+		// Every machine waits for the slowest batch.
+		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+		defer cancel()
+		if err := d.confirmSlugBatch(ctx, batches[index]); err != nil {
+			d.reportStep("Reading %d slugs one by one, after this error: %v", len(batches[index]), err)
+		}
+		return nil
 	})
 	timestamps := map[dataset.ID]uint64{}
 	for _, claim := range d.exchangeAttempts(ctx, "owners", claims, d.getChecker) {
