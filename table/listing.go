@@ -169,6 +169,7 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 			if r.isUnversioned() {
 				return errUnversioned
 			}
+			r.options.CountEntries = r.layout.countEntries
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
 				return r.layout.getPage(ctx, e, session, scan)
 			}

@@ -14,16 +14,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
+// countEntries returns how many entries hold recordCount consecutive records, with the manifests between them.
+func (l layout) countEntries(recordCount int) int {
+	if recordCount > 0 && l.hasIndexes != nil && l.hasIndexes.Load() {
+		return 2*min(recordCount, math.MaxInt/2) - 1
+	}
+	return recordCount
+}
+
 // getRecords is source.GetRange without manifests, and without events outside l.interval.
 func (l layout) getRecords(ctx context.Context, source engine.Source, scan read.Scan) (records []tree.Entry, err error) {
 	if l.interval != nil {
 		return l.interval.getEvents(ctx, source, scan)
 	}
 	rest := scan
-	rest.OmitsValues = l.omitsValues
-	if scan.Limit > 0 && l.hasIndexes != nil && l.hasIndexes.Load() {
-		rest.Limit = 2*min(scan.Limit, math.MaxInt/2) - 1
-	}
+	rest.OmitsValues, rest.Limit = l.omitsValues, l.countEntries(scan.Limit)
 	for {
 		page, err := source.GetRange(ctx, rest)
 		if err != nil || !l.isTable {

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
 // Page is one page of a snapshot. Cursor is empty on the last page.
@@ -35,7 +36,11 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 		}
 		options.AsOf, scan.Keys = snapshot, scan.Keys.GetRemainder(lastKey, scan.Reverse)
 	}
-	s, err := r.openListingSession(ctx, scan, options)
+	expected := scan
+	if options.CountEntries != nil { // The first reply of a peer then has the whole page.
+		expected.Limit = max(scan.Limit, min(options.CountEntries(scan.Limit), policy.MaxPartialViewCount))
+	}
+	s, err := r.openListingSession(ctx, expected, options)
 	if err != nil {
 		return Page{}, err
 	}

@@ -25,6 +25,8 @@ type Options struct {
 	Fences []head.Fence
 	// GetPage, if set, replaces Session.GetRange in ListPage, in order to skip keys.
 	GetPage func(ctx context.Context, s *Session, scan Scan) ([]tree.Entry, error)
+	// CountEntries, if set, returns how many entries GetPage probably reads for limit.
+	CountEntries func(limit int) int
 
 	// Freshness, if set, accepts the GETs that were sent since a wait's previous run.
 	Freshness partition.Freshness
