@@ -61,14 +61,16 @@ func (a *attempt) findAbsenceRevision(ctx context.Context, view *partition.View,
 }
 
 // startAbsenceSearch does beside a Prewrite what checkAbsence would otherwise do after it. The channel receives the result of findAbsenceRevision.
-func (a *attempt) startAbsenceSearch(ctx context.Context, view *partition.View, checks []head.Write) <-chan uint64 {
-	revision := make(chan uint64, 1)
-	if view.IsPartial() && len(checks) > 0 {
+func (a *attempt) startAbsenceSearch(ctx context.Context, p *part, checks []head.Write) <-chan uint64 {
+	revision, view := make(chan uint64, 1), p.view
+	switch {
+	case !view.IsPartial():
+		for index := range checks {
+			a.reader.PrefetchVersion(ctx, view, checks[index].Key)
+		}
+	case len(checks) > 0 && (!p.span.IsSingleKey() || a.partitions.HasReplicas(view)): // Otherwise the owner searches, and its reply has the result.
 		a.Tasks.StartRequest(func() { revision <- a.findAbsenceRevision(ctx, view, checks) })
 		return revision
-	}
-	for index := range checks {
-		a.reader.PrefetchVersion(ctx, view, checks[index].Key)
 	}
 	close(revision)
 	return revision

@@ -55,7 +55,7 @@ func (a *attempt) prewriteParts(ctx context.Context, parts []*part) error {
 
 func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	inserted := selectAbsenceChecks(p.writes)
-	absenceRevision := a.startAbsenceSearch(ctx, p.view, inserted)
+	absenceRevision := a.startAbsenceSearch(ctx, p, inserted)
 	request, err := a.newRequest(ctx, head.KindPrewrite, p, p.view.Revision)
 	if err != nil {
 		return err

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/delivery"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/overload"
@@ -101,7 +103,9 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	p.IsForwarded, p.MayApply = true, true
 	p.Deadline, _ = ctx.Deadline()
 	p.Priority = overload.GetPriority(ctx)
-	s.host.EnqueueRequest(view, p)
+	if s.host.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {
+		s.prefetchReply(ctx, s.revisions.retainStoredView(view), f.extent)
+	}
 	select {
 	case <-p.Done:
 		if errors.Is(p.Err, objectstore.ErrRejected) {
@@ -112,4 +116,16 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 		close(p.Cancelled)
 		return delivery.Result{}, ctx.Err()
 	}
+}
+
+// prefetchReply loads the nodes of a reply's extent while its request waits for a PUT. If
+// the cache cannot hold the tree, such searches count as reads, and so can move to replicas.
+func (s *Service) prefetchReply(ctx context.Context, view *servedView, extent *head.Extent) {
+	if len(s.GetSliceMap(view.Keys.Start).Slices) > 0 {
+		return
+	}
+	if view.GetTreeSize() >= uint64(s.Settings.CacheSize) {
+		s.recordLoad(&view.Slice, slicing.Load{Key: extent.Keys.Start, ReadCount: 1})
+	}
+	s.prefetchExtent(ctx, view, extent, fragmentLimits{})
 }
