@@ -92,7 +92,7 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partiti
 	if ended := slices.DeleteFunc(a.listRivals(p), conflict.Blocker.IsPending); len(ended) > 0 {
 		a.resolver.ResendAfterBlockers(p.view, ended, submission)
 	} else {
-		submission.SendRequest(p.view)
+		submission.SendRequestInWait(p.view)
 	}
 	result, err := a.waitForOutcome(ctx, submission, p)
 	if result.Code == head.CodeBelowWatermark && a.isPrewritten(p, result.View) {
