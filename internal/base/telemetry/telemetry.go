@@ -247,6 +247,9 @@ func (r *Recorder) TraceOperation(ctx context.Context, name string, run func(con
 
 // recordOutcome keeps its attributes out of the stack frame of TraceOperation, which every idle wait holds.
 func (r *Recorder) recordOutcome(ctx context.Context, span trace.Span, name string, startedAt time.Time, err error) {
+	if !span.IsRecording() && !r.duration.Enabled(ctx) {
+		return
+	}
 	outcome := ClassifyError(err)
 	attributes := []attribute.KeyValue{attribute.String("operation", name), attribute.String("outcome", outcome)}
 	if err != nil && !errors.Is(err, failure.ErrNotFound) && outcome != outcomeCancelled {

@@ -109,7 +109,9 @@ func (f *Fragment) readLayers(s *Scanner) error {
 				valueCount++
 			}
 		}
-		if depth == len(f.Layers) {
+		if len(f.Layers) == 0 {
+			f.Layers = [][]Entry{make([]Entry, 0, min(options.ExpectedCount+1, maxFragmentSize/entry.GetSize()))}
+		} else if depth == len(f.Layers) {
 			f.Layers = append(f.Layers, nil)
 		}
 		if last = entry; options.Window.selectsEntry(entry) {
