@@ -216,11 +216,8 @@ func (r *Resolver) NewResolution(key string, status head.Status) *partition.Subm
 // before it returns. In the background, it continues in the heads that keys has been split into.
 func (r *Resolver) StartResolving(view *partition.View, keys keyrange.Range, status head.Status) {
 	submission := r.NewResolution(keys.Start, status)
-	if submission.AllowDeferral(); status.State == head.StateCommitted {
-		submission.SendRequestInWait(view)
-	} else {
-		submission.SendRequest(view) // It precedes the requests of the next attempt.
-	}
+	submission.AllowDeferral()
+	submission.SendRequest(view)
 	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
 		result, err := submission.WaitForOutcome(ctx)
 		r.Telemetry.ReportFailure(ctx, "resolve intent", err)

@@ -46,8 +46,6 @@ type Pending struct {
 	// PUT with an unknown outcome, so only a stored result settles the request.
 	MayApply bool
 	WasSent  bool
-	// HasFailedCall means that no owner has answered, so the request takes a route through the store.
-	HasFailedCall bool
 	// LostRaceCount counts the PUTs with the request that another writer has preceded.
 	LostRaceCount int
 	// IsContended marks a request of a transaction that has met others on its keys. Those probably wait for it.
@@ -74,14 +72,9 @@ func NewPending(request *head.Request) *Pending {
 	return &Pending{Request: request, EnqueuedAt: time.Now(), Done: make(chan struct{}), Cancelled: make(chan struct{})}
 }
 
-// AnnotateContext adds the span, the step and the priority of p to ctx.
-func (p *Pending) AnnotateContext(ctx context.Context) context.Context {
-	return overload.WithPriority(telemetry.WithOpenStep(trace.ContextWithSpan(ctx, p.Span), p.Step), p.GetPriority())
-}
-
 // NewContext returns the context of the work for p alone, with its span, priority and deadline.
 func (p *Pending) NewContext(ctx context.Context) (context.Context, context.CancelFunc) {
-	ctx = p.AnnotateContext(ctx)
+	ctx = overload.WithPriority(telemetry.WithOpenStep(trace.ContextWithSpan(ctx, p.Span), p.Step), p.GetPriority())
 	if p.Deadline.IsZero() {
 		return context.WithCancel(ctx)
 	}

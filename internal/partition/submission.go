@@ -33,8 +33,6 @@ type Submission struct {
 	callerStep                      telemetry.OpenStep
 	deadline                        time.Time
 	priority                        overload.Priority
-	// unsentView is the argument of SendRequestInWait until the request is sent.
-	unsentView *View
 }
 
 var stepKinds = map[head.RequestKind]telemetry.StepKind{head.KindPrewrite: telemetry.StepPrewrite, head.KindCommit: telemetry.StepCommit}
@@ -83,17 +81,6 @@ func (s *Submission) MarkCopySent() { s.mayApply = true }
 // order of their SendRequest calls, unless one is blocked.
 func (s *Submission) SendRequest(view *View) { s.SendRequestAfter(view) }
 
-// SendRequestInWait is SendRequest for a caller that calls WaitForOutcome next. If the request would only pass
-// through an empty queue to another member, that call sends it, which saves two goroutines and their wake-ups.
-func (s *Submission) SendRequestInWait(view *View) {
-	if m, start := s.manager, view.Keys.Start; m.Peers == nil || !m.Peers.HasOtherOwner(start) || m.queues.HasQueue(start) {
-		s.SendRequest(view)
-		return
-	}
-	s.preparePending(view)
-	s.unsentView = view
-}
-
 // SendRequestAfter is SendRequest for predecessors and then s, as one step, so that they can share a PUT.
 func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 	batch := make([]*delivery.Pending, 0, len(predecessors)+1)
@@ -117,12 +104,6 @@ func (s *Submission) preparePending(view *View) *delivery.Pending {
 // WaitForOutcome returns the outcome from the head that owns the routing key. The code is
 // never CodeNotApplied or CodeNeedsNodes. After an error, see MayApply.
 func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
-	if view := s.unsentView; view != nil {
-		s.unsentView = nil
-		if s.manager.Peers.ForwardRequest(ctx, view.Keys.Start, s.pending); !s.pending.IsFinished {
-			s.manager.queues.EnqueueRequests(view.Keys.Start, view, s.pending)
-		}
-	}
 	for {
 		p := s.pending
 		select {

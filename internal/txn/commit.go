@@ -77,7 +77,7 @@ func (a *attempt) sendCommit(ctx context.Context, commit *head.Request) error {
 		a.withdrawConditionalCommit()
 	}
 	submission.JoinTrace(ctx)
-	submission.SendRequestInWait(a.statusView)
+	submission.SendRequest(a.statusView)
 	if a.passTurn(); len(a.plan.prewrites) > 0 && a.call.queue.race.hasPrewrites {
 		a.lastPrewriteDuration.Store(int64(time.Since(a.lease.startedAt)))
 	}

@@ -92,7 +92,7 @@ func (a *attempt) sendPrewrite(ctx context.Context, p *part, submission *partiti
 	if ended := slices.DeleteFunc(a.listRivals(p), conflict.Blocker.IsPending); len(ended) > 0 {
 		a.resolver.ResendAfterBlockers(p.view, ended, submission)
 	} else {
-		submission.SendRequestInWait(p.view)
+		submission.SendRequest(p.view)
 	}
 	result, err := a.waitForOutcome(ctx, submission, p)
 	if result.Code == head.CodeBelowWatermark && a.isPrewritten(p, result.View) {

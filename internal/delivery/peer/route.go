@@ -63,19 +63,23 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 			p.SetError(mesh.ErrUnavailable) // Its caller sends it to the new owner.
 		case c == nil && (p.IsForwarded && (!p.IsDeferrable || !hasOtherOwner) || !canCall || isWriting), isWriting && p.IsDeferrable:
 			declined = append(declined, p)
-		case c == nil && p.HasFailedCall:
-			p.WasSent, declined = true, append(declined, p)
 		case c == nil:
 			r.calls[p], isWaiting = r.startCall(p), true
 		case !background.IsClosed(c.done):
 			isWaiting = true
+		case errors.Is(c.err, transport.ErrRefused) && !c.hasOtherCopy:
+			p.MayApply = false
+			p.SetError(c.err)
+		case errors.Is(c.err, overload.ErrShed) && p.Request.Kind == head.KindCommit:
+			r.ReleaseRequest(p)
+			r.calls[p], isWaiting = r.startCall(p), true // It is in doubt now.
+		case errors.Is(c.err, overload.ErrShed) || errors.Is(c.err, context.DeadlineExceeded):
+			p.SetError(c.err)
+		case c.err != nil || c.result.Code == head.CodeUnsupported:
+			p.WasSent, declined = true, append(declined, p)
 		default:
-			if c.settleRequest(p); p.HasFailedCall {
-				declined = append(declined, p)
-			} else if !p.IsFinished {
-				r.ReleaseRequest(p)
-				r.calls[p], isWaiting = r.startCall(p), true
-			}
+			p.WasSent = p.WasSent || c.result.WasNeeded
+			p.SetOutcome(c.result.Outcome, c.result.View)
 		}
 	}
 	if isWaiting && len(declined) == 0 {
@@ -104,59 +108,18 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 }
 
 func (r *route) startCall(p *delivery.Pending) *call {
-	s := r.service
+	s, hasOtherCopy := r.service, p.MayApply || p.WasSent
 	ctx, cancel := p.NewContext(s.Tasks.GetContext())
-	c, forwarded := newCall(r.start, p)
-	c.cancel, c.done = cancel, make(chan struct{})
+	p.MayApply = true
+	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
+	if p.Request.Status.IsPresumed || p.IsForwarded {
+		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
+	}
+	c := &call{cancel: cancel, done: make(chan struct{}), hasOtherCopy: hasOtherCopy}
 	s.Tasks.StartRequest(func() {
 		defer background.NotifyChannel(r.wake)
 		defer close(c.done)
 		c.result, c.err = s.forwardRequest(ctx, forwarded)
 	})
 	return c
-}
-
-// HasOtherOwner reports whether another member owns the head at start.
-func (s *Service) HasOtherOwner(start string) bool {
-	owner, found := s.Mesh.FindOwner(HashHead(start))
-	return found && owner != s.Mesh.GetSelf()
-}
-
-// ForwardRequest makes the first call of a route in the goroutine of p's submitter. Unless that finishes p, the submitter queues it.
-func (s *Service) ForwardRequest(ctx context.Context, start string, p *delivery.Pending) {
-	ctx = p.AnnotateContext(ctx)
-	c, forwarded := newCall(start, p)
-	if c.result, c.err = s.forwardRequest(ctx, forwarded); errors.Is(c.err, context.Canceled) {
-		p.SetError(c.err)
-	} else {
-		c.settleRequest(p)
-	}
-}
-
-// newCall records that a copy of p is about to be sent.
-func newCall(start string, p *delivery.Pending) (*call, *forwardedRequest) {
-	c := &call{hasOtherCopy: p.MayApply || p.WasSent}
-	p.MayApply = true
-	forwarded := &forwardedRequest{start: start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
-	if p.Request.Status.IsPresumed || p.IsForwarded {
-		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.
-	}
-	return c, forwarded
-}
-
-// settleRequest finishes p with the result of c, or sets p.HasFailedCall. Otherwise p needs another call.
-func (c *call) settleRequest(p *delivery.Pending) {
-	switch {
-	case errors.Is(c.err, transport.ErrRefused) && !c.hasOtherCopy:
-		p.MayApply = false
-		p.SetError(c.err)
-	case errors.Is(c.err, overload.ErrShed) && p.Request.Kind == head.KindCommit: // It is in doubt now.
-	case errors.Is(c.err, overload.ErrShed) || errors.Is(c.err, context.DeadlineExceeded):
-		p.SetError(c.err)
-	case c.err != nil || c.result.Code == head.CodeUnsupported:
-		p.WasSent, p.HasFailedCall = true, true
-	default:
-		p.WasSent = p.WasSent || c.result.WasNeeded
-		p.SetOutcome(c.result.Outcome, c.result.View)
-	}
 }

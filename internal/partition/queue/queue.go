@@ -111,12 +111,6 @@ func (t *Table) EnqueueRequests(start string, view *delivery.View, requests ...*
 	})
 }
 
-// HasQueue reports whether the head at start has open requests.
-func (t *Table) HasQueue(start string) (found bool) {
-	t.updateState(start, func(s *state) { found = s.queue != nil })
-	return found
-}
-
 // OfferView gives a complete view to the queue of its head, if there is one.
 func (t *Table) OfferView(view *delivery.View) {
 	t.updateState(view.Keys.Start, func(s *state) {
