@@ -134,7 +134,7 @@ var removalMutations = []Mutation{
 		{"internal/conflict/presumed.go", `return head.Status{}, errIntentOutdated`, ``},
 	}},
 	{"erasure-keeps-outboxes", scenarios, "TestErasureRemovesRequestsOfIdleOutbox", []Edit{
-		{"internal/delivery/outbox/scrub.go", `stored.owner == owner && posted.serial <= lastSerial`, `false`},
+		{"internal/delivery/outbox/scrub.go", `stored.owner == earlier.owner && posted.serial <= earlier.lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
 		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests)`, `ctx.Err()`},
