@@ -59,7 +59,7 @@ func (s *Service) AcquireTurn(ctx context.Context, start string, request turn.Re
 	}
 	if !d.GetBool() {
 		// An owner with too many waiters answers at once, and the caller waits here instead.
-		backoff := s.Settings.AddJitter(min(request.WaitTimeout, policy.MaxTurnWait)/2) - time.Since(sentAt)
+		backoff := min(request.WaitTimeout, s.Settings.AddJitter(policy.MaxTurnWait/2)) - time.Since(sentAt)
 		return grant, cmp.Or(d.FinishDecoding(), background.SleepFor(ctx, backoff))
 	}
 	grant.Versions = codec.GetList(d, getVersion)

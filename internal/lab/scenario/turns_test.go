@@ -230,10 +230,11 @@ func TestWaitersForOneKeyLeaveHandlersForOtherKeys(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		members := c.openFleet(8).members
 		var group sync.WaitGroup
-		ctx, cancel := context.WithCancel(c.t.Context())
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		defer cancel()
 		for index := range 4 * overload.MaxTurnWaiterCount {
 			group.Go(func() {
-				_, _ = members[index%len(members)].RunTransaction(ctx, func(tx *ledger.Tx) error { // Most are cancelled.
+				_, _ = members[index%len(members)].RunTransaction(ctx, func(tx *ledger.Tx) error { // Most reach their deadline.
 					defer time.Sleep(50 * time.Millisecond)
 					return rewriteCounters("a")(tx)
 				})
@@ -244,7 +245,6 @@ func TestWaitersForOneKeyLeaveHandlersForOtherKeys(t *testing.T) {
 			requireEqual(c.t, "refusedCount", m.getCounter("peer.calls:overloaded"), 0)
 		}
 		members[0].commitValues("a2=1")
-		cancel()
 		group.Wait()
 	})
 }
