@@ -58,7 +58,9 @@ func (m *Mesh) recordRequest(caller transport.Key, request message) {
 	if p == nil {
 		return
 	}
-	p.addFlags(request.flags)
+	if p.addFlags(request.flags) && p.flags&flagLeaving != 0 && len(m.listUnits(p.id)) > 0 {
+		m.requestCheckLocked(p) // Its reply shows whether a later assignment has moved those.
+	}
 	m.publishHealthLocked(p)
 	if request.flags.getHealth() < p.getHealth() && (request.kind == kindStateChange || time.Since(p.calledAt) >= policy.MaxPingTimeout) {
 		p.calledAt = time.Now()
@@ -88,7 +90,7 @@ func (m *Mesh) announceState() {
 // those that take over its units, and a few others. A message to each member would take it seconds.
 func (m *Mesh) listSuccessors() []MemberID {
 	ids := []MemberID{m.findCoordinator()}
-	for _, unit := range m.listOwnUnits() {
+	for _, unit := range m.listUnits(m.self.ID) {
 		successor, _ := m.FindOwner(unit.ID)
 		ids = append(ids, successor)
 	}
@@ -102,6 +104,6 @@ func (m *Mesh) listSuccessors() []MemberID {
 	return slices.Compact(ids)
 }
 
-func (m *Mesh) listOwnUnits() []placement.Unit {
-	return slices.DeleteFunc(slices.Clone(m.getTable().Units), func(unit placement.Unit) bool { return unit.Member != m.self.ID })
+func (m *Mesh) listUnits(id MemberID) []placement.Unit {
+	return slices.DeleteFunc(slices.Clone(m.getTable().Units), func(unit placement.Unit) bool { return unit.Member != id })
 }

@@ -59,7 +59,7 @@ func (m *Mesh) prepareMoves(ctx context.Context, encoded []byte) error {
 // HandOverUnits has the coordinator move the units of this instance, which serves them meanwhile. It precedes Close, and
 // leaves that half of the time of ctx. If it fails, the callers fail over as they do from a member that has resigned.
 func (m *Mesh) HandOverUnits(ctx context.Context) {
-	if len(m.listOwnUnits()) == 0 || !m.IsHealthy() || m.IsIsolated() {
+	if len(m.listUnits(m.self.ID)) == 0 || !m.IsHealthy() || m.IsIsolated() {
 		return
 	}
 	timeout := m.store.GetDelay(policy.Timeout(policy.BalanceInterval))
@@ -71,7 +71,7 @@ func (m *Mesh) HandOverUnits(ctx context.Context) {
 	var e codec.Encoder
 	e.PutUint(uint64(m.self.ID))
 	encoded, err := m.callControl(ctx, m.findCoordinator(), controlLeave, e.Bytes)
-	if err == nil && m.receiveAssignment(encoded) == nil && len(m.listOwnUnits()) == 0 {
+	if err == nil && m.receiveAssignment(encoded) == nil && len(m.listUnits(m.self.ID)) == 0 {
 		_ = background.SleepFor(ctx, policy.PlanInterval) // The callers fetch the assignment meanwhile.
 	}
 }
