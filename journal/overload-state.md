@@ -127,5 +127,4 @@ Store-only mode keeps the first rule, since a combiner can shed only its own cal
 - A busy head whose combiner is throttled has most of its writes refused until that resigns, which takes up to 15 s.
 - A connection takes 18 to 35 KiB at each end. An owner of 3,000 members needs about 50 MiB for them (computed).
 - Handshakes were 11% of the CPU time of a full-load run with a restart. P-256 instead of the hybrid key exchange might save a third of that, and would give up its post-quantum security.
-- A caller does not remember refusals. An owner that is saturated at its normal load spends much of its CPU time on them.
 - Reused handler goroutines and the end of `net/rpc` took a call from 27 to 19 allocations. Its time is within the noise.
