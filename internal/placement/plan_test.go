@@ -246,3 +246,17 @@ func TestOnlyMemberThatLacksCPUAloneIsDenied(t *testing.T) {
 		}
 	}
 }
+
+func TestFirstReportOfCommonOverloadMarksNoSlowOwner(t *testing.T) {
+	f := newFleetModel(1, 20, 6, 0)
+	var observations []Observation
+	for _, id := range f.ids {
+		observations = append(observations, Observation{ID: id})
+	}
+	report := *f.tracker.members[f.owners[f.loads[0].Unit]].report
+	report.MeanLag = 50 * time.Millisecond
+	f.tracker.RecordReport(&report, f.now)
+	if slices.ContainsFunc(f.tracker.TakeSnapshot(observations, modelMinLag, f.now).Members, func(m MemberState) bool { return m.IsSlowOwner }) {
+		t.Error("an owner counts as slow before the others have reported")
+	}
+}

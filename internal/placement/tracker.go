@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -78,8 +79,10 @@ type Tracker struct {
 type trackedMember struct {
 	report                *Report
 	reportedAt, startedAt time.Time
-	isLeaving             bool
-	backoff               Backoff
+	// slowSince is zero unless markSlowMembers has found the member a slow owner in each snapshot since.
+	slowSince time.Time
+	isLeaving bool
+	backoff   Backoff
 }
 
 // RecordReport replaces the earlier report of the same member.
@@ -142,12 +145,32 @@ func (t *Tracker) TakeSnapshot(observations []Observation, minLag time.Duration,
 		snapshot.Members = append(snapshot.Members, state)
 	}
 	markSlowMembers(snapshot.Members, reports)
+	t.confirmSlowOwners(snapshot.Members, now)
 	// If most members have just started, or pause now and then, the better half must still take work.
 	medianDelay := GetMedian(reporterDelays)
 	for index := range snapshot.Members {
 		snapshot.Members[index].IsReady = snapshot.Members[index].IsReady && readyDelays[index] <= medianDelay
 	}
 	return snapshot
+}
+
+// confirmSlowOwners clears IsSlowOwner until nearly all members have reported again. The first reports of a common overload look the same.
+func (t *Tracker) confirmSlowOwners(states []MemberState, now time.Time) {
+	var reportTimes []time.Time
+	for _, state := range states {
+		if state.IsReporting {
+			reportTimes = append(reportTimes, t.members[state.ID].reportedAt)
+		}
+	}
+	slices.SortFunc(reportTimes, time.Time.Compare)
+	for index := range states {
+		if state, member := &states[index], t.members[states[index].ID]; state.IsSlowOwner {
+			member.slowSince = cmp.Or(member.slowSince, now)
+			state.IsSlowOwner = reportTimes[len(reportTimes)/10].After(member.slowSince)
+		} else if member != nil {
+			member.slowSince = time.Time{}
+		}
+	}
 }
 
 // sumReports returns a Snapshot without Members.

@@ -69,9 +69,9 @@ func (p Phase) beginsFault(previous Phase) bool {
 	return p.getFaultName() != "" && (p.getFaultName() != string(p.Fault) || !p.hasFaultOf(previous))
 }
 
-// isDisturbance reports whether p begins a fault, or has kills or more load than previous.
+// isDisturbance reports whether p begins or ends a fault, or has kills or more load than previous.
 func (p Phase) isDisturbance(previous Phase) bool {
-	return p.beginsFault(previous) || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
+	return p.beginsFault(previous) || !p.hasFaultOf(previous) || p.KillPercentPerMinute > 0 || p.LoadFactor > previous.LoadFactor
 }
 
 // getFaultTargets returns the targets of a phase that also cover the operations at its faulty instances.
