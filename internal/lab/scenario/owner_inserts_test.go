@@ -61,6 +61,23 @@ func TestInsertWithoutReplicasSendsNoRead(t *testing.T) {
 	})
 }
 
+func TestOwnerSearchesForPrewrittenInsertDuringItsPut(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		c.openInstance().commitValues(makePairs(formatKeys("a-%02d", 20), string(make([]byte, 300)))...)
+		c.flushHead("a-10")
+		f := c.openFleet(3)
+		_, caller := f.selectRoles("a", "b")
+		caller.commitValues("b=0")
+		caller.commitValues("a=0")
+		time.Sleep(time.Second) // The plan then asks both owners.
+		readCount := f.sumCounters("owner:read")
+		caller.requireCommitWithin(2, joinClosures(insertValue("a-10x", "new"), putValues("b1=1", "b2=1")))
+		requireEqual(c.t, "reads at the owners", f.sumCounters("owner:read")-readCount, 2)
+		requireEqual(c.t, "node fetches", f.sumCounters("cache.lookups:node_miss"), 1)
+		caller.requireFailure(ledger.ErrKeyExists, joinClosures(insertValue("a-10", "second"), putValues("b1=2", "b2=2")))
+	})
+}
+
 func TestNodeGetOfInsertDelaysNoOtherCommit(t *testing.T) {
 	runWithUncachedLeaves(t, func(c *cluster, owner, caller *member) {
 		nodeGet := owner.HoldRequests(matchObjectGet)
