@@ -113,4 +113,15 @@ Overwrites of contended keys in two partitions still conflict in one of them. Tu
 Stacking their intents was rejected on paper. With two status objects, the lower timestamp can flip last, after a reader has seen the higher one without it. With one, the Resolves must apply
 in timestamp order, and the second release applies them as they arrive.
 
-With dedicated status, every contended key was an intent. Such transactions are now colocated, and `hot-closure` and `hot-counter` in peer mode match their colocated rates.
+## Dedicated status
+
+Every contended key was an intent, so such transactions are colocated. In store-only mode, `hot-counter` still collapsed after its first burst. Commits per second from second 4 on:
+
+| Rule, each on top of the last | Runs | Commits/s |
+| --- | --- | --- |
+| Before | 2 | 26, 933 |
+| The first block ends an attempt. After the watermark had passed, the second had counted as the first again | 6 | 19-1,340 |
+| A Commit without reads places no locks against writers without reads. One stray intent had made 263 of them do so | 8 | 394-920 |
+| **A key that has just had two versions is contended too.** An instance that had never been blocked kept placing intents | 8 | 929-1,463 |
+
+Wrong guess: that the combiner kept applying the Prewrites of ended attempts. Dropping a blocked one after 300 ms gave 51 to 934.

@@ -91,7 +91,7 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 		a.announceWait(blockers)
 	}
 	mayBeOvertaken := wasBlocked || hasIntents && slices.ContainsFunc(blockers, conflict.Blocker.IsPending)
-	if mayBeOvertaken && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
+	if mayBeOvertaken && !p.sharesPutWithRivals(blockers) && p.view.FindIntent(a.owner.ID) == nil && !slices.ContainsFunc(blockers, isOlder) {
 		if err := a.lockPart(ctx, p); err != nil {
 			return err
 		}
@@ -110,6 +110,15 @@ func (a *attempt) waitOrAbort(ctx context.Context, p *part, blockers []conflict.
 		return &retryError{cause: telemetry.CommitWaiting, blockers: blockers}
 	}
 	return err
+}
+
+// sharesPutWithRivals reports whether p is a Commit without reads that only attempts without reads block. All such
+// Commits apply together after those, whereas with advisory locks each would wait for the one before it.
+func (p *part) sharesPutWithRivals(blockers []conflict.Blocker) bool {
+	return p.isCommit && len(p.reads) == 0 && !slices.ContainsFunc(blockers, func(b conflict.Blocker) bool {
+		in := p.view.FindIntent(b.ID)
+		return in == nil || slices.ContainsFunc(in.Locks, func(lock head.Lock) bool { return !lock.IsAdvisory })
+	})
 }
 
 // checkForBlockers ends an attempt before its first request if the heads of its plan show that it would have to wait.

@@ -114,6 +114,10 @@ func (a *attempt) planWithStatus(ctx context.Context, all items) (parts []*part,
 		}
 		return a.loadDedicatedPrimary(ctx, selectMainKey(all.writes))
 	})
+	// Commits block nobody, so an instance would never learn that its intents stop a stream of them.
+	if stepCount > 1 && slices.ContainsFunc(parts, a.hasOverwrittenKey) {
+		a.statusView = nil
+	}
 	return parts, err
 }
 

@@ -8,6 +8,9 @@ var conflictMutations = []Mutation{
 	{"held-value-in-doubt-is-reclaimed", scenarios, "TestHeldValueOfAttemptInDoubtIsKept", []Edit{
 		{"internal/txn/uploads.go", `!user.isInDoubt && `, ``},
 	}},
+	{"racer-resolves-pending-rival", scenarios, "TestPrewriteOfRacerResolvesOnlyEndedRivals", []Edit{
+		{"internal/txn/ticket.go", `conflict.Blocker{Owner: owner}`, `conflict.Blocker{Owner: owner, Status: head.Status{Attempt: owner.Attempt, State: head.StateAborted}}`},
+	}},
 	{"late-lock-raises-intent-timestamp", heads, "TestLateAdvisoryLockKeepsMinTimestampOfIntent", []Edit{
 		{"internal/format/head/intent.go", `locks); len(in.Writes) == 0 {`, `locks); true {`},
 	}},

@@ -1,7 +1,13 @@
 package scenario_test
 
 import (
+	"slices"
 	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
 // A page of a range needs locks while the commits in it have two status objects.
@@ -32,4 +38,55 @@ func TestWritersOfOnePartitionShareTheirDedicatedStatusObject(t *testing.T) {
 		c.openInstance(withDedicatedStatus).pauseBeforeFlip(putValues("c=pending"))
 		requireEqual(c.t, "another partition has that primary key", c.loadHead("c").Intents[0].PrimaryKey == intents[0].PrimaryKey, false)
 	}, withLongExpiry)
+}
+
+func TestDedicatedStatusPlacesNoIntentOnBusyKey(t *testing.T) {
+	for idleTime, expectedIntentCount := range map[time.Duration]int{0: 0, time.Second: 1} {
+		runScenario(t, nil, func(c *cluster) {
+			writer := c.openInstance(withDedicatedStatus)
+			writer.commitValues("b=1")
+			c.operator.commitTransaction(incrementValues("a"))
+			c.operator.commitTransaction(incrementValues("a"))
+			time.Sleep(idleTime)
+			writer.pauseBeforeFlip(incrementValues("a"))
+			requireEqual(c.t, "intentCount", c.countIntents(), expectedIntentCount)
+		})
+	}
+}
+
+func TestDedicatedStatusMovesToKeyAtFirstBlock(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		writer := c.openInstance(withDedicatedStatus)
+		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		second := writer.startTransaction(incrementValues("a"))
+		c.waitForMatch(prewrite)
+		first := c.openInstance(withDedicatedStatus).pauseBeforeFlip(incrementValues("a"))
+		prewrite.ReleaseRequests()
+		time.Sleep(4 * scenario.RoundTrip)
+		first.resumeFlip().requireCommit()
+		id := second.requireCommit().TransactionID
+		isColocated := slices.ContainsFunc(c.loadHead("a").Statuses, func(status head.Status) bool { return ledger.TransactionID(status.ID) == id })
+		requireEqual(c.t, "isColocated", isColocated, true)
+	}, withLongExpiry)
+}
+
+// Two younger attempts block the Commit, one after the other.
+func TestBlockedCommitWithoutReadsTakesLocksOnlyAgainstReaders(t *testing.T) {
+	for expectedIntentCount, run := range map[int]closure{1: incrementValues("a"), 2: appendSuffix("a", "0")} {
+		runScenario(t, nil, func(c *cluster) {
+			c.operator.commitValues("a=1")
+			writer := c.openInstance()
+			oldest := writer.pauseBeforeFlip(incrementValues("a"))
+			first := c.openInstance(withDedicatedStatus).pauseBeforeFlip(incrementValues("a"))
+			oldest.resumeFlip()
+			time.Sleep(time.Second)
+			retry := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+			first.resumeFlip().requireCommit()
+			c.waitForMatch(retry)
+			c.openInstance(withDedicatedStatus).pauseBeforeFlip(run)
+			retry.ReleaseRequests()
+			time.Sleep(10 * scenario.RoundTrip)
+			requireEqual(c.t, "intentCount", c.countIntents(), expectedIntentCount)
+		}, withLongExpiry)
+	}
 }

@@ -231,12 +231,13 @@ func TestCutRejectsVersionThatFollowsIt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=owner")
 		reader := c.openInstance()
-		secondGet := c.holdSecondGet(reader, "b")
+		secondGet, advance := c.holdSecondGet(reader, "b"), reader.HoldRequests(matchPut) // The result of that PUT is a sample too.
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
 		c.waitForMatch(secondGet)
 		c.operator.commitValues("a=" + absent)
 		c.operator.commitValues("b=owner")
 		secondGet.ReleaseRequests()
+		advance.ReleaseRequests()
 		requireEqual(c.t, "entries", formatEntries(waitForEntries()), "b=owner")
 	})
 }
