@@ -53,8 +53,9 @@ With 5,000 waits and 1,200 peer connections, fixed caches left the heap no room 
 | A smaller default | Every user pays in GETs for the few that are near their limit |
 | Subtract a size per wait and per connection | It misses the application's own memory, which is the larger part of a real long poll |
 | Shrink when the live heap exceeds a share of the limit | A process with 3 of 4 GB in use would lose its cache, and gain 1% |
-| **After each collection, at most a third of what the rest of the process leaves** | Chosen. A cached byte took about half a byte of fragmentation, and needs one of room for garbage. Without a limit, or far from it, nothing changes |
+| At most a third of what the other live objects and the stacks leave | Built first, in "Shrink the caches near the process's memory limit". Fragmentation reached 35 MiB and left 23 for garbage, and two thirds of any further memory would have come out of that |
+| **After each collection, at most half of what all other retained memory leaves** | Chosen: the garbage always has as much room as the caches, which was 33 to 41 MiB. With 2,600 connection ends it was 17 to 20, and `notify` p99 321 ms. Without a limit, or far from it, nothing changes |
 
 The resident set is still the limit plus 33 to 38 MiB, because the collector uses what it is given. A lower one takes a lower limit.
 Eight instances of `fleet --peers --api table` with 1,200 connection ends each peaked at 235 MiB under 200 MiB, and at 196 under 158. They took 1,732 and 1,694 µs
-per operation, in one run each on a busy machine.
+per operation, in one run each with the first rule, on a busy machine.

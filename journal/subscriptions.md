@@ -92,9 +92,13 @@ Calculated, per instance: its agents watch 4,770 keys of 3,380 orgs. 470 of thos
 | Calls per second in the fleet | Grows with | Count |
 | --- | --- | --- |
 | Notifications of the other orgs | Changes. Each has one key | 77,000, calculated |
-| Notifications of the ten busiest | Instances times slices with their pointers, at about 6 per second | 36,000 if each org is in one slice; up to 200,000 if not |
+| Notifications of the ten busiest | Instances times slices with their pointers, at about 6 per second | 36,000 if each org is in one slice, and up to 200,000 if not |
 | Renewals | Instances | 12,000 at most |
 | First reads | Agents, before this change | 2.9 million in all. The run made up to 180,000 replica reads per second |
+
+`TestVirtual` at `-scale=1`, patched to give only six of the 600 instances their 5,000 agents, confirms the sum after the changes below. Each received
+195 notifications per second, which makes 117,000 in the fleet, beside 70,000 other calls. `notify` p99 was 241 ms, and the slowest agent connected in 0.8 s. Four feed consumers beside them
+had a lag p99 of 630 ms, and `publish` a p99 of 261 ms. That run has no CPU limit.
 
 ### Changes
 
@@ -114,6 +118,14 @@ The machine ran other work, so latencies are only indications. Each figure is on
 
 A batch needs thousands of pending reads, and a closure that blocks in a read holds 32 KiB of stack. So beyond 16 blocked closures the read fails, and the closure runs again.
 The batches replace the newest-first queue and the rate limit of subscriptions.
+
+Alternating runs of the first reproduction, from 15 to 27 s after the start, on a machine that was 95 to 100% busy:
+
+| Version | CPU per operation, µs | `notify` p99 | `publish` p99 |
+| --- | --- | --- | --- |
+| `c8ae5f1` | 1,054; 1,011 | 6,692; 2,465 | 1,495; 1,304 |
+| All changes, with the first rule for the caches | 468; 544; 496 | 437; 296; 386 | 510; 297; 457 |
+| With the final rule, one later run on a machine that was 81% busy | 580 | 263 | 261 |
 
 ### Options that were not built
 

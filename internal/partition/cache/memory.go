@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 )
 
-// computeBudget returns the bytes that caches of maxSize may have in a process with a memory limit, whose
-// stacks and live heap have otherSize bytes outside them. Near that limit the collector would run all the time.
+// computeBudget returns the bytes that caches of maxSize may have in a process with a memory limit, which
+// needs otherSize bytes besides them and its garbage. Near that limit the collector would run all the time.
 func computeBudget(maxSize, limit, otherSize int64) int64 {
-	// Each cached byte needs about one more for fragmentation, and one for the garbage between two collections.
-	const footprintRatio = 3
+	// Each cached byte needs about one more for the garbage between two collections.
+	const footprintRatio = 2
 	// A smaller cache would cost more in requests than it saves in collections.
 	const maxShrinkRatio = 4
 	return min(max((limit-otherSize)/footprintRatio, maxSize/maxShrinkRatio), maxSize)
@@ -29,12 +29,23 @@ func FollowMemoryLimit(ctx context.Context, maxSize int, getSize func() int, set
 	var isStopped atomic.Bool
 	context.AfterFunc(ctx, func() { isStopped.Store(true) })
 	repeatAfterCollections(func() bool {
-		samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}}
-		metrics.Read(samples)
-		usedSize := int64(samples[0].Value.Uint64() + samples[1].Value.Uint64())
-		setBudget(int(computeBudget(int64(maxSize), debug.SetMemoryLimit(-1), usedSize-int64(getSize()))))
+		setBudget(int(computeBudget(int64(maxSize), debug.SetMemoryLimit(-1), measureRetainedSize()-int64(getSize()))))
 		return !isStopped.Load()
 	})
+}
+
+// measureRetainedSize returns the memory that a collection does not free: the live heap, fragmentation, stacks and the runtime's metadata.
+func measureRetainedSize() int64 {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	size := samples[0].Value.Uint64() + samples[1].Value.Uint64()
+	for _, sample := range samples[2:] {
+		size -= sample.Value.Uint64()
+	}
+	return int64(size)
 }
 
 // repeatAfterCollections calls run after each garbage collection, until it returns false.

@@ -9,7 +9,7 @@ import (
 
 func TestBudgetFollowsMemoryThatLimitLeaves(t *testing.T) {
 	for _, test := range []struct{ limit, otherSize, expected int64 }{
-		{200, 20, 48}, {200, 110, 30}, {200, 190, 12}, {200, 300, 12}, {4000, 3500, 48},
+		{200, 20, 48}, {200, 140, 30}, {200, 190, 12}, {200, 300, 12}, {4000, 3500, 48},
 	} {
 		if budget := computeBudget(48, test.limit, test.otherSize); budget != test.expected {
 			t.Errorf("%+v: budget=%d", test, budget)
@@ -18,7 +18,7 @@ func TestBudgetFollowsMemoryThatLimitLeaves(t *testing.T) {
 }
 
 func TestBudgetShrinksAndRecoversWithLiveHeap(t *testing.T) {
-	const limit, maxSize, maxCollectionCount = 256 << 20, 64 << 20, 10_000
+	const limit, maxSize, maxCollectionCount = 256 << 20, 48 << 20, 10_000
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(limit))
 	var budget atomic.Int64
 	FollowMemoryLimit(t.Context(), maxSize, func() int { return 0 }, func(size int) { budget.Store(int64(size)) })
@@ -31,7 +31,7 @@ func TestBudgetShrinksAndRecoversWithLiveHeap(t *testing.T) {
 		}
 	}
 	collectUntil(maxSize)
-	ballast := make([]byte, 210<<20)
+	ballast := make([]byte, 235<<20)
 	collectUntil(maxSize / 4)
 	runtime.KeepAlive(ballast)
 	collectUntil(maxSize)
