@@ -41,13 +41,16 @@ In the limited stores, each server has the given request rate and answers 503 be
 | 0.1 | Mailboxes | Unlimited | 100% | 1,088 / 1,636 | 16 | 3.8 | 344 |
 | 0.4 | One directory per mailbox | 22 servers of 3,600 | **97.5%** | 1,736 / - | 15 | 5.1 | 185 |
 | 0.3 | One directory per slot | 17 servers of 3,000 | 99.9% | 1,449 / 2,998 | 14 | 4.1 | 180 |
+| 0.2 | Final, with 2,000 records per org and `-cores=0.5` | 11 servers of 3,300 | 100% | 1,085 / 1,644 | 16 | 4.2 | 207 |
+| 0.05 | Final, with 600 members; seconds 5 to 10 | Unlimited | 100% | 1,066 / 1,613 | 22 | 4.2 | 530 |
 
 Without reads, in `TestPublishInPeerCutCostsFewSmallRequests`, a publish took 400 KB, 4 heads and 2.7 nodes before, and takes 53 to 64 KB, 0.01 heads and 0.26 nodes now.
 The count of requests did not change. A small fleet pays for the reply object and the slower polls: its p50 in a cut rose by 275 to 425 ms.
 
 With 30 real processes on a saturated host, and the read budget of 600 members, 93% of the publishes in seconds 10 to 20 were answered, with 230 MiB. Every failure
 arrived in the last 3 s, so it ran while the retries of 5 s of reads returned. Reads now return gradually. In virtual time with `-cores=0.22`, the `publish` p99
-of the next 10 s fell from 1,169 to 298 ms, and 2.5% of the polls failed instead of none. A repetition with real processes was void: the host failed 28% of the publishes before the cut.
+of the next 10 s fell from 1,169 to 298 ms, and 2.5% of the polls failed instead of none. Two more runs with real processes followed. In one, the host failed 28% of the publishes
+before the cut, and 65% during it. The other had 18 processes and a lag of 400 ms at the 99th percentile. It answered 99.7%, with a p50 of 2.3 s and 215 MiB, and recovered in 2 s.
 
 ## Wrong guesses
 

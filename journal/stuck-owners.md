@@ -33,7 +33,8 @@ Virtual time, `--api table`, one run each. The second row also has the changes t
 | All changes | 206 | 56% | 11 | 82 |
 
 Real processes gave no usable comparison, because other work saturated the host. With 15 instances on 4 cores at five times the load, the old and the new code both recovered
-in 7 to 8 s, with 242 and 238 MiB. They answered 33% and 12% of the publishes meanwhile, at different loads of the host.
+in 7 to 8 s, with 242 and 238 MiB. They answered 33% and 12% of the publishes meanwhile, at different loads of the host. Without pinning, 18 instances of the new code recovered from four times
+the load in 3 s, with 235 MiB and 0.2% of the failures in doubt. 30 instances that the host starved before the overload did not recover in 20 s, and had 240 MiB.
 
 ## Choices
 
