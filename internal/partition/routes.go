@@ -89,9 +89,11 @@ func (h routeHost) GetCombineRate(next *head.Head) float64 { return h.outboxes.G
 func (h routeHost) PrepareRevision(next *head.Head) {
 	h.relieveStarvation(next)
 	next.MaxWallTime = max(next.MaxWallTime, h.GetMaxWallMicros())
-	next.Load.ClaimTimeout = h.Store.GetDelay(policy.Timeout(head.MinClaimTimeout))
+	next.Load.ClaimTimeout = policy.Timeout(head.MinClaimTimeout).GetDuration(h.Store.GetUsualRoundTrip())
 	if h.edits.findTask(next.Keys.Start) != nil {
 		next.RenewClaim(h.Store.GetConvergentMicros())
+	} else if h.outboxes.HasFailedCombinersClaim(next) {
+		next.Load.ClaimedAt = 0
 	}
 	h.applyLayout(next)
 	if h.IsActingOwner(next.Keys.Start) {

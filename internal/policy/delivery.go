@@ -69,6 +69,12 @@ func GetBypassTimeout(isCongested bool) Timeout {
 	return Timeout(1200 * time.Millisecond)
 }
 
+// GetBypassSpread returns the time over which the senders to a head of rate and size begin to write it themselves.
+// All at once, their PUTs of a large head would keep its server too busy to accept any.
+func GetBypassSpread(rate float64, size int) time.Duration {
+	return time.Duration(min(rate*float64(max(size, 0))/minUploadRate, 2*CleanupTimeout.Seconds()) * float64(time.Second))
+}
+
 // The combiner.
 const (
 	// The combiner rewrites its lease LeaseRenewalPause after each reply. A sender

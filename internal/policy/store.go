@@ -47,6 +47,11 @@ func GetStoreBackoff(retryCount int, isShared bool) time.Duration {
 	return min(10*time.Millisecond<<min(retryCount, 7), limit)
 }
 
+// GetMinPutInterval returns the least time between the tries of a refused PUT that is not shared. Its body has crossed the store's link.
+func GetMinPutInterval(bodySize int) time.Duration {
+	return min(time.Duration(bodySize)*time.Second/minUploadRate, MaxHedgeDelay/2)
+}
+
 // EstimateWriteTime returns the time below which the outcome of a write is unlikely to be known. pacingInterval is between the GETs of its head.
 func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOverloaded bool) time.Duration {
 	const pacedGetCount = 4

@@ -194,7 +194,7 @@ func (x *exchange) recordFailure(result reply) {
 	default:
 		x.lastError, x.wasRefused = result.err, x.wasRefused || errors.Is(result.err, objectstore.ErrThrottled)
 		x.client.lastFailure.Store(&transientFailure{result.err, time.Now()})
-		x.scheduleRetry(result.isPut)
+		x.scheduleRetry(result)
 	}
 }
 
@@ -229,12 +229,15 @@ func (x *exchange) shouldResend() bool {
 }
 
 // scheduleRetry paces only GETs by the object's congestion: a PUT may be the flush or split that ends it.
-func (x *exchange) scheduleRetry(isPut bool) {
+func (x *exchange) scheduleRetry(failed reply) {
 	delay := x.client.Settings.AddJitter(policy.GetStoreBackoff(x.failureCount, x.isShared))
-	if !isPut && !x.isShared {
+	if !failed.isPut && !x.isShared {
 		delay = max(delay, x.client.Overload.Objects.GetDelay(x.name))
 	}
-	x.timer.Reset(x.client.Overload.Objects.LimitDelay(x.name, delay))
+	if delay = x.client.Overload.Objects.LimitDelay(x.name, delay); failed.isPut && !x.isShared && x.client.IsCongested(x.name) {
+		delay = max(delay, policy.GetMinPutInterval(len(failed.object.Body)))
+	}
+	x.timer.Reset(delay)
 	x.failureCount++
 }
 

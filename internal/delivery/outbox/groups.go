@@ -38,6 +38,18 @@ func (s *Service) AssignGroup(h *head.Head) {
 	}
 }
 
+// HasFailedCombinersClaim reports whether the maintenance of h was claimed before this instance took over from a
+// combiner that had stalled. The backlog of that stall would fill the head before the claim expires.
+func (s *Service) HasFailedCombinersClaim(h *head.Head) (hasClaim bool) {
+	if h.Load.Group != 0 && h.Load.ClaimCount > 0 {
+		s.updateState(func() {
+			r := s.getGroupLocked(h.Load.Group).role
+			hasClaim = r != nil && h.Load.ClaimedAt < r.failoverTime
+		})
+	}
+	return hasClaim
+}
+
 func (s *Service) getCapacity() float64 {
 	return policy.GetGroupCapacity(s.Settings, s.store.GetUsualRoundTrip())
 }

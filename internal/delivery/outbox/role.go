@@ -19,6 +19,9 @@ const (
 	rememberedETags = 4
 	// maxSlotReadCount bounds the outstanding reads of one outbox. The next read finds the requests of all skipped versions.
 	maxSlotReadCount = 2
+	// maxFirstReadCount bounds the outstanding reads after the first LIST, which reports every outbox. All
+	// at once, they would delay the renewal of the lease, and the next instance would take over.
+	maxFirstReadCount = 64
 )
 
 // role is the state of a group's combiner. Service.mutex guards it.
@@ -31,6 +34,10 @@ type role struct {
 	headRates                     map[string]headRate
 	listCount                     int
 	hasListed                     bool
+	// firstReads has one element per outstanding read after the first LIST.
+	firstReads chan struct{}
+	// failoverTime is the convergent time at which the role replaced a stalled one, or 0.
+	failoverTime uint64
 	// capacity is Service.getCapacity, or less after a shortage of CPU.
 	capacity float64
 	// senderLags is a ring with the lags in the last of readCount outboxes.
@@ -50,7 +57,10 @@ type slotState struct {
 }
 
 func newRole(g *group) *role {
-	return &role{group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), slots: map[string]*slotState{}, headRates: map[string]headRate{}, capacity: g.getCapacity()}
+	return &role{
+		group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), capacity: g.getCapacity(),
+		slots: map[string]*slotState{}, headRates: map[string]headRate{}, firstReads: make(chan struct{}, maxFirstReadCount),
+	}
 }
 
 // pollOutboxes pipelines LISTs until roleContext ends. Reads that have begun go on under ctx.
@@ -103,6 +113,10 @@ func (s *slotState) addETag(eTag objectstore.ETag) bool {
 }
 
 func (r *role) readOutbox(ctx context.Context, name string, state *slotState, isFirstList bool) {
+	if isFirstList {
+		r.firstReads <- struct{}{}
+		defer func() { <-r.firstReads }()
+	}
 	ctx, cancel := context.WithTimeout(ctx, r.store.GetDelay(policy.CombinerRequestTimeout))
 	defer cancel()
 	defer r.prioritizeObject(name)()

@@ -15,11 +15,13 @@ import (
 type route struct {
 	headPoller
 	postings map[*delivery.Pending]*Posting
+	// bypassRank is this sender's random position in policy.GetBypassSpread, or 0 before the first posting.
+	bypassRank float64
 }
 
 // NewRoute returns the route to the head at start, whose queue waits on wake.
 func (s *Service) NewRoute(start string, wake chan struct{}) delivery.Route {
-	return &route{headPoller{Service: s, start: start, wake: wake}, map[*delivery.Pending]*Posting{}}
+	return &route{headPoller: headPoller{Service: s, start: start, wake: wake}, postings: map[*delivery.Pending]*Posting{}}
 }
 
 func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, requests []*delivery.Pending) ([]*delivery.Pending, error) {
@@ -85,6 +87,10 @@ func (r *route) shouldPost(view *delivery.View, requests []*delivery.Pending) bo
 		return false
 	}
 	timeout := r.extendTimeout(view.Load.Group, policy.GetBypassTimeout(view.IsCongested))
+	if r.bypassRank == 0 {
+		r.bypassRank = r.Settings.GetRandomFraction()
+	}
+	timeout += time.Duration(r.bypassRank * float64(policy.GetBypassSpread(view.Load.GetRate(), view.MemorySize-r.Settings.FlushSize)))
 	if r.isStalled(view, timeout) {
 		r.updateState(func() { r.getGroupLocked(view.Load.Group).stalledAt = time.Now() })
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -66,4 +67,48 @@ func TestCombinerThatIsDeniedCPUResignsWithinTwoSeconds(t *testing.T) {
 		throttled.requireEvent("combining:starved")
 		requireEqual(c.t, "IsCombiner at the end", throttled.GetStats().IsCombiner, false)
 	})
+}
+
+func TestSuccessorOfKilledCombinerFlushesAtOnce(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		successor := c.openInstance(withCombining, func(settings *config.Config) { settings.FlushSize = 256 })
+		c.electCombiner().killProcess()
+		c.editHead("a", func(h *head.Head) {
+			h.Load.ClaimedAt, h.Load.ClaimRevision, h.Load.ClaimCount = uint64(time.Now().UnixMicro()), h.Revision, 1
+		})
+		successor.commitValues("a=" + strings.Repeat("x", 1000))
+		time.Sleep(5 * scenario.RoundTrip)
+		successor.requireEvent("combining:takeover")
+		successor.requireEvent("maintenance:flush")
+	})
+}
+
+// The combiner keeps its lease, but none of its PUTs of the large head arrives for 1.6 s.
+func TestFewSendersBypassCombinerOfLargeBusyHead(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		const senderCount = 24
+		for _, key := range formatKeys("a/%02d=", 32) {
+			c.operator.commitValues(key + strings.Repeat("x", 4000))
+		}
+		senders := c.openInstances(senderCount, withCombining, func(settings *config.Config) { settings.FlushSize = config.NewConfig().FlushSize })
+		headPut := c.matchHead(scenario.MethodPut, "a")
+		var puts []*scenario.Rule
+		for _, i := range append(senders, c.electCombiner()) {
+			puts = append(puts, i.HoldRequests(headPut))
+		}
+		c.markHot("a")
+		commits := startOnEach(senders, incrementValues("a"))
+		time.Sleep(1600 * time.Millisecond)
+		bypassCount := 0
+		for _, sender := range senders {
+			bypassCount += min(len(sender.GetRequests(headPut)), 1)
+		}
+		requireAtMost(c.t, "bypassCount", bypassCount, senderCount/2)
+		for _, rule := range puts {
+			rule.ReleaseRequests()
+		}
+		for _, commit := range commits {
+			commit.requireCommit()
+		}
+	}, func(settings *config.Config) { settings.FlushSize = 1 << 19 })
 }
