@@ -61,7 +61,7 @@ func (u *plannedUnit) isBusyHead() bool { return u.isHead() && u.load >= busyLoa
 // getHealth is the coordinator's opinion as a caller. Without mayBalance, only the units of unfit or leaving members move.
 //
 // A unit stays with its member unless that is unfit, leaving, drained or a slow owner, or the move evens out the load by a clear margin.
-// A member gains or loses at most one busy unit per round, except from a failure.
+// A member gains or loses at most one busy unit per round, except from a failure or if it is crowded.
 func PlanAssignment(table *Table, getHealth HealthFunc, snapshot *Snapshot, mayBalance bool) *Assignment {
 	p := newPlanner(table, snapshot)
 	p.reassignUnits(p.addUnits(snapshot.Loads, getHealth, mayBalance), getHealth)
@@ -114,6 +114,9 @@ func (w *worker) countUnit(unit *plannedUnit, sign int) {
 	}
 }
 
+// isCrowded reports whether w would need several rounds to shed its units, as after the start of a fleet.
+func (w *worker) isCrowded() bool { return w.busyHeadCount > 1 || len(w.units) > 2 }
+
 // findServer returns the worker that callers use for unit now, if it is known to be fit.
 func (p *planner) findServer(unit uint64, getHealth HealthFunc) *worker {
 	if w := p.workersByID[p.table.FindOwner(unit, getHealth)]; w != nil && w.IsReporting && w.Health == Healthy && !w.IsLeaving {
@@ -135,6 +138,7 @@ func (p *planner) addUnits(loads []UnitLoad, getHealth HealthFunc, addsNewUnits 
 		case (w == nil || w.Health != Healthy) && !hasLoad && !unit.isHead():
 			continue // Its callers use the hash already.
 		case w == nil || w.Health != Healthy || w.IsLeaving:
+			unit.load = max(unit.load, busyLoad) // After a restart no member has reported it yet. All such units would go to one member.
 			orphans = append(orphans, unit)
 		case !hasLoad && w.IsReporting && !w.isDrained:
 			continue
@@ -207,7 +211,7 @@ func (p *planner) findDestination(unit *plannedUnit, isEligible func(*worker) bo
 	return best
 }
 
-// balanceLoad moves one unit from each of the most loaded workers for which that is a gain.
+// balanceLoad moves units from the most loaded workers for which that is a gain.
 func (p *planner) balanceLoad() {
 	remainingCount := 1 + len(p.workers)/membersPerMove
 	for _, source := range slices.SortedStableFunc(slices.Values(p.workers), func(first, second *worker) int { return cmp.Compare(second.load, first.load) }) {
@@ -219,7 +223,7 @@ func (p *planner) balanceLoad() {
 			source.units = slices.DeleteFunc(source.units, func(other *plannedUnit) bool { return other == unit })
 			source.countUnit(unit, -1)
 			if destination.addUnit(unit); unit.load >= busyLoad {
-				source.hasMoved, destination.hasMoved = true, true
+				source.hasMoved, destination.hasMoved = source.isDrained || !source.isCrowded(), true
 				remainingCount--
 			}
 		}

@@ -260,3 +260,27 @@ func TestFirstReportOfCommonOverloadMarksNoSlowOwner(t *testing.T) {
 		t.Error("an owner counts as slow before the others have reported")
 	}
 }
+
+func TestHeadsOfRestartedFleetAreSeparatedInOneRound(t *testing.T) {
+	for name, changeFleet := range map[string]func(*fleetModel){
+		"no load is reported yet": func(f *fleetModel) {
+			for _, id := range f.ids {
+				f.removeMember(id)
+				f.addMember()
+			}
+			f.loads, f.tracker = nil, Tracker{}
+		},
+		"the first member has taken ten": func(f *fleetModel) {
+			for index := range 10 {
+				f.table.Units[index].Member = f.table.Units[0].Member
+			}
+		},
+	} {
+		f := newFleetModel(1, 100, 20, 0)
+		changeFleet(f)
+		f.runRounds(1)
+		if owners := (&Assignment{Units: f.table.Units}).ListMembers(); len(owners) != 20 {
+			t.Errorf("%s: ownerCount=%d, expected 20", name, len(owners))
+		}
+	}
+}
