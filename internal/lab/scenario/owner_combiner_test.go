@@ -16,10 +16,12 @@ func TestCombinerInPeerModeAppliesPostedRequestsItself(t *testing.T) {
 		time.Sleep(joinTime)
 		combiner.SetCut(true, true)
 		time.Sleep(time.Second)
+		writers := c.openInstances(4, ledger.WithoutCombinerRole()) // An idle group would end while they open.
 		c.markHot("a")
 		combiner.commitValues("a/election=1")
 		requireEqual(c.t, "IsCombiner", combiner.GetStats().IsCombiner, true)
-		maxLatency := runIncrements(c, c.openInstances(4, ledger.WithoutCombinerRole()), 5*time.Second, f.network.HealFaults)
+		maxLatency := runIncrements(c, writers, 5*time.Second, f.network.HealFaults)
+		requireEqual(c.t, "group", c.loadHead("a").Load.Group, 1)
 		requireEqual(c.t, "owner", f.findOwner(combiner, "a"), owner)
 		requireAtMost(c.t, "maxLatency", maxLatency, 1500*time.Millisecond)
 		requireEqual(c.t, "forwarded requests", owner.getCounter("owner:request"), 0)
