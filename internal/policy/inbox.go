@@ -33,3 +33,9 @@ func GetInboxCount(writeRate float64, roundTrip time.Duration) uint64 {
 func GetInboxInterval(inboxCount uint64) Interval {
 	return min(InboxInterval*Interval(max(min(inboxCount, MaxInboxCount), 6))/30, InboxInterval)
 }
+
+// AreInboxesCostly reports whether an owner that is not isolated opens the mailbox of a head with inboxCount. The sender to an
+// inbox has its result sooner, but downloads the head and its nodes. That is affordable in a small fleet, or for a few senders.
+func AreInboxesCostly(inboxCount uint64, memberCount int) bool {
+	return memberCount > MaxInboxCount && inboxCount > MaxInboxCount/8
+}

@@ -120,7 +120,7 @@ func (s *Service) noticeServedView(view *delivery.View) {
 		if state.servedAt.IsZero() {
 			s.Tasks.StartGoroutine(busyHead{s, strings.Clone(view.Keys.Start)}.openMailboxOnDemand)
 		}
-		*state = busyState{time.Now(), view.Load.GetRate(), view.Load.InboxCount > 1}
+		*state = busyState{time.Now(), view.Load.GetRate(), policy.AreInboxesCostly(view.Load.InboxCount, s.Mesh.GetRosterSize())}
 		return true
 	})
 }
@@ -129,7 +129,7 @@ func (s *Service) noticeServedView(view *delivery.View) {
 type busyState struct {
 	servedAt    time.Time
 	requestRate float64
-	// hasInboxTraffic means that instances which cannot call the owner write the head often.
+	// hasInboxTraffic means that many instances write the head without calling its owner.
 	hasInboxTraffic bool
 }
 
