@@ -133,19 +133,24 @@ func (d *driver) startArrivals(ctx context.Context, totalRate float64, handle fu
 // start of the warm-up. It returns after the last arrival or at the end of the load.
 func (d *driver) sendArrivals(random *rand.Rand, rate, start, end float64, handle func(arrival)) {
 	for offset := start + random.ExpFloat64()/rate; offset < end; offset += random.ExpFloat64() / rate {
-		if random.Float64()*d.options.WarmUp.Seconds()/2 > offset {
-			continue
-		}
-		next := arrival{
-			time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
-			slotIndex: random.IntN(len(d.pool.slots)),
-			random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
-		}
-		if !sleepFor(d.load, time.Until(roundUpTime(next.time, d.platform.tick))) {
+		if random.Float64()*d.options.WarmUp.Seconds()/2 <= offset && !d.sendArrival(random, offset, handle) {
 			return
 		}
-		d.tasks.Go(func() { handle(next) })
 	}
+}
+
+// sendArrival calls handle in a new goroutine at offset seconds from the start of the warm-up. It reports false if the load ends before.
+func (d *driver) sendArrival(random *rand.Rand, offset float64, handle func(arrival)) bool {
+	next := arrival{
+		time:      d.startTime.Add(time.Duration(offset * float64(time.Second))),
+		slotIndex: random.IntN(len(d.pool.slots)),
+		random:    rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+	}
+	if !sleepFor(d.load, time.Until(roundUpTime(next.time, d.platform.tick))) {
+		return false
+	}
+	d.tasks.Go(func() { handle(next) })
+	return true
 }
 
 // endLoad ends the window now, before endTime. Operations in flight continue.

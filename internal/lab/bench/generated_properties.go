@@ -63,8 +63,11 @@ func (r *loadRamp) computeFigures(m *report.Measurements) map[string]float64 {
 		}
 	}
 
-	// The light fleet's own requests must not dilute the ratio.
+	// The light fleet's own requests must not dilute the ratio. Its baseline includes work that ends later, so each step bounds them too.
 	requestRatio, fleetRate := 0.0, m.GetRequestRate(baseline.start, baseline.end)
+	for _, step := range r.steps {
+		fleetRate = min(fleetRate, m.GetRequestRate(step.start, step.end))
+	}
 	for _, step := range r.steps[r.saturatedIndex:] {
 		requestRatio = max(requestRatio, (m.GetRequestRate(step.start, step.end)-fleetRate)/max(1, m.GetRequestRate(peak.start, peak.end)-fleetRate))
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -85,12 +86,7 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 	roundTrip, random := (app.minLatency+app.maxLatency)/2, d.newRandom()
 	stepSeconds := min(max(int((stepRoundTrips*roundTrip).Seconds()), minStepSeconds), maxStepSeconds)
 	timeout := max(defaultTimeout, timeoutRoundTrips*roundTrip)
-	var weightedKinds []int
-	for index, kind := range app.kinds {
-		weightedKinds = append(weightedKinds, slices.Repeat([]int{index}, kind.weight)...)
-	}
-	handleArrival := func(a arrival) {
-		kindIndex := weightedKinds[a.random.IntN(len(weightedKinds))]
+	handleArrival := func(a arrival, kindIndex int) {
 		r.updateCurrentStep(func(step *loadStep) { step.arrivalCounts[kindIndex]++ })
 		if response := execute(a, kindIndex, timeout); response.ErrorClass == "" && time.Since(a.time) <= timeout {
 			r.updateCurrentStep(func(step *loadStep) {
@@ -122,12 +118,37 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 	})
 }
 
-// runStep sends the Poisson arrivals of step, and returns it with its counts.
-func (r *loadRamp) runStep(ctx context.Context, d *driver, step loadStep, random *rand.Rand, handle func(arrival)) loadStep {
+// plannedArrival is a transaction at offset seconds from the start of the warm-up.
+type plannedArrival struct {
+	offset    float64
+	kindIndex int
+}
+
+// drawArrivals returns the arrivals of step, in order. Those of each kind are a Poisson process that is
+// conditioned on its expected count. Chance would otherwise vary the load, and with it the goodput, between steps.
+func (app *application) drawArrivals(step loadStep, random *rand.Rand) (arrivals []plannedArrival) {
+	totalWeight := 0
+	for _, kind := range app.kinds {
+		totalWeight += kind.weight
+	}
+	duration := float64(step.end - step.start)
+	for index, kind := range app.kinds {
+		for range int(step.rate*duration*float64(kind.weight)/float64(totalWeight) + random.Float64()) {
+			arrivals = append(arrivals, plannedArrival{float64(step.start) + duration*random.Float64(), index})
+		}
+	}
+	slices.SortFunc(arrivals, func(first, second plannedArrival) int { return cmp.Compare(first.offset, second.offset) })
+	return arrivals
+}
+
+// runStep sends the arrivals of step, and returns it with its counts.
+func (r *loadRamp) runStep(ctx context.Context, d *driver, step loadStep, random *rand.Rand, handle func(a arrival, kindIndex int)) loadStep {
 	r.mutex.Lock()
 	r.steps = append(r.steps, step)
 	r.mutex.Unlock()
-	d.sendArrivals(random, step.rate, float64(step.start), float64(step.end), handle)
+	for _, planned := range r.app.drawArrivals(step, random) {
+		d.sendArrival(random, planned.offset, func(a arrival) { handle(a, planned.kindIndex) })
+	}
 	sleepFor(ctx, time.Until(d.startTime.Add(time.Duration(step.end)*time.Second)))
 	r.updateCurrentStep(func(current *loadStep) { step = *current })
 	kindCount := len(r.app.kinds)

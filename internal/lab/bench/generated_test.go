@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -101,6 +102,20 @@ func TestGeneratedFiguresDescribeACollapse(t *testing.T) {
 	}
 	if figures := ramp.computeFigures(recorder.GetMeasurements()); !maps.Equal(figures, expected) {
 		t.Errorf("figures=%v, expected %v", figures, expected)
+	}
+}
+
+func TestEachStepHasTheExpectedArrivalsOfEachKind(t *testing.T) {
+	app, counts, lastOffset := &application{kinds: []transactionKind{{weight: 1}, {weight: 3}}}, [2]int{}, 40.0
+	for _, planned := range app.drawArrivals(loadStep{start: 40, end: 42, rate: 50}, rand.New(rand.NewPCG(1, 1))) {
+		if planned.offset < lastOffset || planned.offset >= 42 {
+			t.Errorf("offset=%g, expected from %g to 42", planned.offset, lastOffset)
+		}
+		counts[planned.kindIndex]++
+		lastOffset = planned.offset
+	}
+	if expected := [2]int{25, 75}; counts != expected {
+		t.Errorf("counts=%v, expected %v", counts, expected)
 	}
 }
 
