@@ -34,7 +34,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if rejectStaleCommits(ctx, view, requests) || r.finishFailedPostings(requests) {
 		return nil, nil
 	}
-	if r.postRequests(view, requests); !view.IsCongested && r.shouldRace(requests) {
+	if r.postRequests(view, requests); !view.IsCongested && r.shouldRace(view, requests) {
 		return requests, nil
 	}
 	return nil, r.waitForResults(ctx, requests, 0)
@@ -56,9 +56,9 @@ func (r *route) dropReceivedRequests(ctx context.Context, view *delivery.View, r
 
 // shouldRace reports whether this instance also tries a PUT of its own, because one of requests belongs to a contended
 // transaction. Its rivals wait for it, and a combiner takes four round trips instead of one.
-func (r *route) shouldRace(requests []*delivery.Pending) (isRacing bool) {
+func (r *route) shouldRace(view *delivery.View, requests []*delivery.Pending) (isRacing bool) {
 	for _, p := range requests {
-		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && posting.raceCount < policy.MaxCombinerRaceCount {
+		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && posting.raceCount < getMaxRaceCount(view, p.Request) {
 			posting.raceCount++
 			p.IsLatencyCritical, isRacing = true, true
 		}

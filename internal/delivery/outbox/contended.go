@@ -2,10 +2,30 @@ package outbox
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
+
+// getMaxRaceCount returns how many PUTs a contended request tries beside the combiner. In a head with a queue, those go
+// to its first member, and in proportion to the attempts that wait for it. A lock that joins the queue has time to be combined.
+func getMaxRaceCount(view *delivery.View, request *head.Request) int {
+	queuedCount := 0
+	for index := range view.Intents {
+		if slices.ContainsFunc(view.Intents[index].Locks, func(lock head.Lock) bool { return lock.IsAdvisory }) {
+			queuedCount++
+		}
+	}
+	switch {
+	case queuedCount > 1 && len(request.Locks) > 0:
+		return 0
+	case queuedCount > 1 && view.FindIntent(request.Owner.ID) != nil:
+		return queuedCount * policy.MaxCombinerRaceCount
+	}
+	return policy.MaxCombinerRaceCount
+}
 
 // rejectStaleCommits ends this instance's Commits of which no copy can succeed any more, and reports whether there were any.
 // view must show that requests have not applied. A PUT of their rejections would race with the Commits that can succeed.
