@@ -3,13 +3,10 @@ package conflict
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
@@ -27,30 +24,10 @@ func (r *Resolver) MeasureQueue(ctx context.Context, blockers []Blocker) (_ poli
 			}
 		}
 		if r.hasLease(&first.Owner, first.Status) {
-			return policy.Queue{TurnCount: countTurns(queue), Delay: r.getAge(first.CreatedAt), JoinAge: getMedianJoinAge(queue)}, nil
+			return policy.Queue{TurnCount: countTurns(queue), Delay: r.getAge(first.CreatedAt)}, nil
 		}
 	}
 	return policy.Queue{}, nil
-}
-
-// joinAgeMarker is the first byte of the ID of a queued attempt. The next three have the age of its call when it joined, in milliseconds.
-const joinAgeMarker, maxJoinAgeMillis = 0xa8, 1<<24 - 1
-
-// SetJoinAge stores in id how long a call has waited outside a queue. Later calls learn from it whether older ones are still waiting.
-func SetJoinAge(id *tree.TransactionID, age time.Duration) {
-	binary.BigEndian.PutUint32(id[:], joinAgeMarker<<24|uint32(min(age.Milliseconds(), maxJoinAgeMillis)))
-}
-
-// getMedianJoinAge takes the lower median, so that one random ID with the marker has no effect on a queue of several turns.
-func getMedianJoinAge(queue []Blocker) time.Duration {
-	ages := make([]time.Duration, len(queue))
-	for index, b := range queue {
-		if b.ID[0] == joinAgeMarker {
-			ages[index] = time.Duration(binary.BigEndian.Uint32(b.ID[:])&maxJoinAgeMillis) * time.Millisecond
-		}
-	}
-	slices.Sort(ages)
-	return ages[(len(ages)-1)/2]
 }
 
 // countTurns returns the length of the longest chain in queue in which each attempt has to wait for the previous one.

@@ -61,8 +61,6 @@ type Queue struct {
 	TurnCount int
 	// Delay is how long the first has been queued.
 	Delay time.Duration
-	// JoinAge is the typical age of their calls when they joined.
-	JoinAge time.Duration
 }
 
 // MayJoinQueue reports whether a transaction of age, with remaining until its deadline, joins queue. draw is random, in (0, 1].
@@ -71,7 +69,7 @@ type Queue struct {
 // look meanwhile would join. The chance rises with age, so no queue stays too long for the oldest transaction.
 func MayJoinQueue(queue Queue, draw float64, age, remaining, expiry, roundTrip time.Duration) bool {
 	const secondTurnChance = 0.2
-	chance := secondTurnChance * math.Exp(float64(2-queue.TurnCount)+(float64(age)-4*float64(max(queue.JoinAge-age, 0)))/float64(2*expiry))
+	chance := secondTurnChance * math.Exp(float64(2-queue.TurnCount)+float64(age)/float64(2*expiry))
 	wait := max(2*queue.Delay, queue.estimateDuration(roundTrip))
 	return (queue.TurnCount < 2 || draw <= chance) && remaining > wait+ownTurnRoundTrips*roundTrip
 }

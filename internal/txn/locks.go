@@ -39,7 +39,6 @@ func (a *attempt) acquireLocks(ctx context.Context) error {
 	}
 	a.owner.PrimaryKey = getUnwrittenPrimaryKey(a.owner.PrimaryKey, a.statusView)
 	a.Telemetry.CountEvent(telemetry.CommitLocked)
-	conflict.SetJoinAge(&a.owner.ID, time.Since(a.call.startedAt))
 	a.startLease(parts)
 	defer a.startRenewing(0)()
 	if err := a.prewriteParts(ctx, parts); err != nil {
