@@ -109,6 +109,12 @@ func NewTable(getWallMicros func() uint64, getDelay func(policy.Delay) time.Dura
 
 // AcquireTurn waits for the turn. loadView returns the last complete view of the head that this instance knows.
 func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func() (*delivery.View, error)) (grant Grant, err error) {
+	if len(request.RewrittenKeys) > 1 { // In a turn, its backoff would stop the queues of all those keys, and those that they share waiters with.
+		if err := background.SleepFor(ctx, min(request.Backoff, request.WaitTimeout)); err != nil {
+			return Grant{}, err
+		}
+		request.WaitTimeout, request.Backoff = request.WaitTimeout-max(request.Backoff, 0), 0
+	}
 	m, backoffEnd := t.addWaiter(request), time.Now().Add(request.Backoff)
 	defer func() {
 		if grant.View == nil {

@@ -91,3 +91,21 @@ func TestStaleCommitWaitsForNoAnnouncement(t *testing.T) {
 		}
 	})
 }
+
+func TestBackoffOnSeveralKeysDelaysNoOtherTurn(t *testing.T) {
+	runWithTable(t, func(f fixture) {
+		startedAt, granted := time.Now(), make(chan time.Duration)
+		go func() {
+			request := Request{RewrittenKeys: []string{"key", "other"}, Backoff: time.Minute, WaitTimeout: time.Hour}
+			if grant, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil }); err != nil || grant.View == nil {
+				t.Errorf("grant=%+v err=%v, expected a turn", grant, err)
+			}
+			granted <- time.Since(startedAt)
+		}()
+		synctest.Wait()
+		f.announceValue("first")
+		if delay, backoff := time.Since(startedAt), <-granted; delay != 0 || backoff != time.Minute {
+			t.Errorf("delay=%v backoff=%v, expected 0s and 1m", delay, backoff)
+		}
+	})
+}
