@@ -204,29 +204,11 @@ func (w *frameWriter) writeMessages(active []partialMessage) {
 
 // writeFrames writes one frame of each message in active, and returns the unfinished messages and the queue.
 func (w *frameWriter) writeFrames(active []partialMessage) []partialMessage {
-	_ = w.connection.SetWriteDeadline(time.Now().Add(progressTimeout)) // The write reports a closed connection.
-	var err error
-	if socket, canBatch := w.socket.(*batchedSocket); canBatch && (len(active) > 1 || len(active[0].body) > maxRecordSize) {
-		err = socket.writeBatch(func() (err error) {
-			active, err = w.writeRecords(active)
-			return err
-		})
-	} else {
-		active, err = w.writeRecords(active)
-	}
-	if err != nil {
-		w.socket.Close()
-	}
-	_ = w.connection.SetWriteDeadline(time.Time{}) // Its timer would wake an idle process.
-	return w.takeQueue(active)
-}
-
-// writeRecords passes one frame of each message in active to TLS, and returns the unfinished messages.
-func (w *frameWriter) writeRecords(active []partialMessage) ([]partialMessage, error) {
 	buffer := bufferPool.Get().(*bufio.Writer)
 	buffer.Reset(w.connection)
 	defer bufferPool.Put(buffer)
 	defer buffer.Reset(nil)
+	_ = w.connection.SetWriteDeadline(time.Now().Add(progressTimeout)) // Flush reports a closed connection.
 	for index := range active {
 		writeFrame(buffer, &active[index])
 	}
@@ -238,7 +220,11 @@ func (w *frameWriter) writeRecords(active []partialMessage) ([]partialMessage, e
 		w.unsentCount.Add(-1)
 		return true
 	})
-	return active, buffer.Flush()
+	if buffer.Flush() != nil {
+		w.socket.Close()
+	}
+	_ = w.connection.SetWriteDeadline(time.Time{}) // Its timer would wake an idle process.
+	return w.takeQueue(active)
 }
 
 // takeQueue appends the queue to active. If the result is empty, its caller is no longer the writer.
@@ -267,5 +253,5 @@ func configureSocket(socket net.Conn) net.Conn {
 	}
 	// The default values cost only latency and packets.
 	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
-	return &batchedSocket{Conn: rawio.WrapConnection(tcpSocket)}
+	return rawio.WrapConnection(tcpSocket)
 }
