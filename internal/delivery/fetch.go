@@ -2,6 +2,7 @@ package delivery
 
 import (
 	"context"
+	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"slices"
 	"time"
 
@@ -36,7 +37,7 @@ type fetch[V any] struct {
 	// sequence and requestedAt are set just before the request is sent.
 	sequence    uint64
 	requestedAt time.Time
-	done        chan struct{}
+	done        handoff.Event
 	view        *V
 	err         error
 }
@@ -66,13 +67,11 @@ func (f *Fetches[V]) LoadView(ctx context.Context, key string, source FetchSourc
 		if beforeWait != nil {
 			beforeWait()
 		}
-		cancelled := ctx.Done()
+		w := ctx
 		if isOwn {
-			cancelled = nil // The fetch ends with ctx, and has the better error.
+			w = context.Background()
 		}
-		select {
-		case <-shared.done:
-		case <-cancelled:
+		if !shared.done.Wait(w) {
 			return nil, ctx.Err()
 		}
 		if shared.view != nil || isOwn {
@@ -87,7 +86,7 @@ func (f *Fetches[V]) AnswerFetches(key string, storeView func() (view *V, sequen
 		view, sequence := storeView()
 		for len(state.sent) > 0 && state.sent[0].sequence <= sequence {
 			state.sent[0].view = view
-			close(state.sent[0].done)
+			state.sent[0].done.Set()
 			state.sent = state.sent[1:]
 		}
 	})
@@ -130,8 +129,16 @@ func (f *Fetches[V]) joinFetch(ctx context.Context, key string, source FetchSour
 			state.ended = make(chan struct{}, 1)
 		}
 		if isOwn = state.next == nil; isOwn {
-			state.next = &fetch[V]{done: make(chan struct{})}
-			f.tasks.StartRequest(func() { f.runFetch(ctx, key, source) })
+			state.next = &fetch[V]{}
+			interval, _ := source.GetFetchInterval(0)
+			if last := len(state.sent) - 1; last >= 0 && time.Since(state.sent[last].requestedAt) < interval {
+				time.AfterFunc(interval-time.Since(state.sent[last].requestedAt), func() {
+					background.GrowStack[[10 << 10]byte]()
+					f.runFetch(ctx, key, source)
+				})
+			} else {
+				f.tasks.StartRequest(func() { f.runFetch(ctx, key, source) })
+			}
 		}
 		shared = state.next
 	})
@@ -160,7 +167,7 @@ func (f *Fetches[V]) runFetch(ctx context.Context, key string, source FetchSourc
 	f.updateState(key, func(state *fetchState[V]) {
 		if index := slices.Index(state.sent, own); index >= 0 {
 			own.err, state.sent = err, slices.Delete(state.sent, index, index+1)
-			close(own.done)
+			own.done.Set()
 		}
 		state.outstandingCount--
 		background.NotifyChannel(state.ended)

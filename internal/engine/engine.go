@@ -96,7 +96,7 @@ func (e *Engine) Close(ctx context.Context) error {
 
 func applyDefaultTimeout(ctx context.Context, settings *config.Config) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return context.WithCancel(ctx)
+		return ctx, func() {}
 	}
 	return context.WithTimeout(ctx, settings.OperationTimeout)
 }
