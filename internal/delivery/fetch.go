@@ -2,7 +2,6 @@ package delivery
 
 import (
 	"context"
-	"github.com/nuvola-fleet/ledger/internal/base/handoff"
 	"slices"
 	"time"
 
@@ -37,7 +36,7 @@ type fetch[V any] struct {
 	// sequence and requestedAt are set just before the request is sent.
 	sequence    uint64
 	requestedAt time.Time
-	done        handoff.Event
+	done        chan struct{}
 	view        *V
 	err         error
 }
@@ -67,11 +66,13 @@ func (f *Fetches[V]) LoadView(ctx context.Context, key string, source FetchSourc
 		if beforeWait != nil {
 			beforeWait()
 		}
-		w := ctx
+		cancelled := ctx.Done()
 		if isOwn {
-			w = context.Background()
+			cancelled = nil // The fetch ends with ctx, and has the better error.
 		}
-		if !shared.done.Wait(w) {
+		select {
+		case <-shared.done:
+		case <-cancelled:
 			return nil, ctx.Err()
 		}
 		if shared.view != nil || isOwn {
@@ -86,7 +87,7 @@ func (f *Fetches[V]) AnswerFetches(key string, storeView func() (view *V, sequen
 		view, sequence := storeView()
 		for len(state.sent) > 0 && state.sent[0].sequence <= sequence {
 			state.sent[0].view = view
-			state.sent[0].done.Set()
+			close(state.sent[0].done)
 			state.sent = state.sent[1:]
 		}
 	})
@@ -129,16 +130,8 @@ func (f *Fetches[V]) joinFetch(ctx context.Context, key string, source FetchSour
 			state.ended = make(chan struct{}, 1)
 		}
 		if isOwn = state.next == nil; isOwn {
-			state.next = &fetch[V]{}
-			interval, _ := source.GetFetchInterval(0)
-			if last := len(state.sent) - 1; last >= 0 && time.Since(state.sent[last].requestedAt) < interval {
-				time.AfterFunc(interval-time.Since(state.sent[last].requestedAt), func() {
-					background.GrowStack[[10 << 10]byte]()
-					f.runFetch(ctx, key, source)
-				})
-			} else {
-				f.tasks.StartRequest(func() { f.runFetch(ctx, key, source) })
-			}
+			state.next = &fetch[V]{done: make(chan struct{})}
+			f.tasks.StartRequest(func() { f.runFetch(ctx, key, source) })
 		}
 		shared = state.next
 	})
@@ -167,7 +160,7 @@ func (f *Fetches[V]) runFetch(ctx context.Context, key string, source FetchSourc
 	f.updateState(key, func(state *fetchState[V]) {
 		if index := slices.Index(state.sent, own); index >= 0 {
 			own.err, state.sent = err, slices.Delete(state.sent, index, index+1)
-			own.done.Set()
+			close(own.done)
 		}
 		state.outstandingCount--
 		background.NotifyChannel(state.ended)

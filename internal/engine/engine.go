@@ -96,7 +96,7 @@ func (e *Engine) Close(ctx context.Context) error {
 
 func applyDefaultTimeout(ctx context.Context, settings *config.Config) (context.Context, context.CancelFunc) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
-		return ctx, func() {}
+		return context.WithCancel(ctx)
 	}
 	return context.WithTimeout(ctx, settings.OperationTimeout)
 }

@@ -10,7 +10,7 @@ import (
 func MeasureSchedulingDelay(ctx context.Context, duration time.Duration) time.Duration {
 	startedAt := time.Now()
 	_ = SleepFor(ctx, duration) // A shorter sleep has no delay.
-	_ = runtime.Gosched         // A timer's goroutine skips the run queue.
+	runtime.Gosched()           // A timer's goroutine skips the run queue.
 	return max(time.Since(startedAt)-duration, 0)
 }
 

@@ -85,6 +85,9 @@ func (m *Mesh) serveCall(ctx context.Context, request message) message {
 	if handler == nil {
 		return message{kind: kindFailure, payload: fmt.Appendf(nil, "method %d has no handler", request.method)}
 	}
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
+	defer cancel()
+	defer context.AfterFunc(current.ctx, cancel)()
 	defer m.delayCloseForReply()
 	if request.span.IsValid() {
 		ctx = trace.ContextWithRemoteSpanContext(ctx, request.span)

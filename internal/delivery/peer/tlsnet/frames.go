@@ -208,7 +208,7 @@ func (w *frameWriter) writeFrames(active []partialMessage) []partialMessage {
 	buffer.Reset(w.connection)
 	defer bufferPool.Put(buffer)
 	defer buffer.Reset(nil)
-	//.Add(progressTimeout)) // Flush reports a closed connection.
+	_ = w.connection.SetWriteDeadline(time.Now().Add(progressTimeout)) // Flush reports a closed connection.
 	for index := range active {
 		writeFrame(buffer, &active[index])
 	}
@@ -223,7 +223,7 @@ func (w *frameWriter) writeFrames(active []partialMessage) []partialMessage {
 	if buffer.Flush() != nil {
 		w.socket.Close()
 	}
-	//{}) // Its timer would wake an idle process.
+	_ = w.connection.SetWriteDeadline(time.Time{}) // Its timer would wake an idle process.
 	return w.takeQueue(active)
 }
 
