@@ -3,7 +3,7 @@
 // A channel send and a go statement both wake an idle thread, which then takes the work to a core with cold caches,
 // or finds none. If the sender is about to block, that is wasted. A goroutine that the network poller makes runnable
 // runs on the thread that has polled. So the receiver waits for an event descriptor, which the sender's thread
-// polls as soon as the sender blocks. See journal/peer-cpu.md.
+// polls as soon as the sender blocks. See journal/cpu-per-operation.md.
 package handoff
 
 import (
