@@ -72,3 +72,8 @@ The first and second p99 come from two versions of the test. The budget of a flu
 input would cap a head's throughput, because larger flushes write less per entry. Later hedges of large nodes were not measured by themselves.
 
 A write that just misses the Freeze still waits for the lower head's PUT in flight, the Absorb, and the PUT that follows that: up to three round trips.
+
+## A merger that waited for itself
+
+Without owners, half of the merges under a load of 80 commits per second stopped writes for over 1 s, instead of 0.5. A write of the merging instance had noticed the Freeze first, and started the
+task as a takeover. Of about 40 runs of 12 s, 18 had a write p90 above 600 ms before the fix, and 2 after. Wrong guess: that the aborted calls prolonged the stall by racing with the combiner.

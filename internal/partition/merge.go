@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -61,6 +62,8 @@ func (m *merges) takePrepared(start string) *preparedMerge {
 type absorption struct {
 	done chan struct{}
 	err  error
+	// isOwn means that this instance has frozen the head. Another of its requests may notice the Freeze first, and start the task.
+	isOwn atomic.Bool
 }
 
 // ProposeMerge merges view's head into its lower neighbor in the background, if it has no
@@ -165,7 +168,7 @@ func (m *Manager) waitForAbsorption(ctx context.Context, frozen *View, isOwn boo
 		task = &absorption{done: make(chan struct{})}
 		m.merges.absorbing[start] = task
 		m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
-			if err := m.runAbsorption(ctx, frozen, isOwn); m.Tasks.GetContext().Err() != nil {
+			if err := m.runAbsorption(ctx, frozen, &task.isOwn); m.Tasks.GetContext().Err() != nil {
 				task.err = failure.ErrClosed
 			} else if ctx.Err() == nil {
 				task.err = err
@@ -177,6 +180,9 @@ func (m *Manager) waitForAbsorption(ctx context.Context, frozen *View, isOwn boo
 		})
 	}
 	m.merges.mutex.Unlock()
+	if isOwn {
+		task.isOwn.Store(true)
+	}
 	select {
 	case <-task.done:
 		return task.err
@@ -187,11 +193,11 @@ func (m *Manager) waitForAbsorption(ctx context.Context, frozen *View, isOwn boo
 
 // runAbsorption returns once the lower neighbor has absorbed frozen. Unless this
 // instance has frozen the head, it first gives the one that has the time to finish.
-func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) error {
+func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn *atomic.Bool) error {
 	start := frozen.Keys.Start
 	position := directory.Position{Key: start, IsBefore: true}
 	if prepared := m.merges.takePrepared(start); prepared != nil {
-		if isOwn = true; frozen.IsPartial() || frozen.TreeVersion != prepared.upper.TreeVersion {
+		if isOwn.Store(true); frozen.IsPartial() || frozen.TreeVersion != prepared.upper.TreeVersion {
 			m.startLoggedTask("merge", frozen, func(ctx context.Context) error { return m.Objects.ReclaimObjects(ctx, prepared.nodeIDs) })
 		} else if err := m.installMerge(ctx, prepared, frozen); err != nil {
 			return err
@@ -203,7 +209,7 @@ func (m *Manager) runAbsorption(ctx context.Context, frozen *View, isOwn bool) e
 		switch {
 		case err != nil || lower.Keys.End != start:
 			return err
-		case !isOwn && time.Now().Before(takeoverAt):
+		case !isOwn.Load() && time.Now().Before(takeoverAt):
 			err = background.SleepFor(ctx, m.Store.GetDelay(policy.HeadRecheckInterval))
 		case frozen.IsPartial():
 			if frozen, err = m.LoadHeadByStart(ctx, start); err == nil && frozen.Phase != head.PhaseFrozen {
