@@ -8,6 +8,9 @@ const (
 
 // ownerMutations break the rules of forwarded reads and requests, partial views and fragments.
 var ownerMutations = []Mutation{
+	{"combiner-forwards-posted-request", scenarios, "TestCombinerInPeerModeAppliesPostedRequestsItself", []Edit{
+		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},
+	}},
 	{"absence-revision-ignores-later-insert", scenarios, "TestOwnerRejectsInsertOfKeyFlushedAfterAbsenceCheck", []Edit{
 		{"internal/format/head/apply.go", `err == nil && !isChanged`, `err != nil || isChanged || true`},
 	}},
