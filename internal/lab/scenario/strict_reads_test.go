@@ -399,7 +399,11 @@ func TestReadOfOneBusyRangeNeedsNoBarrier(t *testing.T) {
 		reader, stopWriters := c.openInstance(), c.startBusyWriters("a", "b/other", "c/other")
 		defer stopWriters()
 		reader.ClearRequests()
-		reader.readInTurn([]string{"a", "b", "c"}, func(int) {})
+		reader.readInTurn([]string{"a", "b", "c"}, func(readCount int) {
+			if readCount == 1 { // A combiner that is starting may apply nothing during the read.
+				c.openInstance().commitTransaction(incrementValues("a"))
+			}
+		})
 		reader.requireEvent("retries:second_pass")
 		reader.listPage(ledger.Query{Prefix: "a"}, "")
 		requireEqual(c.t, "putCount", len(reader.GetRequests(matchPut)), 0)
