@@ -135,7 +135,6 @@ type busyState struct {
 
 // openMailboxOnDemand serves the mailbox whenever the instance is isolated, until the head has had no call for a while.
 // Traffic in the inboxes may come from isolated members or from store-only instances, so it opens the mailbox only now and then.
-// One or two isolated members commit sooner through the inboxes, and their downloads are few.
 func (h busyHead) openMailboxOnDemand(ctx context.Context) {
 	var closedAt time.Time
 	for isRecent := true; isRecent && background.SleepFor(ctx, h.store.GetDelay(policy.Timeout(policy.InboxInterval))) == nil; {
@@ -144,7 +143,7 @@ func (h busyHead) openMailboxOnDemand(ctx context.Context) {
 			last, isRecent = *state, time.Since(state.servedAt) < h.getMaxIdleTime()
 			return isRecent
 		})
-		if isRecent && (h.Mesh.IsIsolated() || last.hasInboxTraffic && h.Mesh.HasLostSeveralMembers() && time.Since(closedAt) > h.getMaxIdleTime()) && h.ownsHead(h.start) {
+		if isRecent && (h.Mesh.IsIsolated() || last.hasInboxTraffic && time.Since(closedAt) > h.getMaxIdleTime()) && h.ownsHead(h.start) {
 			h.mailboxes.ServeCalls(ctx, h.start, h, 2*last.requestRate) // The rate omits Resolves.
 			closedAt = time.Now()
 		}

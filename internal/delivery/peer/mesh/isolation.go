@@ -4,7 +4,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/placement"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -50,17 +49,6 @@ func (m *Mesh) isFlapping() bool {
 func (m *Mesh) IsIsolated() bool {
 	period := m.isolation.period.Load()
 	return period != nil && time.Since(period.startsAt) >= 0 && (period.endsAt.IsZero() || time.Since(period.endsAt) < 0)
-}
-
-// HasLostSeveralMembers reports whether this instance finds at least policy.ProbedPeerCount members unhealthy.
-func (m *Mesh) HasLostSeveralMembers() bool {
-	current, lostCount := m.view.Load(), 0
-	for index := range current.ids {
-		if current.getHealth(index) != placement.Healthy {
-			lostCount++
-		}
-	}
-	return lostCount >= policy.ProbedPeerCount
 }
 
 // recordTimeoutLocked reports whether a member is the first to time out since the last reply of any.
