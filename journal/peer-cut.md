@@ -57,6 +57,7 @@ before the cut, and 65% during it. The other had 18 processes and a lag of 400 m
 - I took one directory per head as spread enough. A few of those hash to one server.
 - The polls first followed the store's 97th percentile, like other intervals. When a disk stalled for 0.6 s per request, half of the publishes had unknown outcomes.
 - Isolated reads in a transaction still went to replicas, and so downloaded heads. The first tests had no replicas.
+- Any traffic in the inboxes first opened a mailbox too. That slowed a flapping member of a small fleet, so it now takes over 64 members and 8 inboxes.
 - An erasure overwrote every mailbox object, and one on a slow link never won that race. It now skips an object whose earlier entries are gone.
 
 ## Not done

@@ -40,3 +40,9 @@ the load in 3 s, with 235 MiB and 0.2% of the failures in doubt. 30 instances th
 
 The throttle is per unit and priority. One per member would let a hot head starve the other heads of its owner. It is the adaptive throttling of clients that counts its own
 refusals: without those, the sent rate is the geometric mean of the demand and twice the served rate, 2,700 instead of 730 per second for the owner above.
+
+## Not done
+
+In `TestInstancesWithoutSpareCPUKeepCommittingAndRecover`, six times the load is now often served without an error, so the peers go on to twelve times. After a step
+from the normal load directly to that, 5 of 82 runs had 34 to 188 unknown outcomes. In the one that was traced, pings timed out in the first second, before the callers knew
+the owner's lag, and Commits failed over. By way of six times the load, 90 runs had at most 18. Their commits per second at twelve times ranged from 40 to 206.

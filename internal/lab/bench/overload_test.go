@@ -67,20 +67,25 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 
 // The instances have the CPU for their normal load, and the busiest for less than half of four times that.
 func TestInstancesWithoutSpareCPUKeepCommittingAndRecover(t *testing.T) {
-	for usesPeers, overloadPhase := range map[bool]string{false: "6s,load=12", true: "6s,load=6"} {
+	for usesPeers, phases := range map[bool][]string{false: {"2s", "6s,load=12", "15s", "2s"}, true: {"2s", "6s,load=6", "6s,load=12", "15s", "2s"}} {
 		t.Run(fmt.Sprintf("usesPeers=%t", usesPeers), func(t *testing.T) {
 			t.Parallel()
 			options := *NewOptions()
 			options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
 			options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
-			options.Phases = parsePhases(t, "2s", overloadPhase, "15s", "2s")
+			options.Phases = parsePhases(t, phases...)
 			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
 			checkNoViolations(t, result)
 			normal, overloaded := result.Phases[0].Operations["publish"], result.Phases[1].Operations["publish"]
-			if failures := overloaded.Errors; overloaded.RatePerS < normal.RatePerS || failures[classRetryable] < 10*max(failures[classUnknownOutcome], 1) {
-				t.Errorf("publish in the overload: rate=%g errors=%v, expected at least %g and mostly retryable errors", overloaded.RatePerS, failures, normal.RatePerS)
+			var retryableCount, unknownCount int64
+			for _, phase := range result.Phases[1 : len(phases)-2] {
+				retryableCount += phase.Operations["publish"].Errors[classRetryable]
+				unknownCount += phase.Operations["publish"].Errors[classUnknownOutcome]
 			}
-			requireAllAnswered(t, result.Phases[3].Operations)
+			if overloaded.RatePerS < normal.RatePerS || retryableCount < 10*max(unknownCount, 1) {
+				t.Errorf("publish in the overload: rate=%g retryableCount=%d unknownCount=%d, expected at least %g and mostly retryable errors", overloaded.RatePerS, retryableCount, unknownCount, normal.RatePerS)
+			}
+			requireAllAnswered(t, result.Phases[len(phases)-1].Operations)
 		})
 	}
 }
