@@ -143,7 +143,7 @@ func (c *call) passOrBackOff(ctx context.Context, blockers []conflict.Blocker) (
 // The call must have no intent. It returns those of keys on which closures are taking turns, unless they are too many for a turn.
 func (c *call) waitForWriters(ctx context.Context, keys []string) (keysWithTurns []string, err error) {
 	groups, mayTakeTurn := slices.Collect(slices.Chunk(keys, 1)), len(keys) <= policy.MaxTurnKeyCount
-	if !mayTakeTurn {
+	if !mayTakeTurn && c.partitions.Peers != nil { // That saves calls, but after a split it previews only the first piece.
 		if groups, err = c.partitions.GroupKeysByHead(ctx, keys); err != nil {
 			return nil, err
 		}
