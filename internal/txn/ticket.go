@@ -45,10 +45,11 @@ func (c *call) setTicket(id *tree.TransactionID) {
 	binary.BigEndian.PutUint32(id[:], ticketMarker*ticketModulus+uint32(ticket%ticketModulus))
 }
 
-// getWinnerQueueTime returns for how long the writer of version has waited, or 0.
-func getWinnerQueueTime(version *tree.Entry) time.Duration {
+// getWinnerQueueTime returns for how long the writer of version has waited, or 0. A timestamp can be
+// ahead of wallMicros. If that lead counted, each winner would pass on a longer wait than its own.
+func getWinnerQueueTime(version *tree.Entry, wallMicros uint64) time.Duration {
 	ticket := uint64(binary.BigEndian.Uint32(version.Transaction[:]))
-	queueTime := time.Duration((version.Timestamp/1000-ticket)%ticketModulus) * time.Millisecond
+	queueTime := time.Duration((min(version.Timestamp, wallMicros)/1000-ticket)%ticketModulus) * time.Millisecond
 	if version.Transaction[0] != ticketMarker || queueTime > policy.MaxQueueTime {
 		return 0
 	}
@@ -69,8 +70,9 @@ func (c *call) deferToOlderCalls(ctx context.Context, t *Transaction) bool {
 		}
 		keys, _ := c.partitions.SelectKeysInHead(ctx, version.Key, t.ListWrittenKeys()) // The plan meets the same error.
 		q.race.key, q.race.hasPrewrites = version.Key, len(keys) < len(t.writes)
-		idleTime := time.Duration(c.partitions.GetMaxWallMicros()-version.Timestamp) * time.Microsecond
-		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
+		wallMicros := c.partitions.GetMaxWallMicros()
+		idleTime := time.Duration(wallMicros-version.Timestamp) * time.Microsecond
+		wait := policy.GetTicketWait(time.Since(c.startedAt), getWinnerQueueTime(version, wallMicros), idleTime, getRemainingTime(ctx)-2*c.getContendedCommitTime(ctx), c.store.GetSlowRoundTrip())
 		if wait > 0 {
 			q.key, q.backoffEnd = version.Key, time.Now().Add(wait)
 			return true
