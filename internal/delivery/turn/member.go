@@ -16,8 +16,6 @@ type member struct {
 	sequence uint64
 	// granted is closed when the turn starts. arrived is closed when commit is set, or no Commit is expected any more.
 	granted, arrived chan struct{}
-	// preempted ends the backoff in its turn.
-	preempted chan struct{}
 	// timer withdraws a member whose announcement or Commit is late.
 	timer  *time.Timer
 	commit *delivery.Pending
@@ -37,7 +35,7 @@ type member struct {
 }
 
 func newMember(request Request) *member {
-	return &member{Request: request, granted: make(chan struct{}), arrived: make(chan struct{}), preempted: make(chan struct{}, 1)}
+	return &member{Request: request, granted: make(chan struct{}), arrived: make(chan struct{})}
 }
 
 func (m *member) addQueue(q *keyQueue) {

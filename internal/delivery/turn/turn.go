@@ -132,7 +132,7 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 			}
 		}
 	}
-	if len(versions) == 0 && request.Backoff > 0 && background.SleepUnless(waitContext, time.Until(backoffEnd), m.preempted) != nil {
+	if len(versions) == 0 && request.Backoff > 0 && background.SleepFor(waitContext, time.Until(backoffEnd)) != nil {
 		return Grant{}, ctx.Err()
 	}
 	view, err := loadView()
@@ -178,9 +178,6 @@ func (t *Table) addWaiter(request Request) *member {
 	for _, q := range m.queues {
 		if m.writesKey(q.key) && (request.HasLost || q.hasWriter()) {
 			q.contendedAt = time.Now()
-		}
-		if q.running != nil && !q.running.HasLost && m.HasLost && compareMembers(m, q.running) < 0 {
-			background.NotifyChannel(q.running.preempted) // It backs off in favor of older calls, such as this one.
 		}
 		index, _ := slices.BinarySearchFunc(q.waiters, m, compareMembers)
 		q.waiters = slices.Insert(q.waiters, index, m)

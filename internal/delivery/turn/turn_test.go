@@ -109,14 +109,3 @@ func TestBackoffOnSeveralKeysDelaysNoOtherTurn(t *testing.T) {
 		}
 	})
 }
-
-func TestOlderLoserEndsBackoffOfDeferringCall(t *testing.T) {
-	runWithTable(t, func(f fixture) {
-		startedAt, keys := time.Now(), []string{"key"}
-		time.AfterFunc(time.Second, func() { f.addWaiter(Request{Priority: 1, RewrittenKeys: keys, HasLost: true}) })
-		request := Request{Transaction: tree.TransactionID{1}, Priority: 2, RewrittenKeys: keys, Backoff: time.Minute, WaitTimeout: time.Hour}
-		if _, err := f.AcquireTurn(f.t.Context(), request, func() (*delivery.View, error) { return f.view, nil }); err != nil || time.Since(startedAt) != time.Second {
-			t.Errorf("err=%v backoff=%v, expected 1s", err, time.Since(startedAt))
-		}
-	})
-}
