@@ -5,11 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -162,6 +165,21 @@ func TestStoredBytesLevelOffUnderRetention(t *testing.T) {
 		// Each size is the least of several samples, because a sample just after a pass counts the replaced nodes too.
 		const sampleCount = 5
 		sizes := slices.Repeat([]int{math.MaxInt}, ageCount)
+		// A race between two passes can turn combining on at any time. That leaves a lease, and one outbox per instance.
+		measureSize := func() int {
+			combiningObjectCount := 0
+			report, err := remnants.SearchObjects(t.Context(), d.GetStore(), regexp.MustCompile("^$"), func(info objectstore.ObjectInfo) bool {
+				if strings.Contains(info.Name, "/outboxes/") || strings.Contains(info.Name, "/leases/") {
+					combiningObjectCount++
+					return false
+				}
+				return true
+			})
+			if err != nil || combiningObjectCount > 5 {
+				t.Fatalf("combiningObjectCount=%d err=%v, expected at most 5 objects", combiningObjectCount, err)
+			}
+			return report.StoredSize
+		}
 		for id := range ageCount * commitsPerAge {
 			digest := fmt.Sprintf("%x", sha512.Sum512(fmt.Append(nil, id)))
 			d.commitWrites(func(tx *ledger.Tx) {
@@ -169,7 +187,7 @@ func TestStoredBytesLevelOffUnderRetention(t *testing.T) {
 				events.AppendRecord(tx, "acme", digest)
 			})
 			if time.Sleep(maxAge / commitsPerAge); id%commitsPerAge >= commitsPerAge-sampleCount {
-				sizes[id/commitsPerAge] = min(sizes[id/commitsPerAge], d.searchStore().StoredSize)
+				sizes[id/commitsPerAge] = min(sizes[id/commitsPerAge], measureSize())
 			}
 		}
 		early, late := sizes[2:ageCount/3], sizes[2*ageCount/3:]
