@@ -5,8 +5,11 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,8 +34,11 @@ type Reporter struct {
 	objects
 	peers *peer.Service
 	// window is nil while there is no viewer.
-	window                         atomic.Pointer[window]
-	begunCallCount, endedCallCount atomic.Uint64
+	window         atomic.Pointer[window]
+	endedCallCount atomic.Uint64
+	// mutex guards runningCalls.
+	mutex        sync.Mutex
+	runningCalls map[*Call]struct{}
 	// isPolling means that the goroutine of pollViewers runs, which owns the fields below.
 	isPolling atomic.Bool
 
@@ -44,7 +50,7 @@ type Reporter struct {
 
 // NewReporter returns the Reporter of manager's instance, which ends with that.
 func NewReporter(manager *partition.Manager) *Reporter {
-	r := &Reporter{objects: objects{manager.Store, manager.Directory.Names}, peers: manager.Peers, instanceID: rand.Text()}
+	r := &Reporter{objects: objects{manager.Store, manager.Directory.Names}, peers: manager.Peers, instanceID: rand.Text(), runningCalls: map[*Call]struct{}{}}
 	if r.peers != nil {
 		r.startPolling()
 	}
@@ -60,9 +66,8 @@ func (r *Reporter) startPolling() {
 func (r *Reporter) pollViewers(ctx context.Context) {
 	defer r.isPolling.Store(false)
 	for lastWorkCount := uint64(0); background.SleepFor(ctx, PollInterval) == nil; {
-		endedCount := r.endedCallCount.Load()
-		workCount := endedCount + r.countServedRequests()
-		if r.begunCallCount.Load() > endedCount || r.peers != nil && (workCount != lastWorkCount || !r.peers.Mesh.IsHealthy()) {
+		workCount := r.endedCallCount.Load() + r.countServedRequests()
+		if len(r.listRunningCalls()) > 0 || r.peers != nil && (workCount != lastWorkCount || !r.peers.Mesh.IsHealthy()) {
 			r.serveViewers(ctx)
 		} else if r.peers == nil {
 			return
@@ -71,28 +76,39 @@ func (r *Reporter) pollViewers(ctx context.Context) {
 	}
 }
 
-// Call is an application call that has just ended.
+// Call is an application call.
 type Call struct {
 	Operation string
 	Log       *telemetry.StepLog
 	StartedAt time.Time
-	// HasFailed means that the call has timed out or was refused.
-	HasFailed bool
 }
 
-// BeginCall counts an application call as in progress until EndCall.
-func (r *Reporter) BeginCall() {
-	r.begunCallCount.Add(1)
+// BeginCall counts call as in progress until EndCall.
+func (r *Reporter) BeginCall(call *Call) {
+	r.mutex.Lock()
+	r.runningCalls[call] = struct{}{}
+	r.mutex.Unlock()
 	r.startPolling()
 }
 
 // EndCall ends a BeginCall.
-func (r *Reporter) EndCall() { r.endedCallCount.Add(1) }
+func (r *Reporter) EndCall(call *Call) {
+	r.mutex.Lock()
+	delete(r.runningCalls, call)
+	r.mutex.Unlock()
+	r.endedCallCount.Add(1)
+}
 
-// RecordCall adds call to the next report, if there is a viewer.
-func (r *Reporter) RecordCall(call Call) {
+func (r *Reporter) listRunningCalls() []*Call {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return slices.Collect(maps.Keys(r.runningCalls))
+}
+
+// RecordCall adds a call that has just ended to the next report, if there is a viewer. hasFailed means that it has timed out or was refused.
+func (r *Reporter) RecordCall(call *Call, hasFailed bool) {
 	if w := r.window.Load(); w != nil {
-		w.addCall(call)
+		w.addCall(call, hasFailed)
 	}
 }
 
@@ -110,7 +126,7 @@ func (r *Reporter) serveViewers(ctx context.Context) {
 	if len(r.listViewers(ctx)) == 0 {
 		return
 	}
-	w := &window{}
+	w := &window{startedAt: time.Now()}
 	w.addStoreRequest(time.Since(startedAt), true) // A member without units may send no other one in the first window.
 	r.window.Store(w)
 	r.Requests.Observer.Store(new(telemetry.StoreObserver(w.addStoreRequest)))
@@ -123,7 +139,7 @@ func (r *Reporter) serveViewers(ctx context.Context) {
 		}
 		current := r.readTotals()
 		report := r.newReport(previous, current)
-		report.Store, report.Calls = w.takeEvents(report.Window)
+		report.Store, report.Calls = w.takeEvents(report.Window, r.listRunningCalls())
 		report.Lag, previous = lag, current
 		r.Telemetry.ReportFailure(ctx, "report activity", r.storeReport(ctx, report, viewers))
 	}

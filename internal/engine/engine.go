@@ -133,11 +133,11 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		}
 		startedAt := time.Now()
 		e.resolver.Store.CountCall()
-		e.activity.BeginCall()
-		defer e.activity.EndCall()
 		callContext, obligations := partition.TrackObligations(ctx)
-		callContext, call := beginCall(callContext, startedAt)
-		err := e.endCall(name, call, e.runAdmitted(callContext, name, getGroupName, run))
+		callContext, call := beginCall(callContext, name, startedAt)
+		e.activity.BeginCall(call.reported)
+		defer e.activity.EndCall(call.reported)
+		err := e.endCall(call, e.runAdmitted(callContext, name, getGroupName, run))
 		e.meetObligations(ctx, obligations)
 		if err == nil {
 			e.startPeriodicWork(name)
