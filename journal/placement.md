@@ -36,8 +36,9 @@ $3,100 at 3,000 (computed). It cannot remember anything, so it cannot keep a hea
 | 450 | 5.2 s | 5.1 s | 6.0, in the first 18 s | 449 |
 | 1,100 | 4.9 s | 12.6 s | 3.5 | 928 |
 | 3,000, before new members reported more often | 17.4 s | Not finished in 10 minutes of real time | 2.3 | 730 |
+| 3,000 | 9.5 s | 11.7 s | 2.3 | 219 |
 
-Calls use the hash until then. The cause of the 12.6 s is not known.
+Calls use the hash until then. The last row is from after [the changes for restarts](fleet-transitions.md).
 
 ## Health
 

@@ -114,6 +114,7 @@ func (m *Mesh) pingPeer(ctx context.Context, p *peer) {
 				continue // The reply may be waiting for the CPU of this instance.
 			}
 			if !lastRepliedAt.After(checkedAt) {
+				p.cancelFailedPing.Store(&cancel)
 				m.markUnreachable(p, errPingTimeout)
 				return
 			}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -47,6 +48,8 @@ type peer struct {
 	checkRequested chan struct{}
 	// hasLateCall is the cause of isPingRequested, if it is set.
 	isPingRequested, hasLateCall bool
+	// cancelFailedPing ends the wait for a late reply to the last ping that has timed out.
+	cancelFailedPing atomic.Pointer[context.CancelFunc]
 }
 
 type pendingCall struct {
@@ -145,6 +148,9 @@ func (m *Mesh) checkCalls(p *peer) {
 		delay = min(delay, remaining)
 	}
 	if isLate {
+		if cancel := p.cancelFailedPing.Swap(nil); cancel != nil {
+			(*cancel)() // That failure has been forgotten, and the next ping would wait for it.
+		}
 		p.hasLateCall = true
 		m.requestCheckLocked(p)
 	}

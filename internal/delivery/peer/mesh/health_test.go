@@ -184,3 +184,20 @@ func TestIsolatedInstanceHasNoOwnerUntilPeerReplies(t *testing.T) {
 		f.waitUntil("other members are owners", 100*time.Millisecond, func() bool { return countOwners() > 50 })
 	})
 }
+
+func TestForgottenFailureIsDetectedAgainAtOnce(t *testing.T) {
+	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+		caller, owner := f.instances[0], f.instances[1]
+		time.Sleep(time.Second)
+		owner.node.SetCut(true, true)
+		for range 2 {
+			startedAt := time.Now()
+			if err := caller.callSleep(owner, 0); !errors.Is(err, ErrUnavailable) || time.Since(startedAt) > time.Second {
+				t.Fatalf("err=%v after %v, expected ErrUnavailable within 1s", err, time.Since(startedAt))
+			}
+			caller.mutex.Lock()
+			caller.forgetFailuresLocked(startedAt)
+			caller.mutex.Unlock()
+		}
+	})
+}
