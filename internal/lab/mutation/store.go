@@ -35,4 +35,13 @@ var storeMutations = []Mutation{
 	{"senders-bypass-congested-combiner", scenarios, "TestSendersLeaveCongestedHeadToItsCombiner", []Edit{
 		{"internal/policy/delivery.go", `if isCongested {`, `if false {`},
 	}},
+	{"senders-bypass-at-once", scenarios, "TestFewSendersBypassCombinerOfLargeBusyHead", []Edit{
+		{"internal/delivery/outbox/route.go", `r.bypassRank * float64(`, `0 * float64(`},
+	}},
+	{"dead-combiner-keeps-claim", scenarios, "TestSuccessorOfKilledCombinerFlushesAtOnce", []Edit{
+		{"internal/delivery/outbox/lease.go", `if isFailover {`, `if false {`},
+	}},
+	{"sender-ignores-late-posting", scenarios, "TestCommitBehindLatePostingIsRefusedBeforeItsPrewrite", []Edit{
+		{"internal/delivery/outbox/delay.go", `max(estimate, time.Since(posting.firstPostedAt))`, `0`},
+	}},
 }

@@ -83,7 +83,7 @@ func TestSuccessorOfKilledCombinerFlushesAtOnce(t *testing.T) {
 	})
 }
 
-// The combiner keeps its lease, but none of its PUTs of the large head arrives for 1.6 s.
+// The combiner keeps its lease, but none of its PUTs of the large head arrives for 2.5 s.
 func TestFewSendersBypassCombinerOfLargeBusyHead(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		const senderCount = 24
@@ -98,7 +98,7 @@ func TestFewSendersBypassCombinerOfLargeBusyHead(t *testing.T) {
 		}
 		c.markHot("a")
 		commits := startOnEach(senders, incrementValues("a"))
-		time.Sleep(1600 * time.Millisecond)
+		time.Sleep(2500 * time.Millisecond)
 		bypassCount := 0
 		for _, sender := range senders {
 			bypassCount += min(len(sender.GetRequests(headPut)), 1)
