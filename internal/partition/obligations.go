@@ -95,7 +95,7 @@ func (s *Submission) finishBlockingFlush(ctx context.Context, result Result) boo
 		return false
 	}
 	if m.edits.findTask(view.Keys.Start) == nil {
-		if s.wasLongLived {
+		if s.wasLongLived || m.IsIndirect(view) && m.Store.IsLongLived() { // Hundreds of new instances may wait for one combiner.
 			return false
 		}
 		m.startMaintenance(view)

@@ -92,7 +92,7 @@ func (h routeHost) PrepareRevision(next *head.Head) {
 	next.Load.ClaimTimeout = policy.Timeout(head.MinClaimTimeout).GetDuration(h.Store.GetUsualRoundTrip())
 	if h.edits.findTask(next.Keys.Start) != nil {
 		next.RenewClaim(h.Store.GetConvergentMicros())
-	} else if h.outboxes.HasFailedCombinersClaim(next) {
+	} else if h.outboxes.HasInheritedClaim(next) {
 		next.Load.ClaimedAt = 0
 	}
 	h.applyLayout(next)

@@ -43,13 +43,10 @@ func GetResultPollInterval(elapsed, roundTrip time.Duration) time.Duration {
 	return max((elapsed-FirstPollDelay.GetDuration(roundTrip))/5, PollInterval.GetDuration(roundTrip))
 }
 
-// EstimatePostingTime returns the time that a transaction needs if its combiners answer after delay, or 0 if that is
-// normal. The delay may still be growing. A transaction that hasStarted needs less, since its Abort would be posted too.
-func EstimatePostingTime(delay, roundTrip time.Duration, hasStarted bool) time.Duration {
-	switch {
-	case delay < DeliveryTimeout.GetDuration(roundTrip):
-		return 0
-	case hasStarted:
+// EstimatePostingTime returns the time that a transaction needs if it waits for late combiners for delay,
+// which may still be growing. A transaction that hasStarted needs less, since its Abort would be posted too.
+func EstimatePostingTime(delay time.Duration, hasStarted bool) time.Duration {
+	if hasStarted {
 		return 2 * delay
 	}
 	return 3 * delay

@@ -32,11 +32,12 @@ func (a *attempt) checkTimeToCommit(ctx context.Context) error {
 
 // estimatePostingTime returns the time to allow for the attempt's requests to combiners.
 func (a *attempt) estimatePostingTime() time.Duration {
-	delay, hasStarted := a.partitions.EstimatePostingDelay(a.statusView), len(a.prewritten) > 0
+	var prewriteDelay time.Duration
+	hasStarted := len(a.prewritten) > 0
 	for index := 0; !hasStarted && index < len(a.plan.prewrites); index++ {
-		delay = max(delay, a.partitions.EstimatePostingDelay(a.plan.prewrites[index].view))
+		prewriteDelay = max(prewriteDelay, a.partitions.EstimatePostingDelay(a.plan.prewrites[index].view))
 	}
-	return policy.EstimatePostingTime(delay, a.store.GetUsualRoundTrip(), hasStarted)
+	return policy.EstimatePostingTime(prewriteDelay+a.partitions.EstimatePostingDelay(a.statusView), hasStarted)
 }
 
 // getContendedCommitTime returns how long before the deadline of ctx the call stops to wait for a turn.

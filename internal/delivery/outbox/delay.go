@@ -34,20 +34,38 @@ func (p *Posting) recordDelayLocked() {
 	}
 }
 
-// EstimateDelay returns how long a write that is posted to a group will probably wait for its result, or 0 without recent evidence.
+func (g *group) getLongestWaitLocked() (wait time.Duration) {
+	for _, posting := range g.outbox.postings {
+		wait = max(wait, time.Since(posting.firstPostedAt))
+	}
+	return wait
+}
+
+// isLate reports whether the delay of a posting is more than the store's latency explains. The queues of a store that refuses requests explain nothing.
+func (s *Service) isLate(delay time.Duration) bool {
+	return delay >= time.Duration(policy.DeliveryTimeout) && (s.store.WasThrottled() || delay >= policy.DeliveryTimeout.GetDuration(s.store.GetUsualRoundTrip()))
+}
+
+// EstimateDelay returns how long a write that is posted to a group will probably wait for its result, or 0 unless recent postings were late.
 func (s *Service) EstimateDelay(number uint64) time.Duration {
 	estimate := overload.GetLagTime(s.getCombinerLag(number))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	g := s.getGroupLocked(number)
 	var delays [delaySampleCount]time.Duration
 	for index, sample := range s.delays {
 		delays[index] = sample.getRecentDelay()
 	}
-	for _, posting := range g.outbox.postings {
-		if len(posting.request.Writes) > 0 {
-			estimate = max(estimate, time.Since(posting.firstPostedAt))
+	var longestWait time.Duration
+	for _, g := range s.groups {
+		wait := g.getLongestWaitLocked()
+		if g.number == number {
+			estimate = max(estimate, wait)
 		}
+		// One late group says nothing about the others, but two do.
+		estimate, longestWait = max(estimate, min(wait, longestWait)), max(wait, longestWait)
 	}
-	return max(estimate, placement.GetMedian(delays[:]))
+	if estimate = max(estimate, placement.GetMedian(delays[:])); !s.isLate(estimate) {
+		return 0
+	}
+	return estimate
 }

@@ -38,13 +38,13 @@ func (s *Service) AssignGroup(h *head.Head) {
 	}
 }
 
-// HasFailedCombinersClaim reports whether the maintenance of h was claimed before this instance took over from a
-// combiner that had stalled. The backlog of that stall would fill the head before the claim expires.
-func (s *Service) HasFailedCombinersClaim(h *head.Head) (hasClaim bool) {
+// HasInheritedClaim reports whether the maintenance of h was claimed before this instance became its combiner. That
+// writer has failed or is losing its races, and the backlog would fill the head before the claim expires.
+func (s *Service) HasInheritedClaim(h *head.Head) (hasClaim bool) {
 	if h.Load.Group != 0 && h.Load.ClaimCount > 0 {
 		s.updateState(func() {
 			r := s.getGroupLocked(h.Load.Group).role
-			hasClaim = r != nil && h.Load.ClaimedAt < r.failoverTime
+			hasClaim = r != nil && h.Load.ClaimedAt < r.startTime
 		})
 	}
 	return hasClaim

@@ -53,7 +53,7 @@ func (s *Service) FindCombinedHead(start string) (CombinedHead, bool) {
 	combined, found := s.combinedHeads.Get(start)
 	return combined, found && combined.isRecent() && s.getCombinerState(combined.group) == combinerIsRemote &&
 		s.getCombinerLag(combined.group) <= s.Settings.MaxSchedulingDelay && !s.Overload.IsOverloaded() &&
-		s.EstimateDelay(combined.group) < 2*policy.DeliveryTimeout.GetDuration(s.store.GetUsualRoundTrip())
+		!s.isLate(s.EstimateDelay(combined.group)/2)
 }
 
 // GetCombineRate returns the requests per second from which h is combined, or 0 if it never is.

@@ -28,7 +28,7 @@ func (g *group) watchLease(ctx context.Context) {
 			}
 			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.getLeaseTimeout()
 			if err = nil; isStalled || lease.owner == 0 && !g.shouldYieldLease() {
-				err = g.takeOver(stepContext, current.ETag, lease.owner != 0)
+				err = g.takeOver(stepContext, current.ETag)
 			}
 		}
 		pause = max(min(g.getLeaseTimeout()-time.Since(g.leaseSeenAt), g.store.GetDelay(policy.LeaseTimeout)), g.store.GetDelay(policy.PollInterval))
@@ -72,7 +72,7 @@ func (g *group) continueWatching(err error) (isWatching bool) {
 	return isWatching
 }
 
-func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag, isFailover bool) error {
+func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag) error {
 	if g.Settings.DeclineCombinerRole || !g.store.IsLongLived() || g.Tasks.IsDraining() {
 		g.updateState(func() { g.unservedAt = time.Now() })
 		g.host.WakeQueues()
@@ -84,9 +84,6 @@ func (g *group) takeOver(ctx context.Context, eTag objectstore.ETag, isFailover 
 	}
 	g.Telemetry.CountEvent(telemetry.CombineTakeover)
 	r := newRole(g)
-	if isFailover {
-		r.failoverTime = g.store.GetConvergentMicros()
-	}
 	g.updateState(func() { g.role = r })
 	g.host.WakeQueues()
 	g.Tasks.BeginTask() // Close waits for the resignation.

@@ -36,8 +36,8 @@ type role struct {
 	hasListed                     bool
 	// firstReads has one element per outstanding read after the first LIST.
 	firstReads chan struct{}
-	// failoverTime is the convergent time at which the role replaced a stalled one, or 0.
-	failoverTime uint64
+	// startTime is startedAt by the convergent clock.
+	startTime uint64
 	// capacity is Service.getCapacity, or less after a shortage of CPU.
 	capacity float64
 	// senderLags is a ring with the lags in the last of readCount outboxes.
@@ -59,7 +59,7 @@ type slotState struct {
 func newRole(g *group) *role {
 	return &role{
 		group: g, startedAt: time.Now(), receivedAt: time.Now(), busyAt: time.Now(), capacity: g.getCapacity(),
-		slots: map[string]*slotState{}, headRates: map[string]headRate{}, firstReads: make(chan struct{}, maxFirstReadCount),
+		startTime: g.store.GetConvergentMicros(), slots: map[string]*slotState{}, headRates: map[string]headRate{}, firstReads: make(chan struct{}, maxFirstReadCount),
 	}
 }
 

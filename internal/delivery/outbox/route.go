@@ -34,7 +34,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 	if rejectStaleCommits(ctx, view, requests) || r.finishFailedPostings(requests) {
 		return nil, nil
 	}
-	if r.postRequests(view, requests); !view.IsCongested && r.shouldRace(view, requests) {
+	if r.postRequests(view, requests); r.shouldRace(view, requests) {
 		return requests, nil
 	}
 	return nil, r.waitForResults(ctx, requests, 0)
@@ -55,7 +55,8 @@ func (r *route) dropReceivedRequests(ctx context.Context, view *delivery.View, r
 }
 
 // shouldRace reports whether this instance also tries a PUT of its own, because one of requests belongs to a contended
-// transaction. Its rivals wait for it, and a combiner takes four round trips instead of one.
+// transaction. Its rivals wait for it, and a combiner takes four round trips instead of one. It spares a combiner
+// that is late, because a lost race would cost that one its whole backlog.
 func (r *route) shouldRace(view *delivery.View, requests []*delivery.Pending) (isRacing bool) {
 	for _, p := range requests {
 		if posting := r.postings[p]; p.IsContended && len(p.Request.Writes)+len(p.Request.Locks) > 0 && posting.raceCount < getMaxRaceCount(view, p.Request) {
@@ -63,7 +64,7 @@ func (r *route) shouldRace(view *delivery.View, requests []*delivery.Pending) (i
 			p.IsLatencyCritical, isRacing = true, true
 		}
 	}
-	return isRacing
+	return isRacing && !view.IsCongested && r.EstimateDelay(view.Load.Group) == 0
 }
 
 func (r *route) ReleaseRequest(p *delivery.Pending) {

@@ -39,9 +39,9 @@ var storeMutations = []Mutation{
 		{"internal/delivery/outbox/route.go", `r.bypassRank * float64(`, `0 * float64(`},
 	}},
 	{"dead-combiner-keeps-claim", scenarios, "TestSuccessorOfKilledCombinerFlushesAtOnce", []Edit{
-		{"internal/delivery/outbox/lease.go", `if isFailover {`, `if false {`},
+		{"internal/delivery/outbox/groups.go", `h.Load.ClaimedAt < r.startTime`, `false`},
 	}},
 	{"sender-ignores-late-posting", scenarios, "TestCommitBehindLatePostingIsRefusedBeforeItsPrewrite", []Edit{
-		{"internal/delivery/outbox/delay.go", `max(estimate, time.Since(posting.firstPostedAt))`, `0`},
+		{"internal/delivery/outbox/delay.go", `time.Since(posting.firstPostedAt)`, `0 * time.Since(posting.firstPostedAt)`},
 	}},
 }
