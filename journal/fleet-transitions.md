@@ -63,3 +63,4 @@ even without a backlog. Only a load balancer can avoid such an instance. The ben
 - Once a head could pass over an idle slow member, the first owner to report a common overload lost its head in 8 of 3,000 runs. A slow owner is now confirmed by the next reports of the others: 0 of 3,000.
 - With 30 members a restart always converged. With 600, many heads have no reported load at the first plan. That probably also explains the 12.6 s in [placement](placement.md#scale).
 - A ping that has timed out keeps waiting for a late reply. If a short isolation ended meanwhile, the member counted as reachable again, and no new ping was sent for 2 s. A late call now ends that wait.
+- Those short isolations were false. In a partition an owner gets requests but no replies, so three timeouts isolated it. It now pings its next caller after a timeout.

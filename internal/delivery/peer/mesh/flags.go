@@ -49,6 +49,9 @@ func (p *peer) addFlags(flags messageFlags) bool {
 func (m *Mesh) recordRequest(caller transport.Key, request message) {
 	current := m.view.Load()
 	index, isFound := current.findKey(caller)
+	if isFound && request.flags.getHealth() == placement.Healthy && m.isolation.shouldPingCaller.Swap(false) {
+		m.CheckMember(current.ids[index])
+	}
 	if !isFound || request.kind != kindStateChange && request.flags.getHealth() == current.getHealth(index) {
 		return
 	}

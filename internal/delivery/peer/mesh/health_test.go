@@ -201,3 +201,18 @@ func TestForgottenFailureIsDetectedAgainAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOwnerWithReachableCallerIsNotIsolated(t *testing.T) {
+	runFleet(t, 2, func(t *testing.T, f *testFleet) {
+		caller, owner := f.instances[0], f.instances[1]
+		time.Sleep(time.Second)
+		owner.mutex.Lock()
+		for range 3 {
+			owner.recordTimeoutLocked()
+		}
+		owner.mutex.Unlock()
+		if err := caller.callSleep(owner, 20*time.Millisecond); err != nil || owner.isolation.period.Load() != nil {
+			t.Fatalf("err=%v period=%v, expected a call that ends the isolation", err, owner.isolation.period.Load())
+		}
+	})
+}

@@ -10,6 +10,8 @@ import (
 // isolation detects that this instance reaches no member, so that its calls need not try them one by one.
 type isolation struct {
 	period atomic.Pointer[isolatedPeriod]
+	// shouldPingCaller follows a timeout. An owner makes few calls, so only its callers can show that its network works.
+	shouldPingCaller atomic.Bool
 
 	// The mutex of the Mesh guards the other fields. lostCount members have timed out since the last reply of any, the first at firstLostAt.
 	lostCount   int
@@ -54,6 +56,7 @@ func (m *Mesh) IsIsolated() bool {
 // recordTimeoutLocked reports whether a member is the first to time out since the last reply of any.
 func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 	i := &m.isolation
+	i.shouldPingCaller.Store(true)
 	if i.lostCount++; i.lostCount == 1 {
 		i.firstLostAt = time.Now()
 	}
@@ -70,6 +73,7 @@ func (m *Mesh) recordTimeoutLocked() (isFirst bool) {
 func (m *Mesh) endIsolationLocked() {
 	i := &m.isolation
 	i.lostCount = 0
+	i.shouldPingCaller.Store(false)
 	switch period, now := i.period.Load(), time.Now(); {
 	case period == nil:
 	case !m.IsIsolated():
