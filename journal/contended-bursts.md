@@ -45,6 +45,8 @@ Seeds 1-3 of `large-transaction` had a p99 of 778-1,614 ms for 30 keys before, a
 
 ## Not fixed
 
+[Later changes](generated-seeds.md) have newer figures.
+
 | Seed | Mechanism |
 | --- | --- |
 | 1010 | Advisory locks do not block an older attempt. It can commit after a younger lock holder has read, which then queues again. Some calls queued three times |

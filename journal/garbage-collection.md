@@ -50,3 +50,15 @@ nodes that a split moved. On a million loaded records in 400 partitions, `gc` ta
 ## Limits
 
 An object whose PUT lands after its epoch was swept is found only by `gc --full`. Markers are never removed.
+
+## The stored bytes of `churn`
+
+Runs of 20 s stored 2.11 bytes per byte of versions in store-only mode and 1.59 with peers, against a target of 1.5. Wrong guess: a leak.
+Such a run commits only 0.6 MB, and the stored size swings by about 0.3 MB with the replaced nodes that await their marker or reuse. One run of 300 s per mode, in virtual time:
+
+| Seconds | 4-24 | 24-44 | 44-64 | 64-124 | 124-184 | 184-244 | 244-300 | All |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Store-only | 1.29 | 1.31 | 1.08 | 0.80 | 0.75 | 0.93 | 0.72 | **0.90** |
+| Peers | 1.55 | 1.43 | 0.87 | 0.93 | 1.03 | 0.57 | 1.31 | **1.00** |
+
+The `list` median grew by a factor of 0.98 and 0.99. Nothing was changed. Measure this figure over at least a minute.

@@ -208,9 +208,9 @@ One run of each hides a test that depends on chance. Ten and then thirty runs of
 
 ## Behavior that deleted tests required
 
-These three tests of the earlier split triggers fail when they are ported to package `layout`. The first two are open regressions in store-only mode.
+These three tests of the earlier split triggers failed when they were ported to package `layout`. The first two were regressions in store-only mode. They are [fixed](layout-rule.md#two-regressions), and those tests are back.
 
-| Test | It required | Package `layout` |
+| Test | It required | Package `layout` at first |
 | --- | --- | --- |
 | `TestSplitsKeepEachEntityWhole` | No transaction of 500 orgs is divided, at 300 commits/s | 160 of 6,000 are, in 7 orgs |
 | `TestCongestedNewDatabaseSplitsAtLowRate` | A congested first head splits between two key families within 2.5 s, at 20 commits/s | Congestion is no input, and the split takes 13 s. `TestEmptyDatabaseSplitsUnderLoadBeyondCapacity` passes unchanged |
