@@ -49,7 +49,7 @@ func formatBatch(batch ledger.FeedBatch[ledger.Entry]) (changes []string) {
 	return changes
 }
 
-func TestFeedDropsHeldChangesThatWereErased(t *testing.T) {
+func TestFeedDropsBufferedChangesThatWereErased(t *testing.T) {
 	for _, acceptsRemovals := range []bool{true, false} {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			d.splitAt("z")

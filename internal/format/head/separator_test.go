@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
-func TestStartKeyHoldsNoElementOfRecordKeyOrIndexEntry(t *testing.T) {
+func TestStartKeyContainsNoElementOfRecordKeyOrIndexEntry(t *testing.T) {
 	for _, test := range []struct {
 		lower, upper    tuple.Tuple
 		expectedAllowed bool
@@ -37,7 +37,7 @@ func TestStartKeyHoldsNoElementOfRecordKeyOrIndexEntry(t *testing.T) {
 	}
 }
 
-func TestStartKeyHoldsNoRecognizableIdentifierOfUnstructuredKey(t *testing.T) {
+func TestStartKeyContainsNoRecognizableIdentifierOfUnstructuredKey(t *testing.T) {
 	parent, _ := tuple.EncodeTuple(tuple.Tuple{"orgs", 1, "acme"})
 	for commonPrefix, expectedAllowed := range map[string]bool{
 		"user/ada@acme.test/device/": false,

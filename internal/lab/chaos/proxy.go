@@ -24,7 +24,7 @@ type proxy struct {
 	// connections ends when the current connections are cut.
 	connections context.Context
 	cut         context.CancelFunc
-	// Data is held until these times.
+	// Data is suspended until these times.
 	requestReleaseTime, replyReleaseTime time.Time
 }
 
@@ -99,7 +99,7 @@ func (p *proxy) forwardConnection(client net.Conn, targetAddress string) {
 		_, _ = io.Copy(&delayedWriter{ctx, p, &p.replyReleaseTime, client}, server) // An error ends the connection.
 	}()
 	_, _ = io.Copy(&delayedWriter{ctx, p, &p.requestReleaseTime, server}, client)
-	// A request that was held still takes effect after its sender has left.
+	// A request that was suspended still takes effect after its sender has left.
 	_ = background.SleepFor(ctx, time.Second)
 }
 

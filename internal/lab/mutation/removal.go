@@ -25,7 +25,7 @@ var removalMutations = []Mutation{
 	{"erasure-ignores-trimmed-versions", removalTests, "TestIncrementCarriesErasureOfTrimmedVersions", []Edit{
 		{"internal/format/head/purge.go", `h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(r.Edit.Purge)`, ``},
 	}},
-	{"feed-delivers-erased-value", removalTests, "TestFeedDropsHeldChangesThatWereErased", []Edit{
+	{"feed-delivers-erased-value", removalTests, "TestFeedDropsBufferedChangesThatWereErased", []Edit{
 		{"internal/feed/removals.go", `slices.ContainsFunc(f.bufferedReads,`, `slices.ContainsFunc(f.bufferedReads[:0],`},
 	}},
 	{"feed-renews-no-protection", removalTests, "TestCursorOutlastsRetentionOnlyWhileItIsProtected", []Edit{
@@ -58,10 +58,10 @@ var removalMutations = []Mutation{
 	{"gc-leaves-compaction", removalTests, "TestGarbageCollectionFinishesPurgeOfDeadInstance", []Edit{
 		{"admin/gc.go", `view, err = c.remover.FinishCompaction(ctx, view)`, ``},
 	}},
-	{"start-key-holds-email-of-raw-key", "internal/format/head", "TestStartKeyHoldsNoRecognizableIdentifierOfUnstructuredKey", []Edit{
+	{"start-key-holds-email-of-raw-key", "internal/format/head", "TestStartKeyContainsNoRecognizableIdentifierOfUnstructuredKey", []Edit{
 		{"internal/format/head/separator.go", `match != nil`, `match != nil && false`},
 	}},
-	{"start-key-holds-index-value", heads, "TestStartKeyHoldsNoElementOfRecordKeyOrIndexEntry", []Edit{
+	{"start-key-holds-index-value", heads, "TestStartKeyContainsNoElementOfRecordKeyOrIndexEntry", []Edit{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
 	{"marker-has-bytes", removalTests, "TestStoredBytesLevelOffUnderRetention", []Edit{

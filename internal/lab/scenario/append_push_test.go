@@ -37,7 +37,7 @@ func TestPageWaitsForPushOfPendingAppend(t *testing.T) {
 		slow := c.pauseSlowAppend()
 		c.operator.commitTransaction(appendValue("a/log", "fast"))
 		consumer := &logConsumer{instance: c.openInstance(), readRange: readRange}
-		push, waitForPage := consumer.HoldRequests(matchPut), consumer.startPage()
+		push, waitForPage := consumer.SuspendRequests(matchPut), consumer.startPage()
 		c.waitForMatch(push)
 		time.Sleep(4 * scenario.RoundTrip) // The status lookup finds the append pending.
 		slow.resumeFlip().requireCommit()

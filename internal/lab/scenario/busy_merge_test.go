@@ -28,9 +28,9 @@ func (c *cluster) mergeBusyHead(lowerKey, upperKey string) {
 	requireEqual(c.t, "head of "+upperKey, c.getHeadName(upperKey), c.getHeadName(lowerKey))
 }
 
-// holdFreeze holds the PUTs of key's head that follow the merger's first node.
-func (c *cluster) holdFreeze(merger *instance, key string) *scenario.Rule {
-	return merger.HoldRequests(scenario.MatchAfter(matchObjectPut, c.matchHead(scenario.MethodPut, key)))
+// suspendFreeze suspends the PUTs of key's head that follow the merger's first node.
+func (c *cluster) suspendFreeze(merger *instance, key string) *scenario.Rule {
+	return merger.SuspendRequests(scenario.MatchAfter(matchObjectPut, c.matchHead(scenario.MethodPut, key)))
 }
 
 func TestAttemptContinuesAcrossMergesOfAllItsHeads(t *testing.T) {
@@ -54,7 +54,7 @@ func TestPreparedMergeKeepsLaterCommits(t *testing.T) {
 		runScenario(t, []string{"b"}, func(c *cluster) {
 			c.operator.commitValues("a=1", "b=1")
 			merger := c.openInstance()
-			freeze := c.holdFreeze(merger, "b")
+			freeze := c.suspendFreeze(merger, "b")
 			merged := merger.startBusyMerge("a", "b")
 			c.waitForMatch(freeze)
 			c.operator.commitValues("a=2", "b=2")
@@ -79,7 +79,7 @@ func TestErasureFindsNodesOfPreparedMerge(t *testing.T) {
 	runScenario(t, []string{"c", "b"}, func(c *cluster) {
 		c.operator.commitValues("d=secret")
 		merger := c.openInstance()
-		freeze := c.holdFreeze(merger, "c")
+		freeze := c.suspendFreeze(merger, "c")
 		merger.startBusyMerge("b", "c")
 		c.waitForMatch(freeze)
 		merger.killProcess()
@@ -92,8 +92,8 @@ func TestErasureFindsNodesOfPreparedMerge(t *testing.T) {
 func TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite(t *testing.T) {
 	runScenario(t, []string{"b", "c", "d"}, func(c *cluster) {
 		writer, matchPrewrite := c.openInstance(withLongExpiry), c.matchHead(scenario.MethodPut, "b")
-		readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, matchGet))
-		heldPut := writer.HoldRequests(matchPrewrite)
+		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchPrewrite, matchGet))
+		suspendedPut := writer.SuspendRequests(matchPrewrite)
 		write := writer.startTransaction(putValues("a=1", "b1=1", "c=1", "d1=1", "d2=1"))
 		c.waitForMatch(readBacks)
 		c.mergeBusyHead("a", "b")
@@ -101,7 +101,7 @@ func TestReadSeesWholeCommitAfterIntentsAreUnitedAroundThirdPrewrite(t *testing.
 		requireEqual(c.t, "write count", len(c.loadHead("b1").Intents[0].Writes), 2)
 		commit := runOnFirstRun(func() {
 			c.splitAt("b0", "b2")
-			heldPut.ReleaseRequests()
+			suspendedPut.ReleaseRequests()
 			readBacks.ReleaseRequests()
 			write.requireCommit()
 		})
@@ -127,7 +127,7 @@ func TestIntentsOfFrozenHeadStartNoEndlessCleanup(t *testing.T) {
 		}
 		merger, freezeCount := c.openInstance(), 0
 		isHeadPut := c.matchHead(scenario.MethodPut, "b")
-		forwarding := merger.HoldRequests(scenario.MatchAfter(matchObjectPut, func(request scenario.Request) bool {
+		forwarding := merger.SuspendRequests(scenario.MatchAfter(matchObjectPut, func(request scenario.Request) bool {
 			if isHeadPut(request) {
 				freezeCount++
 			}

@@ -21,7 +21,7 @@ func appendSuffix(key, suffix string) closure {
 }
 
 // startChain returns a call that has lost one race for a=0x, and whose second
-// Commit is held. Later closures of writer read a from that Commit.
+// Commit is suspended. Later closures of writer read a from that Commit.
 func startChain(c *cluster, writer *instance) (*call, *scenario.Rule) {
 	c.t.Helper()
 	c.operator.commitValues("a=0")
@@ -32,7 +32,7 @@ func startChain(c *cluster, writer *instance) (*call, *scenario.Rule) {
 		case 1:
 			c.operator.commitTransaction(appendSuffix("a", "x"))
 		case 2:
-			rules <- writer.HoldRequests(match)
+			rules <- writer.SuspendRequests(match)
 		}
 		return nil
 	}))

@@ -141,7 +141,7 @@ func (c *cluster) tryOpenInstance(options ...ledger.Option) (*instance, error) {
 		return nil, err
 	}
 	c.t.Cleanup(func() {
-		_ = i.Close(c.t.Context()) // The context has ended, so Close stops held work and reports that.
+		_ = i.Close(c.t.Context()) // The context has ended, so Close stops suspended work and reports that.
 	})
 	return i, nil
 }
@@ -166,7 +166,7 @@ func (i *instance) requireEvent(name string) {
 }
 
 // killProcess drops every later request of the instance.
-func (i *instance) killProcess() { i.HoldRequests(scenario.MatchAll) }
+func (i *instance) killProcess() { i.SuspendRequests(scenario.MatchAll) }
 
 func makeInternalKey(key string) string { return keyrange.UserNamespace + key }
 

@@ -41,7 +41,7 @@ func TestContendedRewriteDoesNotWaitForCombiner(t *testing.T) {
 				})
 				c.operator.commitTransaction(rewriteCounters(keys...))
 				c.electCombiner()
-				posts := writer.HoldRequests(matchOutboxPut)
+				posts := writer.SuspendRequests(matchOutboxPut)
 				writer.commitTransaction(rewriteCounters(keys...))
 				requireEqual(c.t, "hasBypassed", writer.getCounter("combining:bypassed") > 0, test.expectsBypass)
 				requireEqual(c.t, "attempts:locked", writer.getCounter("attempts:locked"), test.expectedLockedCount)

@@ -106,16 +106,16 @@ func TestSenderLearnsResultFromSlowPolls(t *testing.T) {
 
 // The combiner's requests, or their replies, arrive two seconds late, after its successor has applied the same batch.
 func TestFrozenCombinerAppliesNothingTwice(t *testing.T) {
-	holds := map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{
-		"requests": (*scenario.Connection).HoldRequests, "replies": (*scenario.Connection).HoldReplies,
+	suspensions := map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{
+		"requests": (*scenario.Connection).SuspendRequests, "replies": (*scenario.Connection).SuspendReplies,
 	}
-	for name, hold := range holds {
+	for name, suspend := range suspensions {
 		t.Run(name, func(t *testing.T) {
 			runInBothPlacements(t, nil, func(c *cluster) {
 				writers := c.openInstances(4, withCombining)
 				combiner := c.electCombiner()
 				runIncrements(c, writers, 5*time.Second, func() {
-					rule := hold(combiner.Connection, scenario.MatchAll)
+					rule := suspend(combiner.Connection, scenario.MatchAll)
 					time.Sleep(2 * time.Second)
 					rule.ReleaseRequests()
 				})
@@ -155,7 +155,7 @@ func (c *cluster) postWithoutCombiner(start func(*instance), options ...ledger.O
 	c.t.Helper()
 	writer := c.openInstance(append(options, withCombining, ledger.WithoutCombinerRole())...)
 	c.markHot("a")
-	lease, post := writer.HoldRequests(matchLease), writer.HoldReplies(matchOutboxPut)
+	lease, post := writer.SuspendRequests(matchLease), writer.SuspendReplies(matchOutboxPut)
 	start(writer)
 	c.waitForMatch(post)
 	post.ReleaseRequests()

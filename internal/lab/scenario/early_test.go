@@ -37,7 +37,7 @@ func prepareNothing(*cluster) {}
 
 func TestEarlyCommitWaitsForItsPrewrite(t *testing.T) {
 	runWithEarlyCommit(t, prepareNothing, func(c *cluster, writer *instance) {
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		increment := writer.startTransaction(incrementValues("a", "b"))
 		time.Sleep(time.Second)
 		c.requireValues("a="+absent, "b="+absent)
@@ -72,11 +72,11 @@ func TestEarlyCommitDoesNotClaimSlugThatIsInTree(t *testing.T) {
 
 func TestEarlyCommitDoesNotClaimSlugFlushedAfterItsCheck(t *testing.T) {
 	runWithEarlyCommit(t, prepareNothing, func(c *cluster, writer *instance) {
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		matchReadBack := c.matchHead(scenario.MethodGet, "b")
 		claim := writer.startTransaction(joinClosures(incrementValues("a"), insertValue("b", "rival")))
 		c.waitForMatch(prewrite)
-		readBacks := writer.HoldRequests(matchReadBack)
+		readBacks := writer.SuspendRequests(matchReadBack)
 		c.operator.commitValues("b=owner")
 		c.flushHead("b")
 		prewrite.ReleaseRequests()
@@ -97,8 +97,8 @@ func TestEarlyCommitIsAboveParticipantClock(t *testing.T) {
 func TestEarlyCommitWithUnconfirmedPrewriteHasUnknownOutcome(t *testing.T) {
 	runWithEarlyCommit(t, prepareNothing, func(c *cluster, writer *instance) {
 		matchPrewrite := c.matchHead(scenario.MethodPut, "b")
-		readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
-		prewrite := writer.HoldReplies(matchPrewrite)
+		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
+		prewrite := writer.SuspendReplies(matchPrewrite)
 		time.Sleep(time.Second / 2) // The writer extrapolates its base revision past the head's.
 		increment := writer.startTransaction(incrementValues("a", "b"))
 		c.waitForMatch(prewrite)
@@ -133,18 +133,18 @@ func TestRejectedCommitDoesNotApplyFromEarlyCopyLater(t *testing.T) {
 		c.operator.commitValues("a=taken")
 		var claim *call
 		var writer *instance
-		heldPuts := make(chan *scenario.Rule, 1)
+		suspendedPuts := make(chan *scenario.Rule, 1)
 		c.postWithoutCombiner(func(i *instance) {
 			writer = i
 			writer.requireValues("a=taken")
 			writer.beforeFlip <- func() {
 				time.Sleep(2 * scenario.RoundTrip) // The writer finds that there is no combiner.
 				<-startPointRead(writer, "a")      // A rejection without a PUT needs a current head.
-				heldPuts <- writer.HoldRequests(matchPut)
+				suspendedPuts <- writer.SuspendRequests(matchPut)
 			}
 			claim = writer.startTransaction(joinClosures(insertValue("a", "rejected"), putValues("b=1")))
 		}, withEarlyCommit).ReleaseRequests()
-		put := <-heldPuts
+		put := <-suspendedPuts
 		c.waitForMatch(put)
 		select {
 		case <-claim.done: // The PUTs are the Abort and the Resolve in the background, which a crash would lose.

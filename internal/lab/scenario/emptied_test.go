@@ -118,7 +118,7 @@ func TestOrphansOfMergedHeadAreReclaimed(t *testing.T) {
 			c.operator.commitValues("b=1")
 			flusher := c.openInstance()
 			view := flusher.loadView(makeInternalKey("b"))
-			nodePut := flusher.HoldRequests(scenario.MatchFirst(matchObjectPut))
+			nodePut := flusher.SuspendRequests(scenario.MatchFirst(matchObjectPut))
 			flusher.killProcess()
 			go func() { _ = flusher.flushView(view) }() // It fails when the test ends.
 			c.waitForMatch(nodePut)
@@ -168,7 +168,7 @@ func TestVerifyIsSafeBesideMerge(t *testing.T) {
 		runScenario(t, []string{"b"}, func(c *cluster) {
 			c.operator.commitValues("a=1", "b=1")
 			connection := scenario.NewConnection(c.store)
-			lateGets := connection.HoldRequests(c.matchHead(scenario.MethodGet, lateKey))
+			lateGets := connection.SuspendRequests(c.matchHead(scenario.MethodGet, lateKey))
 			reports := make(chan admin.VerifyReport, 1)
 			go func() {
 				report, _ := admin.VerifyDatabase(c.t.Context(), connection, admin.VerifyOptions{}) // An error leaves no partition.

@@ -20,19 +20,19 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// killFlusherOfSecret returns the rule that holds the node PUTs of a dead process.
+// killFlusherOfSecret returns the rule that suspends the node PUTs of a dead process.
 func (c *cluster) killFlusherOfSecret() *scenario.Rule {
 	flusher := c.openInstance()
 	flusher.commitValues("a=secret")
-	view, held := flusher.loadView(makeInternalKey("a")), flusher.HoldRequests(matchObjectPut)
+	view, suspended := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(matchObjectPut)
 	ctx, cancel := context.WithCancel(c.t.Context())
 	go func() { _ = flusher.flushView(view) }() // It never finishes.
-	c.waitForMatch(held)
-	held.StopMatching()
+	c.waitForMatch(suspended)
+	suspended.StopMatching()
 	flusher.FailRequests(scenario.MatchAll, objectstore.ErrRejected)
 	cancel()
 	_ = flusher.Close(ctx) // It reports the cancellation.
-	return held
+	return suspended
 }
 
 func TestNodeStoredAfterErasureIsSweptWithoutOperator(t *testing.T) {
@@ -46,13 +46,13 @@ func TestNodeStoredAfterErasureIsSweptWithoutOperator(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
-				held, eraser, startedAt := c.killFlusherOfSecret(), c.openInstance(), time.Now()
+				suspended, eraser, startedAt := c.killFlusherOfSecret(), c.openInstance(), time.Now()
 				c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
 				if test.isEraserClosed {
 					requireNoError(c.t, eraser.Close(c.t.Context()))
 				}
 				time.Sleep(test.lateness)
-				held.ReleaseRequests()
+				suspended.ReleaseRequests()
 				c.requireErasure(func() error {
 					for ; time.Since(startedAt) < test.deadline; time.Sleep(time.Minute) {
 						if test.isEraserClosed {

@@ -132,7 +132,7 @@ func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		uploadAndDie := func() {
 			writer := c.openInstance()
-			rule := writer.HoldRequests(c.matchHead(scenario.MethodPut, "c"))
+			rule := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "c"))
 			writer.startTransaction(putValues("c=" + largeSecret))
 			c.waitForMatch(rule)
 			writer.killProcess()
@@ -152,7 +152,7 @@ func TestErasureFindsNodesOfAbandonedAbsorb(t *testing.T) {
 	runScenario(t, []string{"c", "b"}, func(c *cluster) {
 		c.operator.commitValues("c=secret")
 		merger, upper := c.openInstance(), c.loadHead("c")
-		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }() // It is killed.
 		c.waitForMatch(absorb)
 		merger.killProcess()
@@ -167,11 +167,11 @@ func TestFlushThatResumesAfterErasureLeavesNothing(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		flusher, flushed := c.openInstance(), make(chan error, 1)
 		flusher.commitValues("a=secret")
-		view, held := flusher.loadView(makeInternalKey("a")), flusher.HoldRequests(matchObjectPut)
+		view, suspended := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(matchObjectPut)
 		go func() { flushed <- flusher.flushView(view) }()
-		c.waitForMatch(held)
+		c.waitForMatch(suspended)
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
-		held.ReleaseRequests()
+		suspended.ReleaseRequests()
 		c.requireErasure(func() error { return waitForChannel(c.t, "flush", flushed) })
 		requireEqual(c.t, "history", flusher.formatRemovals("a"), "erased,")
 	})
@@ -194,8 +194,8 @@ func TestWriterInDoubtIsNotToldThatItsErasedCommitFailed(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withLongExpiry)
 		pending := writer.pauseBeforeFlip(putValues("a/1=secret", "a/2=secret", "c=1"))
-		first, later := writer.holdFirstReply(c.matchHead(scenario.MethodPut, "a/1"))
-		reads := writer.HoldRequests(matchGet)
+		first, later := writer.suspendFirstReply(c.matchHead(scenario.MethodPut, "a/1"))
+		reads := writer.SuspendRequests(matchGet)
 		pending.resumeFlip()
 		c.waitForMatch(first)
 		c.requireErasure(func() error { return c.erasePrefix("a/") })
@@ -215,7 +215,7 @@ func TestPausedReaderDoesNotTakeErasedCommitRecordForAbort(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.commitWithoutResolving(putValues("a/1=1", "a/2=1", "c=1"), withLongExpiry)
 		reader, result := c.openInstance(), make(chan error, 1)
-		lookup := reader.HoldRequests(c.matchHead(scenario.MethodGet, "a/1"))
+		lookup := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "a/1"))
 		go func() {
 			_, err := reader.GetValue(c.t.Context(), "c")
 			result <- err
@@ -230,7 +230,7 @@ func TestPausedReaderDoesNotTakeErasedCommitRecordForAbort(t *testing.T) {
 func TestIntentThatLandsAfterErasureOfItsStatusIsAborted(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withLongExpiry)
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "c"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "c"))
 		writer.startTransaction(putValues("a/1=1", "a/2=1", "c=1"))
 		c.waitForMatch(prewrite)
 		writer.killProcess()

@@ -70,17 +70,17 @@ func TestWriterDiesAfterFlipWithIntentsOn30Keys(t *testing.T) {
 }
 
 // startAmbiguousClaim claims the slug a. The first PUT of the flip gets no reply,
-// and its resends and read-backs are held until the returned rule is released.
+// and its resends and read-backs are suspended until the returned rule is released.
 func startAmbiguousClaim(c *cluster, isApplied bool) (claim *call, flip, resends *scenario.Rule) {
 	c.t.Helper()
 	writer := c.openInstance()
 	claim = writer.pauseBeforeFlip(joinClosures(insertValue("a", "writer"), incrementValues("a1", "b")))
-	hold := writer.HoldRequests
+	suspend := writer.SuspendRequests
 	if isApplied {
-		hold = writer.HoldReplies
+		suspend = writer.SuspendReplies
 	}
-	flip = hold(scenario.MatchFirst(matchPut))
-	resends = writer.HoldRequests(scenario.MatchAll)
+	flip = suspend(scenario.MatchFirst(matchPut))
+	resends = writer.SuspendRequests(scenario.MatchAll)
 	claim.resumeFlip()
 	c.waitForMatch(flip)
 	time.Sleep(4 * scenario.RoundTrip)
@@ -176,16 +176,16 @@ func TestPausedWriterResumesAfterWatermarkPassed(t *testing.T) {
 
 // The watermark passes a Prewrite whose sender has no reply. It is sent again only if it left no write.
 func TestPrewriteBelowWatermarkIsAppliedOnce(t *testing.T) {
-	for name, hold := range map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{
-		"not applied": (*scenario.Connection).HoldRequests,
-		"applied":     (*scenario.Connection).HoldReplies,
+	for name, suspend := range map[string]func(*scenario.Connection, scenario.Matcher) *scenario.Rule{
+		"not applied": (*scenario.Connection).SuspendRequests,
+		"applied":     (*scenario.Connection).SuspendReplies,
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				writer := c.openInstance(withLongExpiry)
 				matchPrewrite := c.matchHead(scenario.MethodPut, "b")
-				readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
-				prewrite := hold(writer.Connection, matchPrewrite)
+				readBacks := writer.SuspendRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
+				prewrite := suspend(writer.Connection, matchPrewrite)
 				increment := writer.startTransaction(incrementValues("a1", "a2", "b"))
 				c.waitForMatch(prewrite)
 				c.advanceWatermark(c.loadHead("b"))
@@ -255,10 +255,10 @@ func TestReplayedPutsChangeNothing(t *testing.T) {
 func TestOutcomeOfAmbiguousPutSurvivesSplit(t *testing.T) {
 	runInBothPlacements(t, nil, func(c *cluster) {
 		writer := c.openInstance(withLongExpiry)
-		put := writer.HoldReplies(scenario.MatchFirst(c.matchHead(scenario.MethodPut, "b")))
+		put := writer.SuspendReplies(scenario.MatchFirst(c.matchHead(scenario.MethodPut, "b")))
 		increment := writer.startTransaction(incrementValues("b"))
 		c.waitForMatch(put)
-		readBacks := writer.HoldRequests(scenario.MatchAll)
+		readBacks := writer.SuspendRequests(scenario.MatchAll)
 		c.splitAt("b")
 		readBacks.ReleaseRequests()
 		increment.requireCommit()
@@ -270,7 +270,7 @@ func TestOutcomeOfAmbiguousPutSurvivesSplit(t *testing.T) {
 func TestCutOffWriterGetsRetryableError(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		_, err := writer.RunTransaction(c.t.Context(), incrementValues("a1", "a2", "b"))
 		requireErrorIs(c.t, err, ledger.ErrRetryable)
 		writer.killProcess()
@@ -285,8 +285,8 @@ func TestIntentOfAnotherPartDoesNotCompletePrewrite(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("b=0")
 		writer := c.openInstance(withLongExpiry, withDedicatedStatus)
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
-		gets := writer.HoldRequests(scenario.MatchAfter(matchPut, c.matchHead(scenario.MethodGet, "b")))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
+		gets := writer.SuspendRequests(scenario.MatchAfter(matchPut, c.matchHead(scenario.MethodGet, "b")))
 		commit := writer.startTransaction(putValues("a=1", "b=1"))
 		c.waitForMatch(prewrite)
 		c.mergeHead("b")

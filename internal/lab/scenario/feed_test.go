@@ -160,7 +160,7 @@ func TestFeedContinuesAfterItsNodesAreReclaimed(t *testing.T) {
 		c.flushHead("k")
 		reader := c.openInstance(func(settings *config.Config) { settings.CacheSize = 8 << 10 })
 		lastChild := c.loadHead("k").LiveRoot[len(c.loadHead("k").LiveRoot)-1].ID
-		rule := reader.HoldRequests(func(request scenario.Request) bool {
+		rule := reader.SuspendRequests(func(request scenario.Request) bool {
 			return request.Name == reader.getResolver().Partitions.Directory.Names.GetObjectName(lastChild)
 		})
 		getBatches := reader.startFeed(ledger.FeedOptions{})
@@ -250,7 +250,7 @@ func TestFeedStopsPollingAbandonedIntent(t *testing.T) {
 func TestStalledPartitionDelaysNoOtherChange(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		reader := c.openInstance()
-		rule := reader.HoldRequests(c.matchHead(scenario.MethodGet, "b"))
+		rule := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "b"))
 		getBatches := reader.startFeed(ledger.FeedOptions{})
 		getBatches(time.Second)
 		c.operator.commitValues("b=1")
@@ -287,7 +287,7 @@ func TestFeedContinuesAfterItsWallClockStepsBack(t *testing.T) {
 				return time.Now()
 			}
 		})
-		rule := reader.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+		rule := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "a"))
 		getBatches := reader.startFeed(ledger.FeedOptions{CheckpointInterval: 8 * time.Second})
 		getBatches(time.Until(stepTime))
 		rule.ReleaseRequests()

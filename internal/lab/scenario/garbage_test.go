@@ -15,11 +15,11 @@ func TestGarbageCollectionIsSafeBesidePausedFlush(t *testing.T) {
 		c.operator.commitValues("a=1")
 		flusher := c.openInstance()
 		view := flusher.loadView(makeInternalKey("a"))
-		install := flusher.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		install := flusher.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		result := make(chan error, 1)
 		go func() { result <- flusher.flushView(view) }()
 		c.waitForMatch(install)
-		polls := flusher.HoldRequests(c.matchHead(scenario.MethodGet, "a")) // They would make the flusher reclaim its node itself.
+		polls := flusher.SuspendRequests(c.matchHead(scenario.MethodGet, "a")) // They would make the flusher reclaim its node itself.
 		requireEqual(c.t, "reclaimedCount", c.collectGarbage().ReclaimedCount, 1)
 		install.ReleaseRequests()
 		polls.ReleaseRequests()
@@ -106,7 +106,7 @@ func TestConcurrentCollectionsCountObjectOnce(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		paused := c.openInstance().pauseBeforeFlip(putValues("a=" + largeValue))
 		collector := c.openInstance()
-		marker := collector.HoldRequests(matchObjectPut)
+		marker := collector.SuspendRequests(matchObjectPut)
 		reports := make(chan admin.GCReport, 1)
 		go func() {
 			report, err := admin.CollectGarbage(c.t.Context(), collector.DB, admin.GCOptions{Full: true})

@@ -31,7 +31,7 @@ func (c *cluster) scanHistoryDuringErasure(query ledger.HistoryQuery, value stri
 	firstRequests := probe.GetRequests(matchObjectGet)
 
 	reader, result := c.openInstance(), make(chan error, 1)
-	laterLeaves := reader.HoldRequests(func(request scenario.Request) bool {
+	laterLeaves := reader.SuspendRequests(func(request scenario.Request) bool {
 		return matchObjectGet(request) && !slices.ContainsFunc(firstRequests, func(first scenario.Request) bool { return first.Name == request.Name })
 	})
 	var versions []string
@@ -92,7 +92,7 @@ func (c *cluster) exportDuringTrim(versionCount int) (string, error) {
 	c.flushHead("a/1")
 	c.waitForReclaim()
 	exporter, result, leafName := c.openInstance(), make(chan error, 1), c.searchStore().ObjectNames["secret"]
-	laterLeaf := exporter.HoldRequests(func(request scenario.Request) bool { return request.Name == leafName })
+	laterLeaf := exporter.SuspendRequests(func(request scenario.Request) bool { return request.Name == leafName })
 	var output strings.Builder
 	go func() {
 		result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, &output, admin.ExportOptions{History: true}))

@@ -179,8 +179,8 @@ func TestFailedRepetitionRejectsLateOutbox(t *testing.T) {
 				if !skipsRun {
 					time.Sleep(time.Second)
 					c.markHot("a")
-					posts <- writer.HoldRequests(matchOutboxPut)
-					writer.HoldRequests(matchPut)
+					posts <- writer.SuspendRequests(matchOutboxPut)
+					writer.SuspendRequests(matchPut)
 				}
 				skipsRun = false
 				return withdrawCredit(tx)
@@ -217,7 +217,7 @@ func TestFailedRepetitionRejectsCallPausedInClosure(t *testing.T) {
 // pauseBeforeFirstRequest starts a call on a new instance. resumeCall delivers its requests, and returns its error.
 func (c *cluster) pauseBeforeFirstRequest(run closure, options []ledger.TransactionOption) (resumeCall func() error) {
 	writer := c.openInstance()
-	requests := writer.HoldRequests(scenario.MatchAll)
+	requests := writer.SuspendRequests(scenario.MatchAll)
 	paused := writer.startTransaction(run, options...)
 	c.waitForMatch(requests)
 	return func() error {
@@ -271,7 +271,7 @@ func TestSlowProcessesCommitAfterFailureInFastOne(t *testing.T) {
 func TestFailureWithoutStoredRefusalIsRetryable(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
-		writer.HoldRequests(matchPut)
+		writer.SuspendRequests(matchPut)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 		defer cancel()
 		_, err := writer.RunTransaction(ctx, declineCharge, withRecord("a/", "key")...)

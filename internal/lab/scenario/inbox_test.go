@@ -78,7 +78,7 @@ func TestSenderRecordsRejectionOfRequestInInbox(t *testing.T) {
 		writer.commitValues("a=1")
 		stopLoops := c.startClosedLoops(f.members, 1, incrementValues("a2"))
 		time.Sleep(2 * time.Second)
-		late := owner.HoldRequests(matchInbox)
+		late := owner.SuspendRequests(matchInbox)
 		stopLoops()
 		writer.requireFailure(ledger.ErrKeyExists, insertValue("a", "rejected"))
 		writer.requireEvent("combining:bypassed")
@@ -94,7 +94,7 @@ func TestMemberThatCombinesReturnsHeadAfterPartitionHeals(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
 		owner, combiner := f.selectRoles("a")
-		cut := combiner.holdCalls("")
+		cut := combiner.suspendCalls("")
 		combiner.commitValues("a=0")
 		c.editHead("a", func(h *head.Head) {
 			h.Load = head.Load{Group: 1, MeanInterval: 1, UpdatedAt: uint64(time.Now().UnixMicro())}

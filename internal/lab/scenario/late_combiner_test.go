@@ -15,14 +15,14 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// The combiner's PUTs are held for less than the time after which senders write the head themselves.
+// The combiner's PUTs are suspended for less than the time after which senders write the head themselves.
 func TestCommitBehindLatePostingIsRefusedBeforeItsPrewrite(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withCombining)
 		headPut := c.matchHead(scenario.MethodPut, "a")
 		combiner := c.electCombiner()
 		writer.commitValues("a/warm-up=1")
-		puts := combiner.HoldRequests(headPut)
+		puts := combiner.SuspendRequests(headPut)
 		late := writer.startTransaction(putValues("a/late=1", "b/late=1"))
 		time.Sleep(time.Second)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Second)
@@ -94,7 +94,7 @@ func TestFewSendersBypassCombinerOfLargeBusyHead(t *testing.T) {
 		headPut := c.matchHead(scenario.MethodPut, "a")
 		var puts []*scenario.Rule
 		for _, i := range append(senders, c.electCombiner()) {
-			puts = append(puts, i.HoldRequests(headPut))
+			puts = append(puts, i.SuspendRequests(headPut))
 		}
 		c.markHot("a")
 		commits := startOnEach(senders, incrementValues("a"))

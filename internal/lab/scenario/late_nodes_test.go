@@ -16,11 +16,11 @@ func TestMergeReclaimsErasedValuesBeforeFreeze(t *testing.T) {
 			runScenario(t, []string{"b"}, func(c *cluster) {
 				c.operator.commitValues(key + "=secret")
 				merger := c.openInstance()
-				nodePuts := merger.HoldRequests(matchObjectPut)
+				nodePuts := merger.SuspendRequests(matchObjectPut)
 				merged := merger.startBusyMerge("a", "b")
 				c.waitForMatch(nodePuts)
 				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), key) })
-				freeze := merger.HoldReplies(c.matchHead(scenario.MethodPut, "b"))
+				freeze := merger.SuspendReplies(c.matchHead(scenario.MethodPut, "b"))
 				nodePuts.ReleaseRequests()
 				c.requireErasure(func() (err error) {
 					select {
@@ -53,7 +53,7 @@ func TestCancelledEditReclaimsErasedValues(t *testing.T) {
 				manager, lower, upper := editor.getResolver().Partitions, editor.loadView(makeInternalKey("a")), editor.loadView(makeInternalKey("b"))
 				ctx, cancel := context.WithCancel(c.t.Context())
 				defer cancel()
-				held := editor.HoldRequests(matchObjectPut)
+				suspended := editor.SuspendRequests(matchObjectPut)
 				go func() {
 					if test.isMerge {
 						result <- manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
@@ -61,22 +61,22 @@ func TestCancelledEditReclaimsErasedValues(t *testing.T) {
 						result <- manager.FlushHead(ctx, upper, head.FlushPlan{Live: upper.Live})
 					}
 				}()
-				c.waitForMatch(held)
+				c.waitForMatch(suspended)
 				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
 				for _, request := range editor.GetRequests(matchObjectPut) {
 					_ = editor.ReplayRequest(request) // A hedged copy fails its precondition.
 				}
 				if test.hasStoredNodes {
 					headName := c.getHeadName("b")
-					headRequests := editor.HoldRequests(func(request scenario.Request) bool { return request.Name == headName })
-					held.ReleaseRequests()
-					held = headRequests
-					c.waitForMatch(held)
+					headRequests := editor.SuspendRequests(func(request scenario.Request) bool { return request.Name == headName })
+					suspended.ReleaseRequests()
+					suspended = headRequests
+					c.waitForMatch(suspended)
 				}
 				c.requireErasure(func() error {
 					cancel()
 					requireErrorIs(c.t, waitForChannel(c.t, "edit", result), context.Canceled)
-					held.ReleaseRequests()
+					suspended.ReleaseRequests()
 					time.Sleep(time.Minute)
 					return nil
 				})

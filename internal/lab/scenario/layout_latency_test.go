@@ -126,15 +126,15 @@ func TestSlowPutOfLargeNodeIsNotHedged(t *testing.T) {
 	})
 }
 
-// Each call that waits for a held GET occupies a handler. None of them counts as demand.
+// Each call that waits for a suspended GET occupies a handler. None of them counts as demand.
 func TestOwnerThatRefusesCallsSplitsHeadBelowTargetDemand(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		f := c.openFleet(2, withOwnerLayout(60))
 		owner, caller := f.selectRoles("a")
 		var e codec.Encoder
 		e.PutString(keyrange.TableNamespace)
-		heldName := owner.getResolver().Partitions.GetHeadName(keyrange.TableNamespace)
-		owner.HoldRequests(func(request scenario.Request) bool { return request.Name == heldName })
+		suspendedName := owner.getResolver().Partitions.GetHeadName(keyrange.TableNamespace)
+		owner.SuspendRequests(func(request scenario.Request) bool { return request.Name == suspendedName })
 		startCall := func() {
 			go func() { // It is refused, or ends with the test.
 				_, _ = caller.getMesh().CallMember(c.t.Context(), owner.getMesh().GetSelf(), peer.MethodFinishMerge, e.Bytes)

@@ -106,7 +106,7 @@ func TestReadThroughMailboxIsStrong(t *testing.T) {
 func TestCommitThroughMailboxAppliesOnceIfItsOwnerDies(t *testing.T) {
 	runCutScenario(t, func(f *cutFleet) {
 		f.stopLoops()
-		applied := f.owner.HoldReplies(f.matchHead(scenario.MethodPut, "a"))
+		applied := f.owner.SuspendReplies(f.matchHead(scenario.MethodPut, "a"))
 		running := f.caller.startTransaction(incrementValues("a/count"))
 		f.waitForMatch(applied)
 		f.owner.killMember()

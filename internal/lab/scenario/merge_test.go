@@ -37,12 +37,12 @@ func (c *cluster) requirePhase(start string, expected head.Phase) {
 // The count of PUTs to heads that a merger completes before it is paused.
 const afterFreeze, afterAbsorb = 1, 2
 
-// pauseMerge starts to merge the partition of key on a new instance. Its remaining PUTs to heads are held.
+// pauseMerge starts to merge the partition of key on a new instance. Its remaining PUTs to heads are suspended.
 func (c *cluster) pauseMerge(key string, putCount int) *scenario.Rule {
 	c.t.Helper()
 	merger := c.openInstance()
 	view := merger.loadView(makeInternalKey(key))
-	rule := merger.HoldRequests(func(request scenario.Request) bool {
+	rule := merger.SuspendRequests(func(request scenario.Request) bool {
 		if !matchPut(request) || !strings.Contains(request.Name, "/heads/") {
 			return false
 		}
@@ -147,8 +147,8 @@ func TestCommitWhoseReplyIsLostBeforeMergeAppliesOnce(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
 		matchCommit := c.matchHead(scenario.MethodPut, "b")
-		readBacks := writer.HoldRequests(scenario.MatchAfter(matchCommit, matchGet))
-		writer.HoldReplies(matchCommit)
+		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchCommit, matchGet))
+		writer.SuspendReplies(matchCommit)
 		increment := writer.startTransaction(incrementValues("b"))
 		c.waitForMatch(readBacks)
 		c.mergeHead("b")
@@ -242,8 +242,8 @@ func TestIntentIsNotExtendedAfterMergeOfTwoParticipants(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance(withLongExpiry)
 		var names []string
-		holdUpload := func(index int) *scenario.Rule {
-			return writer.HoldRequests(func(request scenario.Request) bool {
+		suspendUpload := func(index int) *scenario.Rule {
+			return writer.SuspendRequests(func(request scenario.Request) bool {
 				if matchObjectPut(request) && !slices.Contains(names, request.Name) {
 					names = append(names, request.Name)
 				}
@@ -251,7 +251,7 @@ func TestIntentIsNotExtendedAfterMergeOfTwoParticipants(t *testing.T) {
 			})
 		}
 		// Each Prewrite follows the upload of its value.
-		uploads := []*scenario.Rule{holdUpload(0), holdUpload(1)}
+		uploads := []*scenario.Rule{suspendUpload(0), suspendUpload(1)}
 		write := writer.startTransaction(putValues("a="+largeValue, "b="+largeValue, "c1=1", "c2=1"))
 		c.waitForMatch(uploads[1])
 		c.mergeHead("b")
@@ -292,7 +292,7 @@ func TestHeadWithIntentDoesNotFreeze(t *testing.T) {
 func (c *cluster) splitWithoutCreating() {
 	c.t.Helper()
 	splitter, parentName := c.openInstance(), c.getHeadName("b")
-	splitter.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != parentName })
+	splitter.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name != parentName })
 	separators := []string{makeInternalKey("c"), makeInternalKey("d")}
 	requireNoError(c.t, splitter.getResolver().Partitions.SplitHead(c.t.Context(), splitter.loadView(makeInternalKey("b")), separators))
 }
@@ -382,11 +382,11 @@ func TestFrozenHeadDoesNotAnchorReadTransaction(t *testing.T) {
 		c.pauseMerge("b", afterFreeze)
 		var lowerGets *scenario.Rule
 		overwrite := runOnFirstRun(func() {
-			lowerGets = reader.HoldRequests(matchLowerGet)
+			lowerGets = reader.SuspendRequests(matchLowerGet)
 			c.operator.commitValues("b=new")
 			c.operator.commitValues("c=new")
 		})
-		keepFrozen := c.operator.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		keepFrozen := c.operator.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		defer keepFrozen.StopMatching()
 		var values string
 		requireNoError(c.t, reader.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
@@ -429,8 +429,8 @@ func TestFlushWhoseReplyIsLostBeforeMergeKeepsItsNodes(t *testing.T) {
 			c.operator.commitValues("b2=1")
 			flusher, matchInstall := c.openInstance(), c.matchHead(scenario.MethodPut, "b")
 			view := flusher.loadView(makeInternalKey("b"))
-			readBacks := flusher.HoldRequests(scenario.MatchAfter(matchInstall, matchGet))
-			flusher.HoldReplies(matchInstall)
+			readBacks := flusher.SuspendRequests(scenario.MatchAfter(matchInstall, matchGet))
+			flusher.SuspendReplies(matchInstall)
 			result := make(chan error, 1)
 			go func() { result <- flusher.flushView(view) }()
 			c.waitForMatch(readBacks)

@@ -217,7 +217,7 @@ func TestRewriteKeepsIntentWhosePrewriteWasRepeated(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=0")
 		writer := c.openInstance()
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		rewrite := writer.startTransaction(joinClosures(appendSuffix("a", "1"), putValues("a2=1"), insertValue("b", "1")))
 		c.waitForMatch(prewrite)
 		c.advanceWatermark(c.loadHead("b"))

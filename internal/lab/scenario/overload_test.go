@@ -143,7 +143,7 @@ func TestCommitBehindBacklogIsRefusedBeforeItIsInDoubt(t *testing.T) {
 		f := c.openFleet(3)
 		ranked := f.rankMembers("a")
 		ranked[1].commitValues("a=0")
-		puts := ranked[0].HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		puts := ranked[0].SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		var backlog sync.WaitGroup
 		for index := range 20 {
 			backlog.Go(func() { ranked[1].commitValues(fmt.Sprint("a/", index, "=1")) })

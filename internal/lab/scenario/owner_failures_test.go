@@ -85,7 +85,7 @@ func TestOwnerResignsOnlyIfWholeStoreIsSilent(t *testing.T) {
 		requireEqual(c.t, "resignations", owner.getCounter("peer.health:resigned"), 0)
 
 		slowHead.StopMatching()
-		owner.HoldRequests(scenario.MatchAll)
+		owner.SuspendRequests(scenario.MatchAll)
 		caller.requireValues("a=1")
 		requireEqual(c.t, "resignations", owner.getCounter("peer.health:resigned"), 1)
 		requireEqual(c.t, "count of head GETs", len(caller.GetRequests(c.matchHead(scenario.MethodGet, "a"))), 0)
@@ -131,7 +131,7 @@ func TestJoiningInstanceReadsFewHeadsFromStore(t *testing.T) {
 		f := c.openFleet(1)
 		c.operator.commitValues("a=1")
 		joiner := f.openMember()
-		joining := joiner.HoldRequests(matchPut)
+		joining := joiner.SuspendRequests(matchPut)
 		var results []<-chan string
 		for range 100 {
 			results = append(results, joiner.startReading("a"))

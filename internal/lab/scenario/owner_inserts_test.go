@@ -80,7 +80,7 @@ func TestOwnerSearchesForPrewrittenInsertDuringItsPut(t *testing.T) {
 
 func TestNodeGetOfInsertDelaysNoOtherCommit(t *testing.T) {
 	runWithUncachedLeaves(t, func(c *cluster, owner, caller *member) {
-		nodeGet := owner.HoldRequests(matchObjectGet)
+		nodeGet := owner.SuspendRequests(matchObjectGet)
 		insert := caller.startTransaction(insertValue("a-10", "second"))
 		<-nodeGet.GetMatched()
 		caller.requireCommitWithin(2, putValues("a=1"))

@@ -78,7 +78,7 @@ func TestOnlyOwnerTakesOverMerge(t *testing.T) {
 		f := c.openFleet(3)
 		owner, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
-		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
 		caller.commitValues("b2=1")

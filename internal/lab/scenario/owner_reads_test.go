@@ -85,7 +85,7 @@ func TestLatePartialViewDoesNotCountAsLaterRead(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		_, caller := c.openFleet(3).selectRoles("a-key", "b-key")
 		c.operator.commitValues("a-key=1", "b-key=1")
-		first, second := caller.holdCallReplies("a-key"), caller.holdCalls("b-key")
+		first, second := caller.suspendCallReplies("a-key"), caller.suspendCalls("b-key")
 		result := caller.startReading("a-key", "b-key")
 		waitForChannel(c.t, "reply", first.matched)
 		c.operator.commitValues("a-key=2", "b-key=2")

@@ -40,7 +40,7 @@ func TestFlushThatOutlastsItsClaimIsNotRepeated(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		owner, caller := c.openFleet(3).selectRoles("a")
 		stopLoops := c.startClosedLoops([]*member{caller}, 1, incrementValues("a"))
-		nodePuts := owner.HoldRequests(matchObjectPut)
+		nodePuts := owner.SuspendRequests(matchObjectPut)
 		caller.commitValues(formatKeys("a/%d="+strings.Repeat("v", 4000), 30)...)
 		c.waitForMatch(nodePuts)
 		time.Sleep(7 * time.Second)

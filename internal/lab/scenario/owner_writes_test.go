@@ -57,7 +57,7 @@ func TestCallerRecordsRejectionOfRequestThatItHasForwarded(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		owner, caller := c.openFleet(3).selectRoles("a")
 		caller.commitValues("a=1")
-		late := caller.holdCalls("rejected")
+		late := caller.suspendCalls("rejected")
 		_, err := caller.startTransaction(insertValue("a", "rejected")).waitForResult()
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
 		owner.commitValues("a=" + absent)
@@ -84,11 +84,11 @@ func TestCommitAppliesOnceIfOwnerDies(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
 		runScenario(t, threePartitions, func(c *cluster) {
 			owner, caller := c.openFleet(3).selectRoles("a")
-			hold := owner.HoldRequests
+			suspend := owner.SuspendRequests
 			if isApplied {
-				hold = owner.HoldReplies
+				suspend = owner.SuspendReplies
 			}
-			put := hold(c.matchHead(scenario.MethodPut, "a"))
+			put := suspend(c.matchHead(scenario.MethodPut, "a"))
 			started := caller.startTransaction(incrementValues("a"))
 			c.waitForMatch(put)
 			owner.killMember()
@@ -127,7 +127,7 @@ func TestRequestIsNotSettledByRevisionBeforeThatOfItsCaller(t *testing.T) {
 			key, resolver := makeInternalKey("a"), caller.getResolver()
 			owner.loadView(key)
 			// A partial view evicts an earlier revision from the cache, so that revision has to arrive after it.
-			staleReply, laterGets := caller.holdFirstReply(c.matchHead(scenario.MethodGet, "a"))
+			staleReply, laterGets := caller.suspendFirstReply(c.matchHead(scenario.MethodGet, "a"))
 			loadErrors := make(chan error, 1)
 			go func() {
 				loadErrors <- getError(resolver.Partitions.LoadHead(c.t.Context(), key, resolver.Partitions.RequireFresh()))
@@ -242,11 +242,11 @@ func TestWriterFinishesMergeOfWhichItHasOnlyAPartialView(t *testing.T) {
 		f := c.openFleet(3)
 		_, caller := f.selectRoles("b")
 		merger, view := c.openInstance(), c.loadHead("b")
-		absorb := merger.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), view) }() // It ends with the test.
 		c.waitForMatch(absorb)
 		// The caller is left without an owner after that one has refused the request.
-		refusal := caller.holdCallReplies("written")
+		refusal := caller.suspendCallReplies("written")
 		write := caller.startTransaction(putValues("b2=written"))
 		waitForChannel(c.t, "reply", refusal.matched)
 		caller.getMesh().Resign()
@@ -300,7 +300,7 @@ func TestPlanReplacesOutdatedHeads(t *testing.T) {
 				owner, caller := c.openFleet(3).selectRoles("a")
 				owner.loadView(makeInternalKey("a"))
 				splitter, view := c.openInstance(), caller.loadView(makeInternalKey("a"))
-				split := splitter.HoldReplies(scenario.MatchAfter(c.matchHead(scenario.MethodPut, "a"), scenario.MatchAll))
+				split := splitter.SuspendReplies(scenario.MatchAfter(c.matchHead(scenario.MethodPut, "a"), scenario.MatchAll))
 				go func() {
 					_ = splitter.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{makeInternalKey("a5")})
 				}() // It ends with the test.

@@ -25,7 +25,7 @@ type fleet struct {
 	members []*member
 }
 
-// member is an instance in peer mode. It is the transport of that instance, and can hold and repeat its calls.
+// member is an instance in peer mode. It is the transport of that instance, and can suspend and repeat its calls.
 type member struct {
 	*instance
 	*memnet.Node
@@ -97,21 +97,21 @@ func (m *member) killMember() {
 	m.KillNode()
 }
 
-// callRule holds the calls that contain a text, or their replies. Pings pass.
+// callRule suspends the calls that contain a text, or their replies. Pings pass.
 type callRule struct {
 	text              []byte
-	holdsReply        bool
+	suspendsReply     bool
 	matchOnce         sync.Once
 	matched, released chan struct{}
 }
 
-// holdCalls delivers matching calls at releaseCalls, even if their callers have stopped waiting.
-func (m *member) holdCalls(text string) *callRule { return m.addCallRule(text, false) }
+// suspendCalls delivers matching calls at releaseCalls, even if their callers have stopped waiting.
+func (m *member) suspendCalls(text string) *callRule { return m.addCallRule(text, false) }
 
-func (m *member) holdCallReplies(text string) *callRule { return m.addCallRule(text, true) }
+func (m *member) suspendCallReplies(text string) *callRule { return m.addCallRule(text, true) }
 
-func (m *member) addCallRule(text string, holdsReply bool) *callRule {
-	rule := &callRule{text: []byte(text), holdsReply: holdsReply, matched: make(chan struct{}), released: make(chan struct{})}
+func (m *member) addCallRule(text string, suspendsReply bool) *callRule {
+	rule := &callRule{text: []byte(text), suspendsReply: suspendsReply, matched: make(chan struct{}), released: make(chan struct{})}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.rules = append(m.rules, rule)
@@ -122,7 +122,7 @@ func (r *callRule) releaseCalls() { close(r.released) }
 
 func (m *member) waitForRelease(rules []*callRule, request []byte, isReply bool) {
 	for _, rule := range rules {
-		if rule.holdsReply == isReply && bytes.Contains(request, rule.text) {
+		if rule.suspendsReply == isReply && bytes.Contains(request, rule.text) {
 			rule.matchOnce.Do(func() { close(rule.matched) })
 			select {
 			case <-rule.released:

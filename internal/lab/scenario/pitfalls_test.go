@@ -26,7 +26,7 @@ func TestCleanupAfterUnknownOutcomeKeepsCommittedData(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
 		paused := writer.pauseBeforeFlip(putValues("a1=1", "a2="+largeValue, "b="+largeValue))
-		replies := writer.HoldReplies(scenario.MatchAll)
+		replies := writer.SuspendReplies(scenario.MatchAll)
 		paused.resumeFlip()
 		c.waitForMatch(replies)
 		paused.cancelForToken()
@@ -77,7 +77,7 @@ func TestStalledCreateOfHeadDoesNotReplaceLaterRevision(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		splitter := c.openInstance()
 		view := splitter.loadView(makeInternalKey("b"))
-		create := splitter.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.ETag == objectstore.NoETag })
+		create := splitter.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.ETag == objectstore.NoETag })
 		requireNoError(c.t, splitter.getResolver().Partitions.SplitHead(c.t.Context(), view, []string{makeInternalKey("b")}))
 		c.waitForMatch(create)
 		c.openInstance().commitValues("b=1")
@@ -98,12 +98,12 @@ func startPointRead(i *instance, key string) <-chan string {
 	return result
 }
 
-// startSlowRead reads a=1, and holds the reply while a=2 is committed.
+// startSlowRead reads a=1, and suspends the reply while a=2 is committed.
 func startSlowRead(c *cluster, reader *instance) (result <-chan string, reply *scenario.Rule) {
 	c.t.Helper()
 	reader.requireValues("a=" + absent)
 	c.operator.commitValues("a=1")
-	reply, hedges := reader.holdFirstReply(matchGet)
+	reply, hedges := reader.suspendFirstReply(matchGet)
 	result = startPointRead(reader, "a")
 	c.waitForMatch(reply)
 	c.operator.commitValues("a=2")
@@ -144,7 +144,7 @@ func TestIntentOfEarlierAttemptDoesNotCountForRetry(t *testing.T) {
 		paused := writer.pauseBeforeFlip(func(tx *ledger.Tx) error { return putValues("a1=x", "a2=x", destination+"=x")(tx) })
 		_, _, err := c.operator.getResolver().AbortAttempt(c.t.Context(), c.loadHead("b").Intents[0].Attempt)
 		requireNoError(c.t, err)
-		writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		destination = "c"
 		paused.resumeFlip().requireCommit()
 		requireEqual(c.t, "intentCount", len(c.loadHead("b").Intents), 1)
@@ -179,7 +179,7 @@ func TestIndexLookupAgreesWithRecordAtEveryStepOfCommit(t *testing.T) {
 		writer := c.openInstance(withLongExpiry)
 		paused := writer.pauseBeforeFlip(putValues("a/red="+absent, "a/green=b", "b=green"))
 		requireEqual(c.t, "lookup before the flip", c.openInstance().lookUpIndex(), "a/red=red")
-		resolves := writer.holdResolves()
+		resolves := writer.suspendResolves()
 		paused.resumeFlip().requireCommit()
 		requireEqual(c.t, "lookup after the flip", c.openInstance().lookUpIndex(), "a/green=green")
 		resolves.ReleaseRequests()

@@ -38,7 +38,7 @@ func TestMoveOfBusyHeadStartsNoLastingRace(t *testing.T) {
 
 func TestOwnerWithFaultyStoreConnectionLosesItsHead(t *testing.T) {
 	for name, injectFault := range map[string]func(owner *member){
-		"PUTs get no reply":    func(owner *member) { owner.HoldRequests(matchPut) },
+		"PUTs get no reply":    func(owner *member) { owner.SuspendRequests(matchPut) },
 		"all replies are late": func(owner *member) { owner.DelayReplies(scenario.MatchAll, 500*time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,7 +20,7 @@ func TestQueuedTransactionDoesNotWaitForCombiner(t *testing.T) {
 				combiner.commitValues("a=rival")
 				c.markHot("a")
 			} else {
-				writer.HoldRequests(matchOutboxPut)
+				writer.SuspendRequests(matchOutboxPut)
 			}
 			lastRunAt = time.Now()
 			return err

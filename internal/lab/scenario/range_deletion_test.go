@@ -30,7 +30,7 @@ func TestRangeDeletionReadsTheSameBeforeAndAfterCompaction(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
 		first := writer.commitValues("a1=1", "a2=1", "b1=1", "b2=1", "c1=1", "c2=1")
-		holds := []*scenario.Rule{writer.HoldRequests(matchObjectPut), c.operator.HoldRequests(matchObjectPut)}
+		rules := []*scenario.Rule{writer.SuspendRequests(matchObjectPut), c.operator.SuspendRequests(matchObjectPut)}
 		writer.commitTransaction(joinClosures(deleteRange("a2", "c2"), insertValue("b1", "2")))
 		writer.commitTransaction(insertValue("b2", "3"))
 		last := writer.commitTransaction(deleteRange("b2", "c2"))
@@ -44,8 +44,8 @@ func TestRangeDeletionReadsTheSameBeforeAndAfterCompaction(t *testing.T) {
 		}
 		export := checkReads()
 		requireEqual(c.t, "pending deletions", len(c.loadHead("b1").RangeDeletions), 2)
-		for _, hold := range holds {
-			hold.ReleaseRequests()
+		for _, rule := range rules {
+			rule.ReleaseRequests()
 		}
 		time.Sleep(time.Minute)
 		requireEqual(c.t, "pending deletions", len(c.loadHead("b1").RangeDeletions), 0)
@@ -80,7 +80,7 @@ func TestRangeDeletionInvalidatesRead(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		deleter := c.openInstance()
 		deleter.commitValues("a=1")
-		deleter.HoldRequests(matchObjectPut)
+		deleter.SuspendRequests(matchObjectPut)
 		deleteSource := runOnFirstRun(func() { deleter.commitTransaction(deleteRange("a", "b")) })
 		c.operator.commitTransaction(joinClosures(copyValue("a", "c"), func(*ledger.Tx) error {
 			deleteSource()
@@ -96,9 +96,9 @@ func TestRangeDeletionKeepsIdempotencyRecordsAndReadsNoNode(t *testing.T) {
 		c.operator.commitTransaction(putValues(formatKeys("a%03d=1", 300)...), options...)
 		c.compactDatabase()
 		deleter := c.openInstance()
-		held := deleter.HoldRequests(func(request scenario.Request) bool { return strings.Contains(request.Name, "/objects/") })
+		suspended := deleter.SuspendRequests(func(request scenario.Request) bool { return strings.Contains(request.Name, "/objects/") })
 		deleter.commitTransaction(deleteRange("a", "b"))
-		held.ReleaseRequests()
+		suspended.ReleaseRequests()
 		time.Sleep(time.Minute)
 		requireEqual(c.t, "isReplay", deleter.commitTransaction(putValues("a=2"), options...).IsReplay, true)
 		requireEqual(c.t, "scan", deleter.scanDatabase(), "")

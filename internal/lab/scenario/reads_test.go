@@ -50,7 +50,7 @@ func TestSecondPassLooksUpPendingStatusAgain(t *testing.T) {
 		c.operator.commitValues("a=1", "b=1")
 		writer := c.openInstance(withDedicatedStatus, withLongExpiry)
 		paused := writer.pauseBeforeFlip(putValues("a=2", "b=2"))
-		writer.holdResolves()
+		writer.suspendResolves()
 		result := c.openInstance().readInTurn([]string{"a", "b"}, runAfterFirstRead(func() { paused.resumeFlip().requireCommit() }))
 		requireEqual(c.t, "result", result, "a=2 b=2")
 	})
@@ -78,7 +78,7 @@ func TestSecondPassDetectsKeyThatWasCreatedAndDeleted(t *testing.T) {
 			switch readCount {
 			case 1:
 				c.operator.commitValues("a=2", "b=2")
-				secondPass = reader.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+				secondPass = reader.SuspendRequests(c.matchHead(scenario.MethodGet, "a"))
 			case 2:
 				c.operator.commitValues("a="+absent, "b="+absent)
 				secondPass.ReleaseRequests()
@@ -139,7 +139,7 @@ func TestStatusIsReadFromHeadThatOwnsPrimaryKeyNow(t *testing.T) {
 		reader := c.openInstance()
 		reader.requireValues("a=" + absent)
 		c.splitAt("b3")
-		writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		paused.resumeFlip().requireCommit()
 		requireEqual(c.t, "runCount", paused.runCount, 1)
 		reader.requireValues("a=1", "b5=1")

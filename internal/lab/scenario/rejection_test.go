@@ -141,7 +141,7 @@ func TestRejectionAfterUnansweredPutHasUnknownOutcome(t *testing.T) {
 func TestRejectionAfterStoredPostingHasUnknownOutcome(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer, combiner := c.openEarlyWriter()
-		combined := combiner.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		combined := combiner.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		first := writer.startTransaction(putValues("a=1"))
 		c.waitForMatch(combined)
 		writer.FailRequests(matchPut, objectstore.ErrRejected)

@@ -20,15 +20,15 @@ import (
 func TestReadSeesWholeCommitAfterMergeAndSplitOfTwoParticipants(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer, matchPrewrite := c.openInstance(withLongExpiry), c.matchHead(scenario.MethodPut, "b")
-		readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, matchGet))
-		heldPut := writer.HoldRequests(matchPrewrite)
+		readBacks := writer.SuspendRequests(scenario.MatchAfter(matchPrewrite, matchGet))
+		suspendedPut := writer.SuspendRequests(matchPrewrite)
 		write := writer.startTransaction(putValues("a=1", "b1=1", "c1=1", "c2=1"))
 		c.waitForMatch(readBacks)
 		c.mergeHead("b")
 		requireEqual(c.t, "intentCount", len(c.loadHead("b1").Intents), 1)
 		commit := runOnFirstRun(func() {
 			c.splitAt("b0")
-			heldPut.ReleaseRequests()
+			suspendedPut.ReleaseRequests()
 			readBacks.ReleaseRequests()
 			write.requireCommit()
 		})

@@ -22,7 +22,7 @@ func runWithRepair(t *testing.T, script func(c *cluster, writer *instance)) {
 // commitWithStaleRead commits run. Another instance commits b=x before the first prewrite on b arrives.
 func (c *cluster) commitWithStaleRead(writer *instance, run closure) {
 	c.t.Helper()
-	prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+	prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 	started := writer.startTransaction(run)
 	c.waitForMatch(prewrite)
 	c.operator.commitValues("b=x")
@@ -83,7 +83,7 @@ func TestRerunWithOtherReadsStartsNewAttempt(t *testing.T) {
 
 func TestAbortedAttemptIsNotRepaired(t *testing.T) {
 	runWithRepair(t, func(c *cluster, writer *instance) {
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		started := writer.startTransaction(joinClosures(appendSuffix("a", "1"), appendSuffix("b", "1")))
 		c.waitForMatch(prewrite)
 		time.Sleep(2 * scenario.RoundTrip)
@@ -99,14 +99,14 @@ func TestAbortedAttemptIsNotRepaired(t *testing.T) {
 // that runs blockingRun, commits, and leaves its intent.
 func (c *cluster) commitBehindBlocker(writer *instance, blockingRun closure) {
 	c.t.Helper()
-	prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+	prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 	started := writer.startTransaction(joinClosures(appendSuffix("a", "1"), appendSuffix("b", "1")))
 	c.waitForMatch(prewrite)
 	blocker := c.openInstance(withLongExpiry, withClockOffset(-time.Second)) // Older, so that it is not wounded.
 	paused := blocker.pauseBeforeFlip(joinClosures(blockingRun, putValues("c=x", "c1=x")))
 	prewrite.ReleaseRequests()
 	time.Sleep(4 * scenario.RoundTrip)
-	blocker.holdResolves()
+	blocker.suspendResolves()
 	paused.resumeFlip().requireCommit()
 	started.requireCommit()
 }

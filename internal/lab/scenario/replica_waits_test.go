@@ -62,7 +62,7 @@ func TestLateNotificationEndsNoWaitWithReplacedValue(t *testing.T) {
 		time.Sleep(time.Second)
 		c.operator.commitValues("a1=first")
 		waitForChannel(c.t, "wake-up", values)
-		late := f.lower.holdCalls("done")
+		late := f.lower.suspendCalls("done")
 		c.operator.commitValues("a1=done")
 		waitForChannel(c.t, "notification", late.matched)
 		c.operator.commitValues("a1=replaced")
@@ -82,9 +82,9 @@ func TestLateViewOfReplicaEndsNoWaitWithReplacedValue(t *testing.T) {
 		time.Sleep(time.Second)
 		c.operator.commitValues("a1=first")
 		waitForChannel(c.t, "wake-up", values)
-		defer f.lower.HoldRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
+		defer f.lower.SuspendRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
 		bounds := makeInternalKey("a5")
-		request, reply := f.lower.holdCalls(bounds), f.lower.holdCallReplies(bounds)
+		request, reply := f.lower.suspendCalls(bounds), f.lower.suspendCallReplies(bounds)
 		waitForChannel(c.t, "call to the owner", request.matched)
 		c.operator.commitValues("a1=done")
 		request.releaseCalls()
@@ -102,7 +102,7 @@ func TestWaitAtReplicaEndsAfterBoundedDelay(t *testing.T) {
 	for name, fault := range map[string]func(f *replicaFleet){
 		"dead replica":      func(f *replicaFleet) { f.lower.killMember() },
 		"dead owner":        func(f *replicaFleet) { f.owner.killMember() },
-		"lost notification": func(f *replicaFleet) { f.lower.holdCalls("done") },
+		"lost notification": func(f *replicaFleet) { f.lower.suspendCalls("done") },
 		"split":             func(f *replicaFleet) { f.splitAt("a2") },
 		"moved slice": func(f *replicaFleet) {
 			f.assignSlices(f.upper, f.lower)
@@ -126,7 +126,7 @@ func TestNextReplicaFindsChangeThatItsPredecessorHasNotDelivered(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openReplicaFleet()
 		results := f.caller.startWaiting("a1")
-		renewal, lost := f.caller.holdCalls(makeInternalKey("a5")), f.lower.holdCalls("done")
+		renewal, lost := f.caller.suspendCalls(makeInternalKey("a5")), f.lower.suspendCalls("done")
 		waitForChannel(c.t, "renewal", renewal.matched)
 		c.operator.commitValues("a1=done")
 		waitForChannel(c.t, "notification", lost.matched)
@@ -230,7 +230,7 @@ func TestWaitUsesNoBatchThatWasSentBeforeIt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openReplicaFleet()
 		c.operator.commitValues("a1=done")
-		reply := f.caller.holdCallReplies(makeInternalKey("a1"))
+		reply := f.caller.suspendCallReplies(makeInternalKey("a1"))
 		f.caller.followKey("a1")
 		waitForChannel(c.t, "reply of the replica", reply.matched)
 		c.operator.commitValues("a1=replaced")

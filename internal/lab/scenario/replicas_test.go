@@ -117,8 +117,8 @@ func TestReplicaAnswersNoReadFromEarlierCallToOwner(t *testing.T) {
 		f := c.openReplicaFleet()
 		f.owner.commitValues("a1=1")
 		f.caller.requireValues("a1=1")
-		defer f.lower.HoldRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
-		earlier := f.lower.holdCallReplies("a2-first")
+		defer f.lower.SuspendRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
+		earlier := f.lower.suspendCallReplies("a2-first")
 		f.caller.startReading("a2-first")
 		waitForChannel(c.t, "reply of the owner", earlier.matched)
 		f.owner.commitValues("a1=2")
@@ -133,7 +133,7 @@ func TestReplicaReadsStoreIfOwnerIsLate(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openReplicaFleet()
 		f.caller.requireValues("a1=" + absent)
-		defer f.lower.holdCalls(makeInternalKey("a5")).releaseCalls()
+		defer f.lower.suspendCalls(makeInternalKey("a5")).releaseCalls()
 		for _, pair := range []string{"a1=1", "a1=2"} {
 			c.operator.commitValues(pair)
 			f.caller.requireValues(pair)
@@ -147,8 +147,8 @@ func TestLateReadIsHedgedToAnotherMember(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		f := c.openReplicaFleet()
 		c.operator.commitValues("a1=1")
-		defer f.lower.holdCalls(makeInternalKey("a5")).releaseCalls()
-		defer f.lower.HoldRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
+		defer f.lower.suspendCalls(makeInternalKey("a5")).releaseCalls()
+		defer f.lower.SuspendRequests(c.matchHead(scenario.MethodGet, "a")).ReleaseRequests()
 		f.caller.requireValues("a7=" + absent) // It loads the directory.
 		startedAt := time.Now()
 		f.caller.requireValues("a1=1")

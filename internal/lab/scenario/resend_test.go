@@ -19,12 +19,12 @@ func TestPrewriteBelowWatermarkIsAppliedOnceAfterSplitOrAbort(t *testing.T) {
 						writer = c.openInstance()
 					}
 					matchPrewrite := c.matchHead(scenario.MethodPut, "b")
-					readBacks := writer.HoldRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
-					hold := writer.HoldRequests
+					readBacks := writer.SuspendRequests(scenario.MatchAfter(matchPrewrite, c.matchHead(scenario.MethodGet, "b")))
+					suspend := writer.SuspendRequests
 					if isApplied {
-						hold = writer.HoldReplies
+						suspend = writer.SuspendReplies
 					}
-					prewrite := hold(matchPrewrite)
+					prewrite := suspend(matchPrewrite)
 					call := writer.startTransaction(joinClosures(incrementValues("a1", "a2"), func(tx *ledger.Tx) error {
 						if _, err := readValue(tx, "b"); err != nil {
 							return err

@@ -29,7 +29,7 @@ func TestGarbageCollectionReclaimsReusedObjectOfKilledFlushInIdlePartition(t *te
 	for _, isFull := range []bool{false, true} {
 		runCoarseScenario(t, func(c *cluster) {
 			flusher, _ := openWithSpare(c)
-			startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
+			startSuspendedFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 			flusher.requireEvent("maintenance:reused")
 			flusher.killProcess()
 			report, err := admin.CollectGarbage(c.t.Context(), c.operator.DB, admin.GCOptions{Full: isFull})
@@ -56,7 +56,7 @@ func TestReusingFlushLosesToConcurrentEdit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCoarseScenario(t, func(c *cluster) {
 				flusher, _ := openWithSpare(c)
-				finishFlush := startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
+				finishFlush := startSuspendedFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 				flusher.requireEvent("maintenance:reused")
 				runEdit(c)
 				finishFlush()
@@ -81,7 +81,7 @@ func TestStaleSweepOfMergedHeadKeepsObjectThatAbsorberReuses(t *testing.T) {
 		stale := c.loadHead("x")
 		c.mergeHead("m")
 		c.waitForReclaim()
-		finishFlush := startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
+		finishFlush := startSuspendedFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.requireEvent("maintenance:reused")
 		sweeper := sweep.NewSweeper(c.openInstance().getResolver().Partitions, sweep.InstanceCheckCount)
 		requireNoError(c.t, getError(sweeper.SweepHead(c.t.Context(), stale, true)))
@@ -105,7 +105,7 @@ func TestErasureReclaimsNodeThatReplacesSpareDuringSweep(t *testing.T) {
 			flusher.flushValue("y", "2")
 			c.waitForReclaim()
 			flusher.commitValues("z=secret")
-			view, nodePut := flusher.loadView(makeInternalKey("z")), flusher.HoldRequests(matchObjectPut)
+			view, nodePut := flusher.loadView(makeInternalKey("z")), flusher.SuspendRequests(matchObjectPut)
 			go func() { _ = flusher.flushLiveBuffer(view) }() // It is killed.
 			c.waitForMatch(nodePut)
 			flusher.killProcess()
@@ -114,7 +114,7 @@ func TestErasureReclaimsNodeThatReplacesSpareDuringSweep(t *testing.T) {
 			if isMerged {
 				c.mergeHead("m")
 			}
-			markerPut := c.operator.HoldRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name == latePut.Name })
+			markerPut := c.operator.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && request.Name == latePut.Name })
 			erased := make(chan error, 1)
 			go func() { erased <- c.operator.EraseKey(c.t.Context(), "z") }()
 			c.waitForMatch(markerPut)

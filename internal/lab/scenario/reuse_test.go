@@ -42,10 +42,10 @@ func openWithSpare(c *cluster) (flusher *instance, stale *partition.View) {
 	return flusher, stale
 }
 
-// startHeldFlush commits c=3, and flushes that up to the first request that match selects.
-func startHeldFlush(c *cluster, flusher *instance, match scenario.Matcher) (finishFlush func()) {
+// startSuspendedFlush commits c=3, and flushes that up to the first request that match selects.
+func startSuspendedFlush(c *cluster, flusher *instance, match scenario.Matcher) (finishFlush func()) {
 	flusher.commitValues("c=3")
-	view, rule, result := flusher.loadView(makeInternalKey("a")), flusher.HoldRequests(match), make(chan error, 1)
+	view, rule, result := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(match), make(chan error, 1)
 	go func() { result <- flusher.flushLiveBuffer(view) }()
 	c.waitForMatch(rule)
 	return func() {
@@ -106,10 +106,10 @@ func TestLateReclamationKeepsNodeInReusedObject(t *testing.T) {
 func TestGarbageCollectionKeepsReusedObjectOfFlushInProgress(t *testing.T) {
 	runCoarseScenario(t, func(c *cluster) {
 		flusher, _ := openWithSpare(c)
-		finishFlush := startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
+		finishFlush := startSuspendedFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.requireEvent("maintenance:reused")
 		// The flush installs its node while the collection is about to raise the horizon above it.
-		horizonPut, collected := c.operator.HoldRequests(c.matchHead(scenario.MethodPut, "a")), make(chan error, 1)
+		horizonPut, collected := c.operator.SuspendRequests(c.matchHead(scenario.MethodPut, "a")), make(chan error, 1)
 		go func() {
 			collected <- getError(admin.CollectGarbage(c.t.Context(), c.operator.DB, admin.GCOptions{Full: true}))
 		}()
@@ -126,7 +126,7 @@ func TestGarbageCollectionKeepsReusedObjectOfFlushInProgress(t *testing.T) {
 func TestFlushSucceedsAfterItsSpareWasReclaimed(t *testing.T) {
 	runCoarseScenario(t, func(c *cluster) {
 		flusher, _ := openWithSpare(c)
-		finishFlush := startHeldFlush(c, flusher, matchObjectPut)
+		finishFlush := startSuspendedFlush(c, flusher, matchObjectPut)
 		requireEqual(c.t, "reclaimedCount", c.collectGarbage().ReclaimedCount, 1)
 		finishFlush()
 		requireEqual(c.t, "bufferedCount", len(c.loadHead("a").Live), 0)
@@ -138,7 +138,7 @@ func TestFlushSucceedsAfterItsSpareWasReclaimed(t *testing.T) {
 func TestNodeOfKilledFlushInReusedObjectIsReclaimed(t *testing.T) {
 	runCoarseScenario(t, func(c *cluster) {
 		flusher, _ := openWithSpare(c)
-		startHeldFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
+		startSuspendedFlush(c, flusher, c.matchHead(scenario.MethodPut, "a"))
 		flusher.killProcess()
 		view := c.loadHead("a")
 		isMarked, _, err := c.operator.getResolver().Partitions.Objects.ReclaimGarbage(c.t.Context(), view, view.Head.Garbage[0].ID)

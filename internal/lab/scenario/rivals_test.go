@@ -55,7 +55,7 @@ func TestPrewriteOfRacerResolvesOnlyEndedRivals(t *testing.T) {
 		pending := c.pauseRacer(c.openInstance(withLongExpiry), 1)
 		winner := c.openInstance(withLongExpiry)
 		committed := c.pauseRacer(winner, 2)
-		winner.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		winner.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		committed.resumeFlip().requireCommit()
 		c.openInstance().pauseBeforeFlip(rewriteAndInsert(3))
 		view := c.loadHead("b")

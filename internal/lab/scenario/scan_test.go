@@ -26,7 +26,7 @@ func TestScanResumesAtItsNextKeyAfterSplitAndReclaimedNode(t *testing.T) {
 		root := c.loadHead("a").LiveRoot
 		reader := c.openInstance()
 		lastNodeName := reader.getResolver().Partitions.Directory.Names.GetObjectName(root[len(root)-1].ID)
-		lastNodeGet := reader.HoldRequests(func(request scenario.Request) bool { return request.Name == lastNodeName })
+		lastNodeGet := reader.SuspendRequests(func(request scenario.Request) bool { return request.Name == lastNodeName })
 
 		var keys []string
 		for entry, err := range reader.ScanEntries(c.t.Context(), ledger.Query{Prefix: "a"}) {

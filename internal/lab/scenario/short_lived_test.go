@@ -61,7 +61,7 @@ func TestWriteWaitsForSlowFlushOfFullHead(t *testing.T) {
 func (c *cluster) fillHeadWithoutFlushing() {
 	for index := 0; c.loadHead("a").GetWriteSize() <= 8*smallFlushSize; index++ {
 		writer := c.openInstance()
-		writer.HoldRequests(matchObjectPut)
+		writer.SuspendRequests(matchObjectPut)
 		writer.commitValues(fmt.Sprintf("a%d=%s", index, mediumValue))
 		writer.killProcess()
 		time.Sleep(time.Second)

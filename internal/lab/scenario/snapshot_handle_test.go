@@ -67,7 +67,7 @@ func TestSnapshotHandleOutlastsFailedRead(t *testing.T) {
 		snapshot := reader.openSnapshot()
 		c.operator.commitValues("a=2", "b=2")
 		c.compactDatabase()
-		outage := reader.HoldRequests(scenario.MatchAll)
+		outage := reader.SuspendRequests(scenario.MatchAll)
 		_, err := snapshot.GetValue("a")
 		requireErrorIs(c.t, err, ledger.ErrRetryable)
 		_, err = reader.OpenSnapshot(c.t.Context())

@@ -57,7 +57,7 @@ func TestDedicatedStatusPlacesNoIntentOnBusyKey(t *testing.T) {
 func TestDedicatedStatusMovesToKeyAtFirstBlock(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		writer := c.openInstance(withDedicatedStatus)
-		prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		second := writer.startTransaction(incrementValues("a"))
 		c.waitForMatch(prewrite)
 		first := c.openInstance(withDedicatedStatus).pauseBeforeFlip(incrementValues("a"))
@@ -80,7 +80,7 @@ func TestBlockedCommitWithoutReadsTakesLocksOnlyAgainstReaders(t *testing.T) {
 			first := c.openInstance(withDedicatedStatus).pauseBeforeFlip(incrementValues("a"))
 			oldest.resumeFlip()
 			time.Sleep(time.Second)
-			retry := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+			retry := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 			first.resumeFlip().requireCommit()
 			c.waitForMatch(retry)
 			c.openInstance(withDedicatedStatus).pauseBeforeFlip(run)

@@ -304,15 +304,15 @@ func (c *call) cancelForToken() string {
 	return unknown.Token
 }
 
-// holdFirstReply holds the reply to the first matching request, and the later matching requests.
-func (i *instance) holdFirstReply(match scenario.Matcher) (first, later *scenario.Rule) {
-	return i.HoldReplies(scenario.MatchFirst(match)), i.HoldRequests(match)
+// suspendFirstReply suspends the reply to the first matching request, and the later matching requests.
+func (i *instance) suspendFirstReply(match scenario.Matcher) (first, later *scenario.Rule) {
+	return i.SuspendReplies(scenario.MatchFirst(match)), i.SuspendRequests(match)
 }
 
-// holdResolves drops the PUTs that follow the next one, which is a paused call's flip.
-func (i *instance) holdResolves() *scenario.Rule {
+// suspendResolves drops the PUTs that follow the next one, which is a paused call's flip.
+func (i *instance) suspendResolves() *scenario.Rule {
 	var flipName string
-	return i.HoldRequests(func(request scenario.Request) bool {
+	return i.SuspendRequests(func(request scenario.Request) bool {
 		if flipName == "" && matchPut(request) {
 			flipName = request.Name
 		}
@@ -325,7 +325,7 @@ func (c *cluster) commitWithoutResolving(run closure, options ...ledger.Option) 
 	c.t.Helper()
 	writer := c.openInstance(options...)
 	paused := writer.pauseBeforeFlip(run)
-	writer.holdResolves()
+	writer.suspendResolves()
 	commit := paused.resumeFlip().requireCommit()
 	writer.killProcess()
 	if c.countIntents() == 0 {

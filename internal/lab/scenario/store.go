@@ -1,5 +1,5 @@
 // Package scenario provides an object store whose individual requests a test can
-// hold, drop, fail, delay and replay. Its tests script exact schedules of the
+// suspend, drop, fail, delay and replay. Its tests script exact schedules of the
 // commit protocol against the real library, in the virtual time of testing/synctest.
 package scenario
 
@@ -13,7 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-// RoundTrip is the latency of a request that no rule holds. The request takes effect halfway.
+// RoundTrip is the latency of a request that no rule suspends. The request takes effect halfway.
 const RoundTrip = 50 * time.Millisecond
 
 // Method is the type of a Request.
@@ -84,31 +84,31 @@ var _ objectstore.Store = (*Connection)(nil)
 // NewConnection returns a Connection to store, which must not block.
 func NewConnection(store objectstore.Store) *Connection { return &Connection{store: store} }
 
-// Rule holds the requests that it matches, or their replies. Without a call of
+// Rule suspends the requests that it matches, or their replies. Without a call of
 // ReleaseRequests they are lost. The earliest matching rule takes a request.
 type Rule struct {
 	connection *Connection
 	match      Matcher
-	// holdsReply means that a request takes effect before it is held.
-	holdsReply bool
+	// suspendsReply means that a request takes effect before it is suspended.
+	suspendsReply bool
 	// err, if set, is what the caller receives instead of waiting.
 	err error
-	// delay, if set, is how long each reply is held.
+	// delay, if set, is how long each reply is suspended.
 	delay time.Duration
 
 	// Connection.mutex guards these fields.
 	isReleased bool
-	held       []func()
+	suspended  []func()
 	matched    chan struct{}
 }
 
-// HoldRequests keeps matching requests from taking effect until ReleaseRequests. They
+// SuspendRequests keeps matching requests from taking effect until ReleaseRequests. They
 // take effect then even if their callers have stopped waiting.
-func (c *Connection) HoldRequests(match Matcher) *Rule { return c.addRule(&Rule{match: match}) }
+func (c *Connection) SuspendRequests(match Matcher) *Rule { return c.addRule(&Rule{match: match}) }
 
-// HoldReplies lets matching requests take effect, and keeps their replies until ReleaseRequests.
-func (c *Connection) HoldReplies(match Matcher) *Rule {
-	return c.addRule(&Rule{match: match, holdsReply: true})
+// SuspendReplies lets matching requests take effect, and keeps their replies until ReleaseRequests.
+func (c *Connection) SuspendReplies(match Matcher) *Rule {
+	return c.addRule(&Rule{match: match, suspendsReply: true})
 }
 
 // DelayReplies lets matching requests take effect, and adds delay to their round trips.
@@ -116,14 +116,14 @@ func (c *Connection) DelayReplies(match Matcher, delay time.Duration) *Rule {
 	return c.addRule(&Rule{match: match, delay: delay})
 }
 
-// FailRequests is HoldRequests whose callers receive err.
+// FailRequests is SuspendRequests whose callers receive err.
 func (c *Connection) FailRequests(match Matcher, err error) *Rule {
 	return c.addRule(&Rule{match: match, err: err})
 }
 
 // FailReplies lets matching requests take effect, and returns err to their callers.
 func (c *Connection) FailReplies(match Matcher, err error) *Rule {
-	return c.addRule(&Rule{match: match, holdsReply: true, err: err})
+	return c.addRule(&Rule{match: match, suspendsReply: true, err: err})
 }
 
 func (c *Connection) addRule(rule *Rule) *Rule {
@@ -134,10 +134,10 @@ func (c *Connection) addRule(rule *Rule) *Rule {
 	return rule
 }
 
-// GetMatched returns a channel that is closed once the rule holds a request or a reply.
+// GetMatched returns a channel that is closed once the rule suspends a request or a reply.
 func (r *Rule) GetMatched() <-chan struct{} { return r.matched }
 
-// StopMatching lets later requests pass. Those that the rule has matched stay held.
+// StopMatching lets later requests pass. Those that the rule has matched stay suspended.
 func (r *Rule) StopMatching() {
 	c := r.connection
 	c.mutex.Lock()
@@ -145,23 +145,23 @@ func (r *Rule) StopMatching() {
 	c.rules = slices.DeleteFunc(c.rules, func(other *Rule) bool { return other == r })
 }
 
-// ReleaseRequests stops the rule and delivers what it holds, in order of arrival.
+// ReleaseRequests stops the rule and delivers what it suspends, in order of arrival.
 func (r *Rule) ReleaseRequests() {
 	r.StopMatching()
 	r.connection.mutex.Lock()
-	held := r.held
-	r.held, r.isReleased = nil, true
+	suspended := r.suspended
+	r.suspended, r.isReleased = nil, true
 	r.connection.mutex.Unlock()
-	for _, deliver := range held {
+	for _, deliver := range suspended {
 		deliver()
 	}
 }
 
-func (r *Rule) holdDelivery(deliver func()) {
+func (r *Rule) suspendDelivery(deliver func()) {
 	r.connection.mutex.Lock()
 	isReleased := r.isReleased
 	if !isReleased {
-		if r.held = append(r.held, deliver); len(r.held) == 1 {
+		if r.suspended = append(r.suspended, deliver); len(r.suspended) == 1 {
 			close(r.matched)
 		}
 	}
@@ -226,11 +226,11 @@ func (c *Connection) sendRequest(ctx context.Context, request Request) reply {
 	case rule.delay > 0:
 		replies <- c.applyRequest(request)
 		_ = background.SleepFor(ctx, rule.delay) // The last SleepFor reports a cancellation.
-	case rule.holdsReply:
+	case rule.suspendsReply:
 		result := c.applyRequest(request)
-		rule.holdDelivery(func() { replies <- result })
+		rule.suspendDelivery(func() { replies <- result })
 	default:
-		rule.holdDelivery(func() { replies <- c.applyRequest(request) })
+		rule.suspendDelivery(func() { replies <- c.applyRequest(request) })
 	}
 	var result reply
 	if rule != nil && rule.err != nil {

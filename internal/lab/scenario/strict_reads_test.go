@@ -73,7 +73,7 @@ func TestRangeReadFollowsRealTimeAtAnyClockOffset(t *testing.T) {
 	runWithEachRangeReader(t, func(c *cluster, readRange rangeReader) {
 		c.operator.commitValues("a=owner")
 		reader := c.openInstance()
-		slowGet := reader.HoldRequests(c.matchHead(scenario.MethodGet, "b"))
+		slowGet := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "b"))
 		waitForEntries := reader.startRangeRead(readRange, ledger.Query{})
 		c.waitForMatch(slowGet)
 		c.openInstance(withFastClock).commitValues("a=" + absent)
@@ -88,7 +88,7 @@ func TestListingIsStrictUpToItsPartitionLimit(t *testing.T) {
 	runScenario(t, separators, func(c *cluster) {
 		c.operator.commitValues("a=owner")
 		reader := c.openInstance()
-		slowGet := reader.HoldRequests(c.matchHead(scenario.MethodGet, "c"))
+		slowGet := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "c"))
 		waitForEntries := reader.startRangeRead(rangeReaders["ListPage"], ledger.Query{})
 		c.waitForMatch(slowGet)
 		c.openInstance(withFastClock).commitValues("a=" + absent)
@@ -120,7 +120,7 @@ func TestCursorExcludesLaterCommitsBelowItsTimestamp(t *testing.T) {
 				time.Sleep(time.Second) // The listing advances only the clock of an idle head.
 				c.operator.commitValues("a1=old", "a2=old", "a3=old")
 				reader, writer := c.openInstance(), c.openInstance(withSlowClock)
-				advance := reader.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+				advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 				waitForEntries := reader.startRangeRead(rangeReaders["ListPage"], ledger.Query{})
 				c.waitForMatch(advance)
 				c.operator.commitValues("a3=new")
@@ -145,11 +145,11 @@ func TestCursorExcludesLaterRangeDeletionBelowItsTimestamp(t *testing.T) {
 			time.Sleep(time.Second) // The listing advances only the clock of an idle head.
 			c.operator.commitValues("a1=old")
 			reader, deleter := c.openInstance(), c.openInstance(withSlowClock)
-			advance := reader.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+			advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 			waitForEntries := reader.startRangeRead(rangeReaders["ListPage"], ledger.Query{})
 			c.waitForMatch(advance)
 			if !isCompacted {
-				deleter.HoldRequests(matchObjectPut)
+				deleter.SuspendRequests(matchObjectPut)
 			}
 			deleter.commitTransaction(deleteRange("b", "c"))
 			time.Sleep(10 * scenario.RoundTrip)
@@ -221,17 +221,17 @@ func TestCursorStaysSmallBesideManyIntents(t *testing.T) {
 	})
 }
 
-// holdSecondGet holds the GETs of key's head that follow the first, which has no cached ETag.
-func (c *cluster) holdSecondGet(reader *instance, key string) *scenario.Rule {
+// suspendSecondGet suspends the GETs of key's head that follow the first, which has no cached ETag.
+func (c *cluster) suspendSecondGet(reader *instance, key string) *scenario.Rule {
 	matchHead := c.matchHead(scenario.MethodGet, key)
-	return reader.HoldRequests(func(request scenario.Request) bool { return matchHead(request) && request.ETag != objectstore.NoETag })
+	return reader.SuspendRequests(func(request scenario.Request) bool { return matchHead(request) && request.ETag != objectstore.NoETag })
 }
 
 func TestCutRejectsVersionThatFollowsIt(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a=owner")
 		reader := c.openInstance()
-		secondGet, advance := c.holdSecondGet(reader, "b"), reader.HoldRequests(matchPut) // The result of that PUT is a sample too.
+		secondGet, advance := c.suspendSecondGet(reader, "b"), reader.SuspendRequests(matchPut) // The result of that PUT is a sample too.
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
 		c.waitForMatch(secondGet)
 		c.operator.commitValues("a=" + absent)
@@ -249,7 +249,7 @@ func TestCutRejectsIntentThatCommitsDuringItsLookups(t *testing.T) {
 		release := c.openInstance(withLongExpiry).pauseBeforeFlip(putValues("a1="+absent, "b1=1", "b2=1"))
 		claim := c.openInstance(withLongExpiry).pauseBeforeFlip(putValues("a2=owner", "c1=1", "c2=1"))
 		reader := c.openInstance()
-		slowLookup := reader.HoldRequests(c.matchHead(scenario.MethodGet, "c"))
+		slowLookup := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "c"))
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{End: "b0"})
 		c.waitForMatch(slowLookup)
 		release.resumeFlip().requireCommit()
@@ -447,7 +447,7 @@ func TestPausedReaderDelaysWritersBrieflyAndReadsOneState(t *testing.T) {
 			next, err := head.DecodeAnyHead(request.Body)
 			return err == nil && len(next.Intents) > 0
 		}
-		pause := reader.HoldRequests(scenario.MatchAfter(matchBarrier, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
+		pause := reader.SuspendRequests(scenario.MatchAfter(matchBarrier, func(request scenario.Request) bool { return matchGet(request) && !matchA(request) }))
 		// Each cut outlasts the interval between the combiner's PUTs, so that none succeeds without barriers.
 		reader.DelayReplies(matchGet, 3*scenario.RoundTrip)
 		waitForEntries := reader.startRangeRead(rangeReaders["ScanEntries"], ledger.Query{})
@@ -550,14 +550,14 @@ func TestConsumerMissesNoAppendBelowCommittedIntent(t *testing.T) {
 		t.Run(expected, func(t *testing.T) {
 			runWithEachRangeReader(t, func(c *cluster, readRange rangeReader) {
 				writer := c.openInstance(withSlowClock, withLongExpiry)
-				prewrite := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+				prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 				slow := writer.startTransaction(joinClosures(appendValue("a/log", "slow"), putValues("b1=1", "b2=1")))
 				c.waitForMatch(prewrite)
 				c.commitWithoutResolving(joinClosures(appendValue("a/log", "fast"), putValues("c1=1", "c2=1")), withLongExpiry)
 				consumer := &logConsumer{instance: c.openInstance(), readRange: readRange}
 				waitForPage := func() {}
 				if isBeforePut {
-					advance, waitForEntries := consumer.HoldRequests(matchPut), consumer.startPage()
+					advance, waitForEntries := consumer.SuspendRequests(matchPut), consumer.startPage()
 					c.waitForMatch(advance)
 					waitForPage = func() { advance.ReleaseRequests(); waitForEntries() }
 				} else {
@@ -579,7 +579,7 @@ func TestConsumerRereadsIfAppendCommitsBeforeItsPush(t *testing.T) {
 		slow := writer.pauseBeforeFlip(appendValue("a/log", "slow"))
 		c.operator.commitTransaction(appendValue("a/log", "fast"))
 		consumer := &logConsumer{instance: c.openInstance(), readRange: readRange}
-		push, waitForPage := consumer.HoldRequests(matchPut), consumer.startPage()
+		push, waitForPage := consumer.SuspendRequests(matchPut), consumer.startPage()
 		c.waitForMatch(push)
 		slow.resumeFlip().requireCommit()
 		push.ReleaseRequests()

@@ -64,7 +64,7 @@ func TestSubscribedWaitEndsAfterBoundedDelay(t *testing.T) {
 	for name, change := range map[string]func(c *cluster, owner, caller *member){
 		"store-only writer": func(c *cluster, _, _ *member) { c.operator.commitValues("a5=done") },
 		"lost notification": func(_ *cluster, owner, _ *member) {
-			owner.holdCalls("")
+			owner.suspendCalls("")
 			owner.commitValues("a5=done")
 		},
 		"dead owner": func(c *cluster, owner, _ *member) {
@@ -72,7 +72,7 @@ func TestSubscribedWaitEndsAfterBoundedDelay(t *testing.T) {
 			c.operator.commitValues("a5=done")
 		},
 		"flush": func(c *cluster, owner, _ *member) {
-			defer owner.HoldRequests(matchGet).ReleaseRequests()
+			defer owner.SuspendRequests(matchGet).ReleaseRequests()
 			c.operator.commitValues("a5=done")
 			c.flushHead("a5")
 		},
@@ -84,7 +84,7 @@ func TestSubscribedWaitEndsAfterBoundedDelay(t *testing.T) {
 		"unresolved intent": func(c *cluster, _, _ *member) {
 			writer := c.openInstance(withLongExpiry)
 			writer.beforeFlip <- func() {
-				writer.HoldRequests(c.matchHead(scenario.MethodPut, "a5"))
+				writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a5"))
 				time.Sleep(3 * time.Second)
 			}
 			writer.commitValues("a5=done", "b=1", "b2=1")

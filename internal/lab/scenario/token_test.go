@@ -14,16 +14,16 @@ import (
 )
 
 // leaveInDoubt returns the token of a call that ended while its flip was in flight,
-// and the rule that holds the flip or its reply. The instance sends nothing more.
+// and the rule that suspends the flip or its reply. The instance sends nothing more.
 func (c *cluster) leaveInDoubt(isApplied bool, run closure, options ...ledger.TransactionOption) (string, *scenario.Rule) {
 	c.t.Helper()
 	writer := c.openInstance(withLongExpiry)
 	paused := writer.pauseBeforeFlip(run, options...)
-	hold := writer.HoldRequests
+	suspend := writer.SuspendRequests
 	if isApplied {
-		hold = writer.HoldReplies
+		suspend = writer.SuspendReplies
 	}
-	flip := hold(scenario.MatchFirst(matchPut))
+	flip := suspend(scenario.MatchFirst(matchPut))
 	writer.killProcess()
 	paused.resumeFlip()
 	c.waitForMatch(flip)

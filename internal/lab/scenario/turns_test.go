@@ -151,7 +151,7 @@ func TestClosureNeverReadsPredictedSum(t *testing.T) {
 		first, second := writer.startTransaction(rewriteCounters("a")), writer.startTransaction(rewriteCounters("a"))
 		first.requireCommit()
 		second.requireCommit()
-		put := writer.HoldRequests(matchPut)
+		put := writer.SuspendRequests(matchPut)
 		add := writer.startTransaction(incrementValues("a"))
 		<-put.GetMatched()
 		c.operator.commitValues("a=100")

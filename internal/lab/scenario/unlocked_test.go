@@ -67,7 +67,7 @@ func TestUnlockedReadsAllowNoWriteSkew(t *testing.T) {
 		c.markShared("a")
 		first, second := c.openInstance(), c.openInstance()
 		// The first call has read c, and its prewrite is in flight when the second reads a.
-		prewrite := first.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		prewrite := first.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		firstCall := first.startTransaction(copyValue("c", "a"))
 		c.waitForMatch(prewrite)
 		secondCall := second.pauseBeforeFlip(copyValue("a", "c"))
@@ -176,7 +176,7 @@ func TestHistoryIncludesVersionStackedAfterItsHeadWasRead(t *testing.T) {
 		c.extendReservation("c")
 		first := c.openInstance(withLongExpiry).pauseBeforeFlip(joinClosures(copyValue("c"), putValues("a=first")))
 		reader := c.openInstance()
-		validation := reader.HoldRequests(c.matchHead(scenario.MethodGet, "c"))
+		validation := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "c"))
 		history := make(chan string, 1)
 		go func() {
 			entries, _ := collectEntries(reader.ScanHistory(c.t.Context(), "a", ledger.HistoryQuery{}))

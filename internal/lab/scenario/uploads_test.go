@@ -14,7 +14,7 @@ var heldValue = strings.Repeat("v", 1<<20)
 func TestLargeValueIsUploadedOnceAcrossWatermarksAndAttempts(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
-		upload := writer.HoldReplies(matchObjectPut)
+		upload := writer.SuspendReplies(matchObjectPut)
 		started := writer.startTransaction(joinClosures(copyValue("a", "a1", "a2"), putValues("b="+heldValue)))
 		c.waitForMatch(upload)
 		c.operator.commitValues("a=new")
@@ -37,7 +37,7 @@ func TestLargeValueIsUploadedOnceAcrossWatermarksAndAttempts(t *testing.T) {
 func TestValueThatLostItsHoldIsUploadedAgain(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		writer := c.openInstance()
-		uploads := writer.HoldReplies(matchObjectPut)
+		uploads := writer.SuspendReplies(matchObjectPut)
 		started := writer.startTransaction(putValues("a="+heldValue, "b="+heldValue))
 		c.waitForMatch(uploads)
 		c.splitAt("b")
@@ -55,7 +55,7 @@ func TestHeldValueOfAttemptInDoubtIsKept(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		writer := c.openInstance()
 		paused := writer.pauseBeforeFlip(putValues("a=" + heldValue))
-		replies := writer.HoldReplies(scenario.MatchAll)
+		replies := writer.SuspendReplies(scenario.MatchAll)
 		paused.resumeFlip()
 		c.waitForMatch(replies)
 		paused.cancelForToken()

@@ -151,10 +151,10 @@ func TestInsertFindsKeyInTree(t *testing.T) {
 func TestInsertFindsKeyFlushedAfterItsHeadWasRead(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		claimant := c.openInstance()
-		prewrite := claimant.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		prewrite := claimant.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		claim := claimant.startTransaction(joinClosures(insertValue("a", "second"), putValues("b1=x", "b2=x")))
 		c.waitForMatch(prewrite)
-		readBacks := claimant.HoldRequests(matchGet)
+		readBacks := claimant.SuspendRequests(matchGet)
 		c.operator.commitTransaction(insertValue("a", "first"))
 		c.flushHead("a")
 		prewrite.ReleaseRequests()
@@ -205,14 +205,14 @@ func TestRejectionThatDependsOnUnstoredWriteIsNotReported(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer := c.openInstance()
 		match := c.matchHead(scenario.MethodPut, "a")
-		earlier := writer.HoldRequests(match)
+		earlier := writer.SuspendRequests(match)
 		filler := writer.startTransaction(putValues("a0=x"))
 		c.waitForMatch(earlier)
 		first := writer.startTransaction(joinClosures(copyValue("a2"), insertValue("a1", "first")))
 		time.Sleep(2 * scenario.RoundTrip)
 		second := writer.startTransaction(insertValue("a1", "second"))
 		time.Sleep(2 * scenario.RoundTrip)
-		batch := writer.HoldRequests(match)
+		batch := writer.SuspendRequests(match)
 		earlier.ReleaseRequests()
 		filler.requireCommit()
 		c.waitForMatch(batch)
@@ -231,7 +231,7 @@ func TestOperationsOnOneKeyStayTogetherAcrossSplit(t *testing.T) {
 	runInBothPlacements(t, nil, func(c *cluster) {
 		writer := c.openInstance()
 		writer.requireValues("b=" + absent)
-		load, hedges := writer.holdFirstReply(c.matchHead(scenario.MethodGet, "b"))
+		load, hedges := writer.suspendFirstReply(c.matchHead(scenario.MethodGet, "b"))
 		adds := writer.startTransaction(incrementValues(slices.Repeat([]string{"b"}, addCount)...))
 		c.waitForMatch(load)
 		c.splitAt("b")
@@ -245,7 +245,7 @@ func TestOperationsOnOneKeyStayTogetherAcrossSplit(t *testing.T) {
 func TestRequestThatSpansSplitIsRefusedWhole(t *testing.T) {
 	runInBothPlacements(t, nil, func(c *cluster) {
 		writer := c.openInstance()
-		put := writer.HoldRequests(c.matchHead(scenario.MethodPut, "a"))
+		put := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
 		increment := writer.startTransaction(incrementValues("a", "b"))
 		c.waitForMatch(put)
 		c.splitAt("b")

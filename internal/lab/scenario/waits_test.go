@@ -190,7 +190,7 @@ func TestWaitsOnStalledPartitionBlockNoOthers(t *testing.T) {
 				waiter = c.openFleet(1).members[0].instance
 			}
 			time.Sleep(5 * time.Second)
-			stalled := waiter.HoldRequests(c.matchHead(scenario.MethodGet, "a"))
+			stalled := waiter.SuspendRequests(c.matchHead(scenario.MethodGet, "a"))
 			delayed := waiter.startWaiting(keys...)
 			c.requireWakeUps(waiter.startWaiting("b"), 1, 3*time.Second)
 			c.requireWakeUps(delayed, 0, time.Minute)

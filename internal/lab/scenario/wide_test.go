@@ -21,7 +21,7 @@ func putWideValues(value string) closure {
 func TestWideDeadlockEndsWithoutTimeout(t *testing.T) {
 	runInBothPlacements(t, widePartitions, func(c *cluster) {
 		older, younger := c.openInstance(), c.openInstance()
-		prewrite := older.HoldRequests(c.matchHead(scenario.MethodPut, "b"))
+		prewrite := older.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 		first := older.startTransaction(putWideValues("old"))
 		c.waitForMatch(prewrite)
 		time.Sleep(2 * scenario.RoundTrip)
@@ -40,7 +40,7 @@ func TestWideDeadlockEndsWithoutTimeout(t *testing.T) {
 func TestWideAttemptThatWaitsForNobodyIsNotWoundedAtOnce(t *testing.T) {
 	runInBothPlacements(t, widePartitions, func(c *cluster) {
 		older := c.openInstance()
-		prewrites := older.HoldRequests(matchPut)
+		prewrites := older.SuspendRequests(matchPut)
 		first := older.startTransaction(putValues("a=old"))
 		c.waitForMatch(prewrites)
 		second := c.openInstance().pauseBeforeFlip(putWideValues("young"))

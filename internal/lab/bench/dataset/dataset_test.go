@@ -11,7 +11,7 @@ import (
 
 const testEndTime = 1_800_000_000_000_000
 
-func TestPartitionsHoldTheAnnouncedRecordsInKeyOrder(t *testing.T) {
+func TestPartitionsContainTheAnnouncedRecordsInKeyOrder(t *testing.T) {
 	for _, recordCount := range []int{0, 40_000, 100_000} {
 		d := NewDataset(Parameters{Seed: 7, OrgCount: 40, RecordCount: recordCount, EventCount: 300, SlugPartitionCount: 9, EndTime: testEndTime})
 		values, versionCount, previousKey := map[string]string{}, 0, ""
