@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -71,12 +72,14 @@ func (w *watchWorkload) startLoad(ctx context.Context, d *driver) {
 // That timestamp is chosen before the commit's PUT.
 func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, arrival time.Duration, watch watchOperation) {
 	org, deadline := &w.orgs[watch.Org], d.endTime.Add(watchGracePeriod)
+	waitStart, errorCount, lastErrorText := time.Now(), 0, ""
 	for ctx.Err() == nil && time.Now().Before(deadline) {
 		response := d.pool.sendOperation(ctx, slotIndex, watch, deadline)
 		if response.ErrorClass == classViolation {
 			d.recorder.RecordViolation("notify: %s", response.ErrorText)
 		}
 		if response.ErrorClass != "" {
+			errorCount, lastErrorText = errorCount+1, response.ErrorText
 			sleepFor(ctx, min(initialRetryDelay, time.Until(deadline)))
 			continue
 		}
@@ -89,16 +92,21 @@ func (w *watchWorkload) runAgent(ctx context.Context, d *driver, slotIndex int, 
 			committedAt := time.UnixMicro(int64(oldest))
 			d.recorder.RecordSample(report.Sample{
 				Name: "notify", Arrival: committedAt.Sub(d.startTime), Latency: max(time.Since(committedAt), 0), IsRead: true,
-				GetCount: response.GetCount, RoundTripCount: response.RoundTripCount,
+				GetCount: response.GetCount, RoundTripCount: response.RoundTripCount, MachineIndex: d.options.MachineIndex,
 			})
 		} else {
-			d.recorder.RecordSample(report.Sample{Name: "connect", Arrival: arrival, Latency: time.Since(d.startTime) - arrival, IsRead: true, GetCount: response.GetCount})
+			d.recorder.RecordSample(report.Sample{
+				Name: "connect", Arrival: arrival, Latency: time.Since(d.startTime) - arrival, IsRead: true, GetCount: response.GetCount, MachineIndex: d.options.MachineIndex,
+			})
 		}
-		watch.MinTimestamp = response.ReadTimestamp + 1
+		watch.MinTimestamp, waitStart, errorCount, lastErrorText = response.ReadTimestamp+1, time.Now(), 0, ""
 	}
-	if newest := org.pointers[watch.Channel].Load(); ctx.Err() == nil && watch.MinTimestamp == 0 {
-		d.recorder.RecordViolation("an agent of org=%d channel=%d has had no answer", watch.Org, watch.Channel)
-	} else if ctx.Err() == nil && newest >= watch.MinTimestamp {
-		d.recorder.RecordViolation("an agent of org=%d channel=%d has missed the commit at %d", watch.Org, watch.Channel, newest)
+	if newest := org.pointers[watch.Channel].Load(); ctx.Err() == nil && newest >= watch.MinTimestamp {
+		problem := "has had no answer"
+		if watch.MinTimestamp > 0 {
+			problem = fmt.Sprintf("has missed the commit at %d", newest)
+		}
+		d.recorder.RecordViolation("an agent of org=%d channel=%d %s: machine=%d instance=%d waitAge=%v errorCount=%d lastError=%q",
+			watch.Org, watch.Channel, problem, d.options.MachineIndex, slotIndex, time.Since(waitStart).Round(time.Millisecond), errorCount, lastErrorText)
 	}
 }
