@@ -76,6 +76,14 @@ type Freshness struct {
 	SpeculativeSequence uint64
 	// MayDefer lets the read of a wait fail with a peer.DeferredReadError.
 	MayDefer bool
+	// Deferred is the result of the read that has ended the wait's previous run in that way, or nil.
+	Deferred *DeferredRead
+}
+
+// DeferredRead is the partial view that a batch has read for Extent.
+type DeferredRead struct {
+	Extent head.Extent
+	View   *View
 }
 
 // AcceptsRequest reports whether a store request with that sequence and time is recent enough.

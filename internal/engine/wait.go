@@ -32,18 +32,16 @@ func (e *Engine) WaitUntil(ctx context.Context, run func(*ReadTx) (bool, error))
 	return e.traceUnboundedOperation(ctx, "wait", c.waitUntilDone)
 }
 
-func (c *condition) waitUntilDone(ctx context.Context) error {
+func (c *condition) waitUntilDone(ctx context.Context) (err error) {
 	for steps := c.engine.newWaits; ; {
 		if err := steps.RunWaitStep(ctx, c.runStep); err != nil || c.isDone {
 			return err
 		}
 		if c.deferred != nil {
-			select {
-			case <-c.deferred.Done:
-				continue
-			case <-ctx.Done():
-				return ctx.Err()
+			if c.wait.Freshness.Deferred, err = c.deferred.WaitForResult(ctx); err != nil {
+				return err
 			}
+			continue
 		}
 		steps = c.engine.wokenWaits
 		// The next run meets a raised fence too, and its Extension replaces the schema.
@@ -78,7 +76,7 @@ func (c *condition) evaluateCondition(ctx context.Context) error {
 	case err == nil && !c.isDone:
 		c.wait = last.NewWait(ctx)
 	case last != nil && last.HasViewBefore(c.wait.Freshness.SpeculativeSequence):
-		c.wait.Freshness.SpeculativeSequence = 0
+		c.wait.Freshness.SpeculativeSequence, c.wait.Freshness.Deferred = 0, nil
 		return c.evaluateCondition(ctx)
 	}
 	return err

@@ -52,6 +52,9 @@ func (m *Manager) loadOwnerPartialView(ctx context.Context, start string, needed
 			return view, nil
 		}
 	}
+	if read := needed.Deferred; read != nil && read.Extent == *needed.extent && read.View.Keys.Start == start && read.View.Sequence >= needed.Sequence {
+		return read.View, nil
+	}
 	for id := (partialViewID{start, *needed.extent}); ; {
 		if recent, found := m.partialViews.recent.Load(id); found {
 			if view := recent.(*View); view.Sequence >= needed.Sequence {

@@ -41,8 +41,25 @@ type readBatch struct {
 
 func (b *readBatch) isFull() bool { return len(b.keys) == policy.MaxWaitRunCount }
 
-// DeferredReadError ends the run of a closure whose read is queued, which frees its stack. Once Done is closed, FindWaitView usually has the result.
-type DeferredReadError struct{ Done <-chan struct{} }
+// DeferredReadError ends the run of a closure whose read is queued, which frees its stack.
+type DeferredReadError struct {
+	batch  *readBatch
+	extent head.Extent
+}
+
+// WaitForResult returns nil if the read has failed. The result does not expire: a wait that had to repeat
+// its read after a long queue would hold a slot for a round trip, and so lengthen that queue.
+func (e *DeferredReadError) WaitForResult(ctx context.Context) (*delivery.DeferredRead, error) {
+	select {
+	case <-e.batch.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	if e.batch.view == nil {
+		return nil, nil
+	}
+	return &delivery.DeferredRead{Extent: e.extent, View: e.batch.view}, nil
+}
 
 func (*DeferredReadError) Error() string {
 	return "the read is queued with those of other waits, and the closure runs again"
@@ -58,7 +75,7 @@ func (s *Service) LoadWaitView(ctx context.Context, start string, freshness deli
 	batch := s.enqueueRead(s.selectGroup(start, extent.Keys, s.GetSliceMap(start)), extent.Keys.Start)
 	defer s.waitReads.blockedCount.Add(-1)
 	if s.waitReads.blockedCount.Add(1) > policy.MaxWaitReadCount && freshness.MayDefer {
-		return nil, &DeferredReadError{batch.done}
+		return nil, &DeferredReadError{batch, *extent}
 	}
 	select {
 	case <-batch.done:

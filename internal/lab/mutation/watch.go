@@ -53,6 +53,9 @@ var watchMutations = []Mutation{
 	{"wait-shares-earlier-call", scenarios, "TestWaitUsesNoBatchThatWasSentBeforeIt", []Edit{
 		{peerPackage + "/wait_reads.go", `s.storeWaitViews(batch.view, batch.keys)`, `batch.view.Sequence = s.host.RequireFresh().Sequence`},
 	}},
+	{"deferred-read-expires", scenarios, "TestDeferredWaitsRepeatNoReadAfterLongQueue", []Edit{
+		{"internal/partition/shared_partial_views.go", `read != nil && read.Extent`, `false && read.Extent`},
+	}},
 	{"wait-keeps-its-slot", scenarios, "TestWaitsOnStalledPartitionBlockNoOthers", []Edit{
 		{"internal/engine/wait_step.go", `cancel(errPreempted)`, ``},
 	}},

@@ -200,6 +200,38 @@ func TestAgentsThatConnectAtOnceShareTheirCalls(t *testing.T) {
 	})
 }
 
+// Slow closures take all slots while the reads of the first waits are deferred. Those waits then queue for longer than FindWaitView retains a view.
+func TestDeferredWaitsRepeatNoReadAfterLongQueue(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		const queueDelay = 3 * policy.SubscriptionRenewal
+		keys := formatKeys("a%04d", 10*policy.MaxWaitRunCount)
+		c.operator.commitValues(makePairs(keys, "1")...)
+		f := c.openReplicaFleet()
+		reply := f.caller.suspendCallReplies(makeInternalKey("a0"))
+		results := make(chan error, len(keys))
+		for _, key := range keys {
+			go func() {
+				results <- f.caller.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) { return true, getError(readValue(tx, key)) })
+			}()
+		}
+		time.Sleep(policy.NotificationInterval)
+		for range policy.MaxWaitRunCount {
+			go func() {
+				_ = f.caller.WaitUntil(c.t.Context(), func(*ledger.ReadTx) (bool, error) {
+					time.Sleep(queueDelay)
+					return true, nil
+				})
+			}()
+		}
+		time.Sleep(time.Millisecond)
+		reply.releaseCalls()
+		c.requireWakeUps(results, policy.MaxWaitReadCount, queueDelay/2)
+		readCount := f.countReads()
+		c.requireWakeUps(results, len(keys)-policy.MaxWaitReadCount, 2*queueDelay)
+		requireEqual(c.t, "reads", f.countReads(), readCount)
+	})
+}
+
 // The view in the notification of a1 can answer for a2 too, but the change of a2 does not replace it.
 func TestWaitOnTwoKeysSeesChangeOfSecond(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
