@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -38,7 +39,10 @@ func (c *condition) waitUntilDone(ctx context.Context) (err error) {
 			return err
 		}
 		if c.deferred != nil {
-			if c.wait.Freshness.Deferred, err = c.deferred.WaitForResult(ctx); err != nil {
+			if c.wait.Freshness.Deferred, err = c.deferred.WaitForResult(ctx); errors.Is(err, overload.ErrShed) {
+				c.deferred, err = nil, steps.sleepBeforeRetry(ctx, steps.Settings.PollInterval)
+			}
+			if err != nil {
 				return err
 			}
 			continue
@@ -51,7 +55,7 @@ func (c *condition) waitUntilDone(ctx context.Context) (err error) {
 	}
 }
 
-// runStep may be deferred, unless the step before it was.
+// runStep may be deferred, unless the step before it was and its read was not shed.
 func (c *condition) runStep(ctx context.Context) error {
 	if freshness := &c.wait.Freshness; !c.wait.HasSeveralReads() {
 		freshness.SpeculativeSequence, freshness.MayDefer = c.sequence, c.deferred == nil

@@ -41,10 +41,14 @@ func (w *waitSteps) RunWaitStep(ctx context.Context, run func(context.Context) e
 		} else if !errors.Is(err, overload.ErrShed) {
 			return err
 		}
-		if err := background.SleepUnless(ctx, min(delay, policy.SubscriptionRenewal), w.Tasks.GetContext().Done()); err != nil {
+		if err := w.sleepBeforeRetry(ctx, delay); err != nil {
 			return err
 		}
 	}
+}
+
+func (w *waitSteps) sleepBeforeRetry(ctx context.Context, delay time.Duration) error {
+	return background.SleepUnless(ctx, min(delay, policy.SubscriptionRenewal), w.Tasks.GetContext().Done())
 }
 
 // runInSlot releases the caller's slot. It uses another goroutine, because a read would leave each idle wait with a stack of 16 KiB or more.

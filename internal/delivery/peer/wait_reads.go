@@ -47,16 +47,18 @@ type DeferredReadError struct {
 	extent head.Extent
 }
 
-// WaitForResult returns nil if the read has failed. The result does not expire: a wait that had to repeat
-// its read after a long queue would hold a slot for a round trip, and so lengthen that queue.
+// WaitForResult returns overload.ErrShed if the read was refused or has timed out, and neither a result nor an error if the caller may have to use the store.
+// The result does not expire: a wait that repeated its read after a long queue would occupy a slot for a round trip, and so lengthen that queue.
 func (e *DeferredReadError) WaitForResult(ctx context.Context) (*delivery.DeferredRead, error) {
 	select {
 	case <-e.batch.done:
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if e.batch.view == nil {
+	if errors.Is(e.batch.err, ErrNoOwner) {
 		return nil, nil
+	} else if e.batch.err != nil {
+		return nil, overload.ErrShed
 	}
 	return &delivery.DeferredRead{Extent: e.extent, View: e.batch.view}, nil
 }

@@ -56,6 +56,9 @@ var watchMutations = []Mutation{
 	{"deferred-read-expires", scenarios, "TestDeferredWaitsRepeatNoReadAfterLongQueue", []Edit{
 		{"internal/partition/shared_partial_views.go", `read != nil && read.Extent`, `false && read.Extent`},
 	}},
+	{"wait-blocks-after-failed-batch", scenarios, "TestWaitsAreDeferredAgainAfterTimeoutOfTheirBatch", []Edit{
+		{peerPackage + "/wait_reads.go", `return nil, overload.ErrShed`, `return nil, nil`},
+	}},
 	{"wait-keeps-its-slot", scenarios, "TestWaitsOnStalledPartitionBlockNoOthers", []Edit{
 		{"internal/engine/wait_step.go", `cancel(errPreempted)`, ``},
 	}},

@@ -7,7 +7,9 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -198,6 +200,34 @@ func TestWaitsOnStalledPartitionBlockNoOthers(t *testing.T) {
 			c.requireWakeUps(delayed, len(keys), 10*time.Second)
 		})
 	}
+}
+
+func TestWaitsAreDeferredAgainAfterTimeoutOfTheirBatch(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		keys := formatKeys("a%03d", 3*policy.MaxWaitRunCount)
+		waiter := c.openFleet(1).members[0].instance
+		time.Sleep(5 * time.Second)
+		stalled, results := waiter.SuspendRequests(c.matchHead(scenario.MethodGet, "a")), make(chan error, len(keys))
+		var runningCount atomic.Int64
+		for _, key := range keys {
+			go func() {
+				results <- waiter.WaitUntil(c.t.Context(), func(tx *ledger.ReadTx) (bool, error) {
+					runningCount.Add(1)
+					defer runningCount.Add(-1)
+					return true, getError(readValue(tx, key))
+				})
+			}()
+		}
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			if synctest.Wait(); runningCount.Load() > policy.MaxWaitReadCount {
+				c.t.Errorf("runningCount=%d, expected at most %d", runningCount.Load(), policy.MaxWaitReadCount)
+				break
+			}
+		}
+		stalled.ReleaseRequests()
+		c.requireWakeUps(results, len(keys), 20*time.Second)
+	})
 }
 
 func TestWaitsOfIsolatedInstanceShareOnePollPerHead(t *testing.T) {
