@@ -140,3 +140,33 @@ Alternating runs of the first reproduction, from 15 to 27 s after the start, on 
 - A hot slice gets its replicas one plan after the agents connect. In that second, `publish` p99 of its org was 1.5 s in virtual time. No publish failed.
 - The connect burst leaves 25 to 30 MiB of fragmentation, probably because waits and garbage share size classes.
 - The benchmark gives each agent a new goroutine. An HTTP handler has a larger stack and its own buffers.
+
+## A queue of waits that stayed long
+
+At `6c47cfe`, 600 real instances left 1,762 of 3 million agents without a current answer, 1,458 of them without any. I suspected a lost wake-up or a leaked
+slot, and found none. `connect` had a continuous tail up to the end of the run (p99 12 s, p99.9 29 s, maximum 34.5 s), so waits were still ending, slowly.
+
+A deferred wait queues for a slot again, and the result of its batch expired after 2 s. Behind a longer queue, each wait therefore read again, and this time
+occupied its slot until the reply. The instance then ran about 32 steps per round trip, a calculated 300 per second, which kept the queue long after its cause had ended.
+An agent's second wait joins the same queue, which explains the missed commits.
+
+`TestVirtual` reproduces the violations and that tail when one of six instances is throttled during the 5 s in which the agents connect:
+
+```
+-workload=watch -peers -scale=0.2 -instances=6 -load-factor=0.05 -records=2000000 -org-partitions=300 -slug-partitions=2 -set MergeDelay=0
+-warm-up=6s -connect-at=6s -peer-delay=40ms -cores=0.3 -phase=5s,throttle=17 -phase=22s
+```
+
+Each figure is one run. A second figure is that of `-seed=2`.
+
+| Version | Violations among 30,000 agents | `connect` p99, s | Maximum, s |
+| --- | --- | --- | --- |
+| `6c47cfe` | 1,806; 335 | 30.7; 26.5 | 34.6; 33.5, cut off by the end of the run |
+| A deferred wait retains its result | 0 | 21.1 | 25.7 |
+| It is also deferred again after a refusal or a timeout | 0; 0 | 12.8; 10.2 | 16.2; 12.9 |
+| Also, no closure blocks while over 16 reads are pending. Not kept | 0 | 14.0 | 18.5 |
+
+With `-cores=0.15` and no throttling, violations fell from 3,932 to 0, and the slowest agent connected in 14.5 s.
+
+The real report did not name instances, so this cause is inferred for that run, and the changes have not run on real machines. `c8ae5f1` had no deferred reads, so its 5,527 violations had another cause.
+A closure that reads several keys still occupies a slot during each read after the deferred one.
