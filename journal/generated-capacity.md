@@ -28,3 +28,11 @@ Store-only mode, in virtual time. The rates double, so a capacity near one of th
 
 The old estimate of 1010 was stable too, in six runs after the changes of [hot records](hot-records.md). So these runs do not show that the repetitions narrow its spread.
 Seed 1006 did not finish in 130 s. With peers, 1009 and 1010 passed twice each, 1011 once of twice (`goodput_ratio` 0.68), and 1008 did not finish in 130 s.
+
+## Steps with few commits
+
+Seed 1011 missed `goodput_ratio` in 3 of 20 runs. Its goodput is flat: each step of 2 s has 52 commits, with a standard deviation of 6, at the
+capacity and at twice that. The lowest of eight such counts, divided by the highest, is sometimes below 0.7 by chance.
+
+The CI script therefore runs its seeds with `--min-step 8s`. The limits are the same, and the overload lasts 16 s instead of 12. In 24 runs the ratio
+was 0.81 to 1. The price is that a stall of under 2 s no longer fails that seed. Sweeps keep the short steps.

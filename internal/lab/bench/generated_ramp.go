@@ -85,6 +85,7 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 	r.app = app
 	roundTrip, random := (app.minLatency+app.maxLatency)/2, d.newRandom()
 	stepSeconds := min(max(int((stepRoundTrips*roundTrip).Seconds()), minStepSeconds), maxStepSeconds)
+	stepSeconds = max(stepSeconds, int(d.options.MinStepDuration.Seconds()))
 	timeout := max(defaultTimeout, timeoutRoundTrips*roundTrip)
 	handleArrival := func(a arrival, kindIndex int) {
 		r.updateCurrentStep(func(step *loadStep) { step.arrivalCounts[kindIndex]++ })

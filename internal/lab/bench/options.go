@@ -49,9 +49,11 @@ type Options struct {
 	Duration, WarmUp                               time.Duration
 	Seed                                           uint64
 	RecordCount, SlugPartitionCount, InstanceCount int
-	TopOrgCount, OrgPartitionCount                 int
-	IsEmpty                                        bool
-	DatasetName                                    string
+	// MinStepDuration gives the steps of generated more commits, and so their goodput less sampling error.
+	MinStepDuration                time.Duration
+	TopOrgCount, OrgPartitionCount int
+	IsEmpty                        bool
+	DatasetName                    string
 
 	FeedConsumerCount int
 	IsFeedOrdered     bool
@@ -127,6 +129,7 @@ func (o *Options) RegisterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.InstanceMemoryMiB, "instance-memory", o.InstanceMemoryMiB, "GOMEMLIMIT of each instance in `MIB`, or 0 for none")
 	flags.StringVar(&o.ProfileDirectory, "cpu-profile", o.ProfileDirectory, "write each instance's CPU and heap profiles into `DIRECTORY`")
 
+	flags.DurationVar(&o.MinStepDuration, "min-step", o.MinStepDuration, "hold each load step of generated for at least this time, in whole seconds")
 	flags.Var(&o.Phases, "phase", "append a measured `PHASE`, instead of --duration:\n"+phaseSyntax)
 	flags.DurationVar(&o.KillCombinerEvery, "kill-combiner-every", o.KillCombinerEvery, "kill and replace every combiner at this interval")
 
