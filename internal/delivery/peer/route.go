@@ -82,6 +82,12 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 			p.SetOutcome(c.result.Outcome, c.result.View)
 		}
 	}
+	// A request that cannot use the mailbox takes the Resolves along. The cached revision would otherwise block it again at once.
+	if !hasOwner && slices.ContainsFunc(declined, func(p *delivery.Pending) bool { return !p.IsDeferrable }) {
+		return slices.DeleteFunc(slices.Clone(requests), func(p *delivery.Pending) bool {
+			return p.IsFinished || !p.IsDeferrable && !slices.Contains(declined, p)
+		}), nil
+	}
 	if isWaiting && len(declined) == 0 {
 		err = background.SleepUnless(ctx, policy.RoundTimeout, r.wake)
 	}

@@ -2,12 +2,14 @@ package scenario_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
@@ -150,5 +152,23 @@ func TestSlowErasureEndsWhileMailboxesAreOpen(t *testing.T) {
 		defer cancel()
 		f.requireErasure(func() error { return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}) })
 		stopLoops()
+	})
+}
+
+// The Commit is too large for the mailbox, so it goes through the store. The Resolve of its blocker has to go with it.
+func TestBlockedRequestBesideMailboxTakesItsResolveAlong(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.caller.commitValues("b/mailbox=1")
+		writer := f.openInstance(withLongExpiry)
+		blocker := writer.pauseBeforeFlip(putValues("b/blocked=1", "c/first=1", "c/second=1"))
+		matchStatusPut := f.matchHead(scenario.MethodPut, "c")
+		writer.SuspendRequests(func(request scenario.Request) bool { return matchPut(request) && !matchStatusPut(request) })
+		blocker.resumeFlip().requireCommit()
+		assignments := []string{"b/blocked=2"}
+		for index := range mailbox.MaxMessageSize/2000 + 1 {
+			assignments = append(assignments, fmt.Sprintf("b/large/%d=%s", index, strings.Repeat("x", 2000)))
+		}
+		f.caller.commitValues(assignments...)
+		f.requireValues("b/blocked=2", "c/first=1")
 	})
 }
