@@ -35,4 +35,5 @@ Seed 1011 missed `goodput_ratio` in 3 of 20 runs. Its goodput is flat: each step
 capacity and at twice that. The lowest of eight such counts, divided by the highest, is sometimes below 0.7 by chance.
 
 The CI script therefore runs its seeds with `--min-step 8s`. The limits are the same, and the overload lasts 16 s instead of 12. In 24 runs the ratio
-was 0.81 to 1. The price is that a stall of under 2 s no longer fails that seed. Sweeps keep the short steps.
+was 0.81 to 1. That alone would miss a stall of under 2 s, and its ramp is four times slower. So seed 1011 also runs with its steps of 2 s, where every
+other property applies unchanged and no step may fall below half of the peak. Sweeps keep the short steps and the limit of 0.7.

@@ -17,7 +17,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
 )
 
-var generatedSeedCount = flag.Uint64("seeds", 0, "TestGeneratedSeeds runs this many seeds from -seed")
+var (
+	generatedSeedCount = flag.Uint64("seeds", 0, "TestGeneratedSeeds runs this many seeds from -seed")
+	minGoodputRatio    = flag.Float64("min-goodput-ratio", 0, "replaces the limit of goodput_ratio in TestGeneratedSeeds, for steps with few commits")
+)
 
 // stepLogger logs the steps of a run, which have the arrivals and the answers at each rate.
 type stepLogger struct {
@@ -62,6 +65,9 @@ func TestGeneratedSeeds(t *testing.T) {
 				failureCounts["violations"]++
 			}
 			for _, target := range result.Targets {
+				if target.Name == figureGoodputRatio && *minGoodputRatio > 0 {
+					target.IsMet = target.Value >= *minGoodputRatio
+				}
 				if !target.IsMet {
 					failures = append(failures, fmt.Sprintf("%s=%.3g", target.Name, target.Value))
 					failureCounts[target.Name]++
