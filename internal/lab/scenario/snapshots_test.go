@@ -31,7 +31,9 @@ func TestReadAtTimestampIsRepeatable(t *testing.T) {
 func TestCursorExcludesCommitsThatStartAfterItOpened(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		c.operator.commitValues("a1=1", "a2=1", "a3=1")
-		first := c.openInstance().listPage(oneEntryPages, "")
+		reader := c.openInstance()
+		time.AfterFunc(2*time.Second, reader.SuspendRequests(matchPut).ReleaseRequests) // The page has to wait for its PUTs, and not only start them.
+		first := reader.listPage(oneEntryPages, "")
 		c.openInstance(withSlowClock).commitValues("c=later")
 		requireEqual(c.t, "listing", c.openInstance().listRemainder(oneEntryPages, first), "a1=1 a2=1 a3=1")
 	})
