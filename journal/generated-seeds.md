@@ -11,6 +11,8 @@ The aim is that no seed collapses or fails to recover, and that 95% meet every p
 | Store-only | 112 | 96 (86%) | 5 | 2 | 5 |
 | Peers | 102 | 85 (83%) | 2 | 2 | 3 |
 
+The sweep was stopped with 121 finished runs in store-only mode, of which 104 passed, and 112 with peers, of which 91 passed. 8 and 7 more had timed out.
+
 No run had a violation. The cheapest seeds ran first, and the expensive ones miss more often, so the share of all 300 is probably lower.
 No full sweep preceded the changes below. On stores of 40 ms or more, 86 of 103 finished runs then met every property.
 

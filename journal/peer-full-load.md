@@ -88,7 +88,7 @@ Four variants alternated three times on 15 clients at scale 0.1, with phases of 
 
 One processor saves a fifth, but is the application's choice and costs headroom, so the benchmark keeps two. No variant reaches 1,200 µs.
 
-### What still fails
+### What failed at `12862b3`
 
 | Miss | Evidence | What to try next |
 | --- | --- | --- |
@@ -98,6 +98,33 @@ One processor saves a fifth, but is the application's choice and costs headroom,
 | Twice the load has a p99 of 487 to 716 | The machines are 67 to 71% busy, half of that outside the instances. Pings rise from 2,000 to 9,000 per second, and hedges to 2,000 | Fewer calls per publish: the first read of the idempotency record, the plan's call and the absence check go to one head |
 | `poll` p99 is 161 with 2 billion records | 6,000 node GETs per second against 3,700 with 80 million | A shorter interval between validations gained 16 ms on one machine, for 0.1 to 0.2 more calls per operation |
 | A throttled instance fails its own calls | It has a quarter of the CPU that it needs, and its own calls take more than that | Only the load balancer can move those |
+
+### The run at `3920ae6`
+
+One cluster, with 80 million records. The changes went in together, so only their own entries separate the gains.
+
+| Event | Before | After | Change |
+| --- | --- | --- | --- |
+| Peer cut: publishes; memory | 0%; 680 MiB | 100%; 234 MiB | [Mailboxes](peer-cut.md) |
+| Twice the load: p99 | 487 | 366 | [Less CPU time](cpu-per-operation.md), [fewer pings](fleet-transitions.md) |
+| Four times the load: publishes; recovery | 49%; over 22 s | 93%; 3 s | [Callers throttle](stuck-owners.md) |
+| Restart | 14 to 18 s | 7 s | [One connection per pair](fleet-transitions.md) |
+| Throttled members: p99 elsewhere | 810 | 334 | The same entry |
+| Store-only: publishes | 76% | 98.3% | [Groups](combiner-groups.md) |
+| `watch`: `notify` p99; violations | 6,339; 5,527 | 423; 1,762 | [Memory and batches](subscriptions.md) |
+
+The earlier rows for four times the load and throttling had 2 billion records, and the earlier agents connected to a cold fleet.
+
+### What still fails
+
+| Miss | Evidence | What to try next |
+| --- | --- | --- |
+| Store-only mode does not recover from a restart or an overload in 15 s | Failures fall by only a tenth per second. At plain full load the store returns 5,600 errors per second, and instances send 11,400 hedges. The model predicted a recovery in 4 s | The model has only the busiest orgs. Add the load of the others to its storage nodes, then bound the hedges to a saturated node |
+| CPU: 1,423 µs | The saving was 25% on one machine and 14% here. The forecast was 1,240 to 1,330 | Fewer messages: the call that locates heads, and separate Resolves |
+| Paused owners: p99 1,200 | It stayed there for all 8 s and fell at once afterwards. The phase followed a step of the clocks | Run it alone. Probably a member that answers every other second keeps its heads |
+| `poll` p99 151 to 161; first read 746 | Three machines lost over 40% of their CPU time | Move replicas from such machines, as heads are |
+| `watch`: `publish` p99 403 | 148,000 notifications per second, and machines 66% busy | One notification per pair of members, for all slices |
+| A throttled instance fails its own calls | Its own calls take 27% of the CPU time that it needs, and it has 25% | Only the load balancer can move those |
 
 ### Wrong guesses of these runs
 
