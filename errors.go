@@ -35,7 +35,7 @@ var (
 	ErrCorrupt = failure.ErrCorrupt
 	// ErrNewerFormat means that a later release wrote an object. The message names it.
 	ErrNewerFormat = failure.ErrNewerFormat
-	// ErrUpgradePending means that an earlier release is writing the database, and could not read what the call would write.
+	// ErrUpgradePending means that the database has an earlier storage format. It accepts writes after admin.FinalizeUpgrade.
 	ErrUpgradePending = failure.ErrUpgradePending
 	// ErrInvalidArgument means that a key, query, cursor, token or option is invalid.
 	ErrInvalidArgument = failure.ErrInvalidArgument

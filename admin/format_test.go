@@ -75,7 +75,7 @@ func checkFixture(t *testing.T, version int) {
 		t.Fatalf("report=%+v, expected nodes and large values", report)
 	}
 	db := openDatabase(t, store)
-	if version == 1 { // Its PUT would finalize the upgrade.
+	if version == 1 {
 		if err := admin.WatchActivity(t.Context(), db, func(admin.Activity) bool { return false }); !errors.Is(err, ledger.ErrUpgradePending) {
 			t.Errorf("WatchActivity: err=%v, expected ErrUpgradePending", err)
 		}
@@ -91,6 +91,7 @@ func checkFixture(t *testing.T, version int) {
 	if page, err := db.ListPage(t.Context(), fixtureQuery, fixture.Cursor); err != nil || len(page.Entries) != 3 || string(page.Entries[0].Value) != "loaded 3" {
 		t.Errorf("page=%v err=%v, expected the loaded records from index 3", page.Entries, err)
 	}
+	mustSucceed(t, admin.FinalizeUpgrade(t.Context(), db))
 	if _, committed, err := db.ResolveToken(t.Context(), fixture.Token); committed || err != nil {
 		t.Errorf("ResolveToken: committed=%t err=%v, expected an abort", committed, err)
 	}

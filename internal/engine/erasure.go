@@ -27,5 +27,5 @@ func (e *Engine) prepareMaintenance(ctx context.Context, name string) error {
 	if name != OperationErase && name != "collect_garbage" && name != "apply_retention" {
 		return nil
 	}
-	return e.resolver.Partitions.Directory.Format.PrepareWrite(ctx)
+	return e.resolver.Partitions.Directory.Format.RequireCurrentFormat(ctx)
 }

@@ -8,8 +8,11 @@ var storeMutations = []Mutation{
 	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
 		{"internal/partition/directory/upgrade.go", `current.eTags[name] == eTag`, `name+string(eTag) != ""`},
 	}},
+	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
+		{"internal/txn/run.go", `Format.RequireCurrentFormat(ctx)`, `Format.FinalizeUpgrade(ctx)`},
+	}},
 	{"index-read-finalizes-upgrade", scenarios, "TestCallsWithoutWritesDoNotFinalizeUpgrade", []Edit{
-		{"table/binding.go", `return format.RequireCurrentFormat(ctx)`, `return nil`},
+		{"table/binding.go", `return format.RequireCurrentFormat(ctx)`, `return format.FinalizeUpgrade(ctx)`},
 	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},

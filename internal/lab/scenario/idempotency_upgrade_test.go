@@ -35,6 +35,14 @@ func runOnLegacyDatabase(t *testing.T, script func(c *cluster, export string), o
 	})
 }
 
+// runOnUpgradedDatabase finalizes the upgrade first. That converts no head.
+func runOnUpgradedDatabase(t *testing.T, script func(c *cluster, export string), options ...ledger.Option) {
+	runOnLegacyDatabase(t, func(c *cluster, export string) {
+		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
+		script(c, export)
+	}, options...)
+}
+
 // requireLegacyReplays repeats the calls of legacyFixture. Each key is its call's result, and says how the record is stored.
 func (c *cluster) requireLegacyReplays(hasTables bool) {
 	c.t.Helper()
@@ -51,7 +59,7 @@ func (c *cluster) requireLegacyReplays(hasTables bool) {
 
 func TestLegacyIdempotencyRecordsReplay(t *testing.T) {
 	for _, options := range [][]ledger.Option{nil, {withDedicatedStatus}} {
-		runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 			c.requireLegacyReplays(true)
 			c.ageDatabase()
 			c.requireLegacyReplays(true)
@@ -63,7 +71,7 @@ func TestLegacyIdempotencyRecordsReplay(t *testing.T) {
 }
 
 func TestLegacyPutIsNoIdempotencyRecord(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
 		c.requireHistory("b/plan", "gold")
 	})
@@ -71,7 +79,7 @@ func TestLegacyPutIsNoIdempotencyRecord(t *testing.T) {
 
 // The first release looks for the record in the head of prefix + key, and must not be able to read that.
 func TestIdempotentCallUpgradesHeadOfLegacyKey(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		name := c.getHeadName("b/new")
 		requireEqual(c.t, "version before", c.readAllObjects()[name][versionOffset], 1)
 		c.operator.requireUnusedKey(withRecord("b/", "new")...)
@@ -101,7 +109,7 @@ func (c *cluster) exportRecords(hasHistory bool) string {
 }
 
 func TestIdempotencyRecordsOfBothFormatsSurviveExportAndImport(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, legacyExport string) {
+	runOnUpgradedDatabase(t, func(c *cluster, legacyExport string) {
 		longest := withRecord("b/", strings.Repeat("k", ledger.MaxKeySize-len("b/")))
 		c.operator.commitTransaction(insertValue("b/inserted", "1"), longest...)
 		for _, isBulkLoad := range []bool{true, false} {
@@ -132,7 +140,7 @@ func TestImportedRefusalDoesNotReplaceIdempotencyRecord(t *testing.T) {
 }
 
 func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, export string) {
+	runOnUpgradedDatabase(t, func(c *cluster, export string) {
 		for index, database := range []*cluster{c, c.restoreExport(export, true), c.restoreExport(export, false)} {
 			hasTables := index < 2
 			database.operator.commitTransaction(joinClosures(deleteRange("a/b", "a/c"), deleteRange("b", "d")))
@@ -155,8 +163,7 @@ func (c *cluster) countStoredResults(key string) (count int) {
 }
 
 func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
-		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
+	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		expirer := c.openClockedInstance(1, clockOffsets{})
 		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
 		time.Sleep(time.Minute)
@@ -168,7 +175,7 @@ func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
 }
 
 func TestErasureCoversLegacyIdempotencyRecordOnly(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.commitTransaction(deleteRange("a/b", "a/c"))
 		for _, pair := range [][2]string{{"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}} {
 			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord(pair[0], pair[1])...))

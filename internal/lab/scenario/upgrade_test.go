@@ -137,12 +137,24 @@ func TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal(t *testing.T) {
 	})
 }
 
-func TestWriteFinalizesUpgradeAfterLegacyWritersHaveStopped(t *testing.T) {
+// Instances of the first release may be running, however long they have been idle.
+func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
-		stopWriter := c.startLegacyWriter()
-		canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
-		stopWriter()
-		time.Sleep(5 * time.Second)
+		ctx := c.t.Context()
+		c.requireRollbackPossible(func() {
+			for range 2 {
+				canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
+				_, gcErr := admin.CollectGarbage(ctx, canary.DB, admin.GCOptions{})
+				_, importErr := admin.ImportRecords(ctx, c.store, strings.NewReader(`{"key":"new","value":"1","legacy":true}`), admin.ImportOptions{})
+				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan"), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
+					requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+				}
+				time.Sleep(time.Minute)
+			}
+			_, err := admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
+			requireNoError(c.t, err)
+		})
+		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 		canary.commitValues("b/plan=silver")
 		c.requireFormatVersion(codec.FormatVersion)
 	})
@@ -152,6 +164,7 @@ func TestWriteFinalizesUpgradeAfterLegacyWritersHaveStopped(t *testing.T) {
 func TestDatabaseWithConvertedHeadNeedsNoFinalization(t *testing.T) {
 	runOnLegacyDatabase(t, func(c *cluster, _ string) {
 		marker := c.readAllObjects()["descriptor-created"]
+		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
 		c.operator.commitValues("c/key=1")
 		c.overwriteObject("descriptor-created", marker)
 		defer c.startLegacyWriter()()

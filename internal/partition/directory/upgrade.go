@@ -21,10 +21,8 @@ import (
 //   - No PUT reaches an object that the earlier release reads.
 //   - A read that would advance a head's clock instead reads a state that has lasted for quietPeriod after its timestamp.
 //
-// Only an operator finalizes an upgrade. Format 1 has two exceptions, because the second release converts it without that step:
-//
-//   - A write finalizes the upgrade if no head has changed for quietPeriod.
-//   - A head in a later format means that the second release has already converted the database.
+// Only an operator finalizes an upgrade, because an idle instance of the earlier release leaves no trace. The second
+// release converted format 1 without that step and kept the marker, so a head in a later format counts as finalization.
 
 // quietPeriod is how long all heads must stay unchanged to show that no instance is writing.
 const quietPeriod = 5 * time.Second
@@ -96,22 +94,6 @@ func (f *Format) RefreshState(ctx context.Context) error {
 		f.hasSearchedHeads.Store(err == nil)
 		return err
 	})
-}
-
-// PrepareWrite must precede an application's write. It returns ErrUpgradePending while the first release is writing.
-func (f *Format) PrepareWrite(ctx context.Context) error {
-	if f.GetVersion() != 1 {
-		return f.RequireCurrentFormat(ctx)
-	}
-	current, err := f.getObservation(ctx, func(last *observation) bool { return time.Since(last.endedAt) < quietPeriod })
-	switch {
-	case err != nil || !f.IsUpgradePending():
-		return err
-	case current.eTags == nil:
-		return errUpgradePending
-	}
-	f.client.Settings.Logger.WarnContext(ctx, "no instance of the first release is writing, so this write finalizes the upgrade of the storage format")
-	return f.FinalizeUpgrade(ctx)
 }
 
 // ConfirmUnchanged reports whether a read may treat the clock of a head as timestamp. It is false
