@@ -39,6 +39,9 @@ func BackUpDatabase(ctx context.Context, db *ledger.DB, destination objectstore.
 	job := &backupJob{engine: engine.UnwrapHandle(db), options: options}
 	useLogger := func(settings *config.Config) { settings.Logger = job.engine.GetReader().Settings.Logger }
 	err := job.engine.RunUnboundedOperation(ctx, "backup", func(ctx context.Context) error {
+		if err := job.engine.GetReader().Partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+			return err
+		}
 		return storeio.UseClient(ctx, destination, []ledger.Option{useLogger}, func(client *storeio.Client) error {
 			job.client = client
 			if err := job.loadPlan(ctx); err != nil {

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"path"
@@ -60,6 +61,12 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 	if err := checkExportTimestamp(header.Timestamp); err != nil {
 		return header, err
 	}
+	if directory.HasObservation(ctx) {
+		// With another ID, no increment or feed cursor of this database continues the export.
+		digest := sha256.Sum256(partitions.Directory.Names.ID[:])
+		header.DatabaseID = hex.EncodeToString(digest[:len(storeio.DatabaseID{})])
+		return header, nil
+	}
 	if header.Since != 0 {
 		if header.Predecessors, err = listExports(ctx, partitions, header.Since, header.Timestamp); err != nil {
 			return header, err
@@ -72,7 +79,7 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 // of the bucket has the ID of the original, but not the exports that were taken from that afterwards.
 func listExports(ctx context.Context, partitions *partition.Manager, minTimestamp, maxTimestamp uint64) (timestamps []uint64, err error) {
 	err = partitions.Store.VisitObjects(ctx, partitions.Directory.Names.GetExportPrefix(), func(object objectstore.ObjectInfo) {
-		if timestamp, err := strconv.ParseUint(path.Base(object.Name), 10, 64); err == nil && timestamp >= minTimestamp && timestamp <= maxTimestamp {
+		if timestamp, err := strconv.ParseUint(path.Base(object.Name), 10, 64); err == nil && object.Size == 0 && timestamp >= minTimestamp && timestamp <= maxTimestamp {
 			timestamps = append(timestamps, timestamp)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
@@ -29,6 +30,8 @@ type exportPass struct {
 	progress      *progressCounter
 	// isFinal means that the caller has chosen the timestamp, so that no pass can follow.
 	isFinal bool
+	// observation, if set, must confirm the reads before the trailer is written.
+	observation *directory.Observation
 }
 
 // runPass calls run with the pass that header describes, and protects its timestamp from retention policies meanwhile.
@@ -77,6 +80,9 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 			}
 			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
 				err = p.requireEarlierCommit(ctx)
+			}
+			if err == nil && p.observation != nil {
+				err = p.observation.ConfirmUnchanged(ctx)
 			}
 			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
 		},

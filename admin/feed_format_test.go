@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -26,6 +27,7 @@ func TestFeedOfFormat1EqualsItsHistories(t *testing.T) {
 		}
 		time.Sleep(24 * time.Hour)
 		db, until := openDatabase(t, store), ledger.Timestamp(time.Now().UnixMicro())
+		mustSucceed(t, admin.FinalizeUpgrade(t.Context(), db)) // It converts no head.
 		readFeed := func(after ledger.Timestamp) map[string][]ledger.Entry {
 			changes := map[string][]ledger.Entry{}
 			for batch, err := range db.FollowChanges(t.Context(), ledger.Query{}, ledger.FeedOptions{After: after, Until: until}) {

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // MaxClockLead is the longest time, in microseconds, that a commit or a read waits for
@@ -63,8 +62,8 @@ func (m *Manager) advanceClock(ctx context.Context, view *View, key string, time
 	if err := m.WaitUntilReached(ctx, timestamp); err != nil {
 		return nil, err
 	}
-	if current, err := m.assumeClock(ctx, key, timestamp); current != nil || err != nil {
-		return current, err
+	if directory.HasObservation(ctx) {
+		return m.assumeClock(ctx, key, timestamp)
 	}
 	// Advancing to the wall time serves the readers that follow, too.
 	request := &head.Request{Kind: head.KindAdvanceClock, RoutingKey: key, MinTimestamp: timestamp, Timestamp: m.Settings.GetWallMicros()}
@@ -72,20 +71,13 @@ func (m *Manager) advanceClock(ctx context.Context, view *View, key string, time
 	return result.View, err
 }
 
-// assumeClock replaces the PUT of advanceClock while an upgrade is pending, and otherwise returns nil. Its view is not cached.
+// assumeClock replaces the PUT of advanceClock under a directory.Observation. Its view is not cached.
 func (m *Manager) assumeClock(ctx context.Context, key string, timestamp uint64) (*View, error) {
-	var view View
-	isUnchanged, err := m.Directory.Format.ConfirmUnchanged(ctx, timestamp, func() (string, objectstore.ETag, error) {
-		current, err := m.LoadHead(ctx, key, m.RequireFresh())
-		if err != nil {
-			return "", objectstore.NoETag, err
-		}
-		view = *current
-		return m.GetHeadName(view.Keys.Start), view.ETag, nil
-	})
-	if !isUnchanged {
+	current, err := m.LoadHead(ctx, key, m.RequireFresh())
+	if err != nil {
 		return nil, err
 	}
+	view := *current
 	view.Head = new(*view.Head)
 	view.Contents = &view.Head.Contents
 	view.Clock = max(view.Clock, timestamp)

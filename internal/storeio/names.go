@@ -107,7 +107,7 @@ func (n Names) GetLoadPrefix() string { return n.prefix + "load/" }
 // GetOriginName returns the name of the object that says from which database this one was restored.
 func (n Names) GetOriginName() string { return n.prefix + "origin" }
 
-// GetExportPrefix returns the prefix of the empty objects that record the timestamps of exports.
+// GetExportPrefix returns the prefix of the objects that record the timestamps of exports. Only an empty one is valid.
 func (n Names) GetExportPrefix() string { return n.prefix + "exports/" }
 
 // GetLeaseName returns the name of the object that names a group's combiner.

@@ -6,13 +6,13 @@ var storeMutations = []Mutation{
 		{"internal/partition/directory/descriptor.go", `client.SetWriteGate(format.checkPut)`, ``},
 	}},
 	{"read-assumes-clock-beside-legacy-writer", scenarios, "TestCanaryBesideLegacyWriterFailsUntilUpgradeIsFinal", []Edit{
-		{"internal/partition/directory/upgrade.go", `current.eTags[name] == eTag`, `name+string(eTag) != ""`},
+		{"internal/partition/clock.go", `directory.HasObservation(ctx)`, `m.Directory.Format.IsUpgradePending()`},
+	}},
+	{"export-ignores-legacy-writer", scenarios, "TestExportBesideLegacyWriterLacksTrailer", []Edit{
+		{"internal/partition/directory/observation.go", `!maps.Equal(eTags, o.eTags)`, `!maps.Equal(eTags, eTags)`},
 	}},
 	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
 		{"internal/txn/run.go", `Format.RequireCurrentFormat(ctx)`, `Format.FinalizeUpgrade(ctx)`},
-	}},
-	{"index-read-finalizes-upgrade", scenarios, "TestCallsWithoutWritesDoNotFinalizeUpgrade", []Edit{
-		{"table/binding.go", `return format.RequireCurrentFormat(ctx)`, `return format.FinalizeUpgrade(ctx)`},
 	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},

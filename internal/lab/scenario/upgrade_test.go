@@ -80,8 +80,11 @@ func TestReadsDoNotConvertLegacyDatabase(t *testing.T) {
 		var listings []string
 		var export string
 		c.requireRollbackPossible(func() {
-			query := ledger.Query{Limit: 1}
-			listings = []string{canary.scanDatabase(), canary.listRemainder(query, canary.listPage(query, "")), canary.scanDatabase(ledger.AsOf(canary.GetTimestamp()))}
+			requireNoError(c.t, canary.RunReadTransaction(c.t.Context(), func(tx *ledger.ReadTx) error {
+				entries, err := tx.GetRange(ledger.Query{})
+				listings = []string{formatEntries(entries)}
+				return err
+			}))
 			export = c.exportRecords(true)
 			_, err := admin.InspectDatabase(c.t.Context(), canary.DB)
 			requireNoError(c.t, err)
@@ -106,7 +109,7 @@ func TestCallsWithoutWritesDoNotFinalizeUpgrade(t *testing.T) {
 			})
 			requireNoError(c.t, err)
 			_, err = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
-			requireNoError(c.t, err)
+			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 			_, err = devicesBySerial.LoadRecord(ctx, canary.DB, "A1") // The database lacks this table.
 			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 			_, err = devicesBySerial.ListPage(ctx, canary.DB, table.Query{}, "")
@@ -152,7 +155,7 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 			_, err := admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{History: true})
-			requireNoError(c.t, err)
+			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 		})
 		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
 		canary.commitValues("b/plan=silver")

@@ -25,7 +25,6 @@ type Format struct {
 
 	// These fields are used only while an upgrade is pending.
 	hasSearchedHeads atomic.Bool
-	lastObservation  atomic.Pointer[observation]
 	sharedWork       singleflight.Group
 }
 

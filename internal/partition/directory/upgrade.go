@@ -19,13 +19,10 @@ import (
 // keep the instances of the earlier release running, and a rollback possible:
 //
 //   - No PUT reaches an object that the earlier release reads.
-//   - A read that would advance a head's clock instead reads a state that has lasted for quietPeriod after its timestamp.
+//   - A read that must advance a head's clock therefore fails, unless it runs under an Observation.
 //
 // Only an operator finalizes an upgrade, because an idle instance of the earlier release leaves no trace. The second
 // release converted format 1 without that step and kept the marker, so a head in a later format counts as finalization.
-
-// quietPeriod is how long all heads must stay unchanged to show that no instance is writing.
-const quietPeriod = 5 * time.Second
 
 // errUpgradePending matches objectstore.ErrRejected, because all layers already handle credentials that cannot write.
 var errUpgradePending error = pendingError{}
@@ -42,15 +39,6 @@ func (pendingError) Unwrap() []error {
 
 var errHeadConverted = errors.New("a head has a later format than 1")
 
-// observation is the result of two listings of all heads, quietPeriod apart.
-type observation struct {
-	// eTags has the ETag of each head by object name, or is nil if one has changed.
-	eTags map[string]objectstore.ETag
-	// startMicros is the wall time before the first listing.
-	startMicros uint64
-	endedAt     time.Time
-}
-
 // IsUpgradePending reports whether the database has a format that this release does not write.
 func (f *Format) IsUpgradePending() bool { return f.GetVersion() < codec.FormatVersion }
 
@@ -59,10 +47,25 @@ func (f *Format) FinalizeUpgrade(ctx context.Context) error {
 	if !f.IsUpgradePending() {
 		return nil
 	}
+	// The marker is read after the listing, so these exports were taken while the upgrade was pending.
+	exports, err := f.client.ListObjects(ctx, f.names.GetExportPrefix())
+	if err == nil {
+		err = f.ReloadMarker(ctx)
+	}
+	if err != nil || !f.IsUpgradePending() {
+		return err
+	}
+	for _, export := range exports {
+		// The heads have not stored its timestamp, so no increment may continue it.
+		_, err := f.client.PutIdempotently(ctx, export.Name, codec.SealEnvelope(codec.KindProbe, nil), export.ETag)
+		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
+			return err
+		}
+	}
 	return f.RecordLegacyValues(ctx)
 }
 
-// checkPut is the client's write gate. It passes the side objects that an export needs.
+// checkPut is the client's write gate. It passes the side objects that an export and FinalizeUpgrade write.
 func (f *Format) checkPut(ctx context.Context, name string) error {
 	if name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
 		return nil
@@ -96,45 +99,6 @@ func (f *Format) RefreshState(ctx context.Context) error {
 	})
 }
 
-// ConfirmUnchanged reports whether a read may treat the clock of a head as timestamp. It is false
-// if the upgrade is final. loadHead is called after the observation with which it is compared.
-func (f *Format) ConfirmUnchanged(ctx context.Context, timestamp uint64, loadHead func() (name string, eTag objectstore.ETag, err error)) (bool, error) {
-	if !f.IsUpgradePending() {
-		return false, nil
-	}
-	timestamp = min(timestamp, f.client.Settings.GetWallMicros()) // Format 1 left clocks ahead of the real time.
-	current, err := f.getObservation(ctx, func(last *observation) bool {
-		return last.eTags != nil && last.startMicros >= timestamp || last.eTags == nil && time.Since(last.endedAt) < quietPeriod
-	})
-	if err != nil || !f.IsUpgradePending() {
-		return false, err
-	}
-	name, eTag, err := loadHead()
-	if err != nil || current.eTags[name] == eTag {
-		return err == nil, err
-	}
-	if err := f.ReloadMarker(ctx); err != nil || !f.IsUpgradePending() {
-		return false, err
-	}
-	if current.eTags != nil {
-		f.lastObservation.CompareAndSwap(current, &observation{endedAt: time.Now()})
-	}
-	return false, errUpgradePending
-}
-
-// getObservation returns an observation that isUsable accepts, unless the upgrade has become final.
-func (f *Format) getObservation(ctx context.Context, isUsable func(*observation) bool) (*observation, error) {
-	for {
-		err := f.RefreshState(ctx)
-		if last := f.lastObservation.Load(); err != nil || !f.IsUpgradePending() || last != nil && isUsable(last) {
-			return last, err
-		}
-		if err := f.runShared(ctx, "observe", f.observeHeads); err != nil {
-			return nil, err
-		}
-	}
-}
-
 // runShared waits for work, which concurrent callers share. It outlives them, so calls with short deadlines succeed afterwards.
 func (f *Format) runShared(ctx context.Context, name string, work func(context.Context) error) error {
 	select {
@@ -145,33 +109,8 @@ func (f *Format) runShared(ctx context.Context, name string, work func(context.C
 	}):
 		return result.Err
 	case <-ctx.Done():
-		return fmt.Errorf("%w: waiting to see whether the first release is writing: %w", failure.ErrUpgradePending, ctx.Err())
+		return fmt.Errorf("%w: searching for converted heads: %w", failure.ErrUpgradePending, ctx.Err())
 	}
-}
-
-func (f *Format) observeHeads(ctx context.Context) error {
-	result := &observation{startMicros: f.client.Settings.GetWallMicros()}
-	before, err := f.listHeads(ctx)
-	if err != nil {
-		return err
-	}
-	if err := background.SleepFor(ctx, quietPeriod); err != nil {
-		return err
-	}
-	after, err := f.listHeads(ctx)
-	if err != nil {
-		return err
-	}
-	changedNames := slices.DeleteFunc(slices.Sorted(maps.Keys(after)), func(name string) bool { return before[name] == after[name] })
-	if len(changedNames) == 0 {
-		result.eTags = after
-	}
-	if err := f.finalizeIfConverted(ctx, changedNames); err != nil {
-		return err
-	}
-	result.endedAt = time.Now()
-	f.lastObservation.Store(result)
-	return nil
 }
 
 func (f *Format) listHeads(ctx context.Context) (map[string]objectstore.ETag, error) {

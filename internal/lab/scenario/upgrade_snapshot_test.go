@@ -1,0 +1,78 @@
+package scenario_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+// The first release can commit below any timestamp that its heads have not stored.
+func TestPendingUpgradeRefusesReadsAtUnstoredTimestamp(t *testing.T) {
+	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
+		ctx := c.t.Context()
+		c.requireRollbackPossible(func() {
+			errs := map[string]error{}
+			_, errs["AsOf"] = canary.GetValue(ctx, "b/plan", ledger.AsOf(canary.GetTimestamp()))
+			_, errs["ListPage"] = canary.ListPage(ctx, ledger.Query{Limit: 1}, "")
+			_, errs["BackUpDatabase"] = admin.BackUpDatabase(ctx, canary.DB, memstore.NewStore(), admin.BackupOptions{})
+			_, errs["increment"] = admin.ExportRecords(ctx, canary.DB, io.Discard, admin.ExportOptions{Since: 1})
+			for name, err := range errs {
+				if !errors.Is(err, ledger.ErrUpgradePending) {
+					c.t.Errorf("%s: err=%v, expected ErrUpgradePending", name, err)
+				}
+			}
+		})
+	})
+}
+
+func TestNoIncrementContinuesExportFromBeforeFinalization(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		ctx := c.t.Context()
+		var base, increment strings.Builder
+		report, err := admin.ExportRecords(ctx, c.operator.DB, &base, admin.ExportOptions{})
+		requireNoError(c.t, err)
+		requireNoError(c.t, admin.FinalizeUpgrade(ctx, c.operator.DB))
+		_, err = admin.ExportRecords(ctx, c.operator.DB, &increment, admin.ExportOptions{Since: report.Timestamp})
+		requireNoError(c.t, err)
+		_, err = admin.ImportRecords(ctx, memstore.NewStore(), strings.NewReader(base.String()), admin.ImportOptions{Increments: []io.ReadSeeker{strings.NewReader(increment.String())}})
+		requireErrorIs(c.t, err, ledger.ErrInvalidArgument)
+	})
+}
+
+// Commit fa7faaa recorded its exports and backups of format 1 as predecessors.
+func TestFinalizationRevokesRecordedExports(t *testing.T) {
+	runOnLegacyDatabase(t, func(c *cluster, _ string) {
+		timestamp := c.operator.GetTimestamp()
+		c.overwriteObject(fmt.Sprintf("%s%020d", c.operator.getResolver().Partitions.Directory.Names.GetExportPrefix(), uint64(timestamp)), nil)
+		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
+		c.operator.commitValues("b/plan=silver")
+		report, err := admin.ExportRecords(c.t.Context(), c.operator.DB, io.Discard, admin.ExportOptions{Since: timestamp})
+		requireNoError(c.t, err)
+		requireEqual(c.t, "LacksPredecessor", report.LacksPredecessor, true)
+	})
+}
+
+// delayedOutput lets virtual time pass before each write.
+type delayedOutput struct{ text strings.Builder }
+
+func (o *delayedOutput) Write(content []byte) (int, error) {
+	time.Sleep(2 * time.Second)
+	return o.text.Write(content)
+}
+
+func TestExportBesideLegacyWriterLacksTrailer(t *testing.T) {
+	runAsCanaryInBothModes(t, func(c *cluster, canary *instance) {
+		defer c.startLegacyWriter()()
+		var output delayedOutput
+		_, err := admin.ExportRecords(c.t.Context(), canary.DB, &output, admin.ExportOptions{})
+		requireErrorIs(c.t, err, ledger.ErrUpgradePending)
+		requireEqual(c.t, "hasTrailer", strings.Contains(output.text.String(), "ledger_export_end"), false)
+	})
+}
