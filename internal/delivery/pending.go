@@ -42,10 +42,9 @@ type Pending struct {
 	// Deadline and Priority are those of the same operation, or zero.
 	Deadline time.Time
 	Priority overload.Priority
-	// MayApply means that a copy exists outside this process, in a message, an outbox or in a
-	// PUT with an unknown outcome, so only a stored result settles the request.
-	MayApply bool
-	WasSent  bool
+	// copyCount counts the calls of AddCopy without a RetractCopy.
+	copyCount int
+	WasSent   bool
 	// LostRaceCount counts the PUTs with the request that another writer has preceded.
 	LostRaceCount int
 	// IsContended marks a request of a transaction that has met others on its keys. Those probably wait for it.
@@ -84,13 +83,23 @@ func (p *Pending) NewContext(ctx context.Context) (context.Context, context.Canc
 // GetPriority ranks a request that ends a transaction above the other work of its operation.
 func (p *Pending) GetPriority() overload.Priority {
 	switch kind := p.Request.Kind; {
-	case kind == head.KindCommit && p.MayApply:
+	case kind == head.KindCommit && p.MayApply():
 		return overload.PriorityInDoubt
 	case kind == head.KindCommit || kind == head.KindAbort || kind == head.KindHold || kind == head.KindResolve:
 		return max(p.Priority, overload.PriorityRunningCommit)
 	}
 	return cmp.Or(p.Priority, overload.PriorityMaintenance)
 }
+
+// MayApply reports whether a copy may exist outside this process: in a message, an outbox or a
+// PUT with an unknown outcome. Only a stored result then settles the request.
+func (p *Pending) MayApply() bool { return p.copyCount > 0 }
+
+// AddCopy records one more copy of the request outside this process.
+func (p *Pending) AddCopy() { p.copyCount++ }
+
+// RetractCopy reverts the caller's own AddCopy, whose copy has not applied and never will. The copies of other routes still count.
+func (p *Pending) RetractCopy() { p.copyCount-- }
 
 // SetOutcome finishes p with the outcome that view shows.
 func (p *Pending) SetOutcome(outcome head.Outcome, view *View) {

@@ -93,7 +93,10 @@ func (s *Submission) SendRequestAfter(view *View, predecessors ...*Submission) {
 func (s *Submission) preparePending(view *View) *delivery.Pending {
 	s.pending = delivery.NewPending(s.request)
 	s.pending.IsContended = s.isContended
-	s.pending.Freshness, s.pending.MayApply, s.pending.IsLatencyCritical = s.freshness, s.mayApply, s.isLatencyCritical
+	if s.mayApply {
+		s.pending.AddCopy()
+	}
+	s.pending.Freshness, s.pending.IsLatencyCritical = s.freshness, s.isLatencyCritical
 	s.pending.MinRevision, s.pending.Extent, s.pending.IsDeferrable, s.pending.Span = view.Revision, s.extent, s.isDeferrable, s.span
 	s.pending.Step = s.callerStep.BeginStep(cmp.Or(stepKinds[s.request.Kind], telemetry.StepHeadRequest), view.Keys.Start)
 	s.pending.Deadline, s.pending.Priority = s.deadline, s.priority
@@ -115,7 +118,7 @@ func (s *Submission) WaitForOutcome(ctx context.Context) (Result, error) {
 			s.mayApply = true
 			return Result{}, ctx.Err()
 		}
-		if s.mayApply = p.MayApply || p.Err != nil && p.WasSent; p.Err != nil {
+		if s.mayApply = p.MayApply() || p.Err != nil && p.WasSent; p.Err != nil {
 			return Result{}, cmp.Or(background.CheckDeadline(ctx), p.Err)
 		}
 		last := p.Result.View

@@ -36,10 +36,11 @@ func (a *attempt) waitForOutcome(ctx context.Context, submission *partition.Subm
 			return result, err
 		}
 		if slices.ContainsFunc(blockers, blocked.hasReadInvalidatedBy) {
-			// No copy of the request can succeed. The next one's PUT resolves the blockers' intents.
-			a.hasLostToIntent.Store(true)
-			result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead}}
-			return result, nil
+			// A read can become valid again, so the head must record the outcome of a request that has a copy.
+			if a.hasLostToIntent.Store(true); !submission.MayApply() {
+				result.Outcome = head.Outcome{Code: head.CodeDone, Rejection: head.Rejection{Reason: head.ReasonStaleRead}}
+				return result, nil // The PUT of the next request resolves the blockers' intents.
+			}
 		}
 		a.resolver.ResendAfterBlockers(result.View, blockers, submission)
 	}

@@ -131,7 +131,7 @@ func (a *attempt) prewritePrerequisite(ctx context.Context, p *part) error {
 		a.isInDoubt = submission.MayApply()
 		return err
 	}
-	if result.Code == head.CodeWrongRange || result.Rejection.Reason != head.ReasonNone {
+	if result.Code == head.CodeWrongRange && !submission.MayApply() || result.Rejection.Reason != head.ReasonNone {
 		a.isInDoubt = false
 	}
 	return a.explainOutcome(result.Outcome)

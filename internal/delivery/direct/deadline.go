@@ -16,7 +16,7 @@ import (
 func (r *route) refuseLateWrites(requests []*delivery.Pending, delay time.Duration) []*delivery.Pending {
 	return slices.DeleteFunc(slices.Clone(requests), func(p *delivery.Pending) bool {
 		kind, remaining := p.Request.Kind, time.Until(p.Deadline)
-		if p.MayApply || p.Deadline.IsZero() || kind != head.KindCommit && kind != head.KindPrewrite || remaining >= delay+2*r.store.GetRoundTrip() {
+		if p.MayApply() || p.Deadline.IsZero() || kind != head.KindCommit && kind != head.KindPrewrite || remaining >= delay+2*r.store.GetRoundTrip() {
 			return false
 		}
 		r.Telemetry.CountEvent(telemetry.CommitOverloaded)

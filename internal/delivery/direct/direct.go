@@ -128,7 +128,9 @@ func (r *route) writeBatch(ctx context.Context, view *delivery.View, requests []
 		current, err = r.host.RecordRevision(object, view, sent, sentAt)
 	}
 	for _, p := range applied {
-		p.WasSent, p.MayApply = true, p.MayApply || err != nil
+		if p.WasSent = true; err != nil {
+			p.AddCopy()
+		}
 	}
 	if err != nil {
 		return err
@@ -171,7 +173,7 @@ func (r *route) applyRequests(ctx context.Context, view *delivery.View, requests
 		source := &offlineSource{cache: r.nodes, state: state}
 		outcome, changed := next.ApplyRequest(ctx, p.Request, &head.Environment{Nodes: source, Settings: r.Settings, WallTime: wallTime})
 		switch {
-		case changed && len(applied) == 0 && outcome.Rejection.Reason != head.ReasonNone && !p.MayApply &&
+		case changed && len(applied) == 0 && outcome.Rejection.Reason != head.ReasonNone && !p.MayApply() &&
 			(!outcome.Rejection.IsTransient() || p.Freshness.AcceptsRequest(view.Sequence, view.RequestedAt)):
 			// No copy of the request exists that could apply later, so the rejection needs no record.
 			p.SetOutcome(outcome, view)
@@ -198,7 +200,7 @@ func (r *route) handleConflict(ctx context.Context, current *delivery.View, appl
 	for _, p := range lost {
 		p.LostRaceCount++
 		p.Step.MarkQueued()
-		p.WasSent = p.MayApply
+		p.WasSent = p.MayApply()
 		conflictCount = max(conflictCount, p.LostRaceCount)
 	}
 	if conflictCount > 0 {

@@ -25,14 +25,14 @@ func (h CombinedHead) SendConditionalCommit(request *head.Request) delivery.Cond
 
 // adoptConditionalCommit makes an ordinary Commit wait for the conditional one of its attempt, if that is posted.
 func (r *route) adoptConditionalCommit(view *delivery.View, p *delivery.Pending) {
-	if p.Request.Kind != head.KindCommit || !p.MayApply || p.WasSent {
+	if p.Request.Kind != head.KindCommit || !p.MayApply() || p.WasSent {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, posting := range r.getGroupLocked(view.Load.Group).outbox.postings {
 		if posting.request.Prerequisite.RequestID != 0 && posting.request.Owner.Attempt == p.Request.Owner.Attempt {
-			posting.hasOtherCopy = true
+			p.AddCopy()
 			r.postings[p], p.WasSent, p.PostingLead = posting, true, r.getInterval(policy.PollInterval)
 		}
 	}

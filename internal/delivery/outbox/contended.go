@@ -27,11 +27,11 @@ func getMaxRaceCount(view *delivery.View, request *head.Request) int {
 	return policy.MaxCombinerRaceCount
 }
 
-// rejectStaleCommits ends this instance's Commits of which no copy can succeed any more, and reports whether there were any.
+// rejectStaleCommits ends this instance's Commits that have a stale read and no copy, and reports whether there were any.
 // view must show that requests have not applied. A PUT of their rejections would race with the Commits that can succeed.
 func rejectStaleCommits(ctx context.Context, view *delivery.View, requests []*delivery.Pending) (hasRejected bool) {
 	for _, p := range requests {
-		if p.Request.Kind != head.KindCommit || p.IsForwarded || p.IsUnattended {
+		if p.Request.Kind != head.KindCommit || p.MayApply() {
 			continue
 		}
 		if key, found := view.FindOverwrittenRead(ctx, p.Request); found {

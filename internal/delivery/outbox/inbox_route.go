@@ -117,7 +117,8 @@ func (r *inboxRoute) writeInbox(ctx context.Context, inboxCount uint64, requests
 		return err
 	}
 	for _, p := range requests {
-		p.MayApply, p.WasSent = true, true
+		p.WasSent = true
+		p.AddCopy()
 		if isOwn {
 			r.Telemetry.CountEvent(telemetry.CombinePosted)
 			p.Step.MarkQueued()

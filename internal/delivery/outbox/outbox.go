@@ -47,8 +47,6 @@ type Posting struct {
 	group *group
 	// firstPostedAt precedes PostedAt if the request was posted before.
 	PostedAt, firstPostedAt time.Time
-	// hasOtherCopy means that the request could apply before it was posted. It belongs to the route.
-	hasOtherCopy bool
 	// repostCount counts the earlier postings of the request that were lost, and raceCount the rounds in which the
 	// route has also declined it. Both belong to the route.
 	repostCount, raceCount int

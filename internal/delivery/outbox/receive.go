@@ -26,6 +26,7 @@ func (s *Service) receiveRequests(ctx context.Context, requests []*head.Request,
 
 func (s *Service) enqueueRemoteRequest(view *delivery.View, request *head.Request) {
 	p := delivery.NewPending(request)
-	p.IsUnattended, p.MayApply = true, true
+	p.IsUnattended = true
+	p.AddCopy()
 	s.host.EnqueueRequest(view, p)
 }

@@ -119,8 +119,9 @@ func (r *route) postRequests(view *delivery.View, requests []*delivery.Pending) 
 		p.Step.MarkQueued()
 		request := *p.Request
 		request.IsFromOwner = r.host.IsActingOwner(r.start)
-		r.postings[p] = &Posting{entry: entry{request: &request}, hasOtherCopy: p.MayApply, repostCount: repostCount, firstPostedAt: firstPostedAt}
-		unposted, p.MayApply, p.WasSent = append(unposted, r.postings[p]), true, true
+		r.postings[p] = &Posting{entry: entry{request: &request}, repostCount: repostCount, firstPostedAt: firstPostedAt}
+		unposted, p.WasSent = append(unposted, r.postings[p]), true
+		p.AddCopy()
 	}
 	if len(unposted) > 0 {
 		r.postToGroup(view.Load.Group, unposted...)
@@ -134,8 +135,10 @@ func (r *route) finishFailedPostings(requests []*delivery.Pending) (hasFailed bo
 			continue
 		}
 		if mayBeStored, err := r.postings[p].GetFailure(); err != nil {
-			p.MayApply = r.postings[p].hasOtherCopy || mayBeStored
-			p.WasSent, hasFailed = p.MayApply, true
+			if !mayBeStored {
+				p.RetractCopy()
+			}
+			p.WasSent, hasFailed = p.MayApply(), true
 			p.SetError(err)
 		}
 	}

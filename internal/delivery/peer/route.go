@@ -68,7 +68,7 @@ func (r *route) DeliverRequests(ctx context.Context, view *delivery.View, reques
 		case !background.IsClosed(c.done):
 			isWaiting = true
 		case errors.Is(c.err, transport.ErrRefused) && !c.hasOtherCopy:
-			p.MayApply = false
+			p.RetractCopy()
 			p.SetError(c.err)
 		case errors.Is(c.err, overload.ErrShed) && p.Request.Kind == head.KindCommit:
 			r.ReleaseRequest(p)
@@ -114,9 +114,9 @@ func (r *route) ReleaseRequest(p *delivery.Pending) {
 }
 
 func (r *route) startCall(p *delivery.Pending) *call {
-	s, hasOtherCopy := r.service, p.MayApply || p.WasSent
+	s, hasOtherCopy := r.service, p.MayApply() || p.WasSent
 	ctx, cancel := p.NewContext(s.Tasks.GetContext())
-	p.MayApply = true
+	p.AddCopy()
 	forwarded := &forwardedRequest{start: r.start, minRevision: p.MinRevision, isDeferrable: p.IsDeferrable, extent: p.Extent, request: p.Request}
 	if p.Request.Status.IsPresumed || p.IsForwarded {
 		forwarded.isDeferrable = false // An owner reports a deferred status as certain, and a former owner's Resolve is due.

@@ -100,7 +100,8 @@ func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forw
 	s.Telemetry.CountEvent(telemetry.OwnerRequest)
 	s.forwardedAt.Store(int64(s.store.GetUptime()))
 	p := delivery.NewPending(f.request)
-	p.IsForwarded, p.MayApply = true, true
+	p.IsForwarded = true
+	p.AddCopy()
 	p.Deadline, _ = ctx.Deadline()
 	p.Priority = overload.GetPriority(ctx)
 	if s.host.EnqueueRequest(view, p); f.extent != nil && f.extent.Count > 0 && !background.IsClosed(p.Done) {

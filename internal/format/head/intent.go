@@ -161,8 +161,8 @@ func (w *TentativeWrite) getSpan() keyrange.Range {
 	return keyrange.ForKey(w.Key)
 }
 
-// InvalidatesRead reports whether read can never be validated again, given that in is
-// an intent at revision and its attempt has committed at timestamp.
+// InvalidatesRead reports whether the resolution of in, an intent at revision whose attempt has committed at timestamp,
+// makes read stale. That need not last: a read of absent keys is valid again once a range deletion has been compacted.
 func (in *Intent) InvalidatesRead(read Read, revision, timestamp uint64) bool {
 	return !read.IsChained && read.Revision <= revision && !slices.Contains(read.Observed, in.ID) && in.ChangesRange(read.Keys, timestamp)
 }

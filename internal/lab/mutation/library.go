@@ -85,7 +85,13 @@ var libraryMutations = []Mutation{
 		{"internal/partition/sweep/reachability.go", `slices.ContainsFunc(owner.Intents, isTentative)`, `false && slices.ContainsFunc(owner.Intents, isTentative)`},
 	}},
 	{"reject-without-put-despite-copy", scenarios, "TestRejectedRequestDoesNotApplyFromOutboxLater", []Edit{
-		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply &&`, `head.ReasonNone && !p.IsUnattended &&`},
+		{"internal/delivery/direct/direct.go", `head.ReasonNone && !p.MayApply() &&`, `head.ReasonNone && !p.IsUnattended &&`},
+	}},
+	{"reject-blocked-request-despite-copy", scenarios, "TestCommitBehindRangeDeletionDoesNotApplyAtOwnerLater", []Edit{
+		{"internal/txn/blocker.go", `!submission.MayApply() {`, `true {`},
+	}},
+	{"rejected-outbox-retracts-all-copies", scenarios, "TestRejectedOutboxKeepsUnansweredHeadPutInDoubt", []Edit{
+		{"internal/delivery/pending.go", `p.copyCount--`, `p.copyCount = 0`},
 	}},
 	{"reject-chained-read-despite-copy", heads, "TestOnlyAReadThatCannotBecomeValidIsOverwritten", []Edit{
 		{"internal/format/head/versions.go", `if len(read.Observed) > 0 {`, `if false {`},

@@ -52,10 +52,10 @@ var ownerMutations = []Mutation{
 		{peerPackage + "/read.go", `= sent.Sequence, sentAt`, `= max(sent.Sequence, s.host.RequireFresh().Sequence), sentAt`},
 	}},
 	{"owner-rejects-without-put", scenarios, "TestDuplicateOfRejectedRequestIsNotApplied", []Edit{
-		{peerPackage + "/submit.go", `p.MayApply = true, true`, `p.MayApply = true, false`},
+		{peerPackage + "/submit.go", `p.AddCopy()`, ``},
 	}},
 	{"owner-bypass-rejects-without-put", scenarios, "TestCallerRecordsRejectionOfRequestThatItHasForwarded", []Edit{
-		{peerPackage + "/route.go", `p.MayApply = true`, ``},
+		{peerPackage + "/route.go", `p.AddCopy()`, ``},
 	}},
 	{"relay-refuses-call-that-owner-has-handled", peerPackage, "TestRelayReportsRefusalOnlyIfOwnerHasNotHandledCall", []Edit{
 		{peerPackage + "/call.go", `mesh.ErrOverloaded // The owner`, `err // The owner`},

@@ -46,7 +46,7 @@ var turnMutations = []Mutation{
 		{"internal/partition/partial_views.go", `h.heads.EvictEarlierView(view)`, ``},
 	}},
 	{"inbox-copy-is-forgotten", scenarios, "TestSenderRecordsRejectionOfRequestInInbox", []Edit{
-		{"internal/delivery/outbox/inbox_route.go", `p.MayApply, p.WasSent = true, true`, `p.WasSent = true`},
+		{"internal/delivery/outbox/inbox_route.go", `p.AddCopy()`, ``},
 	}},
 	{"combiner-forwards-to-owner", scenarios, "TestMemberThatCombinesReturnsHeadAfterPartitionHeals", []Edit{
 		{peerPackage + "/route.go", `case p.IsUnattended:`, `case false:`},

@@ -10,7 +10,7 @@ import (
 // isBehindBacklog reports whether the new write p would wait too long behind the requests of s, which are in order of arrival.
 func (t *Table) isBehindBacklog(p *delivery.Pending, s *state) bool {
 	requests := s.requests
-	if len(requests) == 0 || len(p.Request.Writes) == 0 || p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply && !p.IsForwarded {
+	if len(requests) == 0 || len(p.Request.Writes) == 0 || p.Deadline.IsZero() || p.Priority >= overload.PriorityMaintenance || p.MayApply() && !p.IsForwarded {
 		return false
 	}
 	// Refusals of other kinds already answer the waits for an owner or a combiner, and those for this instance's CPU.
