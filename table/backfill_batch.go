@@ -55,7 +55,7 @@ func (b backfill) storeDuplicates(ctx context.Context, duplicates []Duplicate) e
 		}
 		hashes[position] = hashValue(encoded)
 	}
-	_, err := editTable(ctx, b.engine, b.index.table, func(_ *catalog, table *storedTable) (bool, error) {
+	_, err := editStoredTable(ctx, b.engine, b.index.table, func(_ *catalog, table *storedTable) (bool, error) {
 		stored := table.findIndex(b.index.name)
 		if !stored.hasStateOf(b.index.stored) || slices.Equal(stored.DuplicateHashes, hashes) {
 			return false, nil
@@ -77,23 +77,40 @@ func (b backfill) loadCheckpoint(ctx context.Context) (reached checkpoint, err e
 	return reached, err
 }
 
-// finishPage stores reached if isComplete is set, and fails if the index has been dropped.
+// requireIndex fails if the index has been dropped in c.
+func (b backfill) requireIndex(c *catalog) error {
+	table := c.Tables[b.index.table.name]
+	if stored := table.findIndex(b.index.name); stored == nil || stored.ID != b.index.stored.ID || stored.State == IndexDropping || table.DropVersion != 0 {
+		return b.index.newNotReadyError("was dropped during the backfill")
+	}
+	return nil
+}
+
+// requireFences keeps run from committing after a drop of the index or its table. A fence repeats the run with a newer catalog.
+func (b backfill) requireFences(run *engine.Run) error {
+	c, state := getCatalogCache(b.engine).newest.Load(), getRunState(run)
+	state.requireFence(b.index.table.prefix, b.index.table.name, c.Version)
+	state.requireFence(b.index.prefix, "", c.Version)
+	return b.requireIndex(c)
+}
+
+// finishPage stores reached if isComplete is set.
 func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete bool) error {
 	return runStep(ctx, b.engine, func(ctx context.Context) error {
-		c, err := loadCatalog(ctx, b.engine)
-		if err != nil {
-			return err
-		}
-		if stored := c.Tables[b.index.table.name].findIndex(b.index.name); stored == nil || stored.ID != b.index.stored.ID || stored.State == IndexDropping {
-			return b.index.newNotReadyError("was dropped during the backfill")
-		}
 		data, err := json.Marshal(reached)
 		if err != nil || !isComplete {
 			return err
 		}
 		_, err = b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
-			tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: b.getCheckpointKey(), Value: string(data)})
-			return nil
+			if err := b.requireFences(tx.GetRun()); err != nil {
+				return err
+			}
+			// The fence applies to this read. The key of an absent record may have been erased, and must not be stored again.
+			last, err := tx.GetTransaction().GetStoredEntries(ctx, string(reached.LastKey))
+			if err == nil && !last[0].IsTombstone() {
+				tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: b.getCheckpointKey(), Value: string(data)})
+			}
+			return err
 		})
 		return err
 	})
@@ -106,7 +123,9 @@ var errBatchTooLarge = errors.New("the batch has too many entries")
 func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
 	err = runStep(ctx, b.engine, func(ctx context.Context) error {
 		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
-			duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys, readsEntries)
+			if err = b.requireFences(tx.GetRun()); err == nil {
+				duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys, readsEntries)
+			}
 			return err
 		})
 		return err

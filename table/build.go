@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -97,7 +98,7 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 
 // storeNextState replaces x by next in the catalog, unless a concurrent call has changed it.
 func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next storedIndex) (*catalog, error) {
-	return editTable(ctx, e, x.table, func(c *catalog, table *storedTable) (bool, error) {
+	return editStoredTable(ctx, e, x.table, func(c *catalog, table *storedTable) (bool, error) {
 		stored := table.findIndex(x.name)
 		if !stored.hasStateOf(x.stored) || stored.Versioning != x.stored.Versioning {
 			return false, nil
@@ -107,8 +108,8 @@ func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next 
 	})
 }
 
-// DropIndex removes the index called name, which the program need not declare. It
-// only reads the schema if there is none. Remove the declaration only afterwards. After
+// DropIndex removes the index called name, which the program need not declare. If there is none,
+// it only removes the entries that earlier drops have left. Remove the declaration only afterwards. After
 // any error, or a crash, call it again on any instance.
 //
 // It removes all versions of the entries, with a few requests for each node that holds them.
@@ -123,9 +124,13 @@ func runDropIndex(ctx context.Context, db *ledger.DB, d *tableDeclaration, name 
 
 // dropIndex fences the index's readers out before any writer stops maintaining it.
 func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name string) error {
+	var selectedID uint64 // A repetition of the edit must not select a later index with the same name.
 	c, err := editTable(ctx, e, d, func(_ *catalog, table *storedTable) (bool, error) {
 		stored := table.findIndex(name)
-		if stored == nil || stored.State == IndexDropping {
+		if stored == nil {
+			return false, nil
+		}
+		if selectedID = cmp.Or(selectedID, stored.ID); stored.ID != selectedID || stored.State == IndexDropping {
 			return false, nil
 		}
 		stored.State = IndexDropping
@@ -135,7 +140,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 		return err
 	}
 	dropped := c.Tables[d.name].findIndex(name)
-	if dropped == nil {
+	if dropped == nil || dropped.State != IndexDropping {
 		return reclaimDroppedIndexes(ctx, e, c)
 	}
 	// A unique lookup may read only the partition of its record.
@@ -146,7 +151,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	if err != nil {
 		return err
 	}
-	c, err = editTable(ctx, e, d, func(c *catalog, table *storedTable) (bool, error) {
+	c, err = editStoredTable(ctx, e, d, func(c *catalog, table *storedTable) (bool, error) {
 		count := len(table.Indexes)
 		table.Indexes = slices.DeleteFunc(table.Indexes, func(stored *storedIndex) bool { return stored.ID == dropped.ID })
 		c.minNextTimestamp = maxClock
@@ -228,6 +233,11 @@ func editTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit 
 	}); err != nil {
 		return nil, err
 	}
+	return editStoredTable(ctx, e, d, edit)
+}
+
+// editStoredTable is editTable for the later steps of an operation, which must not register a table that has been dropped since.
+func editStoredTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit func(*catalog, *storedTable) (bool, error)) (*catalog, error) {
 	return editCatalog(ctx, e, func(c *catalog) (bool, error) {
 		if table := c.Tables[d.name]; table != nil && table.DropVersion == 0 {
 			return edit(c, table)

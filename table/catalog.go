@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 const (
@@ -143,12 +144,15 @@ func readCatalog(ctx context.Context, source engine.Source) (*catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	entry := entries[0]
+	return decodeCatalog(entries[0])
+}
+
+func decodeCatalog(entry tree.Entry) (*catalog, error) {
 	c := &catalog{Format: catalogFormat, Tables: map[string]*storedTable{}, timestamp: entry.Timestamp}
 	if entry.IsTombstone() {
 		return c, nil
 	}
-	err = json.Unmarshal([]byte(entry.Value), c)
+	err := json.Unmarshal([]byte(entry.Value), c)
 	if c.Format > catalogFormat {
 		return nil, fmt.Errorf("%w: the table catalog has format %d, this release reads %d", ledger.ErrNewerFormat, c.Format, catalogFormat)
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -9,11 +10,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -28,10 +32,7 @@ var errDropFinished = errors.New("another call has finished the drop")
 func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "drop_table", func(ctx context.Context) error {
-		if err := dropTable(ctx, e, t.declaration.name); !errors.Is(err, errDropFinished) {
-			return err
-		}
-		return nil
+		return dropTable(ctx, e, t.declaration.name)
 	})
 }
 
@@ -45,20 +46,55 @@ func editCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (boo
 }
 
 func dropTable(ctx context.Context, e *engine.Engine, name string) error {
+	var firstTimestamp uint64
 	c, err := editCatalog(ctx, e, func(c *catalog) (bool, error) {
 		stored := c.Tables[name]
 		if stored == nil || stored.DropVersion != 0 {
 			return false, nil
 		}
+		// An earlier run of this edit may have committed, and another call may have finished that drop.
+		if firstTimestamp = cmp.Or(firstTimestamp, c.timestamp); c.timestamp != firstTimestamp {
+			if wasDropped, err := wasTableDroppedAfter(ctx, e, name, firstTimestamp); err != nil || wasDropped {
+				return false, err
+			}
+		}
 		stored.DropVersion = c.Version + 1
 		return true, nil
 	})
+	if err == nil {
+		c, err = finishTableDrop(ctx, e, c, name)
+	}
 	if err != nil {
 		return err
 	}
-	if c.Tables[name] == nil {
-		return reclaimDroppedIndexes(ctx, e, c)
+	return reclaimDroppedIndexes(ctx, e, c)
+}
+
+// wasTableDroppedAfter reports whether a version of the catalog above timestamp lacks the table called name.
+func wasTableDroppedAfter(ctx context.Context, e *engine.Engine, name string, timestamp uint64) (wasDropped bool, err error) {
+	err = consumeEntries(func(visit func(tree.Entry) bool) error {
+		return e.GetReader().ScanHistory(ctx, read.HistoryScan{Key: catalogKey, After: timestamp}, read.Options{}, visit)
+	}, func(version tree.Entry) (bool, error) {
+		c, err := decodeCatalog(version)
+		wasDropped = err == nil && c.Tables[name] == nil
+		return !wasDropped, err
+	})
+	return wasDropped, err
+}
+
+// finishTableDrop removes the table called name if its drop has begun in c. It returns a catalog from after that.
+func finishTableDrop(ctx context.Context, e *engine.Engine, c *catalog, name string) (*catalog, error) {
+	if stored := c.Tables[name]; stored == nil || stored.DropVersion == 0 {
+		return c, nil
 	}
+	if err := removeTable(ctx, e, c, name); err != nil && !errors.Is(err, errDropFinished) {
+		return nil, err
+	}
+	return loadCatalog(ctx, e)
+}
+
+// removeTable removes the records of a table that is being dropped in c, and then its schema.
+func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string) error {
 	table, err := c.bindStoredTable(name)
 	if err != nil {
 		return err
@@ -81,15 +117,12 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 	if err := table.removeRecords(ctx, e, checkCatalog); err != nil {
 		return err
 	}
-	last, err := editCatalog(ctx, e, func(current *catalog) (bool, error) {
+	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
 		err := checkCatalog(current)
 		delete(current.Tables, name)
 		return true, err
 	})
-	if err != nil {
-		return err
-	}
-	return reclaimDroppedIndexes(ctx, e, last)
+	return err
 }
 
 // stopEarlierWriters returns when no write to t can commit with an earlier catalog.
@@ -194,9 +227,36 @@ func eraseDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) erro
 	})
 }
 
+// resetFinishedIndexes returns a catalog in which those of finishedIDs that have entries count as neither reclaimed
+// nor erased. The backfill of an earlier release declares no fence, and can add entries after the end of a drop.
+func resetFinishedIndexes(ctx context.Context, e *engine.Engine, c *catalog, finishedIDs []uint64) (*catalog, error) {
+	hasEntries := make([]bool, len(finishedIDs))
+	err := background.RunParallel(ctx, len(finishedIDs), func(ctx context.Context, index int) error {
+		first, err := newCurrentSession(e).GetRange(ctx, read.Scan{Keys: keyrange.ForPrefix(getEntryPrefix(finishedIDs[index])), Limit: 1})
+		hasEntries[index] = len(first) > 0
+		return err
+	})
+	if err != nil || !slices.Contains(hasEntries, true) {
+		return c, err
+	}
+	isUnfinished := func(id uint64) bool {
+		index := slices.Index(finishedIDs, id)
+		return index >= 0 && hasEntries[index]
+	}
+	return editCatalog(ctx, e, func(current *catalog) (bool, error) {
+		current.ReclaimedIndexIDs = slices.DeleteFunc(current.ReclaimedIndexIDs, isUnfinished)
+		current.ErasedIndexIDs = slices.DeleteFunc(current.ErasedIndexIDs, isUnfinished)
+		return true, nil
+	})
+}
+
 // removeDroppedIndexes deletes the entries of each dropped index that is not in the catalog's list getFinished,
 // calls removeVersions with a timestamp after that, and adds the index to the list.
 func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog, getFinished func(*catalog) *[]uint64, removeVersions func(layout, uint64) error) error {
+	c, err := resetFinishedIndexes(ctx, e, c, *getFinished(c))
+	if err != nil {
+		return err
+	}
 	ids, remover := c.listDroppedIndexes(*getFinished(c)), removal.NewRemover(e)
 	if len(ids) == 0 {
 		return nil
@@ -223,7 +283,7 @@ func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog, get
 			return err
 		}
 	}
-	_, err := editCatalog(ctx, e, func(current *catalog) (bool, error) {
+	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
 		finished := getFinished(current)
 		*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
 		return true, nil

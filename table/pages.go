@@ -3,9 +3,11 @@ package table
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -52,17 +54,21 @@ func (l layout) getRecords(ctx context.Context, source engine.Source, scan read.
 
 // scanRecords passes the records in scan, which is contiguous, to visit until that returns false.
 func (l layout) scanRecords(ctx context.Context, e *engine.Engine, scan read.Scan, options read.Options, visit func(tree.Entry) bool) error {
-	limit, recordCount := scan.Limit, 0
+	limit, recordCount, entryCount, needsMore := scan.Limit, 0, 0, true
 	if l.isTable {
 		scan.Limit = 2 * min(limit, math.MaxInt/2)
 	}
-	return e.GetReader().ScanEntries(ctx, scan, options, func(entry tree.Entry) bool {
-		if l.isManifestKey(entry.Key) {
-			return true
+	err := e.GetReader().ScanEntries(ctx, scan, options, func(entry tree.Entry) bool {
+		if entryCount++; !l.isManifestKey(entry.Key) {
+			recordCount++
+			needsMore = visit(entry) && recordCount != limit
 		}
-		recordCount++
-		return visit(entry) && recordCount != limit
+		return needsMore
 	})
+	if err == nil && needsMore && limit > 0 && entryCount == scan.Limit {
+		return fmt.Errorf("%w: the scan has met index manifests without a record; Table.VerifyIndexes lists them", ledger.ErrCorrupt)
+	}
+	return err
 }
 
 // maxListWidth bounds the pieces that a listing across parents reads in one round. Those of a

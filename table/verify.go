@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -25,6 +26,10 @@ const (
 	OutdatedEntry FaultKind = "outdated entry"
 	// OrphanedEntry means that an entry names a record that is absent or lacks the value.
 	OrphanedEntry FaultKind = "orphaned entry"
+	// OrphanedManifest means that a key has a list of index entries, and either has no record or is in a table that
+	// has never had an index. Index and Value are empty. To repair it, build an index if the table has never had one,
+	// verify again, and call DeleteRecord for each reported key, in a transaction that finds no record there.
+	OrphanedManifest FaultKind = "orphaned manifest"
 )
 
 // IndexFault is a disagreement between an index and the record with Key.
@@ -35,6 +40,9 @@ type IndexFault struct {
 }
 
 func (f IndexFault) String() string {
+	if f.Kind == OrphanedManifest {
+		return fmt.Sprintf("%s: record %v", f.Kind, f.Key)
+	}
 	return fmt.Sprintf("index %q: %s: value %v, record %v", f.Index, f.Kind, f.Value, f.Key)
 }
 
@@ -70,6 +78,9 @@ type verification struct {
 	table    *tableDeclaration
 	snapshot *read.Snapshot
 	report   VerifyReport
+	// hasManifests is that of boundTable. lastKey is the key of the last record visited.
+	hasManifests bool
+	lastKey      string
 }
 
 func (v *verification) verifyTable(ctx context.Context) error {
@@ -77,8 +88,10 @@ func (v *verification) verifyTable(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = v.table.visitPages(ctx, v.engine, v.snapshot, read.Scan{Keys: v.table.getAllKeys()}, func(records []tree.Entry) (bool, error) {
-		return true, v.verifyRecords(ctx, indexes, records)
+	withManifests := v.table.layout
+	withManifests.isTable, withManifests.hasIndexes = false, nil
+	err = withManifests.visitPages(ctx, v.engine, v.snapshot, read.Scan{Keys: v.table.getAllKeys()}, func(page []tree.Entry) (bool, error) {
+		return true, v.verifyRecords(ctx, indexes, v.verifyManifests(page))
 	})
 	for _, index := range indexes {
 		if v.report.Indexes = append(v.report.Indexes, index.name); err == nil {
@@ -117,6 +130,7 @@ func (v *verification) selectIndexes(ctx context.Context) (indexes []*boundIndex
 	if err != nil {
 		return nil, err
 	}
+	v.hasManifests, v.lastKey = table.hasManifests, ""
 	ranges := []keyrange.Range{v.table.getAllKeys()}
 	for _, index := range table.indexes {
 		ranges = append(ranges, index.getAllKeys())
@@ -129,6 +143,7 @@ func (v *verification) selectIndexes(ctx context.Context) (indexes []*boundIndex
 	if err != nil {
 		return nil, err
 	}
+	v.hasManifests = v.hasManifests || after.Version != before.Version // A build may have begun before the snapshot.
 	return slices.DeleteFunc(table.indexes, func(index *boundIndex) bool {
 		stored := after.Tables[v.table.name].findIndex(index.name)
 		return index.stored.State != IndexReady || !stored.hasStateOf(index.stored)
@@ -143,6 +158,18 @@ func (v *verification) addFault(kind FaultKind, entry indexEntry) {
 	if v.report.FaultCount++; len(v.report.Faults) < MaxReportedCount {
 		v.report.Faults = append(v.report.Faults, IndexFault{kind, entry.index.name, describeKey(entry.value), describeKey(entry.recordKey)})
 	}
+}
+
+// verifyManifests checks that each manifest in page follows its record, and returns the records.
+func (v *verification) verifyManifests(page []tree.Entry) (records []tree.Entry) {
+	for _, entry := range page {
+		if !v.table.isManifestKey(entry.Key) {
+			records, v.lastKey = append(records, entry), entry.Key
+		} else if key := strings.TrimSuffix(entry.Key, manifestSuffix); key != v.lastKey || !v.hasManifests {
+			v.addFault(OrphanedManifest, indexEntry{index: &boundIndex{indexDeclaration: &indexDeclaration{}}, recordKey: v.table.getTupleKey(key)})
+		}
+	}
+	return records
 }
 
 // verifyRecords checks that records have their entries.
