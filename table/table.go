@@ -29,7 +29,7 @@ type tableDeclaration struct {
 	name, keyType string
 	// computeValues returns the encoded values of a record for each of indexes.
 	computeValues func(record tree.Entry, indexes []*boundIndex) ([][]string, error)
-	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields.
+	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
 	restoreFields func(stored, next []byte) ([]byte, error)
 
 	mutex   sync.RWMutex
@@ -113,8 +113,8 @@ func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
 
 // PutRecord stores a record, whether or not key has one. It keeps the JSON fields of the
 // old record that V lacks, or fails the commit with ErrSchemaMismatch if they are in an
-// array element that it changes. If the table has an index or V contains a struct or an
-// interface, the transaction reads the old record, and so conflicts with other writes to it.
+// array element that it changes or in a record that V cannot decode. If the table has an index or V has
+// fields or elements other than bytes, the transaction reads the old record, and so conflicts with other writes to it.
 func (t *Table[K, V]) PutRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationPut, key, value, false)
 }

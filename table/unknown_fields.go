@@ -12,52 +12,65 @@ import (
 	"time"
 )
 
-// mayHaveUnknownFields reports whether valueType contains a struct, to which another release can
-// add a field, or an interface, in which a number loses digits.
+// mayHaveUnknownFields reports whether a put of valueType can leave a part of the value unchanged.
+// Another release may have stored more fields, elements or digits there.
 func mayHaveUnknownFields(valueType reflect.Type) bool {
-	for visited := map[reflect.Type]bool{}; !visited[valueType]; valueType = valueType.Elem() {
-		switch valueType.Kind() {
-		case reflect.Pointer, reflect.Slice, reflect.Array, reflect.Map:
-			visited[valueType] = true
-		default:
-			return valueType.Kind() == reflect.Interface || valueType.Kind() == reflect.Struct && valueType != reflect.TypeFor[time.Time]()
-		}
+	switch valueType.Kind() {
+	case reflect.Slice:
+		return valueType.Elem().Kind() != reflect.Uint8
+	case reflect.Struct:
+		return valueType != reflect.TypeFor[time.Time]()
+	case reflect.Pointer:
+		return valueType.Elem().Kind() == reflect.Pointer || mayHaveUnknownFields(valueType.Elem())
+	default:
+		return valueType.Kind() == reflect.Interface || valueType.Kind() == reflect.Map || valueType.Kind() == reflect.Array
 	}
-	return false
 }
 
 func isJSONContainer(data string) bool { return data != "" && (data[0] == '{' || data[0] == '[') }
 
 var errAmbiguousElement = errors.New("an array element has fields that this program does not know, and the write changes that element or one that looks the same")
 
-// restoreUnknownFields returns next with those members of the JSON value stored that
-// values drops in decoding. It returns next itself if stored cannot be decoded.
+// restoreUnknownFields returns next with those members of the JSON value stored that values drops in decoding.
 func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, error) {
 	known := getKnownPart(values, stored)
-	if known == nil || bytes.Equal(known, stored) || !json.Valid(stored) || string(stored) == "null" {
+	switch {
+	case bytes.Equal(known, stored) || !json.Valid(stored) || string(stored) == "null":
 		return next, nil
+	case known == nil && hasAllMembers(next, stored):
+		return next, nil
+	case known == nil:
+		return nil, errors.New("this program cannot decode it, and it has fields that the new value lacks")
 	}
 	expected := getKnownPart(values, next)
-	restoreSelected := func(isSelected fieldMerge) (merged []byte, isNeutral bool, err error) {
-		merged, err = isSelected.mergeValues(stored, known, next)
-		return merged, err == nil && bytes.Equal(getKnownPart(values, merged), expected), err
+	for _, omitsReadMembers := range []bool{false, true} {
+		m := fieldMerge{func(data json.RawMessage) []byte { return getKnownPart(values, data) }, omitsReadMembers}
+		if merged, err := m.mergeValues(stored, known, next); err != nil || bytes.Equal(getKnownPart(values, merged), expected) {
+			return merged, err
+		}
 	}
-	isUnknown := map[string]bool{}
-	merged, isNeutral, err := restoreSelected(func(name string) bool {
-		isUnknown[name] = true
-		return true
-	})
-	if err != nil || isNeutral {
-		return merged, err
+	return nil, errors.New("its stored fields that this program does not write would change the new value")
+}
+
+// hasAllMembers reports whether next has a member at the path of each object member of stored.
+func hasAllMembers(next, stored json.RawMessage) bool {
+	if arrays, isArray := parseContainers[[]json.RawMessage]('[', stored); isArray {
+		nextArrays, _ := parseContainers[[]json.RawMessage]('[', next)
+		elements := slices.Concat(nextArrays[0], make([]json.RawMessage, len(arrays[0])))
+		for index, element := range arrays[0] {
+			if !hasAllMembers(elements[index], element) {
+				return false
+			}
+		}
 	}
-	// The program reads a member that it does not write, such as a field's former name. It would override the new value.
-	for _, candidate := range slices.Sorted(maps.Keys(isUnknown)) {
-		_, isUnknown[candidate], _ = restoreSelected(func(name string) bool { return name == candidate })
+	objects, _ := parseContainers[jsonObject]('{', stored, next)
+	matchLetterCase(objects[0], objects[1], nil)
+	for name, member := range objects[0] {
+		if objects[1][name] == nil || !hasAllMembers(objects[1][name], member) {
+			return false
+		}
 	}
-	if merged, isNeutral, _ = restoreSelected(func(name string) bool { return isUnknown[name] }); !isNeutral {
-		return nil, errors.New("its stored fields that this program does not write would change the new value")
-	}
-	return merged, nil
+	return true
 }
 
 // getKnownPart returns data as the program would write it back, or nil if it cannot.
@@ -78,23 +91,56 @@ func getKnownPart[V any](values Codec[V], data []byte) (known []byte) {
 	return known
 }
 
-// fieldMerge is a three-way merge of JSON values: stored is the old value, known is what
-// the program sees of it, and next is what it writes. The function selects, by name,
-// which of the members that only stored has are added to next.
-type fieldMerge func(name string) bool
+type jsonObject = map[string]json.RawMessage
+
+// fieldMerge is a three-way merge of the JSON values at one path of a record: stored is
+// the old value, known is what the program sees of it, and next is what it writes.
+type fieldMerge struct {
+	// getKnownPart returns that of a record which has nothing but value at the path.
+	getKnownPart func(value json.RawMessage) []byte
+	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
+	omitsReadMembers bool
+}
+
+// enterContainer returns the merge of the value between opening and closing.
+func (m fieldMerge) enterContainer(opening, closing string) fieldMerge {
+	return fieldMerge{func(value json.RawMessage) []byte { return m.getKnownPart([]byte(opening + string(value) + closing)) }, m.omitsReadMembers}
+}
+
+func (m fieldMerge) enterMember(name string) fieldMerge {
+	quoted, _ := json.Marshal(name) // Every string has an encoding.
+	return m.enterContainer("{"+string(quoted)+":", "}")
+}
+
+// isMemberRead reports whether adding member to object changes what the program sees. It returns false if the program cannot decode either.
+func (m fieldMerge) isMemberRead(object jsonObject, name string, member json.RawMessage) bool {
+	extended := jsonObject{}
+	maps.Copy(extended, object)
+	original, _ := json.Marshal(extended) // The members are valid JSON.
+	extended[name] = member
+	changed, _ := json.Marshal(extended)
+	original, changed = m.getKnownPart(original), m.getKnownPart(changed)
+	return original != nil && changed != nil && !bytes.Equal(original, changed)
+}
 
 // mergeValues returns next itself if it adds nothing.
 func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMessage, error) {
 	if bytes.Equal(stored, known) {
 		return next, nil
 	}
-	if objects, areObjects := parseContainers[map[string]json.RawMessage]('{', stored, known, next); areObjects {
+	if objects, areObjects := parseContainers[jsonObject]('{', stored, known, next); areObjects {
+		if next == nil {
+			objects[2] = jsonObject{}
+		}
 		if isChanged, err := m.mergeObjects(objects[0], objects[1], objects[2]); err != nil || !isChanged {
 			return next, err
 		}
 		return json.Marshal(objects[2])
 	}
 	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, known, next); areArrays {
+		if known == nil && !hasAllMembers(next, stored) {
+			return nil, errAmbiguousElement // The program sees an array of zero values, and omits it.
+		}
 		var tail []json.RawMessage
 		if knownCount := len(arrays[1]); len(arrays[0]) > knownCount && len(arrays[2]) == knownCount {
 			tail = arrays[0][knownCount:] // The program's array type is shorter.
@@ -127,31 +173,57 @@ func parseContainers[Container any](delimiter byte, values ...json.RawMessage) (
 	return containers, true
 }
 
-func (m fieldMerge) mergeObjects(stored, known, next map[string]json.RawMessage) (isChanged bool, err error) {
-	// Package json matches the name of a field in any letter case.
-	for fieldName := range known {
-		if stored[fieldName] != nil {
+// matchLetterCase renames each member of stored that is in neither fields nor excluded to
+// a name in fields that differs only in letter case, as package json matches them.
+func matchLetterCase(stored, fields, excluded jsonObject) {
+	for name, member := range stored {
+		if fields[name] != nil || excluded[name] != nil {
 			continue
 		}
-		for name, member := range stored {
-			if known[name] == nil && strings.EqualFold(name, fieldName) {
+		for fieldName := range fields {
+			if stored[fieldName] == nil && strings.EqualFold(name, fieldName) {
 				stored[fieldName] = member
 				delete(stored, name)
 			}
 		}
 	}
-	for name, member := range stored {
-		if next[name] != nil {
-			if member, err = m.mergeValues(member, known[name], next[name]); err != nil {
-				return false, err
-			}
-		} else if known[name] != nil || !m(name) {
+}
+
+func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool, err error) {
+	matchLetterCase(stored, known, nil)
+	matchLetterCase(stored, next, known)
+	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		member := stored[name]
+		switch {
+		case bytes.Equal(member, known[name]):
+			continue
+		case next[name] != nil:
+			member, err = m.enterMember(name).mergeValues(member, known[name], next[name])
+		case known[name] != nil:
+			member, err = m.mergeOmittedMember(name, member, known[name])
+		case m.omitsReadMembers && m.isMemberRead(next, name, member):
 			continue
 		}
-		isChanged = isChanged || !bytes.Equal(member, next[name])
-		next[name] = member
+		if err != nil {
+			return false, err
+		}
+		if !bytes.Equal(member, next[name]) {
+			next[name], isChanged = member, true
+		}
 	}
 	return isChanged, nil
+}
+
+// mergeOmittedMember returns what remains of a member that the program sees and does not write, or nil. Nothing remains of a
+// pointer, slice or map element that it has removed. A struct or an array is omitted if its known part is zero, and still exists.
+func (m fieldMerge) mergeOmittedMember(name string, stored, known json.RawMessage) (json.RawMessage, error) {
+	switch {
+	case known[0] == '{' && !m.isMemberRead(nil, name, []byte("{}")):
+		return m.enterMember(name).mergeValues(stored, known, nil)
+	case known[0] == '[' && !hasAllMembers(known, stored) && !m.isMemberRead(nil, name, []byte("[null]")):
+		return nil, errAmbiguousElement
+	}
+	return nil, nil
 }
 
 // mergeArrays identifies an element by its known part, since its index can change.
@@ -162,7 +234,7 @@ func (m fieldMerge) mergeArrays(stored, known, next []json.RawMessage) (isChange
 		hasNewElement = hasNewElement || len(indexes) > len(oldIndexes[element])
 	}
 	for index, element := range known[:min(len(known), len(stored))] {
-		merged, err := m.mergeValues(stored[index], element, element)
+		merged, err := m.enterContainer("[", "]").mergeValues(stored[index], element, element)
 		if err != nil {
 			return false, err
 		}
