@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -23,7 +24,7 @@ type JSONCodec[V any] struct{}
 // if the result differs, except in fields with the tag `json:"-"`. An empty slice or map
 // equals nil. A type that decodes itself may define equality with a method Equal or Cmp.
 func (c JSONCodec[V]) EncodeValue(value V) (data []byte, err error) {
-	if data, err = json.Marshal(&value); err != nil {
+	if data, err = marshalJSON(&value); err != nil {
 		return nil, err
 	}
 	// Package json calls the UnmarshalJSON of an embedded pointer without allocating it.
@@ -40,6 +41,15 @@ func (c JSONCodec[V]) EncodeValue(value V) (data []byte, err error) {
 		return nil, fmt.Errorf("JSON would change value%s: %s", found.path, found.reason)
 	}
 	return data, nil
+}
+
+// marshalJSON is json.Marshal without the escapes for HTML, which would change the bytes of a json.RawMessage.
+func marshalJSON[V any](value V) ([]byte, error) {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	err := encoder.Encode(value)
+	return bytes.TrimSuffix(buffer.Bytes(), []byte("\n")), err
 }
 
 // DecodeValue parses JSON.

@@ -110,6 +110,8 @@ func (c *comparison) compareTargets(original, decoded reflect.Value) *difference
 
 func (c *comparison) compareElements(original, decoded reflect.Value) *difference {
 	switch {
+	case original.Type() == reflect.TypeFor[json.RawMessage]() && !bytes.Equal(original.Bytes(), decoded.Bytes()):
+		return &difference{reason: "a json.RawMessage loses its whitespace, and nil decodes as null; apply json.Compact and tag the field omitempty, or use []byte"}
 	case original.Len() != decoded.Len():
 		return &difference{reason: fmt.Sprintf("its %d elements decode as %d", original.Len(), decoded.Len())}
 	case original.Kind() == reflect.Map:
@@ -160,9 +162,6 @@ func getField(parent reflect.Value, index int) reflect.Value {
 
 // isEquivalent reports whether a type that decodes itself regards two representations as one value, as net.IP and big.Rat do.
 func isEquivalent(original, decoded reflect.Value) bool {
-	if original.Type() == reflect.TypeFor[json.RawMessage]() {
-		return normalizeJSON(original.Bytes()) == normalizeJSON(decoded.Bytes())
-	}
 	receiver := makeAddressable(original).Addr()
 	if !receiver.Type().Implements(reflect.TypeFor[json.Unmarshaler]()) && !receiver.Type().Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
 		return false
@@ -184,14 +183,4 @@ func callMethod[Result any](method, argument reflect.Value) (result Result, exis
 		return result, false
 	}
 	return reflect.TypeAssert[Result](method.Call([]reflect.Value{argument})[0])
-}
-
-// normalizeJSON returns data with the spacing and escapes that json.Marshal gives it.
-func normalizeJSON(data []byte) string {
-	var compact, escaped bytes.Buffer
-	if json.Compact(&compact, data) != nil {
-		return "null" // The only invalid message that json.Marshal accepts is nil.
-	}
-	json.HTMLEscape(&escaped, compact.Bytes())
-	return escaped.String()
 }

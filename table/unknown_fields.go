@@ -81,7 +81,7 @@ func getKnownPart[V any](values Codec[V], data []byte) (known []byte) {
 		return nil
 	}
 	if _, isDefault := values.(JSONCodec[V]); isDefault {
-		known, err = json.Marshal(&value) // This result is not stored, so it needs no round trip check.
+		known, err = marshalJSON(&value) // This result is not stored, so it needs no round trip check.
 	} else {
 		known, err = values.EncodeValue(value)
 	}
@@ -135,7 +135,7 @@ func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMe
 		if isChanged, err := m.mergeObjects(objects[0], objects[1], objects[2]); err != nil || !isChanged {
 			return next, err
 		}
-		return json.Marshal(objects[2])
+		return marshalJSON(objects[2])
 	}
 	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, known, next); areArrays {
 		if known == nil && !hasAllMembers(next, stored) {
@@ -148,7 +148,7 @@ func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMe
 		if isChanged, err := m.mergeArrays(arrays[0], arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
 			return next, err
 		}
-		return json.Marshal(append(arrays[2], tail...))
+		return marshalJSON(append(arrays[2], tail...))
 	}
 	if bytes.Equal(known, next) && isDecodedInexactly(stored, known) {
 		return stored, nil
