@@ -12,6 +12,8 @@ import (
 // object holds one of them, and no read returns one. The key stays, and its history shows each
 // version with RemovalErased. A read of such a version gives ErrHistoryUnavailable.
 //
+// It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
+//
 // It blocks no other call and takes a few seconds. ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
 func (db *DB) EraseKey(ctx context.Context, key string) error {
@@ -28,9 +30,13 @@ func (db *DB) eraseKey(ctx context.Context, key string, erase func(removal.Remov
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
+	return db.runErasure(ctx, func(ctx context.Context) error {
 		return erase(removal.NewRemover(db.getEngine()), ctx, internalKey)
 	})
+}
+
+func (db *DB) runErasure(ctx context.Context, erase func(context.Context) error) error {
+	return exportError(db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, erase))
 }
 
 // EraseRange is EraseKey for all of keys and the idempotency records among them. It destroys the keys too,
@@ -41,7 +47,7 @@ func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
+	return db.runErasure(ctx, func(ctx context.Context) error {
 		return removal.NewRemover(db.getEngine()).EraseRange(ctx, internalKeys)
 	})
 }
@@ -56,7 +62,7 @@ func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...Transaction
 	if err != nil {
 		return err
 	}
-	return db.getEngine().RunUnboundedOperation(ctx, engine.OperationErase, func(ctx context.Context) error {
+	return db.runErasure(ctx, func(ctx context.Context) error {
 		return removal.NewRemover(db.getEngine()).EraseIdempotencyRecord(ctx, key)
 	})
 }

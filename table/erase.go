@@ -31,11 +31,14 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 		return err
 	}
 	r := newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(internalKey))
-	return runScanningOperation(ctx, r.engine, engine.OperationErase, func(ctx context.Context) error {
+	return r.runRemoval(ctx, engine.OperationErase, func(ctx context.Context) (err error) {
 		if includesCurrent {
-			if err := r.deleteRecords(ctx); err != nil {
-				return err
-			}
+			err = r.deleteRecords(ctx)
+		} else {
+			err = r.deletion.CheckRetainedKeys(ctx, keyrange.Set{r.keys})
+		}
+		if err != nil {
+			return err
 		}
 		return r.eraseVersions(ctx, func(timestamp uint64) head.Purge {
 			return removal.NewStubPurge(timestamp, internalKey, internalKey+manifestSuffix)
@@ -95,19 +98,19 @@ func (c *UntypedCollection) requireLog() error {
 	return nil
 }
 
-// DeleteParent deletes the records, index entries, events, counters and idempotency records of parent. Their
-// histories stay. It may take several transactions, each of which leaves the indexes exact, so stop
-// the parent's writers first. After any error, or a crash, call it again on any instance.
+// DeleteParent deletes the records, index entries, events and counters of parent. Their histories stay, and so
+// do its idempotency records. It may take several transactions, each of which leaves the indexes exact. A value that is
+// written after this call or its repetition has deleted that key stays. After any error, or a crash, call it again on any instance.
 func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {
 		return err
 	}
-	return runScanningOperation(ctx, r.engine, "delete_parent", r.deleteRecords)
+	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error { return r.deleteRecords(ctx, r.parent.getIdempotencyKeys()) })
 }
 
-// EraseParent is DeleteParent that also destroys all their versions and keys, as ledger.DB.EraseRange
-// and Table.EraseRecord do. Only parent itself stays, as the bound of the erased range.
+// EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as
+// ledger.DB.EraseRange and Table.EraseRecord do. Only parent itself stays, as the bound of the erased range.
 func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {
@@ -117,7 +120,7 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 }
 
 func (r *recordRange) eraseRange(ctx context.Context) error {
-	return runScanningOperation(ctx, r.engine, engine.OperationErase, func(ctx context.Context) error {
+	return r.runRemoval(ctx, engine.OperationErase, func(ctx context.Context) error {
 		if err := r.deleteRecords(ctx); err != nil {
 			return err
 		}

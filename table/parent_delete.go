@@ -26,6 +26,8 @@ const (
 	leavesPerEntry = 4
 	// maxFilteredPartitionCount is about the width of a batch in a large index.
 	maxFilteredPartitionCount = 1024
+	// The idempotency records of a parent divide its other keys into maxParentRangeCount ranges.
+	maxParentRangeCount = 2
 )
 
 // listGroupIndexes returns the indexes of all tables in the group of parent.
@@ -48,11 +50,11 @@ func (c *catalog) listGroupIndexes(parent *parentScope) (indexes []*boundIndex, 
 // prefersFilters reports whether deleteWithFilters is possible for r, and cheaper than deleteInBatches.
 func (r *recordRange) prefersFilters(ctx context.Context, c *catalog) (bool, error) {
 	partitions := r.engine.GetResolver().Partitions
-	if r.parent == nil || partitions.Settings.MaxInlineValueSize < ledger.MaxKeySize {
+	if r.parent == nil || r.hasStartedBatches || partitions.Settings.MaxInlineValueSize < ledger.MaxKeySize {
 		return false, nil
 	}
 	indexes, err := c.listGroupIndexes(r.parent)
-	if err != nil || len(indexes) >= txn.MaxDeletedRangeCount {
+	if err != nil || len(indexes)+maxParentRangeCount > txn.MaxDeletedRangeCount {
 		return false, err
 	}
 	ranges := []keyrange.Range{r.keys}
@@ -98,12 +100,8 @@ func (r *recordRange) hasEntryCount(ctx context.Context, c *catalog, minEntryCou
 	return err == nil && minEntryCount <= 0, err
 }
 
-// deleteWithFilters deletes a whole parent. It reads the catalog, so no index can be added before its
-// commit. It reads a value too, so an attempt with an unknown outcome cannot commit after its repetition.
-func (r *recordRange) deleteWithFilters(run *engine.Run) error {
-	if first, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: r.keys, Limit: 1}); len(first) == 0 {
-		return err
-	}
+// deleteWithFilters deletes keys, which include all records of the parent. It reads the catalog, so no index can be added before its commit.
+func (r *recordRange) deleteWithFilters(run *engine.Run, keys keyrange.Set) error {
 	c, err := readCatalog(run.Context, run.Transaction)
 	if err != nil {
 		return err
@@ -116,6 +114,8 @@ func (r *recordRange) deleteWithFilters(run *engine.Run) error {
 		}
 		run.Transaction.DeleteRange(head.DeletedRange{Keys: index.getAllKeys(), Filter: head.NewEntryFilter(elementCount, r.parent.key)})
 	}
-	run.Transaction.DeleteRange(head.DeletedRange{Keys: r.keys})
+	for _, part := range keys {
+		run.Transaction.DeleteRange(head.DeletedRange{Keys: part})
+	}
 	return err
 }

@@ -34,6 +34,10 @@ type recordRange struct {
 	keys   keyrange.Range
 	// parent is set if keys are those of a parent.
 	parent *parentScope
+	// deletion is set by runRemoval.
+	deletion *removal.Deletion
+	// hasStartedBatches means that some of keys may have been deleted, and written again.
+	hasStartedBatches bool
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 
@@ -56,6 +60,18 @@ func runScanningOperation(ctx context.Context, e *engine.Engine, name string, ru
 			}
 		}
 		return fmt.Errorf("%w: %w", ledger.ErrRetryable, err)
+	})
+}
+
+// runRemoval is runScanningOperation whose runs share one r.deletion.
+func (r *recordRange) runRemoval(ctx context.Context, name string, run func(context.Context) error) error {
+	return runScanningOperation(ctx, r.engine, name, func(ctx context.Context) (err error) {
+		if r.deletion == nil {
+			if r.deletion, err = r.BeginDeletion(ctx, keyrange.Set{r.keys}); err != nil {
+				return err
+			}
+		}
+		return run(ctx)
 	})
 }
 
@@ -109,8 +125,9 @@ func (d *tableDeclaration) listManifestKeys(stored tree.Entry) (map[uint64][]str
 	return keys, err
 }
 
-// deleteRecords deletes all values in r.keys.
-func (r *recordRange) deleteRecords(ctx context.Context) error {
+// deleteRecords deletes all values in r.keys, except those in excluded, which belong to no table.
+func (r *recordRange) deleteRecords(ctx context.Context, excluded ...keyrange.Range) error {
+	keys := keyrange.Set{r.keys}.SubtractSet(keyrange.NewSet(excluded...))
 	c, err := loadCatalog(ctx, r.engine)
 	if err != nil {
 		return err
@@ -119,13 +136,14 @@ func (r *recordRange) deleteRecords(ctx context.Context) error {
 	case err != nil:
 		return err
 	case isFiltered:
-		return r.RunTransaction(ctx, r.deleteWithFilters)
+		return r.deletion.DeleteRanges(ctx, keys, r.deleteWithFilters)
 	}
-	return r.deleteInBatches(ctx, c)
+	return r.deleteInBatches(ctx, c, keys)
 }
 
-// deleteInBatches cuts r.keys into batches with a scan. Each batch reads its records again.
-func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog) (err error) {
+// deleteInBatches cuts keys into batches with a scan of r.keys. Each batch reads its records again.
+func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) (err error) {
+	r.hasStartedBatches = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(batchWidth)
 	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
@@ -133,7 +151,7 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog) (err erro
 		batch := keyrange.Range{Start: rest.Start, End: end}
 		rest.Start, readSize, entrySize = end, 0, 0
 		group.Go(func() error {
-			return r.RunTransaction(ctx, func(run *engine.Run) error { return r.deleteBatch(run, batch) })
+			return r.deletion.DeleteRanges(ctx, keys.IntersectRange(batch), r.deleteBatch)
 		})
 	}
 	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {
@@ -151,13 +169,22 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog) (err erro
 		readSize += entry.GetSize()
 		return true
 	})
-	if err == nil && readSize > 0 {
+	if err == nil {
 		startBatch(rest.End)
 	}
 	return cmp.Or(group.Wait(), err)
 }
 
-func (r *recordRange) deleteBatch(run *engine.Run, keys keyrange.Range) error {
+func (r *recordRange) deleteBatch(run *engine.Run, batch keyrange.Set) error {
+	for _, keys := range batch {
+		if err := r.deleteWithEntries(run, keys); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recordRange) deleteWithEntries(run *engine.Run, keys keyrange.Range) error {
 	entries, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: keys})
 	if err != nil || len(entries) == 0 {
 		return err

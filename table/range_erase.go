@@ -37,10 +37,7 @@ type entryCollector struct {
 
 // eraseVersions erases the ended index entries of r's records and then, by newPurge, their own versions.
 func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp uint64) head.Purge) error {
-	timestamp, err := r.GetTimestamp(ctx, r.keys)
-	if err != nil {
-		return err
-	}
+	timestamp := r.deletion.GetTimestamp()
 	c, err := loadCatalog(ctx, r.engine)
 	if err != nil {
 		return err

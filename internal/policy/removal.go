@@ -4,6 +4,9 @@ import "time"
 
 // Erasure and retention.
 const (
+	// A removal whose first read of its heads takes longer than RemovalStartTimeout takes the time of its call as its start.
+	RemovalStartTimeout = Timeout(500 * time.Millisecond)
+
 	PurgePollInterval = 50 * time.Millisecond
 	// After PurgeTakeoverDelay without a step, a waiter writes the head, which takes over an expired claim.
 	PurgeTakeoverDelay = time.Second

@@ -50,22 +50,27 @@ func NewKeyPurge(timestamp uint64, scope keyrange.Range, ranges ...keyrange.Rang
 // RunTransaction commits the writes of run, which must be safe to repeat. After a large transaction it
 // waits for the flushes of its heads, so that a series of them leaves room for the application's writes.
 func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error) error {
+	_, err := r.commitTransaction(ctx, run)
+	return err
+}
+
+// commitTransaction is RunTransaction that returns the commit.
+func (r Remover) commitTransaction(ctx context.Context, run func(*engine.Run) error) (txn.Commit, error) {
 	var last *txn.Transaction
-	err := r.runStep(ctx, func(ctx context.Context) error {
-		_, err := r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
+	commit, err := r.engine.RunCommitStep(ctx, stepName, func(ctx context.Context) (txn.Commit, error) {
+		return r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
 			last = tx.GetTransaction()
 			return run(tx.GetRun())
 		})
-		return err
 	})
 	if err != nil {
-		return err
+		return commit, err
 	}
 	keys := last.ListWrittenKeys()
 	if len(keys) < minLargeKeyCount {
-		return nil
+		return commit, nil
 	}
-	return r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+	return commit, r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		return r.waitForMaintenance(ctx, view, part[0].Start, func(view *partition.View) bool {
 			settings := r.partitions.Settings
 			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.Head.PlanFlush(settings).IsEmpty()
@@ -88,6 +93,18 @@ func (r Remover) GetTimestamp(ctx context.Context, keys keyrange.Range) (timesta
 // DeleteRange deletes all values in keys, in one transaction for every maxDeletionWidth
 // partitions. check, if not nil, runs first in each of them.
 func (r Remover) DeleteRange(ctx context.Context, keys keyrange.Range, check func(*engine.Run) error) error {
+	return r.visitDeletionParts(ctx, keys, func(part keyrange.Range) error {
+		return r.RunTransaction(ctx, func(run *engine.Run) error {
+			if run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true}); check == nil {
+				return nil
+			}
+			return check(run)
+		})
+	})
+}
+
+// visitDeletionParts passes keys to visit in parts of maxDeletionWidth partitions.
+func (r Remover) visitDeletionParts(ctx context.Context, keys keyrange.Range, visit func(keyrange.Range) error) error {
 	if keys.IsEmpty() {
 		return nil
 	}
@@ -97,61 +114,62 @@ func (r Remover) DeleteRange(ctx context.Context, keys keyrange.Range, check fun
 		if index+maxDeletionWidth < len(starts) {
 			part.End = starts[index+maxDeletionWidth]
 		}
-		err = r.RunTransaction(ctx, func(run *engine.Run) error {
-			if run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true}); check == nil {
-				return nil
-			}
-			return check(run)
-		})
+		err = visit(part)
 	}
 	return err
 }
 
 // EraseKeys deletes keys and erases all their values.
 func (r Remover) EraseKeys(ctx context.Context, keys ...string) error {
-	for batch := range slices.Chunk(keys, txn.MaxKeyCount) {
-		err := r.RunTransaction(ctx, func(run *engine.Run) error {
-			entries, err := run.Transaction.GetEntries(run.Context, batch...)
-			for _, entry := range entries {
-				if !entry.IsTombstone() {
-					run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
-				}
-			}
-			return err
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return r.EraseHistories(ctx, keys...)
-}
-
-// EraseHistories erases all values of keys except the current ones.
-func (r Remover) EraseHistories(ctx context.Context, keys ...string) error {
-	if len(keys) == 0 {
-		return nil
-	}
-	timestamps := make([]uint64, len(keys))
-	err := background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (err error) {
-		timestamps[index], err = r.GetTimestamp(ctx, keyrange.ForKey(keys[index]))
-		return err
-	})
+	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
 	if err != nil {
 		return err
 	}
-	return r.EraseVersions(ctx, []head.Purge{NewStubPurge(slices.Max(timestamps), keys...)})
+	return deletion.eraseKeys(ctx, keys)
+}
+
+func (d *Deletion) eraseKeys(ctx context.Context, keys []string) error {
+	if err := d.deleteKeys(ctx, keys); err != nil {
+		return err
+	}
+	return d.eraseHistories(ctx, keys)
+}
+
+// EraseHistories erases all values of keys except those that are current at its start.
+func (r Remover) EraseHistories(ctx context.Context, keys ...string) error {
+	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
+	if err == nil {
+		err = deletion.CheckRetainedKeys(ctx, newKeySet(keys))
+	}
+	if err != nil {
+		return err
+	}
+	return deletion.eraseHistories(ctx, keys)
+}
+
+func (d *Deletion) eraseHistories(ctx context.Context, keys []string) error {
+	if len(keys) == 0 {
+		return nil
+	}
+	return d.remover.EraseVersions(ctx, []head.Purge{NewStubPurge(d.GetTimestamp(), keys...)})
 }
 
 // EraseRange deletes keys, and erases them with all their values.
 func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
-	if err := r.DeleteRange(ctx, keys, nil); err != nil {
-		return err
-	}
-	timestamp, err := r.GetTimestamp(ctx, keys)
+	deletion, err := r.BeginDeletion(ctx, keyrange.NewSet(keys))
 	if err != nil {
 		return err
 	}
-	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(timestamp, keys, keys)})
+	err = r.visitDeletionParts(ctx, keys, func(part keyrange.Range) error {
+		return deletion.DeleteRanges(ctx, keyrange.Set{part}, func(run *engine.Run, _ keyrange.Set) error {
+			run.Transaction.DeleteRange(head.DeletedRange{Keys: part, IncludesRecords: true})
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(deletion.GetTimestamp(), keys, keys)})
 }
 
 // EraseVersions returns when no stored object has a version that the purges select, and no

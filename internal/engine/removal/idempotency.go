@@ -13,7 +13,11 @@ func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.Idempotency
 	if key.LegacyKey == "" {
 		return r.EraseKeys(ctx, keys...)
 	}
-	err := r.engine.RunStep(ctx, "removal_step", func(ctx context.Context) error {
+	deletion, err := r.BeginDeletion(ctx, newKeySet([]string{key.RecordKey, key.LegacyKey}))
+	if err != nil {
+		return err
+	}
+	err = r.runStep(ctx, func(ctx context.Context) error {
 		newest, isRecord, err := r.engine.GetReader().FindLegacyRecord(ctx, key.LegacyKey, r.partitions.RequireFresh())
 		// After an interrupted erasure, the version is a stub and replaced nodes still hold its value.
 		if err == nil && (isRecord || newest.Flags == head.FlagErased) {
@@ -24,5 +28,5 @@ func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.Idempotency
 	if err != nil {
 		return err
 	}
-	return r.EraseKeys(ctx, keys...)
+	return deletion.eraseKeys(ctx, keys)
 }

@@ -24,6 +24,9 @@ import (
 // maxPurgeSize bounds the bytes of keys that one purge adds to a head.
 const maxPurgeSize = 256 << 10
 
+// stepName is the operation name of each step of a removal.
+const stepName = "removal_step"
+
 // Remover removes versions through one instance. It is safe for concurrent use.
 type Remover struct {
 	engine     *engine.Engine
@@ -39,7 +42,7 @@ func NewRemover(e *engine.Engine) Remover {
 }
 
 func (r Remover) runStep(ctx context.Context, step func(context.Context) error) error {
-	return r.engine.RunStep(ctx, "removal_step", step)
+	return r.engine.RunStep(ctx, stepName, step)
 }
 
 // TrimVersions returns when no tree has a version that purges select. Garbage collection reclaims the replaced objects.

@@ -98,6 +98,7 @@ func TestRestoreOfDeletedParentRestoresIdempotencyRecords(t *testing.T) {
 		target := d.inviteMember("acme", 2, "restored@test")
 		d.inviteMember("acme", 3, "undone@test")
 		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.deleteGroupedKeys() // The DeleteParent of earlier releases deleted the idempotency records too.
 		d.requireError(d.db.EraseIdempotencyRecord(t.Context(), ledger.WithIdempotencyKey("erased@test"), orgs.WithIdempotencyParent("acme")), nil)
 		d.expectReport(5, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
 		for index, email := range []string{"erased@test", "restored@test", "undone@test"} {

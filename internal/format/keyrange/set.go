@@ -68,5 +68,17 @@ func (s Set) DivideRange(keys Range) iter.Seq2[Range, bool] {
 	}
 }
 
+// SubtractSet returns the keys of s, whose ranges must have an end, that are not in other.
+func (s Set) SubtractSet(other Set) (difference Set) {
+	for _, member := range s {
+		for piece, isShared := range other.DivideRange(member) {
+			if !isShared {
+				difference = append(difference, piece)
+			}
+		}
+	}
+	return difference
+}
+
 // GetSpan returns the smallest range that contains s, which must not be empty.
 func (s Set) GetSpan() Range { return Range{s[0].Start, s[len(s)-1].End} }

@@ -4,6 +4,12 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"removal-deletes-later-value", removalTests, "TestStalledRemovalKeepsCommitsAfterItsRepetition", []Edit{
+		{"internal/engine/removal/deletion.go", `return search.pendingKey != "", err`, `return true, err`},
+	}},
+	{"removal-keeps-overwritten-value", removalTests, "TestErasureCoversValueThatIsOverwrittenDuringIt", []Edit{
+		{"internal/engine/removal/pending_keys.go", `s.maxDeletionTimestamp = changes.deletionTimestamp`, ``},
+	}},
 	{"erasure-schedules-no-sweep", scenarios, "TestNodeStoredAfterErasureIsSweptWithoutOperator", []Edit{
 		{"internal/engine/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
 	}},
