@@ -57,6 +57,15 @@ func WithFinalFailure() TransactionOption {
 	return func(options *engine.TransactionOptions) { options.IsFailureFinal = true }
 }
 
+// WithLegacyReplay states that the first release stored only this prefix's idempotency records under the prefix of
+// WithIdempotencyPrefix. That release kept them as ordinary keys, at prefix + key, so Ledger cannot tell them from other values.
+//
+// With this option, such a value is always replayed. Without it, the value is replayed only if its transaction
+// had the result and the writes of this call. Any other call gets ErrIdempotencyKeyReused.
+func WithLegacyReplay() TransactionOption {
+	return func(options *engine.TransactionOptions) { options.ReplaysLegacyValue = true }
+}
+
 // getIdempotencyKey returns the zero value if options have no idempotency key.
 func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err error) {
 	var combined engine.TransactionOptions
@@ -76,6 +85,7 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 		key.RecordKey = keyrange.IdempotencyNamespace + string(digest[:])
 	case namespace == keyrange.UserNamespace:
 		key.RecordKey = namespace + prefix + keyrange.RecordMarker + name
+		key.ReplaysLegacyValue = combined.ReplaysLegacyValue
 		key.LegacyKey, err = importKey(prefix + name)
 	default:
 		// Package table gives a self-delimiting prefix that none of its other keys has.

@@ -42,6 +42,9 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 	}
 	defer protection.Release(ctx)
 	pass := &exportPass{reader: e.GetReader(), header: header, progress: &progressCounter{}}
+	if err := pass.reader.Partitions.Directory.Format.ReloadMarker(ctx); err != nil { // An import may have added values of format 1.
+		return err
+	}
 	if pass.legacyImports, err = pass.reader.LoadLegacyImports(ctx); err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
@@ -25,7 +26,8 @@ type partitionScan struct {
 func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, encoder *transfer.Encoder[exportLine]) (removals, error) {
 	s := &partitionScan{exportPass: p, encoder: encoder}
 	scan := s.scanVersions
-	if !p.header.History && p.header.Since == 0 {
+	needsDeletedValues := p.reader.Partitions.Directory.Format.MayHaveLegacyValues() && keys.OverlapsRange(keyrange.ForPrefix(keyrange.UserNamespace))
+	if !p.header.History && p.header.Since == 0 && !needsDeletedValues {
 		scan = s.scanValues
 	}
 	err := scan(ctx, keys)
@@ -43,6 +45,22 @@ func (s *partitionScan) encodeVersion(version tree.Entry) {
 	}
 }
 
+// encodeDeletedKey encodes, for a pass without history, a key whose last version is tombstone. lastValue may be that of an earlier key.
+func (s *partitionScan) encodeDeletedKey(lastValue, tombstone tree.Entry) {
+	if lastValue.Key == tombstone.Key && isKeptAfterDeletion(s.legacyImports, lastValue) {
+		s.encodeVersion(bulk.NewDeletedLegacyValue(lastValue))
+	}
+	if s.header.Since != 0 {
+		s.encodeVersion(tombstone)
+	}
+}
+
+// isKeptAfterDeletion reports whether version may be an idempotency record of format 1, which still counts after its deletion.
+func isKeptAfterDeletion(imports read.LegacyImports, version tree.Entry) bool {
+	_, _, isAppend := head.ParseAppendKey(version.Key)
+	return !isAppend && imports.MayBeRecord(version)
+}
+
 // scanValues reads less than scanVersions, but cannot pass a removal.
 func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) error {
 	lastKey := ""
@@ -58,11 +76,18 @@ func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) err
 }
 
 func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) error {
-	var last tree.Entry
+	var last, lastValue tree.Entry
 	addVersion := func(next tree.Entry) bool {
+		if !last.IsTombstone() {
+			lastValue = last
+		}
 		if isCurrent := next.Key != last.Key; last.Key != "" && (isCurrent || s.header.History) {
 			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
-			s.encodeVersion(last)
+			if s.header.History || !last.IsTombstone() {
+				s.encodeVersion(last)
+			} else {
+				s.encodeDeletedKey(lastValue, last)
+			}
 		}
 		last = next
 		return s.encodeErr == nil

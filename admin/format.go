@@ -41,7 +41,7 @@ type exportLine struct {
 	TransactionID string    `json:"transaction_id,omitempty"`
 	// Removal is as in a history. Deleted is set with it.
 	Removal ledger.Removal `json:"removal,omitempty"`
-	// Legacy marks a value that may be an idempotency record of storage format 1.
+	// Legacy marks a value that may be an idempotency record of storage format 1. With Deleted, only its version is kept.
 	Legacy bool `json:"legacy,omitempty"`
 	// Time is ignored. The command line's listings print it beside Timestamp.
 	Time string `json:"time,omitempty"`
@@ -156,11 +156,11 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 	case line.Value != nil || line.ValueBase64 != nil:
 		err = fmt.Errorf("%w: a deletion has a value", ledger.ErrInvalidArgument)
 	case line.Removal == ledger.RemovalErased:
-		entry.Flags = tree.FlagTombstone | head.FlagErased
+		entry.Flags |= tree.FlagTombstone | head.FlagErased
 	case line.Removal == ledger.RemovalExpired:
 		entry.Flags = tree.FlagTombstone | head.FlagExpired
 	default:
-		entry.Flags = tree.FlagTombstone
+		entry.Flags |= tree.FlagTombstone
 	}
 	return entry, cmp.Or(err, checkSizes(len(key), maxKeySize, len(entry.Value)))
 }

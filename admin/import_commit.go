@@ -43,7 +43,8 @@ type committer struct {
 	// conflicts is nil if the import may overwrite.
 	conflicts *conflictChecker
 	// storedCount is the progress record's value: the records in committed transactions.
-	storedCount int64
+	storedCount              int64
+	hasAnnouncedLegacyValues bool
 }
 
 // batch is the records of one transaction. They are those in [offset, end) of the input, without refusals.
@@ -120,8 +121,7 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 	progress, offset := newProgressCounter(j.options.OnProgress, unit, j.recordCount), int64(0)
 	return windowBatcher.VisitBatches(ctx, readInput, func(ctx context.Context, window []tree.Entry) error {
 		for _, records := range divideWindow(window) {
-			// A refusal concerns calls to another database, and must not replace the record of a commit in this one.
-			if err := visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), txn.IsRefusal), offset, offset + int64(len(records))}); err != nil {
+			if err := visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), isBulkLoadOnly), offset, offset + int64(len(records))}); err != nil {
 				return err
 			}
 			offset += int64(len(records))
@@ -129,6 +129,12 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 		}
 		return nil
 	})
+}
+
+// isBulkLoadOnly reports whether an existing database must not get record. A refusal concerns calls to another
+// database, and must not replace the record of a commit in this one. A deleted legacy value must delete nothing.
+func isBulkLoadOnly(record tree.Entry) bool {
+	return txn.IsRefusal(record) || bulk.IsDeletedLegacyValue(record)
 }
 
 // runWithRetries repeats an idempotent operation after a transient error.
@@ -159,6 +165,9 @@ func (c *committer) commitBatch(ctx context.Context, b batch) error {
 	if b.offset < c.storedCount {
 		return nil
 	}
+	if err := c.announceLegacyValues(ctx, b.records); err != nil {
+		return err
+	}
 	return c.runWithRetries(ctx, func(ctx context.Context) error {
 		var count int64
 		_, err := c.engine.GetRunner().RunTransaction(ctx, nil, func(t *txn.Transaction) error {
@@ -180,6 +189,25 @@ func (c *committer) commitBatch(ctx context.Context, b batch) error {
 	})
 }
 
+// announceLegacyValues makes all instances search for the values of format 1 that records has.
+func (c *committer) announceLegacyValues(ctx context.Context, records []tree.Entry) error {
+	if c.hasAnnouncedLegacyValues || !slices.ContainsFunc(records, func(record tree.Entry) bool { return record.Flags&tree.FlagLegacyInsert != 0 }) {
+		return nil
+	}
+	format := c.engine.GetResolver().Partitions.Directory.Format
+	err := c.runWithRetries(ctx, func(ctx context.Context) error {
+		if err := format.RequireCurrentFormat(ctx); err != nil { // The new marker would finalize an upgrade.
+			return err
+		}
+		return format.RecordLegacyValues(ctx)
+	})
+	if err == nil {
+		err = c.engine.RunUnboundedOperation(ctx, "import", func(ctx context.Context) error { return c.engine.RaiseFence(ctx, txn.LegacyFence) })
+	}
+	c.hasAnnouncedLegacyValues = err == nil
+	return err
+}
+
 func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, records []tree.Entry) (err error) {
 	if c.conflicts != nil {
 		if records, err = c.conflicts.selectWrites(ctx, t, records); err != nil {
@@ -189,11 +217,6 @@ func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, record
 	for _, entry := range records {
 		write := transfer.NewWrite(&entry)
 		write.IsLegacyInsert = entry.Flags&tree.FlagLegacyInsert != 0
-		if format := c.engine.GetResolver().Partitions.Directory.Format; write.IsLegacyInsert && !format.MayHaveLegacyValues() {
-			if err := format.RecordLegacyValues(ctx); err != nil {
-				return err
-			}
-		}
 		t.AddWrite(write)
 	}
 	return nil

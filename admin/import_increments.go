@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
 
 // exportChain is an input and the increments that apply to it.
@@ -219,6 +220,8 @@ func (m *incrementMerger) addEarlierRecord(earlier tree.Entry) error {
 	}
 	isFirstVersion, isChanged, isReplaced := earlier.Key != m.lastKey, earlier.Key == m.next.Key, m.replacesKey(earlier.Key)
 	switch m.lastKey = earlier.Key; {
+	case isChanged && !isReplaced && !m.bounds.onlyHeader.History && m.next.IsTombstone() && earlier.Timestamp < m.next.Timestamp && isKeptAfterDeletion(nil, earlier):
+		return m.visit(bulk.NewDeletedLegacyValue(earlier))
 	case isChanged && (isReplaced || !m.bounds.onlyHeader.History || earlier.Timestamp == 0 || earlier.Timestamp >= m.next.Timestamp):
 		return nil
 	case !isReplaced:

@@ -131,7 +131,7 @@ func (p *inputParser) parseFloor(line *exportFloor) error {
 
 func (p *inputParser) parseRecord(line *exportLine) error {
 	// Version 1 does not say which keys are idempotency records.
-	line.Legacy = line.Legacy || p.header != nil && p.header.Version == 1
+	line.Legacy = line.Legacy || p.header != nil && p.header.Version == 1 && !line.Deleted
 	entry, err := decodeRecord(line)
 	if err != nil {
 		return err

@@ -80,6 +80,7 @@ type TransactionOptions struct {
 	IdempotencyNamespace, IdempotencyPrefix string
 	RequestDigest                           string
 	IsFailureFinal                          bool
+	ReplaysLegacyValue                      bool
 }
 
 // RunIdempotentTransaction is RunTransaction that commits at most once per key, unless that is the zero value.

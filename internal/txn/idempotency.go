@@ -30,6 +30,8 @@ type IdempotencyKey struct {
 	RecordKey string
 	// LegacyKey is the ordinary key at which format 1 stored the record, or "" if that is RecordKey.
 	LegacyKey string
+	// ReplaysLegacyValue means that a value of format 1 at LegacyKey is known to be the record.
+	ReplaysLegacyValue bool
 	// RequestDigest is "" if the caller gave none.
 	RequestDigest string
 	// IsFailureFinal makes the call's refusal final.
@@ -67,6 +69,8 @@ type Idempotency struct {
 	latestStart time.Time
 	// ordinaryDigest is that of the value at LegacyKey, once that is known not to be a record.
 	ordinaryDigest head.Digest
+	// hasLegacyFence means that the last run has declared LegacyFence.
+	hasLegacyFence bool
 	// wasRecordAbsent means that the last absence check has found no record.
 	wasRecordAbsent atomic.Bool
 	// hasFailed means that the closure or a condition has failed on consistent reads.
@@ -237,6 +241,11 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 	case stored.refusalAge != 0:
 		return Commit{}, failure.ErrEarlierCallFailed
 	default:
+		if entry.Key == state.LegacyKey && !state.ReplaysLegacyValue {
+			if err := c.requireEqualLegacyCall(ctx, c.queue.lastRun, entry); err != nil {
+				return Commit{}, err
+			}
+		}
 		return Commit{Timestamp: entry.Timestamp, Transaction: entry.Transaction, IsReplay: true, Result: stored.result}, nil
 	}
 	if state.isRecordCondition(outcome) {

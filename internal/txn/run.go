@@ -132,7 +132,7 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 			return a.acknowledgeCommit(ctx, commit)
 		}
 		var retry *retryError
-		if !errors.As(err, &retry) {
+		if err = c.retryAfterLegacyFence(ctx, err); !errors.As(err, &retry) {
 			if errors.Is(err, failure.ErrRetryable) {
 				a.waitForAbort(ctx, err)
 			}

@@ -6,14 +6,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// legacyStubFlags mark a trimmed version that may be an idempotency record of format 1.
-const legacyStubFlags = head.FlagErased | tree.FlagLegacyInsert
+// legacyFlags mark a version that may be an idempotency record of format 1. An import copied such records with puts.
+const legacyFlags = tree.FlagLegacyInsert | tree.FlagLegacyPut
 
 // mayBeLegacyRecord reports whether the purge spares idempotency records, and items[0] may be
-// one: an insert of format 1 that only a tombstone follows.
+// one: a value of format 1 that only a tombstone follows.
 func (s *Step) mayBeLegacyRecord(items []item) bool {
 	key := items[0].key
-	if s.purge.Removal != head.RemovalTrimmed || s.purge.Pattern.Records != keyrange.WithoutRecords || items[0].Flags&tree.FlagLegacyInsert == 0 {
+	if s.purge.Removal != head.RemovalTrimmed || s.purge.Pattern.Records != keyrange.WithoutRecords || items[0].Flags&legacyFlags == 0 {
 		return false
 	}
 	_, _, isAppend := head.ParseAppendKey(key)
@@ -22,8 +22,8 @@ func (s *Step) mayBeLegacyRecord(items []item) bool {
 
 // trimLegacyRecord destroys the value of version, and keeps a stub that shows that its call has committed.
 func (s *Step) trimLegacyRecord(version, tombstone *item, rewrite *tree.Rewrite) error {
-	if stub := version.Entry; stub.Flags != legacyStubFlags {
-		stub.Value, stub.Flags = "", legacyStubFlags
+	if stub := version.Entry; stub.Flags&head.FlagErased == 0 {
+		stub.Value, stub.Flags = "", head.FlagErased|stub.Flags&legacyFlags
 		rewrite.Replacements = append(rewrite.Replacements, stub)
 	}
 	return s.removeVersion(version, tombstone, &tree.Rewrite{}) // For the floor and the external value.

@@ -3,7 +3,10 @@ package mutation
 // idempotencyMutations break idempotency records, refusals, and the replay of records of format 1.
 var idempotencyMutations = []Mutation{
 	{"deleted-legacy-record-is-forgotten", scenarios, "TestLegacyIdempotencyRecordsReplayAfterRangeDeletion", []Edit{
-		{"internal/txn/legacy.go", `if !c.partitions.Directory.Format.MayHaveLegacyValues() {`, `if true {`},
+		{"internal/txn/legacy.go", `if isRecord {`, `if isRecord && false {`},
+	}},
+	{"ordinary-legacy-value-is-replayed", scenarios, "TestLegacyValueReplaysOnlyForEqualCall", []Edit{
+		{"internal/txn/idempotency.go", `&& !state.ReplaysLegacyValue`, `&& false`},
 	}},
 	{"retention-removes-legacy-record", scenarios, "TestRetentionDestroysLegacyResultAndKeepsCallCommitted", []Edit{
 		{"internal/format/compaction/purge.go", `case s.mayBeLegacyRecord(items[index:]):`, `case false:`},

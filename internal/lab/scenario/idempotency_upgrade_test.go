@@ -48,7 +48,7 @@ func (c *cluster) requireLegacyReplays(hasTables bool) {
 	c.t.Helper()
 	for _, run := range []closure{addCharge("again"), declineCharge, joinClosures(deleteKeysWithPrefix(""), addCharge("again"))} {
 		for _, pair := range [][2]string{{"c/", "intent"}, {"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}, {"", "unprefixed"}} {
-			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil))...)
+			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil), ledger.WithLegacyReplay())...)
 		}
 		if hasTables {
 			c.operator.requireReplay("parent", run, ledger.WithIdempotencyKey("parent"), idempotencyGroup.WithIdempotencyParent("acme"))
@@ -147,8 +147,13 @@ func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
 			database.requireLegacyReplays(hasTables)
 			database.ageDatabase()
 			database.requireLegacyReplays(hasTables)
+			if database == c {
+				database.operator.requireUnusedKey(withRecord("b/", "plan")...)
+			} else { // In a version 1 export, the line of b/plan has the same form as that of the record b/flushed.
+				database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("first"), withRecord("b/", "plan")...)
+				database.requireValues("a/charges=6")
+			}
 		}
-		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
 	})
 }
 
@@ -168,7 +173,7 @@ func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
 		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
 		time.Sleep(time.Minute)
 		requireEqual(c.t, "stored results", c.countStoredResults("b/flushed"), 0)
-		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed")...)
+		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed", ledger.WithLegacyReplay())...)
 		c.requireValues("a/charges=6", "b/flushed="+absent)
 		c.requireIntact()
 	})

@@ -119,6 +119,7 @@ func (w *Writer) startPut(id tree.ObjectID, encodeBody func() []byte) error {
 
 // AddVersion adds the next version. Its flags may be tree.FlagLegacyInsert, or tree.FlagTombstone with
 // head.FlagExpired or head.FlagErased. An erased version becomes a stub if another follows, and a deletion otherwise.
+// It may also be from NewDeletedLegacyValue.
 func (w *Writer) AddVersion(version tree.Entry) error {
 	isUpdate := w.hasPrevious && version.Key == w.previous.Key
 	switch {
@@ -133,7 +134,7 @@ func (w *Writer) AddVersion(version tree.Entry) error {
 	}
 	if isUpdate {
 		if w.previous.EndTimestamp = version.Timestamp; w.previous.Flags&head.FlagErased != 0 {
-			w.previous.Flags = head.FlagErased
+			w.previous.Flags &= head.FlagErased | tree.FlagLegacyInsert
 		}
 		if !version.IsTombstone() {
 			version.Flags |= tree.FlagUpdated
@@ -160,7 +161,13 @@ func (w *Writer) AddVersion(version tree.Entry) error {
 const MaxTimestamp = head.MaxTimestamp / 2
 
 func (w *Writer) placePrevious() error {
-	entry := w.previous
+	if IsDeletedLegacyValue(w.previous) {
+		return w.placeDeletedLegacyValue(w.previous)
+	}
+	return w.placeEntry(w.previous)
+}
+
+func (w *Writer) placeEntry(entry tree.Entry) error {
 	if entry.IsTombstone() && entry.EndTimestamp == 0 {
 		entry.EndTimestamp, entry.Flags = entry.Timestamp, entry.Flags&^head.FlagErased
 	}

@@ -1,0 +1,23 @@
+# An idempotent call of the first release committed twice
+
+**Found by** an independent model-run test of backups, and a model-run reproduction of suspected bugs.
+
+**Symptom.** A range deletion or a retention policy covered a record of format 1, which is an ordinary key. The original database still replayed the call.
+After an import or a restore, the repetition committed again.
+
+| Cause | Fix | Test, which failed before |
+| --- | --- | --- |
+| An instance learned only at its start whether the database has values of format 1 | It declares a fence while it knows of none. An import raises that fence, and the instance then reads the marker again | `TestRunningInstanceFindsDeletedLegacyRecordAfterImport` |
+| Trimming kept a stub for an insert, but the first release imported with puts | It keeps one for both | `TestRetentionKeepsImportedLegacyCallCommitted` |
+| An import dropped the `legacy` flag of a stub | It keeps the flag | The same |
+| An export without history had no deleted keys, and an increment replaced the record by its tombstone | Both keep the version without its value | `TestRestoreWithoutHistoryKeepsDeletedLegacyRecord` |
+
+**Failed attempt.** Reading the history in every call with a prefix needs no fence. It cost every database a round trip per call, and GETs of the head in peer mode.
+Three tests of request counts failed.
+
+**Still open.** An import into an existing database skips the deleted records of an export, because a transaction cannot write a version that has already ended.
+A put and a delete would show an empty value in between, and could destroy a current one. A hidden record at a second key might work, and has not been tried.
+`TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord` is the expected failure.
+
+**Cost.** Only in databases with values of format 1: an export without history reads the history of the plain keys, and has a line for each deleted insert of that format.
+Retention keeps a stub for each expired put of that format.
