@@ -182,6 +182,8 @@ type parentRecord struct {
 	// indexValues has the encoded values of a table's record in each of indexes.
 	indexes     []indexIdentity
 	indexValues [][]string
+	// replacedTimestamp is, in a change, the result of getValueTimestamp for the version that it was compared with.
+	replacedTimestamp uint64
 }
 
 type indexIdentity struct {

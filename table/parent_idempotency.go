@@ -25,7 +25,8 @@ func (j *parentRestore) restoreIdempotencyRecords(ctx context.Context) error {
 	if err != nil || !hasDeletion {
 		return err
 	}
-	return j.newWriter(nil).commitChanges(ctx, j.visitDeletedRecords)
+	_, err = j.newWriter(nil, j.checkStoredRecords).commitChanges(ctx, j.visitDeletedRecords)
+	return err
 }
 
 func (j *parentRestore) isLaterDeletion(version *tree.Entry) bool {

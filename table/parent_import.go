@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -39,19 +41,10 @@ func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, in
 		return report, err
 	}
 	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) error {
-		timestamp, err := r.getCurrentTimestamp(ctx)
-		if err != nil {
+		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
+			report, err = job.importRecords(ctx, claim, options.Tables)
 			return err
-		}
-		if job.current, err = r.openParentSnapshot(ctx, timestamp); err != nil {
-			return err
-		}
-		defer job.current.protection.Release(ctx)
-		job.writer = newParentWriter(job.current, options.Tables)
-		if report, err = job.writer.checkChanges(ctx, job.visitChanges); err != nil {
-			return err
-		}
-		return job.writer.commitOrUndoChanges(ctx, job.visitChanges, keyrange.Set{r.keys}, timestamp)
+		})
 	})
 	return report, err
 }
@@ -79,6 +72,51 @@ type parentImport struct {
 	overwrites bool
 	current    *parentSnapshot
 	writer     *parentWriter
+	// inputDigest is that of the first complete pass over input, or 0.
+	inputDigest uint64
+}
+
+func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []Declaration) (report ChangeReport, err error) {
+	timestamp, err := claim.getCurrentTimestamp(ctx)
+	if err != nil {
+		return report, err
+	}
+	if j.current, err = claim.openParentSnapshot(ctx, timestamp); err != nil {
+		return report, err
+	}
+	defer j.current.protection.Release(ctx)
+	j.writer = newParentWriter(j.current, claim, tables)
+	j.writer.resolveConflict = j.refuseConflict
+	if _, err = j.writer.checkChanges(ctx, j.visitChanges); errors.Is(err, ledger.ErrKeyExists) {
+		return report, fmt.Errorf("%w; nothing was changed", err)
+	}
+	if err == nil {
+		err = claim.acquireClaim(ctx, timestamp)
+	}
+	if err != nil {
+		return report, err
+	}
+	return j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.keys}, timestamp)
+}
+
+// refuseConflict is the parentWriter.resolveConflict of an import.
+func (j *parentImport) refuseConflict(stored *tree.Entry) (isWritten bool, err error) {
+	if isWritten, err = j.current.parent.refuseConflict(stored); err != nil && !j.overwrites {
+		err = fmt.Errorf("%w: %w", err, ledger.ErrKeyExists)
+	}
+	return isWritten, err
+}
+
+// readInput passes the input to parser. It fails if that differs from the input that was checked.
+func (j *parentImport) readInput(parser *parentParser) error {
+	digest := xxhash.New()
+	if err := parser.readInput(io.TeeReader(j.input.NewReader(), digest)); err != nil {
+		return err
+	}
+	if j.inputDigest = cmp.Or(j.inputDigest, digest.Sum64()); j.inputDigest != digest.Sum64() {
+		return newInputError("the input has changed during the import")
+	}
+	return nil
 }
 
 // visitChanges is a changeSource.
@@ -98,11 +136,10 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		case strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag) && (record.IsTombstone() || !txn.IsRefusalValue(stored.Value)):
 		case hasSameValue(&record.Entry, &stored):
 		case j.overwrites || strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag):
+			record.replacedTimestamp = stored.Timestamp
 			err = visit(record)
 		default:
-			info, prefix := parseCollectionKey(stored.Key)
-			key, _, _ := tuple.CutElements(stored.Key[len(prefix):], len(info.KeyTypes)-info.ParentLength)
-			err = fmt.Errorf("the import would change or delete %v of %s %q: %w", describeKey(j.current.parent.key+key), info.Kind, info.Name, ledger.ErrKeyExists)
+			err = fmt.Errorf("the import would change or delete %s: %w", j.current.parent.describeRecord(stored.Key), ledger.ErrKeyExists)
 		}
 		return cmp.Or(err, loadStored())
 	}
@@ -134,7 +171,7 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		}
 		return visitErr
 	}
-	if err := parser.readInput(j.input.NewReader()); err != nil {
+	if err := j.readInput(parser); err != nil {
 		return cmp.Or(visitErr, err)
 	}
 	if !parser.hasCollectionRecord && hadValues && j.overwrites {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -30,35 +31,17 @@ type RestoreOptions struct {
 // erased or has expired. Idempotency records stay, and those that DeleteParent has deleted since return. Its cost follows the changes since timestamp.
 //
 // It checks all changes before it writes one. A unique value that another record now has gives a *UniquenessError. It then takes
-// several transactions, each of which leaves the indexes exact, so stop the parent's writers first. A record may be absent in
-// between, if another takes its unique value. If a transaction is refused, the earlier ones are undone.
-// After a retryable error, or a crash, call it again on any instance.
+// several transactions, each of which leaves the indexes exact. If a transaction is refused, the earlier ones are undone. It
+// returns ErrParentChanged if another call writes a record before it does, or if a later import, restore, deletion or erasure of parent
+// supersedes it. A superseded call writes and undoes nothing more. After a retryable error, a crash or a hang, call it again on any instance.
 func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, timestamp ledger.Timestamp, options RestoreOptions) (report ChangeReport, err error) {
-	err = g.runParentOperation(ctx, db, "restore_parent", parent, func(ctx context.Context, r *recordRange) (err error) {
-		job := &parentRestore{}
-		if job.currentTimestamp, err = r.getCurrentTimestamp(ctx); err != nil {
+	err = g.runParentOperation(ctx, db, "restore_parent", parent, func(ctx context.Context, r *recordRange) error {
+		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
+			job := &parentRestore{claim: claim}
+			report, err = job.restoreState(ctx, db, uint64(timestamp), options)
+			report.ErasedCount = job.erasedCount
 			return err
-		}
-		if job.parentSnapshot, err = r.openParentSnapshot(ctx, uint64(timestamp)); err != nil {
-			return err
-		}
-		defer job.protection.Release(ctx)
-		if job.selected, err = job.selectCollections(ctx, db, options.Exclude, false); err != nil {
-			return err
-		}
-		if err := job.requireValue(ctx, job.selected, "restore"); err != nil {
-			return err
-		}
-		writer := job.newWriter(options.Tables)
-		report, err = writer.checkChanges(ctx, job.visitChanges)
-		if report.ErasedCount = job.erasedCount; err != nil || options.DryRun {
-			return err
-		}
-		// These come first, so that no call finds its effects restored and its record absent.
-		if err := job.restoreIdempotencyRecords(ctx); err != nil {
-			return err
-		}
-		return writer.commitOrUndoChanges(ctx, job.visitChanges, job.selected, job.currentTimestamp)
+		})
 	})
 	return report, err
 }
@@ -66,37 +49,69 @@ func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, t
 // parentRestore compares an earlier state of a parent with that at currentTimestamp.
 type parentRestore struct {
 	*parentSnapshot
+	claim            *parentClaim
 	selected         keyrange.Set
 	currentTimestamp uint64
-	// isReplaceable, if set, selects the current versions that the restore may replace.
-	isReplaceable func(*tree.Entry) bool
-	erasedCount   int64
+	erasedCount      int64
+	// isUndo restricts the restore to the versions of claim. hasSkippedChange then means that another call has replaced one of those.
+	isUndo           bool
+	hasSkippedChange atomic.Bool
 }
 
-func (j *parentRestore) newWriter(tables []Declaration) *parentWriter {
-	writer := newParentWriter(j.parentSnapshot, tables)
-	writer.validateBatch = j.requireUnerasedValues
+func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timestamp uint64, options RestoreOptions) (report ChangeReport, err error) {
+	if j.currentTimestamp, err = j.claim.getCurrentTimestamp(ctx); err != nil {
+		return report, err
+	}
+	if j.parentSnapshot, err = j.claim.openParentSnapshot(ctx, timestamp); err != nil {
+		return report, err
+	}
+	defer j.protection.Release(ctx)
+	if j.selected, err = j.selectCollections(ctx, db, options.Exclude, false); err != nil {
+		return report, err
+	}
+	if err := j.requireValue(ctx, j.selected, "restore"); err != nil {
+		return report, err
+	}
+	writer := j.newWriter(options.Tables, j.checkStoredValues)
+	if checked, err := writer.checkChanges(ctx, j.visitChanges); err != nil || options.DryRun {
+		return checked, err
+	}
+	if err := j.claim.acquireClaim(ctx, j.currentTimestamp); err != nil {
+		return report, err
+	}
+	// These come first, so that no call finds its effects restored and its record absent.
+	if err := j.restoreIdempotencyRecords(ctx); err != nil {
+		return report, err
+	}
+	return writer.commitOrUndoChanges(ctx, j.visitChanges, j.selected, j.currentTimestamp)
+}
+
+// newWriter returns a writer whose transactions fail if an erasure of one of their values has returned, or returns
+// before the commit. checkValues returns read.ErrVersionErased for a batch with an erased value.
+func (j *parentRestore) newWriter(tables []Declaration, checkValues func(context.Context, []tableChange) error) *parentWriter {
+	writer := newParentWriter(j.parentSnapshot, j.claim, tables)
+	writer.validateBatch = func(run *engine.Run, batch []tableChange) error {
+		if _, err := run.Transaction.GetStoredEntries(run.Context, erasureKey); err != nil {
+			return err
+		}
+		err := checkValues(run.Context, batch)
+		if errors.Is(err, read.ErrVersionErased) {
+			return fmt.Errorf("a value was erased during the restore; repeat the restore, which then skips it: %w", err)
+		}
+		return err
+	}
 	return writer
 }
 
-// requireUnerasedValues fails if an erasure of a value of batch has returned, or returns before the commit.
-func (j *parentRestore) requireUnerasedValues(run *engine.Run, batch []tableChange) error {
-	if _, err := run.Transaction.GetStoredEntries(run.Context, erasureKey); err != nil {
-		return err
-	}
-	err := j.checkStoredValues(run.Context, batch)
-	if errors.Is(err, read.ErrVersionErased) {
-		return fmt.Errorf("a value was erased during the restore; repeat the restore, which then skips it: %w", err)
-	}
+func (j *parentRestore) checkStoredValues(ctx context.Context, batch []tableChange) error {
+	_, err := j.engine.GetReader().NewSnapshotSession(j.scanOptions.AsOf, nil).GetEntries(ctx, listChangedKeys(batch)...)
 	return err
 }
 
-func (j *parentRestore) checkStoredValues(ctx context.Context, batch []tableChange) error {
-	if j.parent.getIdempotencyKeys().ContainsKey(batch[0].Key) {
-		return j.checkStoredRecords(ctx, batch)
-	}
-	_, err := j.engine.GetReader().NewSnapshotSession(j.scanOptions.AsOf, nil).GetEntries(ctx, listChangedKeys(batch)...)
-	return err
+// skipChange is the parentWriter.resolveConflict of an undo.
+func (j *parentRestore) skipChange(*tree.Entry) (isWritten bool, err error) {
+	j.hasSkippedChange.Store(true)
+	return false, nil
 }
 
 // visitChanges is a changeSource.
@@ -111,7 +126,14 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 			_, gaps, err = j.engine.GetReader().ScanVersionsAfter(ctx, keys, timestamp, max(timestamp, j.currentTimestamp), visit)
 			return err
 		}, func(version tree.Entry) (_ bool, err error) {
+			// addIndexValues reports the error.
+			if isManifest, _ := j.finder.isManifestKey(version.Key); isManifest || version.Key == j.parent.getClaimKey() {
+				return true, nil
+			}
 			if last := len(page) - 1; last >= 0 && page[last].Key == version.Key {
+				if j.isUndo && j.claim.isOwnVersion(&page[last]) && !j.claim.isOwnVersion(&version) {
+					j.hasSkippedChange.Store(true)
+				}
 				page = page[:last]
 			} else if len(page) >= pageSize || byteCount >= targetPageBytes {
 				pageSize, err = j.comparePage(ctx, page, visit)
@@ -137,9 +159,8 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 // comparePage passes the earlier states that differ from the current versions to visit. It returns the size of the next page.
 func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(parentRecord) error) (int, error) {
 	current = slices.DeleteFunc(current, func(version tree.Entry) bool {
-		isManifest, _ := j.finder.isManifestKey(version.Key) // addIndexValues reports the error.
 		// The earlier value of an expired key is older still.
-		return isManifest || version.Flags&head.FlagExpired != 0 || j.isReplaceable != nil && !j.isReplaceable(&version)
+		return version.Flags&head.FlagExpired != 0 || j.isUndo && !j.claim.isOwnVersion(&version)
 	})
 	if len(current) == 0 {
 		return minPageSize, nil
@@ -162,6 +183,7 @@ func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, v
 		case !hasSameValue(&version, &current[index]):
 			var record parentRecord
 			if record, err = j.addIndexValues(ctx, version, manifests[index]); err == nil {
+				record.replacedTimestamp = getValueTimestamp(&current[index])
 				err = visit(record)
 			}
 		}

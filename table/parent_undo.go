@@ -7,36 +7,38 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// computeStateDigest differs from the digest of every key, because none starts with a digit.
-func computeStateDigest(state *tree.Entry) keyDigest {
-	return computeKeyDigest(fmt.Sprint(len(state.Key), state.IsTombstone(), state.Key, state.Value))
+var errIncompleteUndo = errors.New("other calls have changed or erased some of the written records")
+
+// commitOrUndoChanges is commitChanges for checked changes of selected, which is as it was at timestamp. Another
+// commit or an erasure can still refuse a later transaction. No repetition could finish the changes then, so they are undone.
+func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSource, selected keyrange.Set, timestamp uint64) (ChangeReport, error) {
+	report, err := w.commitChanges(ctx, source)
+	switch {
+	case err == nil:
+		return report, nil
+	case errors.Is(err, errSuperseded):
+		return ChangeReport{}, err
+	case ctx.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome):
+		return ChangeReport{}, fmt.Errorf("the parent may be partly changed, so repeat the call; its last step: %w", err)
+	}
+	switch undoErr := w.undoChanges(ctx, selected, timestamp); {
+	case errors.Is(undoErr, errSuperseded):
+		return ChangeReport{}, fmt.Errorf("%w, which had failed and was not undone: %s", undoErr, err.Error())
+	case undoErr != nil:
+		return ChangeReport{}, fmt.Errorf("%w; the parent may be partly changed, because the return to timestamp %d failed: %s", err, timestamp, undoErr.Error())
+	}
+	return ChangeReport{}, err
 }
 
-// commitOrUndoChanges is commitChanges for checked changes of selected, which is as it was at timestamp. Another parent's
-// commit or an erasure can still refuse a later transaction. No repetition could finish the changes then, so they are undone.
-func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSource, selected keyrange.Set, timestamp uint64) error {
-	err := w.commitChanges(ctx, source)
-	if err == nil || ctx.Err() != nil || errors.Is(err, ledger.ErrRetryable) {
+// undoChanges restores only the keys whose current version w has committed, so that the commits of other writers stay.
+func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, timestamp uint64) (err error) {
+	// This decides the attempts of w that have an unknown outcome.
+	if err := w.claim.invalidateAttempts(ctx, w.parent.getUndoKey()); err != nil {
 		return err
 	}
-	if undoErr := w.undoChanges(ctx, selected, timestamp); undoErr != nil {
-		return fmt.Errorf("%w; the parent may be partly changed, because the return to timestamp %d failed: %s", err, timestamp, undoErr.Error())
-	}
-	return err
-}
-
-// undoChanges restores only the keys that have a state which w writes, so that the commits of other writers stay.
-func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, timestamp uint64) (err error) {
-	for _, contested := range w.contestedEntries {
-		w.seenKeys[computeStateDigest(&tree.Entry{Key: contested.holderKey, Flags: tree.FlagTombstone})] = struct{}{}
-	}
-	job := &parentRestore{selected: selected, isReplaceable: func(current *tree.Entry) bool {
-		_, isWritten := w.seenKeys[computeStateDigest(current)]
-		return isWritten
-	}}
+	job := &parentRestore{claim: w.claim, selected: selected, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
 		return err
 	}
@@ -44,9 +46,13 @@ func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, t
 		return err
 	}
 	defer job.protection.Release(ctx)
-	writer := job.newWriter(w.tables)
+	writer := job.newWriter(w.tables, job.checkStoredValues)
+	writer.resolveConflict = job.skipChange
 	if _, err := writer.checkChanges(ctx, job.visitChanges); err != nil {
 		return err
 	}
-	return writer.commitChanges(ctx, job.visitChanges)
+	if _, err = writer.commitChanges(ctx, job.visitChanges); err == nil && (job.erasedCount > 0 || job.hasSkippedChange.Load()) {
+		return errIncompleteUndo
+	}
+	return err
 }

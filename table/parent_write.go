@@ -3,7 +3,6 @@ package table
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,10 +13,10 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 // Declaration is a *Table of any types.
@@ -36,9 +35,13 @@ type ChangeReport struct {
 // changeSource passes the new states of ascending keys to visit.
 type changeSource = transfer.Source[parentRecord]
 
+// changeGroup is changes that one transaction must commit together.
+type changeGroup = []parentRecord
+
 // parentWriter applies changes to a parent through the ordinary maintenance of indexes.
 type parentWriter struct {
 	*recordRange
+	claim *parentClaim
 	// catalog also has newTables, which are registered once the changes are checked.
 	catalog   *catalog
 	newTables []*tableDeclaration
@@ -46,32 +49,19 @@ type parentWriter struct {
 	declared  map[string]*tableDeclaration
 	// validateBatch, if set, runs first in each transaction.
 	validateBatch func(*engine.Run, []tableChange) error
+	// resolveConflict decides about a change whose key has the version stored, and not the one that the change was compared with.
+	resolveConflict func(stored *tree.Entry) (isWritten bool, err error)
 
-	// contestedEntries has the unique entries that one changed record needs and another holds.
-	contestedEntries map[string]contestedEntry
-	// seenKeys has the changed records of tables, their new unique entries, and the new state of every changed key.
-	seenKeys map[keyDigest]struct{}
-	mutex    sync.Mutex
+	dependencies dependencyGraph
+	mutex        sync.Mutex
 }
 
-type contestedEntry struct {
-	holderKey string
-	// conflict is the error if the holder does not change.
-	conflict error
-}
-
-type keyDigest [16]byte
-
-func computeKeyDigest(key string) keyDigest {
-	digest := sha256.Sum256([]byte(key))
-	return keyDigest(digest[:])
-}
-
-func newParentWriter(snapshot *parentSnapshot, tables []Declaration) *parentWriter {
+func newParentWriter(snapshot *parentSnapshot, claim *parentClaim, tables []Declaration) *parentWriter {
 	c := snapshot.finder.catalog
 	w := &parentWriter{
-		recordRange: snapshot.recordRange, catalog: &catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
-		tables: tables, declared: map[string]*tableDeclaration{}, contestedEntries: map[string]contestedEntry{}, seenKeys: map[keyDigest]struct{}{},
+		recordRange: snapshot.recordRange, claim: claim, catalog: &catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
+		tables: tables, declared: map[string]*tableDeclaration{}, dependencies: dependencyGraph{nodes: map[string]*dependencyNode{}},
+		resolveConflict: snapshot.parent.refuseConflict,
 	}
 	for _, table := range tables {
 		w.declared[table.getDeclaration().name] = table.getDeclaration()
@@ -106,28 +96,45 @@ func newStoredDeclaration(info CollectionInfo) *tableDeclaration {
 
 // checkChanges counts the changes, and checks their index values before any is written.
 func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (report ChangeReport, err error) {
-	if report, err = w.visitBatches(ctx, source, w.checkBatch); err != nil {
-		return ChangeReport{}, err
+	duplicates := &duplicateFinder{indexes: map[string]*boundIndex{}}
+	defer duplicates.sorter.Close()
+	err = w.visitBatches(ctx, batchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(change parentRecord) error { return visit(changeGroup{change}) })
+	}, func(ctx context.Context, groups []changeGroup) error { return w.checkBatch(ctx, groups, duplicates) })
+	if err == nil {
+		err = duplicates.requireDistinctEntries(ctx)
 	}
-	for _, key := range slices.Sorted(maps.Keys(w.contestedEntries)) {
-		if _, isChanged := w.seenKeys[computeKeyDigest(w.contestedEntries[key].holderKey)]; !isChanged {
-			return ChangeReport{}, w.contestedEntries[key].conflict
-		}
+	if err == nil {
+		err = w.dependencies.loadChanges(ctx, source)
+	}
+	if err != nil {
+		return ChangeReport{}, err
 	}
 	return report, nil
 }
 
-func (w *parentWriter) commitChanges(ctx context.Context, source changeSource) error {
+// commitChanges writes each changed key once, so a record always has either its old state or its new one.
+func (w *parentWriter) commitChanges(ctx context.Context, source changeSource) (report ChangeReport, err error) {
 	for _, d := range w.newTables {
 		if err := runStep(ctx, w.engine, func(ctx context.Context) error {
 			_, err := loadTableCatalog(ctx, w.engine, d)
 			return err
 		}); err != nil {
-			return err
+			return report, err
 		}
 	}
-	_, err := w.visitBatches(ctx, source, w.commitBatch)
-	return err
+	err = w.visitBatches(ctx, batchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(change parentRecord) error {
+			if w.dependencies.nodes[change.Key] != nil {
+				return nil
+			}
+			return visit(changeGroup{change})
+		})
+	}, w.commitBatch)
+	if err == nil {
+		err = w.visitBatches(ctx, 1, &report, w.dependencies.visitComponents, w.commitBatch)
+	}
+	return report, err
 }
 
 // tableChange is a change and, for a record of a table, that table.
@@ -148,40 +155,52 @@ func hasSameValue(first, second *tree.Entry) bool {
 	return first.IsTombstone() == second.IsTombstone() && first.Value == second.Value
 }
 
-// visitBatches passes batches of the size of those of deleteInBatches to visit, as many at once.
-func (w *parentWriter) visitBatches(ctx context.Context, source changeSource, visit func(context.Context, []tableChange) error) (report ChangeReport, err error) {
+// getValueTimestamp returns the timestamp of version, or 0 if that is a deletion, which a read may not find.
+func getValueTimestamp(version *tree.Entry) uint64 {
+	if version.IsTombstone() {
+		return 0
+	}
+	return version.Timestamp
+}
+
+// visitBatches passes batches of the size of those of deleteInBatches to visit, and adds their changes to report.
+func (w *parentWriter) visitBatches(ctx context.Context, parallelism int, report *ChangeReport, source transfer.Source[changeGroup], visit func(context.Context, []changeGroup) error) error {
 	settings := w.engine.GetResolver().Settings
-	batcher := transfer.Batcher[parentRecord]{
-		MaxCount: txn.MaxKeyCount, MaxSize: maxBatchReadSize, MaxInlineSize: settings.MaxHeadSize / headSizeRatio, Parallelism: batchWidth,
-		GetSizes: func(record *parentRecord) (int, int) {
-			return record.GetSize(), min(record.GetSize(), len(record.Key)+settings.MaxInlineValueSize)
+	batcher := transfer.Batcher[changeGroup]{
+		MaxCount: txn.MaxKeyCount, MaxSize: maxBatchReadSize, MaxInlineSize: settings.MaxHeadSize / headSizeRatio, Parallelism: parallelism,
+		GetSizes: func(group *changeGroup) (size, inlineSize int) {
+			for _, change := range *group {
+				size, inlineSize = size+change.GetSize(), inlineSize+min(change.GetSize(), len(change.Key)+settings.MaxInlineValueSize)
+			}
+			return size, inlineSize
 		},
 	}
-	err = batcher.VisitBatches(ctx, report.countChanges(source), func(ctx context.Context, records []parentRecord) error {
-		batch := make([]tableChange, len(records))
-		for position, record := range records {
-			batch[position].parentRecord = record
-		}
-		if err := w.bindTables(batch); err != nil {
-			return err
-		}
-		return visit(ctx, batch)
-	})
-	return report, err
+	return batcher.VisitBatches(ctx, report.countChanges(source), visit)
 }
 
 // countChanges returns a source that adds the changes of source to r.
-func (r *ChangeReport) countChanges(source changeSource) changeSource {
-	return func(ctx context.Context, visit func(parentRecord) error) error {
-		return source(ctx, func(record parentRecord) error {
-			if record.IsTombstone() {
-				r.DeletedCount++
-			} else {
-				r.WrittenCount++
+func (r *ChangeReport) countChanges(source transfer.Source[changeGroup]) transfer.Source[changeGroup] {
+	return func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(group changeGroup) error {
+			for _, change := range group {
+				if change.IsTombstone() {
+					r.DeletedCount++
+				} else {
+					r.WrittenCount++
+				}
 			}
-			return visit(record)
+			return visit(group)
 		})
 	}
+}
+
+// newBatch returns the changes of groups in key order, with their tables.
+func (w *parentWriter) newBatch(groups []changeGroup) (batch []tableChange, err error) {
+	for _, change := range slices.Concat(groups...) {
+		batch = append(batch, tableChange{parentRecord: change})
+	}
+	slices.SortFunc(batch, func(first, second tableChange) int { return strings.Compare(first.Key, second.Key) })
+	return batch, w.bindTables(batch)
 }
 
 // bindTables sets the tables of batch. One without a declaration takes its index values from batch.
@@ -230,7 +249,11 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*boundInd
 }
 
 // checkBatch computes the entries of batch, and finds the records that hold its unique values.
-func (w *parentWriter) checkBatch(ctx context.Context, batch []tableChange) error {
+func (w *parentWriter) checkBatch(ctx context.Context, groups []changeGroup, duplicates *duplicateFinder) error {
+	batch, err := w.newBatch(groups)
+	if err != nil {
+		return err
+	}
 	var unique []indexEntry
 	for _, change := range batch {
 		if change.table == nil {
@@ -250,7 +273,7 @@ func (w *parentWriter) checkBatch(ctx context.Context, batch []tableChange) erro
 		}
 	}
 	var stored []tree.Entry
-	err := runStep(ctx, w.engine, func(ctx context.Context) (err error) {
+	err = runStep(ctx, w.engine, func(ctx context.Context) (err error) {
 		stored, err = newCurrentSession(w.engine).GetEntries(ctx, listEntryKeys(unique)...)
 		return err
 	})
@@ -259,37 +282,41 @@ func (w *parentWriter) checkBatch(ctx context.Context, batch []tableChange) erro
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for _, change := range batch {
-		if w.seenKeys[computeStateDigest(&change.Entry)] = struct{}{}; change.table != nil {
-			w.seenKeys[computeKeyDigest(change.Key)] = struct{}{}
-		}
-	}
 	for position, entry := range unique {
-		digest := computeKeyDigest(entry.key)
-		if _, isDuplicate := w.seenKeys[digest]; isDuplicate {
+		if err := duplicates.addEntry(entry); err != nil {
+			return err
+		}
+		if stored[position].IsTombstone() || entry.isStoredAs(stored[position]) {
+			continue
+		}
+		holderKey := entry.index.getRecordKey(stored[position])
+		if !w.keys.ContainsKey(holderKey) {
 			return entry.newUniquenessError()
 		}
-		if w.seenKeys[digest] = struct{}{}; !stored[position].IsTombstone() && !entry.isStoredAs(stored[position]) {
-			holderKey := entry.index.getRecordKey(stored[position])
-			if !w.keys.ContainsKey(holderKey) {
-				return entry.newUniquenessError()
-			}
-			w.contestedEntries[entry.key] = contestedEntry{holderKey, entry.newUniquenessError()}
+		if err := w.dependencies.addEdge(entry, holderKey); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
 // commitBatch halves a transaction that is too large.
-func (w *parentWriter) commitBatch(ctx context.Context, batch []tableChange) error {
-	err := w.RunTransaction(ctx, func(run *engine.Run) error { return w.writeBatch(getRunState(run), batch) })
-	if !errors.Is(err, ledger.ErrTooLarge) || len(batch) == 1 {
+func (w *parentWriter) commitBatch(ctx context.Context, groups []changeGroup) error {
+	batch, err := w.newBatch(groups)
+	if err != nil {
 		return err
 	}
-	if err := w.commitBatch(ctx, batch[:len(batch)/2]); err != nil {
+	switch err := w.claim.runFencedTransaction(ctx, func(run *engine.Run) error { return w.writeBatch(getRunState(run), batch) }); {
+	case !errors.Is(err, ledger.ErrTooLarge) || len(batch) == 1:
+		return err
+	case len(groups) == 1:
+		return fmt.Errorf("%d records pass unique values to one another in a cycle, which takes one transaction; delete one of them, such as %s, and repeat the call: %w",
+			len(batch), w.parent.describeRecord(batch[0].Key), err)
+	}
+	if err := w.commitBatch(ctx, groups[:len(groups)/2]); err != nil {
 		return err
 	}
-	return w.commitBatch(ctx, batch[len(batch)/2:])
+	return w.commitBatch(ctx, groups[len(groups)/2:])
 }
 
 func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
@@ -307,6 +334,15 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 		if hasSameValue(&change.Entry, &stored[position]) {
 			continue
 		}
+		if getValueTimestamp(&stored[position]) != change.replacedTimestamp {
+			isWritten, err := w.resolveConflict(&stored[position])
+			if err != nil {
+				return err
+			}
+			if !isWritten {
+				continue
+			}
+		}
 		write := transfer.NewWrite(&change.Entry)
 		if change.table == nil {
 			state.Transaction.AddWrite(write)
@@ -314,30 +350,20 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 			state.addRecordWrite(change.table.tableDeclaration, write, true)
 		}
 	}
-	return w.deleteHolders(state)
+	return nil
 }
 
-// deleteHolders deletes the records of other batches that still hold a unique value of this one. Those batches
-// have not committed, because the new states have no duplicates, so they will give the records their new state.
-func (w *parentWriter) deleteHolders(state *runState) error {
-	var needed []indexEntry
-	for _, change := range state.changes {
-		entries, err := state.getFinalEntries(change)
-		if err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			if contested, isContested := w.contestedEntries[entry.key]; isContested && state.changesByKey[contested.holderKey] == nil {
-				needed = append(needed, entry)
-			}
-		}
+// refuseConflict is the default parentWriter.resolveConflict. The idempotency record of a commit stays, and replaces that of a failed call.
+func (p *parentScope) refuseConflict(stored *tree.Entry) (isWritten bool, err error) {
+	if p.getIdempotencyKeys().ContainsKey(stored.Key) {
+		return stored.IsTombstone() || txn.IsRefusalValue(stored.Value), nil
 	}
-	stored, err := state.Transaction.GetStoredEntries(state.Context, listEntryKeys(needed)...)
-	for position, holder := range stored {
-		entry := needed[position]
-		if key := w.contestedEntries[entry.key].holderKey; !holder.IsTombstone() && entry.index.getRecordKey(holder) == key {
-			state.addRecordWrite(entry.index.table, head.Write{Operation: head.OperationDelete, Key: key}, true)
-		}
-	}
-	return err
+	return false, fmt.Errorf("%w: it has written %s", ErrParentChanged, p.describeRecord(stored.Key))
+}
+
+// describeRecord names the record, event or counter with the internal key, for an error.
+func (p *parentScope) describeRecord(key string) string {
+	info, prefix := parseCollectionKey(key)
+	elements, _, _ := tuple.CutElements(key[len(prefix):], len(info.KeyTypes)-info.ParentLength)
+	return fmt.Sprintf("%v of %s %q", describeKey(p.key+elements), info.Kind, info.Name)
 }

@@ -202,7 +202,7 @@ the tables that the database lacks. No record is written unless every line is va
 			return runWithDatabase(command, func(db *ledger.DB) error {
 				report, err := group.ImportParent(command.Context(), db, parent, input, options)
 				if _, isTaken := errors.AsType[*table.UniquenessError](err); !isTaken && errors.Is(err, ledger.ErrKeyExists) {
-					return fmt.Errorf("%w; nothing was changed; to make the parent equal to the export, add --overwrite", err)
+					return fmt.Errorf("%w; to make the parent equal to the export, add --overwrite", err)
 				}
 				if err != nil {
 					return err

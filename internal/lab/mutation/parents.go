@@ -6,10 +6,19 @@ var parentMutations = []Mutation{
 		{"table/parent_delete.go", `strings.HasPrefix(parent.prefix, table.prefix)`, `true`},
 	}},
 	{"undo-reverts-other-writers", removalTests, "TestRefusedRestoreAndImportAreUndone", []Edit{
-		{"table/parent_undo.go", `return isWritten`, `return isWritten || true`},
+		{"table/parent_restore.go", `|| j.isUndo && !j.claim.isOwnVersion(&version)`, ``},
+	}},
+	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", []Edit{
+		{"table/parent_claim.go", `!isAvailable && !c.isOwnVersion(&newest)`, `!isAvailable && false`},
+	}},
+	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
+		{"table/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
+	}},
+	{"parent-operation-replaces-later-commit", removalTests, "TestParentOperationAndItsUndoKeepConcurrentCommits", []Edit{
+		{"table/parent_write.go", `getValueTimestamp(&stored[position]) != change.replacedTimestamp`, `false`},
 	}},
 	{"restore-is-not-protected", removalTests, "TestRetentionWaitsForRestore", []Edit{
-		{"table/parent_restore.go", `defer job.protection.Release(ctx)`, `job.protection.Release(ctx)`},
+		{"table/parent_restore.go", `defer j.protection.Release(ctx)`, `j.protection.Release(ctx)`},
 	}},
 	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
 		{"table/parent_idempotency.go", `err != nil || !hasDeletion`, `true`},
@@ -26,11 +35,11 @@ var parentMutations = []Mutation{
 	{"restore-ignores-history-gap", removalTests, "TestRestoreKeepsHistoryUniquenessAndErasures", []Edit{
 		{"table/parent_restore.go", `len(gaps) > 0`, `len(gaps) < 0`},
 	}},
-	{"restore-deletes-unchanged-holder", removalTests, "TestRestoreBelowIndexBuildNeedsDeclarationAndNoDuplicate", []Edit{
-		{"table/parent_write.go", `; !isChanged {`, `; !isChanged && false {`},
+	{"restore-accepts-unchanged-holder", removalTests, "TestRestoreBelowIndexBuildNeedsDeclarationAndNoDuplicate", []Edit{
+		{"table/parent_dependencies.go", `node.change.Key == ""`, `false`},
 	}},
-	{"restore-deletes-restored-holder", removalTests, "TestRestoreUndoesRotationOfUniqueValues", []Edit{
-		{"table/parent_write.go", `!holder.IsTombstone() && entry.index.getRecordKey(holder) == key`, `holder.Key != ""`},
+	{"restore-divides-cycle-of-holders", removalTests, "TestRestoreUndoesRotationOfUniqueValues", []Edit{
+		{"table/parent_dependencies.go", `} else if !holder.isListed {`, `} else if false {`},
 	}},
 	{"parent-import-trusts-edited-record", removalTests, "TestImportOfParentChangesNothingOnConflict", []Edit{
 		{"table/parent_parser.go", `strings.EqualFold(line.Checksum, record.computeChecksum())`, `true`},

@@ -1,0 +1,14 @@
+# The memory of a tenant restore had no bound
+
+**Found by** a model-run review of the [measured costs](tenant-operations.md): 303 MiB for 100,000 records, and 398 MiB for a million.
+
+**Cause.** The check of a restore or import kept three digests per record: its new state for the undo, its key for the holders of unique values, and each unique value.
+
+**Fix.** The undo uses [transaction IDs](bug-paused-import-deletes-tenant.md), and the holders [another pass](bug-erasure-during-restore-deletes-record.md).
+The unique values go through the external sort of the bulk load.
+
+**Test.** `TestCheckOfParentChangesFindsDuplicateInBoundedMemory`. Without the fix the heap grew by 65 bytes per change.
+
+**Cost.** More than 1 MiB of unique entries take a temporary file.
+
+**Remaining growth.** One ID per transaction attempt, and the index entries of the tenant's records that have no manifest, which only the first release wrote.

@@ -1,0 +1,141 @@
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
+)
+
+// ErrParentChanged means that Group.ImportParent or Group.RestoreParent has stopped in order to keep the result of another
+// call on the same parent. Look at the parent before you repeat the call, because a repetition replaces that result.
+var ErrParentChanged = errors.New("another call has changed the parent")
+
+var (
+	errSuperseded = fmt.Errorf("%w: an import, restore, deletion or erasure has superseded this call", ErrParentChanged)
+	// errOutdatedCheck means that the parent has changed between the check of an operation and its first claim.
+	errOutdatedCheck = errors.New("the checked state of the parent is outdated")
+)
+
+// These follow the prefix of a parent in two keys whose versions are all deletions, so that no listing or export of the parent has them.
+const (
+	claimTag = "o"
+	undoTag  = "ou"
+)
+
+func (p *parentScope) getClaimKey() string { return p.prefix + claimTag }
+
+func (p *parentScope) getUndoKey() string { return p.prefix + undoTag }
+
+// parentClaim is the fencing token of one import or restore, which may be paused at any instruction.
+//
+// Invariants:
+//   - The operation holds the claim while the newest version of the claim key is from one of its attempts.
+//   - Each of its transactions reads that key, and commits only while it holds the claim.
+//   - It acquires the claim only if nobody else has since its first read. It never regains a claim that it has lost.
+type parentClaim struct {
+	*recordRange
+	// initialTimestamp is that of the newest version of the claim key at the start of the operation.
+	initialTimestamp uint64
+	wasAcquired      bool
+
+	// attemptIDs has every attempt of the operation, whatever its outcome. mutex guards it.
+	attemptIDs map[tree.TransactionID]bool
+	mutex      sync.Mutex
+}
+
+// runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck.
+func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) error) error {
+	claim := &parentClaim{recordRange: r, attemptIDs: map[tree.TransactionID]bool{}}
+	err := runStep(ctx, r.engine, func(ctx context.Context) error {
+		newest, err := claim.loadNewestVersion(ctx)
+		claim.initialTimestamp = newest.Timestamp
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err = run(claim); errors.Is(err, errOutdatedCheck) {
+		return run(claim)
+	}
+	return err
+}
+
+// loadNewestVersion reads the claim key. After an erasure of the parent, the result has the timestamp of the history floor.
+func (c *parentClaim) loadNewestVersion(ctx context.Context) (newest tree.Entry, err error) {
+	err = c.engine.GetReader().ScanHistory(ctx, read.HistoryScan{Key: c.parent.getClaimKey(), Reverse: true, Limit: 1}, read.Options{}, func(version tree.Entry) bool {
+		newest = version
+		return false
+	})
+	return newest, err
+}
+
+func (c *parentClaim) isOwnVersion(version *tree.Entry) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.attemptIDs[version.Transaction]
+}
+
+// runFencedTransaction commits the writes of write, or returns errSuperseded.
+func (c *parentClaim) runFencedTransaction(ctx context.Context, write func(*engine.Run) error) error {
+	return c.RunTransaction(ctx, func(run *engine.Run) error {
+		c.mutex.Lock()
+		c.attemptIDs[run.Transaction.GetAttemptID()] = true
+		c.mutex.Unlock()
+		// The commit validates these reads, and the history shows the versions that precede them.
+		if _, err := run.Transaction.GetStoredEntries(run.Context, c.parent.getClaimKey(), c.parent.getUndoKey()); err != nil {
+			return err
+		}
+		newest, err := c.loadNewestVersion(run.Context)
+		if err != nil {
+			return err
+		}
+		if isAvailable := !c.wasAcquired && newest.Timestamp == c.initialTimestamp; !isAvailable && !c.isOwnVersion(&newest) {
+			return errSuperseded
+		}
+		return write(run)
+	})
+}
+
+// invalidateAttempts deletes the claim key or the undo key. No earlier attempt of any import or restore of the parent can commit afterwards.
+func (c *parentClaim) invalidateAttempts(ctx context.Context, key string) error {
+	return c.runFencedTransaction(ctx, func(run *engine.Run) error {
+		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+		return nil
+	})
+}
+
+// acquireClaim returns errOutdatedCheck if the previous holder may have written or undone something after checkedTimestamp.
+func (c *parentClaim) acquireClaim(ctx context.Context, checkedTimestamp uint64) error {
+	if c.wasAcquired {
+		return nil
+	}
+	if err := c.invalidateAttempts(ctx, c.parent.getClaimKey()); err != nil {
+		return err
+	}
+	c.wasAcquired = true
+	isOutdated, err := c.hasVersionAfter(ctx, c.keys, checkedTimestamp, func(version *tree.Entry) bool { return !c.isOwnVersion(version) })
+	if err == nil && isOutdated {
+		return errOutdatedCheck
+	}
+	return err
+}
+
+// hasVersionAfter reports whether keys have a version above timestamp for which isSelected is true.
+func (r *recordRange) hasVersionAfter(ctx context.Context, keys keyrange.Range, timestamp uint64, isSelected func(*tree.Entry) bool) (found bool, err error) {
+	currentTimestamp, err := r.GetTimestamp(ctx, keys)
+	if err != nil || currentTimestamp <= timestamp {
+		return false, err
+	}
+	_, _, err = r.engine.GetReader().ScanVersionsAfter(ctx, keys, timestamp, currentTimestamp, func(version tree.Entry) bool {
+		found = version.Timestamp > timestamp && isSelected(&version)
+		return !found
+	})
+	return found, err
+}
