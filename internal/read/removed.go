@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -120,18 +121,38 @@ func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tre
 }
 
 // checkFeedPosition returns ErrHistoryUnavailable if keys start just after an append, and a later
-// append of its prefix has expired, or the append itself has been erased with its range.
+// append of its prefix has expired, or the append itself has been erased with its range. A removal
+// does not count if an import has written that append again since.
 func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry) error {
 	lastKey, isContinuation := strings.CutSuffix(keys.Start, "\x00")
-	prefix, timestamp, isAppend := head.ParseAppendKey(lastKey)
+	_, timestamp, isAppend := head.ParseAppendKey(lastKey)
 	if !isContinuation || !isAppend || s.reader.AcceptsErasures {
 		return nil
 	}
-	if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {
+	removalErr := s.checkRemovalsAfter(ctx, p, keys, committed, 0)
+	if !errors.Is(removalErr, failure.ErrHistoryUnavailable) {
+		return removalErr
+	}
+	var value tree.Entry
+	err := s.reader.ScanHistory(ctx, HistoryScan{Key: lastKey, Reverse: true}, Options{AsOf: s.snapshot}, func(version tree.Entry) bool {
+		value = version
+		return !HasValue(&version)
+	})
+	if err != nil || !HasValue(&value) || value.Timestamp <= timestamp {
+		return cmp.Or(err, removalErr)
+	}
+	return s.checkRemovalsAfter(ctx, p, keys, committed, value.Timestamp)
+}
+
+// checkRemovalsAfter is checkFeedPosition for the removals after writeTimestamp. keys start just after an append.
+func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry, writeTimestamp uint64) error {
+	lastKey := strings.TrimSuffix(keys.Start, "\x00")
+	prefix, timestamp, _ := head.ParseAppendKey(lastKey)
+	if max(timestamp, writeTimestamp) < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {
 		return fmt.Errorf("%w: the appends around timestamp %d have been erased", failure.ErrHistoryUnavailable, timestamp)
 	}
 	isMissed := func(version tree.Entry) bool {
-		return version.Flags&head.FlagExpired != 0 && (s.snapshot == nil || s.snapshot.includesVersion(&version))
+		return version.Flags&head.FlagExpired != 0 && version.Timestamp > writeTimestamp && (s.snapshot == nil || s.snapshot.includesVersion(&version))
 	}
 	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
 	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
