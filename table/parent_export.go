@@ -194,8 +194,11 @@ type indexIdentity struct {
 // parentSnapshot reads a parent at one timestamp.
 type parentSnapshot struct {
 	*recordRange
-	finder     tableFinder
-	protection *removal.Protection
+	finder      tableFinder
+	protection  *removal.Protection
+	entryLosses *entryLossCache
+	// declared has the tables whose index values the caller computes.
+	declared map[string]*tableDeclaration
 }
 
 // openParentSnapshot keeps retention policies from removing the state at timestamp, until the caller releases the protection.
@@ -204,7 +207,7 @@ func (r *recordRange) openParentSnapshot(ctx context.Context, timestamp uint64) 
 	if err != nil {
 		return nil, err
 	}
-	s := &parentSnapshot{recordRange: newRecordRange(r.engine, r.keys), finder: tableFinder{catalog: c}}
+	s := &parentSnapshot{recordRange: newRecordRange(r.engine, r.keys), finder: tableFinder{catalog: c}, entryLosses: &entryLossCache{results: map[uint64]bool{}}}
 	s.parent, s.scanOptions.AsOf = r.parent, read.NewSnapshot(timestamp)
 	s.protection, err = r.ProtectTimestamp(ctx, keyrange.NewSet(r.keys), timestamp)
 	return s, err
@@ -261,7 +264,7 @@ func (s *parentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, 
 func (s *parentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, encodedManifest string) (parentRecord, error) {
 	record := parentRecord{Entry: entry}
 	table, err := s.finder.findTable(entry.Key)
-	if table == nil || entry.IsTombstone() {
+	if table == nil || entry.IsTombstone() || s.declared[table.name] != nil {
 		return record, err
 	}
 	m, err := decodeManifest(encodedManifest)
@@ -275,14 +278,8 @@ func (s *parentSnapshot) addIndexValues(ctx context.Context, entry tree.Entry, e
 		var values []string
 		if position := m.findSection(index); position >= 0 {
 			values = m[position].values
-		} else {
-			keys, err := s.findUnlistedEntries(ctx, index, entry.Key)
-			if err != nil {
-				return record, err
-			}
-			for _, key := range keys {
-				values = append(values, index.parseEntry(tree.Entry{Key: key}).value)
-			}
+		} else if values, err = s.findUnlistedValues(ctx, index, entry.Key); err != nil {
+			return record, err
 		}
 		record.indexes, record.indexValues = append(record.indexes, indexIdentity{index.name, index.stored.Definition}), append(record.indexValues, values)
 	}

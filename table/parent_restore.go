@@ -73,6 +73,7 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 		return report, err
 	}
 	writer := j.newWriter(options.Tables, j.checkStoredValues)
+	j.declared = writer.declared
 	if checked, err := writer.checkChanges(ctx, j.visitChanges); err != nil || options.DryRun {
 		return checked, err
 	}

@@ -47,7 +47,7 @@ func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, t
 	}
 	defer job.protection.Release(ctx)
 	writer := job.newWriter(w.tables, job.checkStoredValues)
-	writer.resolveConflict = job.skipChange
+	job.declared, writer.resolveConflict = writer.declared, job.skipChange
 	if _, err := writer.checkChanges(ctx, job.visitChanges); err != nil {
 		return err
 	}

@@ -243,6 +243,10 @@ func findIndexValues(batch []tableChange, record tree.Entry, indexes []*boundInd
 			return nil, fmt.Errorf("%w: the values of record %v in %v are unknown, because the index is not ready or newer, or the record was edited (even by reordering its fields) or has another parent; pass the table's declaration in the option Tables",
 				ErrSchemaMismatch, index.table.describeKey(record.Key), index.indexDeclaration)
 		}
+		if index.hasOneValuePerRecord() && len(batch[position].indexValues[ordinal]) == 0 {
+			return nil, fmt.Errorf("%w: the export lacks the value of record %v in %v; pass the table's declaration in the option Tables",
+				ErrSchemaMismatch, index.table.describeKey(record.Key), index.indexDeclaration)
+		}
 		values = append(values, batch[position].indexValues[ordinal])
 	}
 	return values, nil

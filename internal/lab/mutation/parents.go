@@ -41,6 +41,9 @@ var parentMutations = []Mutation{
 	{"restore-divides-cycle-of-holders", removalTests, "TestRestoreUndoesRotationOfUniqueValues", []Edit{
 		{"table/parent_dependencies.go", `} else if !holder.isListed {`, `} else if false {`},
 	}},
+	{"restore-trusts-erased-index", removalTests, "TestRecordWithoutManifestIsRefusedAfterErasureOfLaterHolder", []Edit{
+		{"table/parent_unlisted.go", `if mayLackEntries {`, `if mayLackEntries && false {`},
+	}},
 	{"parent-import-trusts-edited-record", removalTests, "TestImportOfParentChangesNothingOnConflict", []Edit{
 		{"table/parent_parser.go", `strings.EqualFold(line.Checksum, record.computeChecksum())`, `true`},
 	}},
