@@ -135,6 +135,7 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 				if j.isUndo && j.claim.isOwnVersion(&page[last]) && !j.claim.isOwnVersion(&version) {
 					j.hasSkippedChange.Store(true)
 				}
+				version.Flags |= page[last].Flags & head.FlagExpired
 				page = page[:last]
 			} else if len(page) >= pageSize || byteCount >= targetPageBytes {
 				pageSize, err = j.comparePage(ctx, page, visit)
@@ -158,10 +159,10 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 }
 
 // comparePage passes the earlier states that differ from the current versions to visit. It returns the size of the next page.
+// A current version has head.FlagExpired if its key has expired at any time since the snapshot.
 func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, visit func(parentRecord) error) (int, error) {
 	current = slices.DeleteFunc(current, func(version tree.Entry) bool {
-		// The earlier value of an expired key is older still.
-		return version.Flags&head.FlagExpired != 0 || j.isUndo && !j.claim.isOwnVersion(&version)
+		return version.IsTombstone() && version.Flags&head.FlagExpired != 0 || j.isUndo && !j.claim.isOwnVersion(&version)
 	})
 	if len(current) == 0 {
 		return minPageSize, nil
@@ -179,6 +180,8 @@ func (j *parentRestore) comparePage(ctx context.Context, current []tree.Entry, v
 	})
 	for index := 0; index < len(earlier) && err == nil; index++ {
 		switch version := earlier[index]; {
+		case current[index].Flags&head.FlagExpired != 0 && !version.IsTombstone():
+			// The earlier value is the expired one, or older still.
 		case version.Flags&head.FlagErased != 0:
 			j.erasedCount++
 		case !hasSameValue(&version, &current[index]):
