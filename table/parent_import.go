@@ -28,7 +28,7 @@ type ImportOptions struct {
 	// An export without records is then refused, unless the parent is empty too.
 	Overwrite bool
 	// Tables compute the index values of their records. The others take them from the export, which needs
-	// the same parent, unedited records, and no index that the export lacks.
+	// unedited records, and no index that the export lacks. Without Tables, the export of another parent gives ErrSchemaMismatch.
 	Tables []Declaration
 }
 
@@ -151,8 +151,8 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 	}
 	parser := &parentParser{parent: j.current.parent, addTable: j.writer.addExportedTable}
 	parser.begin = func(header *parentHeader) error {
-		if p := j.current.parent; header.Group != p.groupName || !slices.Equal(header.ParentTypes, p.types) {
-			return newInputError("the export is of group %q with parent types %v, expected %q and %v", header.Group, header.ParentTypes, p.groupName, p.types)
+		if err := j.checkHeader(header); err != nil {
+			return err
 		}
 		keys = j.current.parent.selectKeys(header.Excluded, nil, true)
 		err := loadStored()
@@ -181,6 +181,19 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		return err
 	}
 	return deleteStored(j.current.keys.End)
+}
+
+func (j *parentImport) checkHeader(header *parentHeader) error {
+	p := j.current.parent
+	if header.Group != p.groupName || !slices.Equal(header.ParentTypes, p.types) {
+		return newInputError("the export is of group %q with parent types %v, expected %q and %v", header.Group, header.ParentTypes, p.groupName, p.types)
+	}
+	key, err := tupletext.ParseJSON(header.Parent, header.ParentTypes)
+	if err == nil && key != p.key && len(j.writer.tables) == 0 {
+		return fmt.Errorf("%w: the export is of another parent, %v, expected %v; to copy it, pass the declarations of its tables in the option Tables",
+			ErrSchemaMismatch, describeKey(key), describeKey(p.key))
+	}
+	return err
 }
 
 // scanStoredValues passes the values in keys, except manifests, to yield.

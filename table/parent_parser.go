@@ -19,7 +19,7 @@ import (
 
 // parentParser checks the lines of a parent's export, and passes its records to visit.
 type parentParser struct {
-	// parent receives the records, whichever parent the header names.
+	// parent receives the records. begin compares it with the parent that the header names.
 	parent *parentScope
 	// begin receives the header.
 	begin    func(*parentHeader) error
