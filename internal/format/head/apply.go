@@ -103,6 +103,9 @@ func (h *Head) ApplyRequest(ctx context.Context, r *Request, environment *Enviro
 		outcome.Status = Status{Attempt: r.Owner.Attempt, Timestamp: max(environment.WallTime, r.MinTimestamp)}
 		h.setStatus(outcome.Status)
 	case KindResolve:
+		if h.resolveSupersededAppends(ctx, environment.Nodes, r.Status) != nil {
+			return Outcome{Code: CodeNeedsNodes}, false
+		}
 		h.resolveIntent(r.Status)
 	case KindAdvanceClock:
 		h.Clock = max(r.MinTimestamp, r.Timestamp, r.MaxTimestamp)

@@ -2,6 +2,7 @@ package head
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -303,14 +304,22 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 		if (hasRangeDeletion || target.End != "") && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool { return target.conflictsByRange(&other) }) {
 			return true
 		}
-		if !target.IsAppend && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
+		if target.End == "" && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
+			if target.IsAppend || other.IsAppend {
+				return target.mayAppendAt(&other, minTimestamp) || other.mayAppendAt(&target, in.MinTimestamp)
+			}
 			isStacked := canStack && other.IsStackable && write.IsUnconditional()
-			return !other.IsAppend && other.Key == write.Key && !isStacked
+			return other.Key == write.Key && !isStacked
 		}) {
 			return true
 		}
 	}
 	return false
+}
+
+// mayAppendAt reports whether w is an append that, at or above minTimestamp, can get the key of other, which is no append.
+func (w *TentativeWrite) mayAppendAt(other *TentativeWrite, minTimestamp uint64) bool {
+	return w.IsAppend && !other.IsAppend && strings.HasPrefix(other.Key, w.Key) && getAppendRange(w.Key, minTimestamp).ContainsKey(other.Key)
 }
 
 func (l *Lock) conflictsWith(r *Request, minTimestamp uint64) bool {

@@ -36,6 +36,25 @@ func FindEntry(ctx context.Context, source Source, root Root, key string) (Entry
 	return Entry{}, false, nil
 }
 
+// VisitLaterNodes calls visit with the entries in keys of each node whose subtree has a timestamp above timestamp. It starts no goroutine.
+func VisitLaterNodes(ctx context.Context, source Source, root Root, keys keyrange.Range, timestamp uint64, visit func([]Entry)) error {
+	pointers := selectPointers(root, keys)
+	for index := range pointers {
+		if pointers[index].MaxTimestamp <= timestamp {
+			continue
+		}
+		node, err := loadNode(ctx, source, &pointers[index])
+		if err != nil {
+			return err
+		}
+		visit(SelectEntries(node.Entries, keys))
+		if err := VisitLaterNodes(ctx, source, node.Children, keys, timestamp, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // FindChange reports whether keys holds an entry above revision for which
 // ignore, if not nil, returns false. It starts no goroutine.
 func FindChange(ctx context.Context, source Source, root Root, keys keyrange.Range, revision uint64, ignore func(*Entry) bool) (bool, error) {

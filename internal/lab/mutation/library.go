@@ -139,6 +139,12 @@ var libraryMutations = []Mutation{
 	{"append-conflicts-with-no-read", scenarios, "TestRangeReadConflictsWithTentativeAppend", []Edit{
 		{"internal/format/head/intent.go", `return keys.EndsAfter(w.Key) &&`, `return false &&`},
 	}},
+	{"append-conflicts-with-no-write", scenarios, "TestEveryWriteFollowsEveryCommittedWrite", []Edit{
+		{"internal/format/head/intent.go", ` || other.mayAppendAt(&target, in.MinTimestamp)`, ``},
+	}},
+	{"late-append-replaces-later-version", scenarios, "TestLateResolutionStaysBelowLaterVersions", []Edit{
+		{"internal/format/head/late_append.go", `if write.IsAppend {`, `if false {`},
+	}},
 	{"validation-skips-live-tree", scenarios, "TestRangeReadDetectsPhantom", []Edit{
 		{"internal/format/head/versions.go", `source, h.LiveRoot, read.Keys,`, `source, nil, read.Keys,`},
 	}},

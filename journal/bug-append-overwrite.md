@@ -1,0 +1,23 @@
+# A confirmed write to an appended key was lost
+
+**Found by** an independent model-run test of store-only commits, and again by a checker of recorded histories.
+
+**Symptom.** A transaction put, deleted, added to or inserted `Commit.GetAppendKey(...)` while that append was still an intent. It was confirmed, but reads
+kept returning the appended value, the insert did not fail, and `ledger verify` reported inconsistent timestamps. It took no fault.
+
+**Cause.** `conflictsWith` compared the writes of single keys only with intents that were no appends. The Resolve then replaced the key's newer version without comparing timestamps.
+
+**Fix.**
+- A write of a single key and an append that can get that key conflict, whichever is the intent.
+- An instance of an earlier release can still store such a write. A Resolve therefore looks for later versions of its appended keys, in the buffers and in both trees,
+  and puts the append into the history below them. Until then, a read of that one key returns the appended value.
+
+**Tests.**
+- `TestEveryWriteFollowsEveryCommittedWrite` and `TestEveryReadFollowsEveryCommittedWrite` run every kind of write and read, in a Commit and in a Prewrite, after every kind
+  of write as an intent, a buffered version and a flushed one. Without the fix, exactly the 12 writes of single keys after a tentative append fail.
+- `TestAppendIsBlockedByTentativeWriteOfItsKey` and `TestLateResolutionStaysBelowLaterVersions` fail without it too.
+- `TestOperatorRepairsAppendThatReplacedLaterVersion` follows [the runbook](../docs/runbook/lost-append-write.md).
+
+**Wrong guess.** `EraseKey`, and then a new value with `EraseHistory`, were expected to repair a damaged key. Both leave stubs with the wrong timestamps, so the runbook erases the key as a range.
+
+**Cost.** A write of a recently appended key waits for the pending appends that can get that key. The Resolve of an append reads nodes if later commits beside its key have been flushed.
