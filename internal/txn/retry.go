@@ -22,6 +22,10 @@ import (
 // prepareRetry decides how the attempt after a runs, and waits until it may start.
 func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) error {
 	c.Telemetry.CountEvent(retry.cause)
+	if run := c.queue.lastRun; c.isLocking && run != nil {
+		// No renewal covers the closure. An attempt that was aborted during it may see only a stale read.
+		c.expiry = max(c.expiry, 2*(run.runDuration+run.readDuration))
+	}
 	switch {
 	case retry.cause == telemetry.RetrySplit:
 		return ctx.Err()
