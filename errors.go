@@ -61,17 +61,19 @@ func (e *ConditionError) Error() string { return fmt.Sprintf("key %q: %v", e.Key
 func (e *ConditionError) Unwrap() error { return e.Err }
 
 // UnknownOutcomeError means that the commit was sent, and Err ended the wait for
-// its outcome. Pass Token to DB.ResolveToken, on any instance and at any later
-// time, or repeat the call with the same idempotency key.
+// its outcome. Pass Token to DB.ResolveToken, on any instance and until the commit record
+// is erased or expires, or repeat the call with the same idempotency key.
 type UnknownOutcomeError struct {
 	Token string
 	Err   error
 }
 
-func (e *UnknownOutcomeError) Error() string { return fmt.Sprintf("%v: %v", ErrUnknownOutcome, e.Err) }
+func (e *UnknownOutcomeError) Error() string { return failure.FormatUnknownOutcome(e.Err) }
 
-// Unwrap returns ErrUnknownOutcome and Err.
-func (e *UnknownOutcomeError) Unwrap() []error { return []error{ErrUnknownOutcome, e.Err} }
+// Unwrap makes e match ErrUnknownOutcome and whatever Err matches, but never ErrRetryable.
+func (e *UnknownOutcomeError) Unwrap() []error {
+	return []error{ErrUnknownOutcome, failure.HideRetryable(e.Err)}
+}
 
 // exportError converts the internal errors that have a public type.
 func exportError(err error) error {

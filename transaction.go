@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math"
 
@@ -62,12 +63,18 @@ func (db *DB) RunTransaction(ctx context.Context, run func(tx *Tx) error, option
 // ResolveToken returns the outcome of the transaction of an UnknownOutcomeError.
 // It aborts that transaction if it is still pending, so the answer is final.
 // The Commit has no Result.
+//
+// After ErrInvalidArgument or ErrHistoryUnavailable, token cannot be resolved. Any other error
+// is an UnknownOutcomeError, and the call can be repeated.
 func (db *DB) ResolveToken(ctx context.Context, token string) (commit Commit, committed bool, err error) {
 	var resolved txn.Commit
 	err = db.getEngine().RunOperation(ctx, "resolve_token", func(ctx context.Context) (err error) {
 		resolved, committed, err = db.getEngine().GetRunner().ResolveToken(ctx, token)
 		return err
 	})
+	if err != nil && !errors.Is(err, ErrUnknownOutcome) && !errors.Is(err, ErrInvalidArgument) && !errors.Is(err, ErrHistoryUnavailable) {
+		return Commit{}, false, &UnknownOutcomeError{Token: token, Err: err}
+	}
 	return exportCommit(resolved), committed, exportError(err)
 }
 

@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -77,11 +79,17 @@ func writeCommit(output io.Writer, commit ledger.Commit, operations []operation,
 			text += "appended " + formatBytes(key) + "\n"
 		}
 	}
+	signal.Ignore(syscall.SIGPIPE) // A closed pipe would end the process without a message.
+	var err error
 	if printsJSON {
-		return jsonl.NewEncoder(output).Encode(record)
+		err = jsonl.NewEncoder(output).Encode(record)
+	} else {
+		_, err = io.WriteString(output, text)
 	}
-	_, err := io.WriteString(output, text)
-	return err
+	if err != nil {
+		return fmt.Errorf("%sOnly the output of this result has failed: %w", text, err)
+	}
+	return nil
 }
 
 // newValueCommand completes a command with the operands KEY and VALUE, whose operation is a copy of template.
@@ -258,13 +266,18 @@ is still pending is aborted, so the answer is final. The exit status is 0 for ei
 		Example: `  ledger resolve "$TOKEN" --json`,
 		Args:    requireOperands("TOKEN"),
 		RunE: func(command *cobra.Command, operands []string) error {
-			return runReadCommand(command, func(db *ledger.DB) error {
-				commit, _, err := db.ResolveToken(command.Context(), strings.TrimSpace(operands[0]))
+			token := strings.TrimSpace(operands[0])
+			err := runReadCommand(command, func(db *ledger.DB) error {
+				commit, _, err := db.ResolveToken(command.Context(), token)
 				if err != nil {
 					return err
 				}
 				return writeCommit(command.OutOrStdout(), commit, nil, printsJSON)
 			})
+			if errors.Is(err, ledger.ErrRetryable) { // It describes the opening of the database, and not the commit.
+				return &ledger.UnknownOutcomeError{Token: token, Err: err}
+			}
+			return err
 		},
 	}, &printsJSON)
 }

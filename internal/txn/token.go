@@ -18,16 +18,11 @@ type UnknownOutcomeError struct {
 	Err   error
 }
 
-func (e *UnknownOutcomeError) Error() string {
-	return fmt.Sprintf("%v: %v", failure.ErrUnknownOutcome, e.Err)
-}
+func (e *UnknownOutcomeError) Error() string { return failure.FormatUnknownOutcome(e.Err) }
 
-// Unwrap returns ErrUnknownOutcome, and the cause unless that would make the commit seem safe to retry.
+// Unwrap makes e match ErrUnknownOutcome and whatever Err matches, but never ErrRetryable.
 func (e *UnknownOutcomeError) Unwrap() []error {
-	if errors.Is(e.Err, failure.ErrRetryable) {
-		return []error{failure.ErrUnknownOutcome}
-	}
-	return []error{failure.ErrUnknownOutcome, e.Err}
+	return []error{failure.ErrUnknownOutcome, failure.HideRetryable(e.Err)}
 }
 
 func (d *dependencies) encodeToken(attempt head.Attempt) string {
