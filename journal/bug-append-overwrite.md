@@ -18,6 +18,9 @@ kept returning the appended value, the insert did not fail, and `ledger verify` 
 - `TestAppendIsBlockedByTentativeWriteOfItsKey` and `TestLateResolutionStaysBelowLaterVersions` fail without it too.
 - `TestOperatorRepairsAppendThatReplacedLaterVersion` follows [the runbook](../docs/runbook/lost-append-write.md).
 
-**Wrong guess.** `EraseKey`, and then a new value with `EraseHistory`, were expected to repair a damaged key. Both leave stubs with the wrong timestamps, so the runbook erases the key as a range.
+**Wrong guesses.** The first fix used the rule for reads: a conflict with every append whose range has the key. A pending append then blocked the deletion of other
+transactions' events, which `TestPendingAppendIsPushedPastFlushedAppend` showed. The key names its transaction, so the rule now compares that.
 
-**Cost.** A write of a recently appended key waits for the pending appends that can get that key. The Resolve of an append reads nodes if later commits beside its key have been flushed.
+`EraseKey`, and then a new value with `EraseHistory`, were expected to repair a damaged key. Both leave stubs with the wrong timestamps, so the runbook erases the key as a range.
+
+**Cost.** A write of a key that is still a tentative append looks up its status first. The Resolve of an append reads nodes if later commits beside its key have been flushed.

@@ -2,7 +2,6 @@ package head
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -306,7 +305,7 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 		}
 		if target.End == "" && slices.ContainsFunc(in.Writes, func(other TentativeWrite) bool {
 			if target.IsAppend || other.IsAppend {
-				return target.mayAppendAt(&other, minTimestamp) || other.mayAppendAt(&target, in.MinTimestamp)
+				return target.mayAppendAt(&other, r.Owner.ID) || other.mayAppendAt(&target, in.ID)
 			}
 			isStacked := canStack && other.IsStackable && write.IsUnconditional()
 			return other.Key == write.Key && !isStacked
@@ -317,9 +316,13 @@ func (in *Intent) conflictsWith(r *Request, minTimestamp uint64) bool {
 	return false
 }
 
-// mayAppendAt reports whether w is an append that, at or above minTimestamp, can get the key of other, which is no append.
-func (w *TentativeWrite) mayAppendAt(other *TentativeWrite, minTimestamp uint64) bool {
-	return w.IsAppend && !other.IsAppend && strings.HasPrefix(other.Key, w.Key) && getAppendRange(w.Key, minTimestamp).ContainsKey(other.Key)
+// mayAppendAt reports whether w, a write of the attempt id, is an append that can get the key of other, which is no append.
+func (w *TentativeWrite) mayAppendAt(other *TentativeWrite, id tree.TransactionID) bool {
+	if !w.IsAppend || other.IsAppend {
+		return false
+	}
+	prefix, timestamp, isAppendKey := ParseAppendKey(other.Key)
+	return isAppendKey && prefix == w.Key && other.Key == GetAppendKey(prefix, timestamp, id, w.Sequence)
 }
 
 func (l *Lock) conflictsWith(r *Request, minTimestamp uint64) bool {

@@ -140,7 +140,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/intent.go", `return keys.EndsAfter(w.Key) &&`, `return false &&`},
 	}},
 	{"append-conflicts-with-no-write", scenarios, "TestEveryWriteFollowsEveryCommittedWrite", []Edit{
-		{"internal/format/head/intent.go", ` || other.mayAppendAt(&target, in.MinTimestamp)`, ``},
+		{"internal/format/head/intent.go", ` || other.mayAppendAt(&target, in.ID)`, ``},
 	}},
 	{"late-append-replaces-later-version", scenarios, "TestLateResolutionStaysBelowLaterVersions", []Edit{
 		{"internal/format/head/late_append.go", `if write.IsAppend {`, `if false {`},
