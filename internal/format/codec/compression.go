@@ -23,7 +23,7 @@ const (
 // The constructors fail only for invalid options.
 var (
 	encoder    = newEncoder()
-	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(MaxPayloadSize+decoderSlack))
+	decoder, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(maxHeadPayloadSize+decoderSlack))
 )
 
 func newEncoder() *zstd.Encoder {
@@ -60,14 +60,17 @@ func appendShorterForm(body, payload []byte, compress compressor) []byte {
 
 var errPayloadSize = errors.New("invalid payload size")
 
-// decompressPayload reads what appendCompressed wrote, into new memory.
-func decompressPayload(stored []byte) ([]byte, error) {
+// decompressPayload reads what appendCompressed wrote, into new memory. maxSize limits a payload that is compressed.
+func decompressPayload(stored []byte, maxSize int) ([]byte, error) {
 	size, length := binary.Uvarint(stored)
-	if length <= 0 || size > MaxPayloadSize {
+	if length <= 0 {
 		return nil, errPayloadSize
 	}
 	if stored = stored[length:]; uint64(len(stored)) == size {
 		return bytes.Clone(stored), nil
+	}
+	if size > uint64(maxSize) {
+		return nil, errPayloadSize
 	}
 	if block, isS2 := bytes.CutPrefix(stored, []byte{s2Tag}); isS2 {
 		if blockSize, err := s2.DecodedLen(block); err != nil || uint64(blockSize) != size {
@@ -95,7 +98,7 @@ func DecompressMessage(d *Decoder) (*Decoder, error) {
 	var err error
 	payload := UseScratchEncoder(func(e *Encoder) (payload []byte) {
 		e.Bytes = append(e.Bytes, d.getBytes(uint64(d.GetRemainingSize()))...)
-		payload, err = decompressPayload(e.Bytes)
+		payload, err = decompressPayload(e.Bytes, MaxPayloadSize)
 		return payload
 	})
 	return TakeBytes(payload), err

@@ -51,6 +51,8 @@ const (
 	FormatVersion = 2
 	// MaxPayloadSize bounds the memory that decompression allocates.
 	MaxPayloadSize = 64 << 20
+	// maxHeadPayloadSize does so for a head. One intent can have 50 MiB, and a merge unites the intents of two heads.
+	maxHeadPayloadSize = 256 << 20
 
 	magic        = "LG"
 	headerSize   = len(magic) + 2
@@ -70,7 +72,17 @@ func SealTransientEnvelope(kind Kind, payload []byte) []byte {
 	return sealEnvelope(kind, payload, appendS2Block)
 }
 
+func getMaxDecompressedSize(kind Kind) int {
+	if kind == KindHead {
+		return maxHeadPayloadSize
+	}
+	return MaxPayloadSize
+}
+
 func sealEnvelope(kind Kind, payload []byte, compress compressor) []byte {
+	if len(payload) > getMaxDecompressedSize(kind) { // Every payload must be readable.
+		compress = func(payload, body []byte) []byte { return append(body, payload...) }
+	}
 	return UseScratchEncoder(func(e *Encoder) []byte {
 		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), FormatVersion, byte(kind)), payload, compress)
 		e.Bytes = binary.LittleEndian.AppendUint32(e.Bytes, crc32.Checksum(e.Bytes, checksumTable))
@@ -100,7 +112,7 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	case kind != expectedKind || version == 0:
 		return nil, fmt.Errorf("%w: kind %q version %d, expected kind %q", failure.ErrCorrupt, kind, version, expectedKind)
 	}
-	payload, err := decompressPayload(body[headerSize:end])
+	payload, err := decompressPayload(body[headerSize:end], getMaxDecompressedSize(expectedKind))
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", failure.ErrCorrupt, err)
 	}

@@ -34,6 +34,11 @@ func (h *Contents) findSpaceBlockers(r *Request) []Owner {
 		}
 	}
 	requestSize, limit := r.GetSize(), maxIntentSize
+	for index := range r.Writes {
+		if r.Writes[index].Operation == OperationMerge { // The intent has the result instead of the operand.
+			requestSize += MaxMergeSize - len(r.Writes[index].Value)
+		}
+	}
 	if requestSize > maxSmallRequestSize {
 		limit = maxIntentSize/2 + maxSmallRequestSize
 	}
