@@ -50,7 +50,17 @@ func SetReadOnly(ctx context.Context, db *ledger.DB, isReadOnly bool) error {
 	}
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "set_read_only", func(ctx context.Context) error {
-		if err := e.RaiseFence(ctx, head.NewReadOnlyFence(state.maxVersion, isReadOnly)); err != nil || !isReadOnly {
+		partitions := e.GetReader().Partitions
+		view, err := partitions.LoadHead(ctx, head.ReadOnlySequenceKey, partitions.RequireFresh())
+		if err != nil {
+			return err
+		}
+		// The number is stored first, so that no late PUT of this call can undo a later call.
+		sequence := view.GetNextReadOnlySequence(state.maxVersion)
+		if err := e.RaiseFence(ctx, sequence); err != nil {
+			return err
+		}
+		if err := e.RaiseFence(ctx, head.NewReadOnlyFence(sequence, isReadOnly)); err != nil || !isReadOnly {
 			return err
 		}
 		// An attempt whose writes are all intents already needs no further write to commit.

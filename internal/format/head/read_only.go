@@ -1,5 +1,7 @@
 package head
 
+import "github.com/nuvola-fleet/ledger/internal/format/keyrange"
+
 // The read-only state is a fence on all keys, so splits and merges pass it on. An odd version refuses writes.
 const readOnlySubject = "read-only"
 
@@ -9,7 +11,7 @@ var ReadOnlyRejection = Rejection{Reason: ReasonFenced, Message: readOnlySubject
 // IsTransient reports whether a later revision may accept the request that r rejects.
 func (r Rejection) IsTransient() bool { return r.IsCondition() || r == ReadOnlyRejection }
 
-// GetReadOnlyVersion returns the count of changes between read-only and writable that have reached h.
+// GetReadOnlyVersion returns the version of the last NewReadOnlyFence that has reached h.
 func (h *Contents) GetReadOnlyVersion() uint64 {
 	return h.getFenceVersion(Fence{Subject: readOnlySubject})
 }
@@ -17,10 +19,22 @@ func (h *Contents) GetReadOnlyVersion() uint64 {
 // IsReadOnly reports whether h refuses new writes.
 func (h *Contents) IsReadOnly() bool { return h.GetReadOnlyVersion()%2 == 1 }
 
-// NewReadOnlyFence returns the fence that sets the state of all heads whose GetReadOnlyVersion is at most maxVersion.
-func NewReadOnlyFence(maxVersion uint64, isReadOnly bool) Fence {
-	if (maxVersion%2 == 1) != isReadOnly {
-		maxVersion++
+// ReadOnlySequenceKey selects the head that numbers the changes of the read-only state.
+const ReadOnlySequenceKey = keyrange.IdempotencyNamespace + readOnlySubject
+
+// GetNextReadOnlySequence returns the fence whose version numbers a new change. h is the head of ReadOnlySequenceKey,
+// and maxVersion is the highest GetReadOnlyVersion of all heads. Once it is raised, every later change gets a higher number.
+func (h *Contents) GetNextReadOnlySequence(maxVersion uint64) Fence {
+	sequence := Fence{Prefix: ReadOnlySequenceKey, Subject: readOnlySubject}
+	sequence.Version = max(h.getFenceVersion(sequence), maxVersion/2) + 1
+	return sequence
+}
+
+// NewReadOnlyFence returns the fence that sets the state of all heads that no change after sequence has reached.
+func NewReadOnlyFence(sequence Fence, isReadOnly bool) Fence {
+	fence := Fence{Subject: readOnlySubject, Version: 2 * sequence.Version}
+	if isReadOnly {
+		fence.Version++
 	}
-	return Fence{Subject: readOnlySubject, Version: maxVersion}
+	return fence
 }
