@@ -9,6 +9,7 @@ After an import or a restore, the repetition committed again.
 | --- | --- | --- |
 | An instance learned only at its start whether the database has values of format 1 | It declares a fence while it knows of none. An import raises that fence, and the instance then reads the marker again | `TestRunningInstanceFindsDeletedLegacyRecordAfterImport` |
 | Trimming kept a stub for an insert, but the first release imported with puts | It keeps one for both | `TestRetentionKeepsImportedLegacyCallCommitted` |
+| A bulk load set that flag two PUTs after the database had become visible. Found by an independent model-run test of the operator's tools | The marker is created with the flag. An instance that finds no marker reads the load's announcement | `TestImportThatStopsAfterDescriptorKeepsLegacyRecords` |
 | An import dropped the `legacy` flag of a stub | It keeps the flag | The same |
 | An export without history had no deleted keys, and an increment replaced the record by its tombstone | Both keep the version without its value | `TestRestoreWithoutHistoryKeepsDeletedLegacyRecord` |
 

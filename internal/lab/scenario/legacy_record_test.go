@@ -136,3 +136,14 @@ func TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestImportThatStopsAfterDescriptorKeepsLegacyRecords(t *testing.T) {
+	runOnUpgradedDatabase(t, func(c *cluster, export string) {
+		objects := c.restoreExport(export, true).readAllObjects()
+		delete(objects, "descriptor-created")
+		restored := newClusterFrom(c.t, objects)
+		restored.operator = restored.openInstance()
+		restored.operator.commitTransaction(deleteRange("b", "c"))
+		restored.requireNoSecondCommit("b/", "flushed")
+	})
+}

@@ -69,6 +69,11 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 		directory = newDirectory(client, descriptor)
 	}
 	directory.Format, format.names = format, directory.Names
+	if hasMarker := format.version.Load() != 0; !hasMarker {
+		if err := format.loadAnnouncement(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if format.IsUpgradePending() {
 		client.SetWriteGate(format.checkPut)
 	}
@@ -166,10 +171,7 @@ func CreateDatabase(ctx context.Context, client *storeio.Client, id storeio.Data
 	if err == nil && descriptor.databaseID != id {
 		err = fmt.Errorf("%w: the store already holds a database", failure.ErrKeyExists)
 	}
-	if err != nil {
-		return err
-	}
-	return recordAnnouncedValues(ctx, client, storeio.NewNames(id))
+	return err
 }
 
 // createDescriptor returns the stored descriptor, which is another instance's if that came first.
@@ -181,10 +183,11 @@ func createDescriptor(ctx context.Context, client *storeio.Client, id storeio.Da
 	}
 	object, _, err := client.SwapObject(ctx, storeio.Swap{Name: DescriptorName, Body: encodeListing(codec.KindDescriptor, descriptor)})
 	if err == nil {
-		err = client.CreateObject(ctx, creationMarkerName, codec.SealEnvelope(codec.KindProbe, nil))
+		descriptor, err = decodeListing(codec.KindDescriptor, DescriptorName, "", object)
 	}
 	if err != nil {
 		return listing{}, err
 	}
-	return decodeListing(codec.KindDescriptor, DescriptorName, "", object)
+	format := &Format{client: client, names: storeio.NewNames(descriptor.databaseID)}
+	return descriptor, format.createMarker(ctx)
 }

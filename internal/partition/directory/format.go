@@ -79,18 +79,30 @@ func (f *Format) RecordLegacyValues(ctx context.Context) error {
 	return err
 }
 
-// AnnounceLegacyValues makes a later CreateDatabase, in any process, call RecordLegacyValues.
+// AnnounceLegacyValues sets the flag of MayHaveLegacyValues for a database that has no marker yet.
 func AnnounceLegacyValues(ctx context.Context, client *storeio.Client, names storeio.Names) error {
 	return client.CreateObject(ctx, names.GetLegacyValuesName(), codec.SealEnvelope(codec.KindProbe, nil))
 }
 
-func recordAnnouncedValues(ctx context.Context, client *storeio.Client, names storeio.Names) error {
-	_, err := client.GetObject(ctx, names.GetLegacyValuesName(), objectstore.NoETag)
-	if errors.Is(err, objectstore.ErrNotFound) {
+// loadAnnouncement reads what AnnounceLegacyValues has stored.
+func (f *Format) loadAnnouncement(ctx context.Context) error {
+	_, err := f.client.GetObject(ctx, f.names.GetLegacyValuesName(), objectstore.NoETag)
+	if err == nil {
+		f.hasLegacyValues.Store(true)
+	} else if errors.Is(err, objectstore.ErrNotFound) {
 		return nil
 	}
-	if err != nil {
+	return err
+}
+
+// createMarker stores the marker of a new database, with the announced flag.
+func (f *Format) createMarker(ctx context.Context) error {
+	if err := f.loadAnnouncement(ctx); err != nil {
 		return err
 	}
-	return (&Format{client: client}).RecordLegacyValues(ctx)
+	var payload []byte
+	if f.hasLegacyValues.Load() {
+		payload = []byte{1}
+	}
+	return f.client.CreateObject(ctx, creationMarkerName, codec.SealEnvelope(codec.KindProbe, payload))
 }
