@@ -159,7 +159,10 @@ func (x *boundIndex) checkManifest(record storedRecord, computed []string) error
 	return nil
 }
 
+// errChangedFunction is the ErrSchemaMismatch that concerns a single record.
+var errChangedFunction = fmt.Errorf("%w: the function", ErrSchemaMismatch)
+
 func (x *boundIndex) newChangedFunctionError(key string) error {
-	return fmt.Errorf("%w: the function of %v does not return the values that are stored for record %v; restore the function, or drop the index and build it with a higher WithVersion",
-		ErrSchemaMismatch, x.indexDeclaration, x.table.describeKey(key))
+	return fmt.Errorf("%w of %v does not return the values that are stored for record %v; restore the function, or drop the index and build it with a higher WithVersion",
+		errChangedFunction, x.indexDeclaration, x.table.describeKey(key))
 }

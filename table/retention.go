@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -33,6 +34,7 @@ func (t *Table[K, V]) DeclareRetention(db *ledger.DB, retention ledger.Retention
 	d := t.declaration
 	policy := d.newPolicy(d.name, retention)
 	policy.IsAuxiliaryKey = d.isManifestKey
+	policy.IsRecordError = func(err error) bool { return errors.Is(err, errChangedFunction) }
 	policy.ExpireKey = func(run *engine.Run, key string) {
 		getRunState(run).addRecordWrite(d, head.Write{Operation: head.OperationExpire, Key: key}, true)
 	}

@@ -444,6 +444,13 @@ func (r Reader) findVisibleVersion(ctx context.Context, view *partition.View, ke
 	return entry, err
 }
 
+type omitsValuesKey struct{}
+
+// WithoutValues makes the reads with ctx leave the references to external values in place.
+func WithoutValues(ctx context.Context) context.Context {
+	return context.WithValue(ctx, omitsValuesKey{}, true)
+}
+
 // loadValues replaces the references in entries with the values.
 func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
 	err := r.loadValuesOrStubs(ctx, entries)
@@ -457,7 +464,7 @@ func (r Reader) loadValues(ctx context.Context, entries []tree.Entry) error {
 func (r Reader) loadValuesOrStubs(ctx context.Context, entries []tree.Entry) error {
 	var external []*tree.Entry
 	for index := range entries {
-		if entries[index].Flags&tree.FlagExternal != 0 {
+		if entries[index].Flags&tree.FlagExternal != 0 && ctx.Value(omitsValuesKey{}) == nil {
 			external = append(external, &entries[index])
 		}
 	}

@@ -68,7 +68,7 @@ func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) err
 		return nil
 	}
 	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (refusal error) {
-		_, _, err := d.getReader().ScanVersionsAfter(ctx, keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
+		_, _, err := d.getReader().ScanVersionsAfter(read.WithoutValues(ctx), keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
 			if !version.IsTombstone() && version.Timestamp > d.startTimestamp {
 				refusal = errConcurrentWrite
 			}
@@ -114,7 +114,7 @@ func (d *Deletion) deleteKeys(ctx context.Context, keys []string) error {
 	for batch := range slices.Chunk(keys, txn.MaxKeyCount) {
 		var skippedKeys []string
 		commit, err := d.remover.commitTransaction(ctx, func(run *engine.Run) error {
-			entries, err := run.Transaction.GetEntries(run.Context, batch...)
+			entries, err := run.Transaction.GetEntries(read.WithoutValues(run.Context), batch...)
 			skippedKeys = nil
 			for _, entry := range entries {
 				switch isPending, err := d.isKeyPending(run.Context, entry); {

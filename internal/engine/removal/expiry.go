@@ -1,10 +1,13 @@
 package removal
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/semaphore"
 
@@ -14,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
 const (
@@ -24,44 +28,73 @@ const (
 	maxExpiryWidth = 16
 )
 
-// expireValues deletes the values of policy that were written by cutoff. It takes the keys of a head in
-// order, so the appends of a prefix expire oldest first.
+// expiryPass is the state of one call of expireValues.
+type expiryPass struct {
+	Remover
+	policy *Policy
+	cutoff uint64
+
+	mutex sync.Mutex
+	// err is that of a head that the pass has skipped, or else of a record.
+	err error
+}
+
+// errSkippedRecord marks the result of a pass that is complete, apart from the records that its repetition would skip too.
+var errSkippedRecord = errors.New("a record cannot expire")
+
+// expireValues deletes the values of policy that were written by cutoff. A key or a head that fails does not stop the others.
 func (r Remover) expireValues(ctx context.Context, policy *Policy, cutoff uint64) error {
-	slots := semaphore.NewWeighted(maxExpiryWidth)
-	return r.partitions.VisitHeads(ctx, keyrange.Set{policy.Keys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+	pass, slots := &expiryPass{Remover: r, policy: policy, cutoff: cutoff}, semaphore.NewWeighted(maxExpiryWidth)
+	err := r.partitions.VisitHeads(ctx, keyrange.Set{policy.Keys}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
 		defer slots.Release(1)
-		// In an idle head, a committed value can still be an intent.
-		if intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return in.MinTimestamp > cutoff || !in.HasWriteIn(part[0]) }); len(intents) > 0 {
-			_, err := r.resolveIntents(ctx, view, part[0].Start, intents)
-			if err == nil {
-				view, err = r.partitions.LoadHead(ctx, part[0].Start, r.partitions.RequireFresh())
-			}
-			if err != nil {
-				return nil, err
-			}
-		}
-		for rest, current := part[0], view; !rest.IsEmpty(); {
-			var keys []string
-			err := r.partitions.ReadTrees(ctx, current, rest.Start, func(owner *partition.View) (err error) {
-				current = owner
-				keys, err = r.findCandidates(ctx, owner, rest.IntersectRange(owner.Keys), policy, cutoff)
-				return err
-			})
-			if err != nil || len(keys) == 0 {
-				return current, err
-			}
-			if err := r.expireKeys(ctx, policy, keys, cutoff); err != nil {
-				return nil, err
-			}
-			if rest = rest.GetRemainder(keys[len(keys)-1], false); !current.Keys.ContainsKey(rest.Start) {
-				return current, nil
-			}
-		}
-		return view, nil
+		last, err := pass.expireHead(ctx, view, part[0])
+		pass.recordError(err)
+		return cmp.Or(last, view), nil
 	})
+	return cmp.Or(err, pass.err)
+}
+
+func (p *expiryPass) recordError(err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err != nil && (p.err == nil || errors.Is(p.err, errSkippedRecord)) {
+		p.err = err
+	}
+}
+
+// expireHead is a partition.HeadVisitor. It takes the keys in order, so the appends of a prefix expire oldest first.
+func (p *expiryPass) expireHead(ctx context.Context, view *partition.View, part keyrange.Range) (*partition.View, error) {
+	// In an idle head, a committed value can still be an intent.
+	if intents := slices.DeleteFunc(slices.Clone(view.Intents), func(in head.Intent) bool { return in.MinTimestamp > p.cutoff || !in.HasWriteIn(part) }); len(intents) > 0 {
+		_, err := p.resolveIntents(ctx, view, part.Start, intents)
+		if err == nil {
+			view, err = p.partitions.LoadHead(ctx, part.Start, p.partitions.RequireFresh())
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	for rest, current := part, view; !rest.IsEmpty(); {
+		var keys []string
+		err := p.partitions.ReadTrees(ctx, current, rest.Start, func(owner *partition.View) (err error) {
+			current = owner
+			keys, err = p.findCandidates(ctx, owner, rest.IntersectRange(owner.Keys), p.policy, p.cutoff)
+			return err
+		})
+		if err != nil || len(keys) == 0 {
+			return current, err
+		}
+		if err := p.expireKeys(ctx, keys); err != nil {
+			return nil, err
+		}
+		if rest = rest.GetRemainder(keys[len(keys)-1], false); !current.Keys.ContainsKey(rest.Start) {
+			return current, nil
+		}
+	}
+	return view, nil
 }
 
 // findCandidates returns the first of keys that have a stored value from cutoff or earlier.
@@ -101,10 +134,16 @@ func (r Remover) findCandidates(ctx context.Context, view *partition.View, keys 
 	return candidates, nil
 }
 
-// expireKeys deletes those of keys that have not been written since cutoff. It halves a transaction that is too large.
-func (r Remover) expireKeys(ctx context.Context, policy *Policy, keys []string, cutoff uint64) error {
-	err := r.RunTransaction(ctx, func(run *engine.Run) error {
-		entries, err := run.Transaction.GetEntries(run.Context, keys...)
+// expireKeys deletes those of keys that have not been written since p.cutoff. It halves a transaction
+// that is too large or has a record that cannot expire, and skips that record.
+func (p *expiryPass) expireKeys(ctx context.Context, keys []string) error {
+	policy, cutoff := p.policy, p.cutoff
+	err := p.RunTransaction(ctx, func(run *engine.Run) error {
+		readContext := run.Context
+		if policy.ExpireKey == nil {
+			readContext = read.WithoutValues(readContext)
+		}
+		entries, err := run.Transaction.GetEntries(readContext, keys...)
 		for _, entry := range entries {
 			switch {
 			case entry.IsTombstone() || entry.Timestamp > cutoff:
@@ -116,11 +155,16 @@ func (r Remover) expireKeys(ctx context.Context, policy *Policy, keys []string, 
 		}
 		return err
 	})
-	if !errors.Is(err, failure.ErrTooLarge) || len(keys) == 1 {
+	isRecordError := errors.Is(err, failure.ErrTooLarge) || errors.Is(err, failure.ErrCorrupt) || policy.IsRecordError != nil && policy.IsRecordError(err)
+	if !isRecordError {
 		return err
 	}
-	if err := r.expireKeys(ctx, policy, keys[:len(keys)/2], cutoff); err != nil {
+	if len(keys) == 1 {
+		p.recordError(fmt.Errorf("%w: %w", errSkippedRecord, err))
+		return nil
+	}
+	if err := p.expireKeys(ctx, keys[:len(keys)/2]); err != nil {
 		return err
 	}
-	return r.expireKeys(ctx, policy, keys[len(keys)/2:], cutoff)
+	return p.expireKeys(ctx, keys[len(keys)/2:])
 }

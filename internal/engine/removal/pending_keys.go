@@ -36,7 +36,7 @@ func (s *pendingSearch) hasAmbiguousValue() bool {
 
 // scanValues searches those of keys that have no version after startTimestamp.
 func (s *pendingSearch) scanValues(ctx context.Context, keys keyrange.Range) error {
-	return s.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.timestamp)}, func(value tree.Entry) bool {
+	return s.reader.ScanEntries(read.WithoutValues(ctx), read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.timestamp)}, func(value tree.Entry) bool {
 		if value.Timestamp <= s.startTimestamp {
 			s.pendingKey = value.Key
 		}
@@ -55,7 +55,7 @@ type keyChanges struct {
 func (s *pendingSearch) scanChanges(ctx context.Context, keys keyrange.Range) (err error) {
 	var changes keyChanges
 	atStart := s.reader.NewSnapshotSession(read.NewSnapshot(s.startTimestamp), nil)
-	_, _, scanErr := s.reader.ScanVersionsAfter(ctx, keys, s.startTimestamp, s.timestamp, func(version tree.Entry) bool {
+	_, _, scanErr := s.reader.ScanVersionsAfter(read.WithoutValues(ctx), keys, s.startTimestamp, s.timestamp, func(version tree.Entry) bool {
 		if version.Key != changes.key {
 			err, changes = s.addKey(ctx, atStart, changes), keyChanges{key: version.Key}
 		}

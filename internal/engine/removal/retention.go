@@ -3,6 +3,7 @@ package removal
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -32,6 +33,8 @@ type Policy struct {
 
 	// ExpireKey, if set, replaces the plain deletion of an expired key.
 	ExpireKey func(run *engine.Run, key string)
+	// IsRecordError, if set, selects the errors with which ExpireKey refuses a single key.
+	IsRecordError func(error) bool
 	// IsAuxiliaryKey, if set, selects the keys that only expire with another.
 	IsAuxiliaryKey func(key string) bool
 	// ListDependentRanges, if set, returns more keys whose history is trimmed, before that of Keys.
@@ -135,14 +138,12 @@ func (r Remover) ShortenPolicies(ctx context.Context) error {
 	return nil
 }
 
-// ApplyPolicies runs one pass of each declared policy.
+// ApplyPolicies runs the due sweeps of erasures, and one pass of each declared policy. The failure of one does not stop the others.
 func (r Remover) ApplyPolicies(ctx context.Context) error {
-	for _, policy := range r.listPolicies() {
-		if err := r.ApplyPolicy(ctx, policy); err != nil {
-			return err
-		}
-	}
 	_, err := r.engine.GetSweepScheduler().RunDueSweeps(ctx)
+	for _, policy := range r.listPolicies() {
+		err = errors.Join(err, r.ApplyPolicy(ctx, policy))
+	}
 	return err
 }
 
@@ -178,16 +179,24 @@ func (r Remover) ApplyPolicyAt(ctx context.Context, policy *Policy, getCutoffTim
 		ages, err = r.registry.ReadAges(ctx, policy.getScope(), policy.getAges())
 		return err
 	})
-	getCutoff := func(age time.Duration) uint64 { return uint64(max(getCutoffTime(age).UnixMicro(), 0)) }
-	if err == nil && ages.ValueAge != registry.UnlimitedAge {
-		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
-	}
 	if err != nil {
 		return err
 	}
+	getCutoff := func(age time.Duration) uint64 { return uint64(max(getCutoffTime(age).UnixMicro(), 0)) }
+	if ages.ValueAge != registry.UnlimitedAge {
+		err = r.expireValues(ctx, policy, getCutoff(ages.ValueAge))
+	}
+	if errors.Is(err, failure.ErrReadOnly) {
+		return err
+	}
+	return cmp.Or(r.runTrim(ctx, policy, registry.Trim{Scope: policy.getScope(), MaxTimestamp: getCutoff(ages.VersionAge), MaxEndTimestamp: getCutoff(ages.EndAge)}), err)
+}
+
+// runTrim removes the part of requested that no reader protects.
+func (r Remover) runTrim(ctx context.Context, policy *Policy, requested registry.Trim) error {
 	var trim registry.Trim
-	err = r.runStep(ctx, func(ctx context.Context) (err error) {
-		trim, err = r.registry.BeginTrim(ctx, registry.Trim{Scope: policy.getScope(), MaxTimestamp: getCutoff(ages.VersionAge), MaxEndTimestamp: getCutoff(ages.EndAge)})
+	err := r.runStep(ctx, func(ctx context.Context) (err error) {
+		trim, err = r.registry.BeginTrim(ctx, requested)
 		return err
 	})
 	if err != nil {

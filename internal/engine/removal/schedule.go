@@ -91,8 +91,9 @@ func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule)
 	})
 	err = r.ApplyPolicy(ctx, retention)
 	close(done)
-	if renewal.Wait(); err == nil {
-		_, err = s.postponePass(ctx, retention.getPassInterval()-time.Since(startedAt))
+	if renewal.Wait(); err == nil || errors.Is(err, errSkippedRecord) {
+		_, postponeErr := s.postponePass(ctx, retention.getPassInterval()-time.Since(startedAt))
+		err = errors.Join(err, postponeErr)
 	}
 	return 0, err
 }
