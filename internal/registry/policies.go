@@ -68,6 +68,7 @@ func (s *state) getAges(scope Scope) (ages Ages) {
 // ExtendPolicy stores ages for scope, as far as they are longer than the stored ones. It returns the ages that applied before.
 func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (previous Ages, err error) {
 	err = r.updateState(ctx, func(s *state) error {
+		s.inheritProtections(scope.Keys)
 		previous = s.getAges(scope)
 		index := slices.IndexFunc(s.policies, func(stored storedPolicy) bool { return stored.Scope == scope })
 		if index < 0 {
@@ -82,6 +83,7 @@ func (r Registry) ExtendPolicy(ctx context.Context, scope Scope, ages Ages) (pre
 // ReplacePolicy stores ages for scope, even if they are shorter. Other policies keep their ages for the keys outside scope.
 func (r Registry) ReplacePolicy(ctx context.Context, scope Scope, ages Ages) error {
 	return r.updateState(ctx, func(s *state) error {
+		s.inheritProtections(scope.Keys)
 		kept := []storedPolicy{{scope, ages}}
 		for _, stored := range s.policies {
 			if !stored.OverlapsScope(scope) {
@@ -118,6 +120,7 @@ type Trim struct {
 func (r Registry) BeginTrim(ctx context.Context, requested Trim) (allowed Trim, err error) {
 	err = r.updateState(ctx, func(s *state) error {
 		r.expireProtections(s)
+		s.inheritProtections(requested.Keys) // A declaration is stored in the background.
 		allowed = requested
 		for _, p := range s.protections {
 			if p.keys.OverlapsRange(allowed.Keys) && allowed.Pattern.MayMatchRange(p.keys) {

@@ -100,23 +100,51 @@ func (r Registry) ReleaseProtection(ctx context.Context, id uint64) error {
 	})
 }
 
-// ProtectFeed replaces the protection of the feed id, which needs the changes of keys above timestamp.
-// It protects the keys of whole policies, so it writes nothing if keys have none. With isShared it also
-// writes nothing if another feed has recently done so, which bounds the PUTs for any count of feeds.
+// futurePolicyKeys is the empty range of the shared protections that every new policy inherits.
+var futurePolicyKeys = keyrange.Range{Start: "\x00", End: "\x00"}
+
+func (s *state) hasPolicyFor(keys keyrange.Range) bool {
+	return slices.ContainsFunc(s.policies, func(stored storedPolicy) bool { return stored.Keys.ContainsRange(keys) })
+}
+
+// inheritProtections protects keys, unless they have a policy, for the running feeds. Those find the policy before that expires.
+func (s *state) inheritProtections(keys keyrange.Range) {
+	if s.hasPolicyFor(keys) {
+		return
+	}
+	for _, p := range s.protections {
+		isInherited := p.keys == futurePolicyKeys
+		if p.keys = keys; isInherited && !slices.Contains(s.protections, p) {
+			s.protections = append(s.protections, p)
+		}
+	}
+}
+
+// ProtectFeed replaces the protection of the feed id, which needs the changes of keys above timestamp. It protects the keys of
+// whole policies, and futurePolicyKeys if some of keys have none. It writes no shared protection
+// if another feed has recently done so, which bounds the PUTs for any count of feeds.
 func (r Registry) ProtectFeed(ctx context.Context, id uint64, keys keyrange.Set, timestamp uint64, isShared bool) error {
+	ownerID := id
+	if isShared {
+		ownerID = sharedID
+	}
 	return r.updateState(ctx, func(s *state) error {
 		s.removeProtections(id)
-		added := protection{isFeed: true, id: id, timestamp: timestamp, expiryTime: r.getExpiryTime(policy.ProtectionDuration)}
-		if isShared {
-			added.id = sharedID
-		}
 		minExpiryTime := r.getExpiryTime(policy.ProtectionDuration - policy.ProtectionRenewalInterval)
-		for _, stored := range s.policies {
-			if added.keys = stored.Keys; keys.OverlapsRange(stored.Keys) && !slices.ContainsFunc(s.protections, func(p protection) bool {
-				return (p.id == sharedID || p.id == id) && p.keys.ContainsRange(stored.Keys) && p.timestamp <= timestamp && p.expiryTime >= minExpiryTime
+		protectRange := func(ownerID uint64, protected keyrange.Range) {
+			if !slices.ContainsFunc(s.protections, func(p protection) bool {
+				return (p.id == sharedID || p.id == id) && p.keys.ContainsRange(protected) && p.timestamp <= timestamp && p.expiryTime >= minExpiryTime
 			}) {
-				s.protections = append(s.protections, added)
+				s.protections = append(s.protections, protection{ownerID, protected, timestamp, r.getExpiryTime(policy.ProtectionDuration), true})
 			}
+		}
+		for _, stored := range s.policies {
+			if keys.OverlapsRange(stored.Keys) {
+				protectRange(ownerID, stored.Keys)
+			}
+		}
+		if slices.ContainsFunc(keys, func(member keyrange.Range) bool { return !s.hasPolicyFor(member) }) {
+			protectRange(sharedID, futurePolicyKeys)
 		}
 		return nil
 	})
