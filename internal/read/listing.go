@@ -119,8 +119,10 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 		groups[index], err = s.reader.listExclusions(ctx, s.pins[index], snapshot.Timestamp)
 		return err
 	})
-	exclusions := slices.Concat(groups...)
-	if err == nil && len(exclusions) > maxListedCount {
+	exclusions, floor := slices.Concat(groups...), s.getReadFloor()
+	// The intent in an idle head may commit below the floor of another, where the snapshot would not be readable.
+	isBelowFloor := func(excluded exclusion) bool { return excluded.minTimestamp <= floor }
+	if err == nil && (len(exclusions) > maxListedCount || slices.ContainsFunc(exclusions, isBelowFloor)) {
 		exclusions, err = s.reader.pushExclusions(ctx, exclusions, snapshot.Timestamp)
 	}
 	if err != nil {
@@ -130,11 +132,21 @@ func (s *Session) fixSnapshot(ctx context.Context) error {
 		snapshot.Excluded = addID(snapshot.Excluded, excluded.attempt.ID)
 		snapshot.StableTimestamp = min(snapshot.StableTimestamp, excluded.minTimestamp-1)
 	}
-	if len(snapshot.Excluded) > maxExcludedCount {
+	if len(snapshot.Excluded) > maxExcludedCount || slices.ContainsFunc(exclusions, isBelowFloor) {
 		return errChanged
 	}
 	s.snapshot = snapshot
 	return nil
+}
+
+// getReadFloor returns the highest history floor of the ranges that the session has read.
+func (s *Session) getReadFloor() (floor uint64) {
+	for _, p := range s.pins {
+		for _, keys := range p.reads {
+			floor = max(floor, p.view.HistoryFloors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}))
+		}
+	}
+	return floor
 }
 
 func addID(ids []tree.TransactionID, id tree.TransactionID) []tree.TransactionID {
