@@ -10,7 +10,8 @@ import (
 
 // EraseKey deletes key and destroys all its values. It cannot be undone. When it returns nil, no stored
 // object holds one of them, and no read returns one. The key stays, and its history shows each
-// version with RemovalErased. A read of such a version gives ErrHistoryUnavailable.
+// version with RemovalErased. A read of such a version gives ErrHistoryUnavailable. A paused instance may
+// still upload a copy that no read returns. Scheduled sweeps and a full admin.CollectGarbage remove that.
 //
 // It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
 //

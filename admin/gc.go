@@ -7,6 +7,8 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/conflict"
+	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -24,7 +26,8 @@ const (
 type GCOptions struct {
 	// Full checks every object, not only those written since the last sweep of
 	// their partition. It also finds objects whose PUT landed after that sweep,
-	// and those of partitions that have been merged.
+	// and those of partitions that have been merged. It removes abandoned intents,
+	// and the old requests in outboxes and mailboxes, which may hold erased data.
 	Full       bool
 	OnProgress ProgressFunc
 }
@@ -51,12 +54,15 @@ func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCRe
 	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	c := &collection{
 		manager: manager, sweeper: sweep.NewSweeper(manager, maxSweptObjectCount), remover: removal.NewRemover(engine.UnwrapHandle(db)), isFull: options.Full,
-		progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
+		resolver: engine.UnwrapHandle(db).GetResolver(), progress: newProgressCounter(options.OnProgress, "partitions swept", 0), sweptNames: map[string]bool{},
 	}
 	err := engine.UnwrapHandle(db).RunUnboundedOperation(ctx, "collect_garbage", func(ctx context.Context) error {
 		starts, err := manager.Directory.ListStarts(ctx, keyrange.Range{})
 		if err != nil {
 			return err
+		}
+		if options.Full {
+			c.faults = append(c.faults, c.resolver.ClearAbandonedIntents(ctx))
 		}
 		found, err := walkHeads(ctx, starts, maxSweptHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
 			return c.sweepHead(ctx, link.Start)
@@ -64,7 +70,7 @@ func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCRe
 		if c.report.PartitionCount = int64(len(found.owners)); err != nil || !options.Full {
 			return err
 		}
-		return c.sweepRemainingHeads(ctx)
+		return errors.Join(c.sweepRemainingHeads(ctx), outbox.ScrubOutboxes(ctx, manager.Store, manager.Directory.Names, manager.Settings.ReclaimDelay))
 	})
 	return c.report, errors.Join(append(c.faults, err)...)
 }
@@ -74,6 +80,7 @@ type collection struct {
 	manager  *partition.Manager
 	sweeper  *sweep.Sweeper
 	remover  removal.Remover
+	resolver *conflict.Resolver
 	isFull   bool
 	progress *progressCounter
 
@@ -90,7 +97,7 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 		view, err = c.remover.FinishCompaction(ctx, view)
 	}
 	if err == nil && view.Keys.Start == start && view.IsActive() && c.isFull {
-		view, err = c.remover.ForgetFailedAttempts(ctx, view)
+		view, err = c.resolver.ForgetFailedAttempts(ctx, view)
 	}
 	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
 		view, err = c.manager.RetireHead(ctx, start)

@@ -70,7 +70,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	runner := txn.NewRunner(resolver)
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))
 	return &Engine{
-		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper), activity: activity.NewReporter(resolver.Partitions),
+		resolver: resolver, runner: runner, sweeps: sweep.NewScheduler(sweeper, resolver.RemoveFailedAttempts), activity: activity.NewReporter(resolver.Partitions),
 		newWaits: newWaitSteps(client), wokenWaits: newWaitSteps(client),
 	}, nil
 }

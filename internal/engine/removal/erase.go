@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -14,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -180,7 +178,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
-	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests); err != nil {
+	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests); err != nil {
 		return err
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
@@ -208,35 +206,4 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 		return err
 	}
 	return r.logErasedKeys(ctx, purges)
-}
-
-// forgetRequests makes view's head drop its present statuses and results, which hold keys. A committed
-// status becomes a commit record, which a purge can remove. Running requests get their usual time to finish.
-func (r Remover) forgetRequests(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-	if err := background.SleepFor(ctx, r.partitions.Store.GetDelay(policy.Timeout(r.partitions.Settings.ResultRetention))); err != nil {
-		return nil, err
-	}
-	request := &head.Request{Kind: head.KindForget, BaseRevision: view.Revision, RoutingKey: part[0].Start, Edit: &head.Edit{}}
-	for _, status := range view.Statuses {
-		if !part.ContainsKey(status.PrimaryKey) {
-			continue
-		}
-		if request.BaseRevision = max(request.BaseRevision, status.BaseRevision); status.State == head.StatePending {
-			if _, _, err := r.resolver.AbortAttempt(ctx, status.Attempt); err != nil {
-				return nil, err
-			}
-		}
-	}
-	result, err := r.partitions.SubmitRequest(ctx, view, request)
-	return result.View, err
-}
-
-// ForgetFailedAttempts makes view's head drop its rejections and aborted statuses, if one of them names an index
-// entry. A paused writer can leave those after the erasure of that entry, and an idle head would keep them.
-func (r Remover) ForgetFailedAttempts(ctx context.Context, view *partition.View) (*partition.View, error) {
-	entries := keyrange.Set{keyrange.ForPrefix(head.IndexEntryPrefix)}
-	if !hasRejectionOf(view, entries) && !hasAbortedStatusIn(view, entries) {
-		return view, nil
-	}
-	return r.forgetRequests(ctx, view, keyrange.Set{keyrange.ForKey(view.Keys.Start)})
 }

@@ -50,14 +50,14 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 				abortedKeys.Store(keyrange.ForKey(strings.Clone(in.PrimaryKey)), true)
 			}
 		}
-		hasRejection := erasesKeys && hasRejectionOf(view, keys) || hasAbortedStatusIn(view, scopes) ||
+		hasRejection := erasesKeys && conflict.HasRejectionOf(view, keys) || conflict.HasAbortedStatusIn(view, scopes) ||
 			slices.ContainsFunc(view.Load.LegacySamples, scopes.OverlapsRange)
 		if len(intents) == 0 && !hasRejection {
 			unaffectedNames.Store(r.partitions.GetHeadName(view.Keys.Start), true)
 		}
 		view, err = r.resolveIntents(ctx, view, part[0].Start, intents)
 		if err == nil && hasRejection {
-			view, err = r.forgetRequests(ctx, view, part.IntersectRange(view.Keys))
+			view, err = r.resolver.ForgetRequests(ctx, view, part.IntersectRange(view.Keys))
 		}
 		// The purge of an interrupted erasure may list keys that its repetition can no longer derive.
 		if err == nil && slices.ContainsFunc(view.Head.Purges, func(purge head.Purge) bool {
@@ -78,7 +78,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 	for key := range abortedKeys.Range {
 		primaryKeys = append(primaryKeys, key.(keyrange.Range))
 	}
-	if err := r.partitions.VisitHeads(ctx, keyrange.NewSet(primaryKeys...), r.forgetRequests); err != nil {
+	if err := r.partitions.VisitHeads(ctx, keyrange.NewSet(primaryKeys...), r.resolver.ForgetRequests); err != nil {
 		return err
 	}
 	return r.retireFrozenHeads(ctx, &unaffectedNames)
@@ -122,18 +122,7 @@ func (r Remover) findUncommittedAttempts(ctx context.Context, view *partition.Vi
 	})
 }
 
-func hasAbortedStatusIn(view *partition.View, keys keyrange.Set) bool {
-	return slices.ContainsFunc(view.Statuses, func(status head.Status) bool {
-		return status.State == head.StateAborted && keys.ContainsKey(status.PrimaryKey)
-	})
-}
-
 func erasesKeys(purge head.Purge) bool { return purge.Removal == head.RemovalErased }
-
-func hasRejectionOf(view *partition.View, keys keyrange.Set) bool {
-	return slices.ContainsFunc(view.Head.Results, func(result head.Result) bool { return keys.ContainsKey(result.Rejection.Key) }) ||
-		slices.ContainsFunc(view.Statuses, func(status head.Status) bool { return keys.ContainsKey(status.Rejection.Key) })
-}
 
 // resolveIntents waits for the attempts of intents, as the youngest transaction would, and resolves them in key's head.
 func (r Remover) resolveIntents(ctx context.Context, view *partition.View, key string, intents []head.Intent) (*partition.View, error) {

@@ -53,7 +53,7 @@ var removalMutations = []Mutation{
 		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
-		{"internal/engine/removal/settle.go", `hasRejectionOf(view, keys)`, `false`},
+		{"internal/engine/removal/settle.go", `conflict.HasRejectionOf(view, keys)`, `false`},
 	}},
 	{"erasure-keeps-earlier-purge", removalTests, "TestRepeatedErasureFinishesPurgeOfUnlistedEntry", []Edit{
 		{"internal/engine/removal/settle.go", `view, err = r.FinishCompaction(ctx, view)`, ``},
@@ -143,7 +143,7 @@ var removalMutations = []Mutation{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == earlier.owner && posted.serial <= earlier.lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
-		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.forgetRequests)`, `ctx.Err()`},
+		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests)`, `ctx.Err()`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
 		{"table/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},

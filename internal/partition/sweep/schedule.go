@@ -3,6 +3,7 @@ package sweep
 import (
 	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -43,12 +44,13 @@ type Scheduler struct {
 	lastCheckUptime   atomic.Int64
 	startPolling      sync.Once
 	scheduled         chan struct{}
+	cleanHeads        func(context.Context) error
 }
 
-// NewScheduler returns the Scheduler of an instance.
-func NewScheduler(sweeper *Sweeper) *Scheduler {
+// NewScheduler returns the Scheduler of an instance. cleanHeads removes what late requests have left in any head.
+func NewScheduler(sweeper *Sweeper, cleanHeads func(context.Context) error) *Scheduler {
 	delay := sweeper.manager.Settings.ErasureSweepDelay
-	return &Scheduler{Sweeper: sweeper, delay: delay, resolution: max(delay/resolutionDivisor, time.Second), scheduled: make(chan struct{}, 1)}
+	return &Scheduler{Sweeper: sweeper, delay: delay, resolution: max(delay/resolutionDivisor, time.Second), scheduled: make(chan struct{}, 1), cleanHeads: cleanHeads}
 }
 
 // ScheduleSweeps schedules the heads at starts, which an erasure has just swept.
@@ -109,6 +111,7 @@ func (s *Scheduler) checkSchedule(ctx context.Context) (isEmpty bool) {
 
 // RunDueSweeps runs the sweeps that are due, and reports whether none remains scheduled.
 func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) {
+	cleanHeads := sync.OnceValue(func() error { return s.cleanHeads(ctx) })
 	for {
 		var claimed []scheduledSweep
 		now := s.manager.Settings.GetWallTime()
@@ -127,7 +130,7 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isEmpty bool, err error) 
 		if err != nil || len(claimed) == 0 {
 			return isEmpty, err
 		}
-		if err := s.repeatSweeps(ctx, claimed); err != nil {
+		if err := errors.Join(cleanHeads(), s.repeatSweeps(ctx, claimed)); err != nil {
 			return false, err
 		}
 		if _, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep { return s.completeSweeps(sweeps, claimed, now) }); err != nil {

@@ -1,0 +1,78 @@
+package scenario_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// killPrewriter returns the rule that suspends the Prewrite in the head of "c" of a dead process, whose status object is that of "a".
+func (c *cluster) killPrewriter(pairs ...string) *scenario.Rule {
+	writer := c.openInstance()
+	prewrite := writer.SuspendRequests(c.matchHead(scenario.MethodPut, "c"))
+	writer.startTransaction(putValues(pairs...))
+	c.waitForMatch(prewrite)
+	prewrite.StopMatching()
+	writer.FailRequests(scenario.MatchAll, objectstore.ErrRejected)
+	ctx, cancel := context.WithCancel(c.t.Context())
+	cancel()
+	_ = writer.Close(ctx) // It reports the cancellation.
+	return prewrite
+}
+
+// The intent names its primary key, which is erased, in a head that the erasure does not write.
+func TestIntentStoredAfterErasureIsRemoved(t *testing.T) {
+	for name, removeIntent := range map[string]func(*cluster){
+		"full garbage collection": func(c *cluster) { c.collectGarbage() },
+		"scheduled sweep":         func(*cluster) { time.Sleep(35 * time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				c.operator.commitValues("a/secret1=1")
+				prewrite := c.killPrewriter("a/secret1=2", "a/secret2=2", "c=2")
+				c.requireErasure(func() error { return c.erasePrefix("a/") })
+				prewrite.ReleaseRequests()
+				c.requireErasure(func() error {
+					removeIntent(c)
+					return nil
+				})
+			})
+		})
+	}
+}
+
+func TestFullGarbageCollectionRemovesLateMailboxCall(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) {
+		f.caller.commitValues("a/erased=secret")
+		posting := f.caller.GetRequests(func(request scenario.Request) bool { return matchPut(request) && matchMailboxSlot(request) })[0]
+		f.stopLoops()
+		f.setCut(false)
+		f.requireErasure(func() error { return f.operator.EraseKey(f.t.Context(), "a/erased") })
+		// A caller that was paused before it got the reply posts its call again.
+		slot, err := f.store.GetObject(f.t.Context(), posting.Name, objectstore.NoETag)
+		requireNoError(f.t, err)
+		posting.ETag = slot.ETag
+		requireNoError(f.t, f.caller.ReplayRequest(posting))
+		f.requireErasure(func() error {
+			f.collectGarbage()
+			return nil
+		})
+	})
+}
+
+func TestStoreHasNoValueAfterItsErasure(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		bug, upload := knownbug.ExpectFailure(c.t, "late-upload"), c.killFlusherOfSecret()
+		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+		upload.ReleaseRequests()
+		if found := c.searchStore().ObjectNames; len(found) > 0 {
+			bug.Errorf("objects=%v, expected none with a secret", found)
+		}
+		c.collectGarbage()
+		c.requireNoSecret()
+	})
+}
