@@ -88,6 +88,7 @@ type readOptions = read.Options
 
 // WithMaxStaleness lets a read miss commits that were acknowledged less than
 // staleness ago, so that it can be answered from the cache. It is still consistent.
+// A staleness above 2 s has the effect of 2 s, so that no read returns an erased value.
 func WithMaxStaleness(staleness time.Duration) ReadOption {
 	return func(options *read.Options) { options.MaxStaleness = staleness }
 }

@@ -67,7 +67,10 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 	if err != nil {
 		return err
 	}
-	return reclaimDroppedIndexes(ctx, e, c)
+	if err := reclaimDroppedIndexes(ctx, e, c); err != nil {
+		return err
+	}
+	return eraseDroppedIndexes(ctx, e, c)
 }
 
 // wasTableDroppedAfter reports whether a version of the catalog above timestamp lacks the table called name.
@@ -157,7 +160,9 @@ func (t *boundTable) removeRecords(ctx context.Context, e *engine.Engine, checkC
 	if err := remover.RunTransaction(ctx, check); err != nil {
 		return err
 	}
-	return remover.TrimVersions(ctx, t.newDropPurge(timestamp))
+	purge := t.newDropPurge(timestamp)
+	purge.MaxStatusTimestamp = timestamp // A commit record has the key of a record.
+	return remover.EraseVersions(ctx, []head.Purge{purge})
 }
 
 // newDropPurge keeps the commit records, so that every token stays valid.

@@ -49,7 +49,7 @@ func (o Options) getPage(ctx context.Context, s *Session, scan Scan) ([]tree.Ent
 
 func (r Reader) getFreshness(options Options) partition.Freshness {
 	if options.MaxStaleness > 0 {
-		return partition.Freshness{MaxAge: options.MaxStaleness}
+		return partition.Freshness{MaxAge: min(options.MaxStaleness, r.Settings.ReclaimDelay)} // An erasure waits that long for cached versions to age.
 	}
 	return cmp.Or(options.Freshness, r.Partitions.RequireFresh())
 }

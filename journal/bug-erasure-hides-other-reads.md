@@ -1,0 +1,23 @@
+# An erasure makes reads of other data fail
+
+**Found by** an independent model-run test of removals, on real processes. The listing of the present is fixed. The earlier reads are open.
+
+**How it showed.** At any time after a range erasure, a listing without options could get `ErrHistoryUnavailable`.
+
+**Cause.** The listing also spanned an idle head with a pending intent. That intent could commit just above the head's old clock, so the snapshot's stable timestamp
+fell below the floor in the other head.
+
+**Fix.** A listing pushes such an attempt past its timestamp. If the attempt has committed below the floor meanwhile, the listing takes a new cut.
+
+**Test.** `TestListingOfPresentPassesFloorOfOtherPartition` failed before the fix.
+
+**Cost.** One status lookup, and at most one PUT, for each such attempt.
+
+## What is open
+
+An erasure of a record raises a floor over each whole index. An earlier listing of that index, or an earlier lookup that finds nothing, then gets
+`ErrHistoryUnavailable`, also for another tenant. So does a feed or an earlier listing whose range includes an erased tenant.
+`TestErasureKeepsEarlierLookupOfOtherValue` is the expected failure.
+
+No exact fix exists. A lookup of the erased value must be refused, because "not found" would be a wrong answer. If the lookups of all other values
+succeeded, the refusal would identify the erased value, so the store would still hold it. A range that includes the erased data has no complete answer at all.
