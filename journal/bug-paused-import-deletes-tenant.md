@@ -9,7 +9,7 @@
 **Fix.** A parent has a claim key, which is a fencing token (`table/parent_claim.go`). A call reads it first, and adds a version after its check, unless
 another call has since. Each later transaction reads the key, and requires that its newest version is the call's own. The undo selects versions by the IDs
 of the call's attempts, and runs under the same claim. An undo that leaves anything says that the parent is partly changed.
-An import also compares a digest of its input between the passes, because the file can be replaced.
+`DeleteParent` adds a version too, and an erasure of the parent removes them all. An import also compares a digest of its input between the passes, because the file can be replaced.
 
 | Option | Result |
 | --- | --- |
@@ -20,9 +20,11 @@ An import also compares a digest of its input between the passes, because the fi
 | The undo claims again, to decide its unknown outcomes | Built first. It superseded a repetition that was still checking, which a test showed. The undo now writes a second key |
 
 **Tests.** `TestResumedUndoKeepsResultOfRepetition`, `TestRepetitionWritesWhatWasUndoneDuringItsCheck`, `TestResumedParentOperationWritesNothingAfterErasure`,
-`TestImportOfReplacedInputIsUndone`, and `TestParentOperationWithLapsedProtectionKeepsRecords` for a pause in which retention trims the history.
+`TestImportOfReplacedInputIsUndone`, `TestDeleteParentSupersedesPausedParentOperation`, `TestParentOperationWithStalledFirstReadKeepsLaterCommits`,
+and `TestParentOperationWithLapsedProtectionKeepsRecords` for a pause in which retention trims the history.
 
-**Cost.** One more commit and one more version per call, even if it changes nothing. Each transaction reads two more keys and one history.
+**Cost.** One more commit and one more version per import, restore and `DeleteParent`, even if it changes nothing. Each transaction reads two more keys and one history.
 A parent that changes during the check is checked twice. A process of fa7faaa neither takes nor respects a claim.
 
-**Limit.** A call begins with its first read. A process that is paused before that is indistinguishable from one that was started later.
+**Limit.** A process that is paused before it calls the library is indistinguishable from one that was started later. If the first read stalls, only the
+instance's clock shows that a claim is later than the call, as for [a removal](bug-stalled-removal.md). A clock that is behind then causes a needless refusal, and one that is ahead hides the repetition.

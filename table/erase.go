@@ -106,7 +106,12 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 	if err != nil {
 		return err
 	}
-	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error { return r.deleteRecords(ctx, r.parent.getIdempotencyKeys()) })
+	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error {
+		if err := r.revokeClaim(ctx, r.deletion.GetTimestamp()); err != nil {
+			return err
+		}
+		return r.deleteRecords(ctx, r.parent.getIdempotencyKeys())
+	})
 }
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as

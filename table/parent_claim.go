@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -50,16 +52,38 @@ type parentClaim struct {
 	mutex      sync.Mutex
 }
 
-// runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck.
-func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) error) error {
+// newParentClaim returns a claim that is not acquired yet.
+func (r *recordRange) newParentClaim(ctx context.Context) (*parentClaim, error) {
 	claim := &parentClaim{recordRange: r, attemptIDs: map[tree.TransactionID]bool{}}
-	err := runStep(ctx, r.engine, func(ctx context.Context) error {
+	return claim, runStep(ctx, r.engine, func(ctx context.Context) error {
 		newest, err := claim.loadNewestVersion(ctx)
 		claim.initialTimestamp = newest.Timestamp
 		return err
 	})
+}
+
+// revokeClaim supersedes the imports and restores of the parent, unless one has acquired the claim after timestamp.
+func (r *recordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
+	claim, err := r.newParentClaim(ctx)
+	if err != nil || claim.initialTimestamp > timestamp {
+		return err
+	}
+	if err := claim.invalidateAttempts(ctx, r.parent.getClaimKey()); !errors.Is(err, errSuperseded) {
+		return err
+	}
+	return nil
+}
+
+// runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. No store request of the call may precede it.
+func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) error) error {
+	calledAt, callTimestamp, maxDuration := time.Now(), r.engine.GetRunner().GetTimestamp(), r.engine.GetReader().Store.GetDelay(policy.RemovalStartTimeout)
+	claim, err := r.newParentClaim(ctx)
 	if err != nil {
 		return err
+	}
+	// A first read that has stalled may already show the repetition. Only the clock can tell.
+	if time.Since(calledAt) > maxDuration && claim.initialTimestamp > callTimestamp {
+		return errSuperseded
 	}
 	if err = run(claim); errors.Is(err, errOutdatedCheck) {
 		return run(claim)

@@ -19,13 +19,13 @@ func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSou
 	case err == nil:
 		return report, nil
 	case errors.Is(err, errSuperseded):
-		return ChangeReport{}, err
+		return ChangeReport{}, fmt.Errorf("%w; unless that one succeeds, the parent may be partly changed", err)
 	case ctx.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome):
 		return ChangeReport{}, fmt.Errorf("the parent may be partly changed, so repeat the call; its last step: %w", err)
 	}
 	switch undoErr := w.undoChanges(ctx, selected, timestamp); {
 	case errors.Is(undoErr, errSuperseded):
-		return ChangeReport{}, fmt.Errorf("%w, which had failed and was not undone: %s", undoErr, err.Error())
+		return ChangeReport{}, fmt.Errorf("%w; unless that one succeeds, the parent may be partly changed; this call had failed: %s", undoErr, err.Error())
 	case undoErr != nil:
 		return ChangeReport{}, fmt.Errorf("%w; the parent may be partly changed, because the return to timestamp %d failed: %s", err, timestamp, undoErr.Error())
 	}

@@ -85,7 +85,7 @@ func newTableEraseParentCommand() *cobra.Command {
 	return command
 }
 
-const parentWriteNotes = "Stop the parent's writers first. If the command is interrupted, run it again."
+const parentWriteNotes = "Readers can see the states in between. If the command is interrupted or hangs, run it again."
 
 func newTableDeleteParentCommand() *cobra.Command {
 	command := newParentCommand(&cobra.Command{
