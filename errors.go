@@ -19,7 +19,7 @@ var (
 	ErrConditionFailed = failure.ErrConditionFailed
 	// ErrIdempotencyKeyReused means that a call with the same idempotency key and another WithRequestDigest has committed.
 	ErrIdempotencyKeyReused = failure.ErrIdempotencyKeyReused
-	// ErrEarlierCallFailed means that a call with the same idempotency key and WithFinalFailure has failed. No call with that key commits.
+	// ErrEarlierCallFailed means that a call with the same idempotency key has failed, and used it up. No call with that key commits.
 	ErrEarlierCallFailed = failure.ErrEarlierCallFailed
 	// ErrRetryable means that contention, overload or the end of the context
 	// stopped the call. It is safe to repeat.

@@ -21,9 +21,8 @@ type transactionOptions = engine.TransactionOptions
 // WithIdempotencyKey makes at most one call with key commit, across all
 // instances. Later calls return its Commit, with IsReplay set.
 //
-// Once a call has returned ErrConditionFailed, ErrKeyExists or its closure's error,
-// no call with key that began before it can commit. A later one can: a call that fails
-// does not use up the key, unless it has WithFinalFailure.
+// A call that fails with ErrConditionFailed, ErrKeyExists, ErrNotFound or an error of the application uses up the key:
+// every other call with it gets ErrEarlierCallFailed. Ledger's other errors and those of a context leave it usable.
 func WithIdempotencyKey(key string) TransactionOption {
 	return func(options *engine.TransactionOptions) {
 		options.IdempotencyKey, options.HasIdempotencyKey = key, true
@@ -48,11 +47,16 @@ func WithRequestDigest(request []byte) TransactionOption {
 	return func(options *engine.TransactionOptions) { options.RequestDigest = string(digest[:requestDigestSize]) }
 }
 
-// WithFinalFailure makes ErrConditionFailed, ErrKeyExists and the closure's error use up
-// the key of WithIdempotencyKey. Every other call with that key then gets ErrEarlierCallFailed.
+// WithReusableKey keeps a failure from using up the key of WithIdempotencyKey. No call with
+// that key that began before the failed one can commit, but a later one can.
 //
-// Use it for every key that a remote client chooses. The network can deliver that client's
+// Do not use it for a key that a remote client chooses. The network can deliver that client's
 // first request after its repetition has failed, and that request is then a later call.
+func WithReusableKey() TransactionOption {
+	return func(options *engine.TransactionOptions) { options.IsKeyReusable = true }
+}
+
+// WithFinalFailure states the default, in which a failure uses up the key of WithIdempotencyKey. It excludes WithReusableKey.
 func WithFinalFailure() TransactionOption {
 	return func(options *engine.TransactionOptions) { options.IsFailureFinal = true }
 }
@@ -66,18 +70,20 @@ func WithLegacyReplay() TransactionOption {
 	return func(options *engine.TransactionOptions) { options.ReplaysLegacyValue = true }
 }
 
-// getIdempotencyKey returns the zero value if options have no idempotency key.
+// getIdempotencyKey returns an empty RecordKey if options have no idempotency key.
 func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err error) {
 	var combined engine.TransactionOptions
 	for _, option := range options {
 		option(&combined)
 	}
 	namespace, prefix, name := combined.IdempotencyNamespace, combined.IdempotencyPrefix, combined.IdempotencyKey
-	key.RequestDigest, key.IsFailureFinal, key.StartedAt = combined.RequestDigest, combined.IsFailureFinal, time.Now()
+	key.RequestDigest, key.IsFailureFinal, key.StartedAt = combined.RequestDigest, !combined.IsKeyReusable, time.Now()
 	switch {
 	case combined == engine.TransactionOptions{}:
 	case !combined.HasIdempotencyKey:
-		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest or a final failure requires WithIdempotencyKey", ErrInvalidArgument)
+		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest, a reusable key or a final failure requires WithIdempotencyKey", ErrInvalidArgument)
+	case combined.IsFailureFinal && combined.IsKeyReusable:
+		err = fmt.Errorf("%w: WithFinalFailure and WithReusableKey exclude each other", ErrInvalidArgument)
 	case name == "":
 		err = fmt.Errorf("%w: the idempotency key is empty", ErrInvalidArgument)
 	case prefix == "":

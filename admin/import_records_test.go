@@ -21,7 +21,7 @@ func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
 			return db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				tx.AddValue("charges", 1)
 				return closureErr
-			}, ledger.WithIdempotencyKey("key"), ledger.WithIdempotencyPrefix(prefix))
+			}, ledger.WithIdempotencyKey("key"), ledger.WithIdempotencyPrefix(prefix), ledger.WithReusableKey())
 		}
 		store := memstore.NewStore()
 		source, destination := openDatabase(t, memstore.NewStore()), openDatabase(t, store)

@@ -1,10 +1,10 @@
 package table
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -13,13 +13,13 @@ var (
 	// ErrIndexNotReady means that an index has not been built, is being built or
 	// dropped, or was not complete at the timestamp of the read. A write gets it
 	// for a new value in a unique index that has not been built.
-	ErrIndexNotReady = errors.New("index is not ready")
+	ErrIndexNotReady = failure.ErrIndexNotReady
 	// ErrIndexDropped means that DropIndex has removed the index. It matches ErrIndexNotReady.
 	ErrIndexDropped = fmt.Errorf("%w: it was dropped", ErrIndexNotReady)
 	// ErrSchemaMismatch means that the program's declarations do not fit the
 	// database: it lacks an index that writes must maintain, defines a key or an
 	// index differently, cannot decode a record or cannot keep its unknown fields. Nothing was written.
-	ErrSchemaMismatch = errors.New("declared schema does not match the database")
+	ErrSchemaMismatch = failure.ErrSchemaMismatch
 )
 
 // UniquenessError means that a commit would have given two records the same key,

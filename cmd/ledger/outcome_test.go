@@ -42,3 +42,21 @@ func TestResolveThatCannotOpenDatabaseReportsUnknownOutcome(t *testing.T) {
 		t.Errorf("stderr=%s, expected only an unknown outcome", stderr)
 	}
 }
+
+func TestFailedCommandUsesUpKeyUnlessThatIsReusable(t *testing.T) {
+	for flag, isUsedUp := range map[string]bool{"--reusable-key=false": true, "--reusable-key=true": false} {
+		store := "--store=file://" + t.TempDir()
+		withdrawal := []string{store, "add", "--min=0", "--idempotency-key=order", flag, "--", "credits", "-5"}
+		runFailingCommand(t.Context(), t, io.Discard, withdrawal...)
+		if exitStatus, _, stderr := runStoreCommand(t, store, "put", "credits", "10"); exitStatus != exitSuccess {
+			t.Fatal(stderr)
+		}
+		exitStatus, _, stderr := runStoreCommand(t, withdrawal...)
+		for strings.Contains(stderr, "may have begun after this one") { // A repetition whose first read is slow has to be repeated.
+			exitStatus, _, stderr = runStoreCommand(t, withdrawal...)
+		}
+		if (exitStatus != exitSuccess) != isUsedUp || strings.Contains(stderr, "an earlier call") != isUsedUp {
+			t.Errorf("%s: exitStatus=%d stderr=%s, expected isUsedUp=%v", flag, exitStatus, stderr, isUsedUp)
+		}
+	}
+}

@@ -21,10 +21,14 @@ const idempotencyFlagName = "idempotency-key"
 
 // newWriteCommand makes command commit the result of getOperations as one transaction.
 func newWriteCommand(command *cobra.Command, getOperations func(command *cobra.Command, operands []string) ([]operation, error)) *cobra.Command {
-	var printsJSON bool
+	var printsJSON, isKeyReusable bool
 	var idempotencyKey string
 	command.Flags().StringVar(&idempotencyKey, idempotencyFlagName, "", "commit at most once per `KEY`; a repetition prints the first commit, and other operations with that key fail")
+	command.Flags().BoolVar(&isKeyReusable, "reusable-key", false, "keep a failed condition from using up --idempotency-key")
 	command.RunE = func(command *cobra.Command, operands []string) error {
+		if isKeyReusable && idempotencyKey == "" {
+			return newUsageError("--reusable-key requires --%s", idempotencyFlagName)
+		}
 		if command.Flags().Changed(idempotencyFlagName) && idempotencyKey == "" {
 			return newUsageError("--%s is empty", idempotencyFlagName)
 		}
@@ -35,6 +39,9 @@ func newWriteCommand(command *cobra.Command, getOperations func(command *cobra.C
 		var options []ledger.TransactionOption
 		if idempotencyKey != "" {
 			options = append(options, ledger.WithIdempotencyKey(idempotencyKey), ledger.WithRequestDigest(encodeOperations(operations)))
+		}
+		if isKeyReusable {
+			options = append(options, ledger.WithReusableKey())
 		}
 		return runWithDatabase(command, func(db *ledger.DB) error {
 			commit, err := db.RunTransaction(command.Context(), func(tx *ledger.Tx) error {

@@ -79,7 +79,7 @@ type TransactionOptions struct {
 	// If IdempotencyPrefix is set, the record's key starts with the namespace and the prefix.
 	IdempotencyNamespace, IdempotencyPrefix string
 	RequestDigest                           string
-	IsFailureFinal                          bool
+	IsFailureFinal, IsKeyReusable           bool
 	ReplaysLegacyValue                      bool
 }
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 var (
@@ -77,7 +79,7 @@ type Idempotency struct {
 	hasFailed bool
 	// isRefusing means that the call is writing its refusal.
 	isRefusing bool
-	// isRefusalOwn means that the refusal follows hasFailed, and not errSlowFirstRead.
+	// isRefusalOwn means that the refusal follows hasFailed, with an outcome that usesUpKey accepts.
 	isRefusalOwn bool
 }
 
@@ -98,7 +100,7 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
 		return commit, outcome
 	}
-	state.isRefusing, state.isRefusalOwn = true, state.hasFailed
+	state.isRefusing, state.isRefusalOwn = true, state.hasFailed && usesUpKey(outcome)
 	replay, err := r.RunTransaction(ctx, state, func(*Transaction) error { return nil })
 	if unknown, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
 		// Only the refusal is in doubt. The caller's writes were not applied.
@@ -108,6 +110,16 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 		return replay, err
 	}
 	return commit, outcome
+}
+
+// usesUpKey reports whether outcome, that of a failed call, is a failed condition or the application's own
+// decision. The other classes, which a closure can pass on, mean that the request could not be executed.
+func usesUpKey(outcome error) bool {
+	return !slices.ContainsFunc([]error{
+		failure.ErrRetryable, failure.ErrUnknownOutcome, failure.ErrClosed, failure.ErrInvalidArgument, failure.ErrTooLarge, failure.ErrHistoryUnavailable,
+		failure.ErrCorrupt, failure.ErrNewerFormat, failure.ErrUpgradePending, failure.ErrUnsafeStore, failure.ErrIndexNotReady, failure.ErrSchemaMismatch,
+		objectstore.ErrRejected, context.Canceled, context.DeadlineExceeded,
+	}, func(class error) bool { return errors.Is(outcome, class) })
 }
 
 // startLoadingFirstView reads the record's head beside the closure. The plan of the commit shares that GET.
@@ -236,10 +248,10 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 		if start := time.Now().Add(-stored.refusalAge); stored.refusalAge != 0 && start.After(state.latestStart) {
 			state.latestStart = start
 		}
-	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
-		return Commit{}, failure.ErrIdempotencyKeyReused
 	case stored.refusalAge != 0:
 		return Commit{}, failure.ErrEarlierCallFailed
+	case stored.requestDigest != "" && state.RequestDigest != "" && stored.requestDigest != state.RequestDigest:
+		return Commit{}, failure.ErrIdempotencyKeyReused
 	default:
 		if entry.Key == state.LegacyKey && !state.ReplaysLegacyValue {
 			if err := c.requireEqualLegacyCall(ctx, c.queue.lastRun, entry); err != nil {

@@ -113,7 +113,7 @@ func commitWrite[T any](s *Service, c *call, status int, content T, event auditE
 		auditLog.AppendRecord(tx, c.org, event)
 		tx.SetResult(body)
 		return run(tx)
-	}, ledger.WithIdempotencyKey(key), ledger.WithRequestDigest(request), ledger.WithFinalFailure(), orgGroup.WithIdempotencyParent(c.org))
+	}, ledger.WithIdempotencyKey(key), ledger.WithRequestDigest(request), orgGroup.WithIdempotencyParent(c.org))
 	if err != nil {
 		return response{}, err
 	}

@@ -1,5 +1,5 @@
-// Package failure declares the error classes that all layers share. Package
-// ledger re-exports and documents them.
+// Package failure declares the error classes that all layers share. Packages
+// ledger and table re-export and document them.
 package failure
 
 import (
@@ -29,6 +29,9 @@ var (
 
 	ErrIdempotencyKeyReused = errors.New("the idempotency key was used for a different request")
 	ErrEarlierCallFailed    = errors.New("an earlier call with the idempotency key has failed")
+
+	ErrIndexNotReady  = errors.New("index is not ready")
+	ErrSchemaMismatch = errors.New("declared schema does not match the database")
 
 	// ErrFenced means that a fence on the keys is above the caller's version.
 	ErrFenced = errors.New("schema version is outdated")

@@ -8,6 +8,9 @@ var turnMutations = []Mutation{
 	{"condition-precedes-chained-read", scenarios, "TestConditionIsEvaluatedAfterChainedReadIsStored", []Edit{
 		{"internal/txn/run.go", `t.isSpeculative && t.wasValidated`, `t.isSpeculative && isCondition`},
 	}},
+	{"library-error-uses-up-key", scenarios, "TestOnlyConditionOrApplicationErrorUsesUpKey", []Edit{
+		{"internal/txn/idempotency.go", ` && usesUpKey(outcome)`, ``},
+	}},
 	{"final-refusal-is-replaced", scenarios, "TestFinalFailureRefusesDelayedFirstRequest", []Edit{
 		{"internal/txn/record.go", ` && r.result != finalRefusalResult`, ``},
 	}},

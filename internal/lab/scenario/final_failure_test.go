@@ -22,7 +22,7 @@ func TestFinalFailureRefusesDelayedFirstRequest(t *testing.T) {
 		for range 3 {
 			requireErrorIs(c.t, claimSlug("first", "claim"), ledger.ErrEarlierCallFailed)
 		}
-		requireErrorIs(c.t, claimSlug("first", "other"), ledger.ErrIdempotencyKeyReused)
+		requireErrorIs(c.t, claimSlug("first", "other"), ledger.ErrEarlierCallFailed)
 		requireNoError(c.t, claimSlug("second", "claim"))
 		c.requireValues("a=second")
 	})

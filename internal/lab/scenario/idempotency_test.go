@@ -20,7 +20,7 @@ var (
 )
 
 func withRecord(prefix, key string, others ...ledger.TransactionOption) []ledger.TransactionOption {
-	return append(others, ledger.WithIdempotencyPrefix(prefix), ledger.WithIdempotencyKey(key))
+	return append(others, ledger.WithIdempotencyPrefix(prefix), ledger.WithIdempotencyKey(key), ledger.WithReusableKey())
 }
 
 func addCharge(result string) closure {

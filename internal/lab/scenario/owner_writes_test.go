@@ -315,7 +315,7 @@ func TestRetryCommitsOverRefusalThatOwnerHasNotSeen(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
 		f := c.openFleet(3)
 		f.members[0].commitTransaction(putValues("a=1"), ledger.WithIdempotencyKey("first"))
-		_, err := c.operator.RunTransaction(c.t.Context(), insertValue("a", "2"), ledger.WithIdempotencyKey("second"))
+		_, err := c.operator.RunTransaction(c.t.Context(), insertValue("a", "2"), ledger.WithIdempotencyKey("second"), ledger.WithReusableKey())
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
 		time.Sleep(time.Second)
 		f.members[0].commitTransaction(putValues("a=2"), ledger.WithIdempotencyKey("second"))

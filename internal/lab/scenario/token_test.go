@@ -212,7 +212,7 @@ func TestFailedCallDoesNotUseIdempotencyKey(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		option := ledger.WithIdempotencyKey("request")
 		c.operator.commitValues("a1=taken")
-		_, err := c.operator.RunTransaction(c.t.Context(), publishSlug("first"), option)
+		_, err := c.operator.RunTransaction(c.t.Context(), publishSlug("first"), option, ledger.WithReusableKey())
 		requireErrorIs(c.t, err, ledger.ErrKeyExists)
 		requireEqual(c.t, "IsReplay", c.operator.commitTransaction(incrementValues("b1"), option).IsReplay, false)
 		c.requireHistory("b1", "1")

@@ -177,7 +177,7 @@ func (e *execution) readEntries(ctx context.Context, step *checker.Step, options
 func (e *execution) runTransaction(ctx context.Context) (err error) {
 	var options []ledger.TransactionOption
 	if e.request.IdempotencyKey != "" {
-		options = append(options, ledger.WithIdempotencyKey(e.request.IdempotencyKey))
+		options = append(options, ledger.WithIdempotencyKey(e.request.IdempotencyKey), ledger.WithReusableKey())
 	}
 	if e.request.IdempotencyPrefix != "" {
 		options = append(options, ledger.WithIdempotencyPrefix(e.request.IdempotencyPrefix))
