@@ -197,8 +197,8 @@ func (c *checker) checkOutcomes() {
 			if committed != nil {
 				c.addViolation(ruleAtomicity, "%v committed, although %v reported that it was not applied", call, reporter)
 			}
-			if isFinalFailure(outcome.Status) && original != nil && original.call.EndTime < call.StartTime {
-				c.addViolation(ruleExactlyOnce, "%v has status %s, although the earlier %v with its idempotency key committed", call, outcome.Status, original.call)
+			if (isFinalFailure(outcome.Status) || outcome.Status == statusKeyUsedUp) && original != nil {
+				c.addViolation(ruleExactlyOnce, "%v has status %s, although %v with its idempotency key committed", call, outcome.Status, original.call)
 			}
 		case committed == nil:
 			c.addViolation(ruleAtomicity, "%v was acknowledged, and is not in the final state", call)
@@ -221,10 +221,11 @@ func (c *checker) getVersion(key string, index int) Version {
 // checkWrites requires the versions of a commit to be exactly the writes of its call's last run.
 func (c *checker) checkWrites(committed *commit) {
 	call := committed.call
-	if len(committed.indexes) > len(call.Request.Writes) {
+	writes := slices.DeleteFunc(slices.Clone(call.Request.Writes), func(write Write) bool { return write.Operation == operationDeleteAbsent })
+	if len(committed.indexes) > len(writes) {
 		c.addViolation(ruleAtomicity, "%v has the versions %v, expected %v", call, committed.indexes, call.Request.Writes)
 	}
-	for _, write := range call.Request.Writes {
+	for _, write := range writes {
 		index, isWritten := committed.indexes[write.Key]
 		if !isWritten {
 			c.addViolation(ruleAtomicity, "%v committed without its write of %s", call, write.Key)

@@ -102,9 +102,11 @@ func (c client) executeRequest(ctx context.Context, request *Request) Response {
 		response.Status, response.FailedKey = statusConditionFailed, fmt.Sprint(uniqueness.Value[0])
 	case errors.As(err, &condition):
 		response.Status, response.FailedKey = statusConditionFailed, condition.Key
+	case errors.Is(err, ledger.ErrEarlierCallFailed):
+		response.Status = statusKeyUsedUp
 	case errors.Is(err, errClosure):
 		response.Status = statusClosureFailed
-	case errors.Is(err, ledger.ErrRetryable):
+	case errors.Is(err, ledger.ErrRetryable) || errors.Is(err, errOutboxRejected):
 		response.Status = statusRetryable
 	default:
 		response.Status = statusUnexpected
@@ -164,6 +166,9 @@ func (c client) callDatabase(ctx context.Context, request *Request, response *Re
 	if commit.Timestamp != 0 {
 		response.Timestamp, response.Transaction = commit.Timestamp, commit.TransactionID.String()
 		response.IsReplay, response.Result = commit.IsReplay, string(commit.Result)
+		if len(request.Writes) > 0 && request.Writes[0].Operation == operationAppend {
+			response.AppendedKey = commit.GetAppendKey(request.Writes[0].Key, 0)
+		}
 	}
 	return err
 }
@@ -251,6 +256,8 @@ func executeWrite(tx *ledger.Tx, write Write, tag string) {
 		tx.CompareAndSetValue(write.Key, encodeValue(write.Expected), encodeValue(tag))
 	case operationDelete:
 		tx.DeleteValue(write.Key)
+	case operationDeleteAbsent:
+		tx.DeleteRange(ledger.KeyRange{Prefix: write.Key})
 	case operationIncrement:
 		tx.AddValue(write.Key, 1)
 	case operationAppend:

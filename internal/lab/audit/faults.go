@@ -37,7 +37,7 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 	random, target := r.newRandom(2+index), &r.processes[index]
 	sendFault := func(message clientMessage) error {
 		target.Load().sendMessage(message)
-		time.Sleep(message.StoreCutDuration + message.PeerCutDuration + message.LagDuration)
+		time.Sleep(message.StoreCutDuration + message.PeerCutDuration + message.LagDuration + message.OutboxRejectionDuration)
 		return nil
 	}
 	faults := faultSet{
@@ -49,6 +49,9 @@ func (r *run) injectProcessFaults(ctx, loadContext context.Context, index int) e
 		},
 		"store_cut": func(duration time.Duration) error { return sendFault(clientMessage{StoreCutDuration: duration}) },
 		"cpu_lag":   func(duration time.Duration) error { return sendFault(clientMessage{LagDuration: duration}) },
+		"outbox_rejection": func(duration time.Duration) error {
+			return sendFault(clientMessage{OutboxRejectionDuration: duration})
+		},
 		"clock_offset": func(time.Duration) error {
 			return sendFault(clientMessage{ClockOffset: drawClockOffset(random)})
 		},

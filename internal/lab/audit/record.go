@@ -40,6 +40,8 @@ const (
 	operationDelete        Operation = "delete"
 	operationIncrement     Operation = "increment"
 	operationAppend        Operation = "append"
+	// operationDeleteAbsent deletes the range of familyAbsent, and so creates no version.
+	operationDeleteAbsent Operation = "delete_absent"
 )
 
 // Status is the class of a call's error.
@@ -49,6 +51,7 @@ const (
 	statusOK              Status = "ok"
 	statusConditionFailed Status = "condition_failed"
 	statusClosureFailed   Status = "closure_failed"
+	statusKeyUsedUp       Status = "key_used_up"
 	statusRetryable       Status = "retryable"
 	// statusUnknown is ErrUnknownOutcome, or the exit of the process.
 	statusUnknown    Status = "unknown"
@@ -56,16 +59,18 @@ const (
 )
 
 // A key is a group's name, a family and an index. Members are the records of a table, and
-// emails the values of its unique index. The log is a prefix of appends.
+// emails the values of its unique index. The log and the queue are prefixes of appends. An absent key never has a value.
 const (
+	familyAbsent   = "/a/"
 	familyRegister = "/k/"
 	familyLog      = "/l/"
 	familyCounter  = "/n/"
+	familyQueue    = "/q/"
 	familyMember   = "/t/"
 	familyEmail    = "/u/"
 )
 
-var familySizes = map[string]int{familyRegister: 8, familyCounter: 1, familyMember: 3, familyEmail: 4}
+var familySizes = map[string]int{familyAbsent: 1, familyRegister: 8, familyCounter: 1, familyMember: 3, familyEmail: 4}
 
 const groupNameSize = len("g00000")
 
@@ -136,6 +141,8 @@ type Response struct {
 	Timestamp   ledger.Timestamp `json:",omitzero"`
 	Transaction string           `json:",omitzero"`
 	IsReplay    bool             `json:",omitzero"`
+	// AppendedKey is set after a commit whose first write is an append.
+	AppendedKey string `json:"-"`
 	// Counters is set only in a process's periodic report, which answers no request.
 	Counters map[string]uint64 `json:"-"`
 }

@@ -144,6 +144,10 @@ func (r *run) runLoad(ctx context.Context) error {
 	}
 	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
 	group.Go(func() error {
+		r.overwriteAppendedKeys(loadContext)
+		return nil
+	})
+	group.Go(func() error {
 		for background.SleepFor(loadContext, burstInterval) == nil {
 			for _, request := range r.generator.drawBurst(r.getLoadTime()) {
 				group.Go(func() error {
@@ -177,7 +181,7 @@ func (r *run) restartProcess(ctx context.Context, index int, createsDatabase boo
 	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
 	settings.HasLowThresholds, settings.StoreClockOffset = r.HasHotGroup, time.Duration(r.storeClockOffset.Load())
 	if createsDatabase {
-		settings.Boundaries = listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup)
+		settings.Boundaries = append(listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup), listQueueGroups()...)
 	}
 	started, err := startProcess(ctx, r.ClientCommandLine, r.cluster.GetEnvironment(), settings, func(message string) { r.addViolation(ruleError, message) })
 	if err != nil {

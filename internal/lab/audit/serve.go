@@ -4,10 +4,12 @@ import (
 	"context"
 	"encoding/gob"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +42,10 @@ type clientMessage struct {
 	Request                                        *Request
 	ClockOffset, StoreClockOffset                  time.Duration
 	StoreCutDuration, PeerCutDuration, LagDuration time.Duration
+	OutboxRejectionDuration                        time.Duration
 }
+
+var errOutboxRejected = fmt.Errorf("injected fault: %w", objectstore.ErrRejected)
 
 // outage is the period of a fault.
 type outage struct{ endTime atomic.Int64 }
@@ -63,8 +68,10 @@ func (o *outage) waitUntilEnded(ctx context.Context) error {
 type interruptibleStore struct {
 	store objectstore.Store
 	outage
-	hidesTime   bool
-	clockOffset atomic.Int64
+	// outboxRejection is the period in which the PUTs of outboxes and inboxes get errOutboxRejected.
+	outboxRejection outage
+	hidesTime       bool
+	clockOffset     atomic.Int64
 }
 
 func (s *interruptibleStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
@@ -83,6 +90,9 @@ func (s *interruptibleStore) ListObjects(ctx context.Context, prefix, token stri
 }
 
 func (s *interruptibleStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if s.outboxRejection.getRemainingTime() > 0 && strings.Contains(name, "/outboxes/") {
+		return objectstore.NoETag, errOutboxRejected
+	}
 	remaining := s.getRemainingTime()
 	if remaining <= 0 {
 		return s.store.PutObject(ctx, name, body, expectedETag)
@@ -194,6 +204,8 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 			store.setDuration(message.StoreCutDuration)
 		case message.PeerCutDuration != 0:
 			listener.setDuration(message.PeerCutDuration)
+		case message.OutboxRejectionDuration != 0:
+			store.outboxRejection.setDuration(message.OutboxRejectionDuration)
 		case message.LagDuration != 0:
 			lag.setDuration(message.LagDuration)
 		case message.StoreClockOffset != 0:

@@ -182,8 +182,13 @@ func (g *generator) drawTransaction(request *Request, group string, isEmptied bo
 	g.drawTransactionOptions(request, group)
 }
 
-// drawTransactionOptions may add an increment, an error of the closure and an idempotency key.
+// drawTransactionOptions may add a read of an absent key or its range deletion, an increment, an error of the closure and an idempotency key.
 func (g *generator) drawTransactionOptions(request *Request, group string) {
+	if g.drawChance(15) {
+		request.Keys = append(request.Keys, listKeys(group+familyAbsent)...)
+	} else if g.drawChance(10) {
+		request.Writes = append(request.Writes, Write{Operation: operationDeleteAbsent, Key: group + familyAbsent})
+	}
 	if g.drawChance(20) {
 		request.Writes = append(request.Writes, Write{Operation: operationIncrement, Key: group + familyCounter + "0"})
 	}

@@ -142,6 +142,9 @@ var libraryMutations = []Mutation{
 	{"append-conflicts-with-no-write", scenarios, "TestEveryWriteFollowsEveryCommittedWrite", []Edit{
 		{"internal/format/head/intent.go", ` || other.mayAppendAt(&target, in.ID)`, ``},
 	}},
+	{"simulated-append-conflicts-with-no-write", "internal/lab/sim", "TestOutcomes", []Edit{
+		{"internal/format/head/intent.go", `other.mayAppendAt(&target, in.ID)`, `false`},
+	}},
 	{"late-append-replaces-later-version", scenarios, "TestLateResolutionStaysBelowLaterVersions", []Edit{
 		{"internal/format/head/late_append.go", `if write.IsAppend {`, `if false {`},
 	}},

@@ -154,7 +154,7 @@ var failedSeedPattern = regexp.MustCompile(`seed (\d+) failed.*\s+(.*)`)
 // runSimulation describes the first seed that fails. A mutation may need a rarer schedule than any seed has.
 func runSimulation(t *testing.T, cache buildCache, m Mutation) string {
 	t.Helper()
-	output := runMutated(t, cache, m, "internal/lab/sim", "-v", "-timeout=0", "-run=^TestSimulation$", "-args",
+	output := runMutated(t, cache, m, "internal/lab/sim", "-v", "-timeout=0", "-run=^(TestOutcomes|TestSimulation)$", "-failfast", "-args",
 		fmt.Sprintf("-seeds=%d", *seedCount), "-workers=1", "-max-failures=1", "-output-directory="+t.TempDir())
 	if match := failedSeedPattern.FindStringSubmatch(output); match != nil {
 		return fmt.Sprintf("seed %s failed: %.200s", match[1], match[2])

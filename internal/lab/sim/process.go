@@ -58,6 +58,7 @@ type process struct {
 	pausedGoroutineCount    int
 	slowObjectEnds          map[string]time.Time
 	killedAt                time.Time
+	routeFault              routeFault
 }
 
 func (p *process) String() string {

@@ -81,6 +81,10 @@ type simulation struct {
 	instanceCount int
 	// hasStoreClockFaults makes the store report its time, and keeps the instances' clocks right.
 	hasStoreClockFaults bool
+	// outboxRejectionRate is per PUT of an outbox or an inbox. See planRouteFaultLocked.
+	outboxRejectionRate float64
+	// options follow the settings that the seed selects.
+	options []ledger.Option
 
 	traceMutex sync.Mutex
 	trace      io.Writer
@@ -190,7 +194,7 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 }
 
 func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
-	return append(workload.GetInstanceOptions(s.seed, instanceIndex), s.profile.AdjustSettings)
+	return append(append(workload.GetInstanceOptions(s.seed, instanceIndex), s.profile.AdjustSettings), s.options...)
 }
 
 func (s *simulation) getHealthyConditions() memnet.Conditions {

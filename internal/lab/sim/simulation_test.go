@@ -275,6 +275,8 @@ func buildReport(t *testing.T, seed uint64) seedReport {
 	switch seed - seed%baseRemovalSeed {
 	case 0:
 		runSeed = RunSeed
+	case baseOutcomeSeed:
+		runSeed = RunOutcomeSeed
 	case baseTenantSeed:
 		runSeed = RunTenantSeed
 	case baseLifecycleSeed:

@@ -156,6 +156,7 @@ func (p *process) planCall(r workload.Random, method, name string) callPlan {
 	silence := workload.DrawElement(r, latency, replyTimeout+latency)
 	slowTime := time.Until(p.slowObjectEnds[name])
 	switch {
+	case p.planRouteFaultLocked(r, method, name, &plan):
 	case time.Now().Before(p.disconnectEnd) || s.drawFaultLocked(r, faults.lostRequestRate, "lost_request"):
 		plan.isDropped, plan.replyDelay, plan.err = true, silence, errNoReply
 	case s.drawFaultLocked(r, faults.lostReplyRate, "lost_reply"):
