@@ -81,7 +81,8 @@ func WithStagedRollout() IndexOption { return func(d *indexDeclaration) { d.isSt
 // WithVersion sets the version of the index's function, which is 0 by default.
 // A function whose results change needs a new version or a new name: the stored
 // entries are then refused with ErrSchemaMismatch instead of being trusted.
-// Without either, a put or delete of a record whose results differ gets that error.
+// Without either, a put or delete of a record whose results differ gets that error. So does
+// every new value of a unique index, if a sample of the stored records has such a record.
 func WithVersion(version uint64) IndexOption {
 	return func(d *indexDeclaration) { d.version = version }
 }

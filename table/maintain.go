@@ -170,6 +170,9 @@ func (s *runState) writeEntries() error {
 		}
 		operation := head.OperationPut
 		if entry.index.isUnique && !wasOwned {
+			if err := s.checkIndexFunction(entry); err != nil {
+				return err
+			}
 			operation = head.OperationInsert
 		}
 		s.Transaction.AddWrite(head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()})

@@ -106,7 +106,7 @@ func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (va
 	return values, nil
 }
 
-// InsertRecord stores a record. The commit fails with a *UniquenessError if key has one. It reads nothing.
+// InsertRecord stores a record. The commit fails with a *UniquenessError if key has one. It does not read key.
 func (t *Table[K, V]) InsertRecord(tx *ledger.Tx, key K, value V) {
 	t.addWrite(tx, head.OperationInsert, key, value, true)
 }
