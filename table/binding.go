@@ -50,39 +50,6 @@ func (c *catalog) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 	return c.bindStoredIndex(d, stored)
 }
 
-// requireRegistrationAllowed keeps a read-only call from registering d while an upgrade is pending, because that write could finalize it.
-func requireRegistrationAllowed(ctx context.Context, e *engine.Engine, d *tableDeclaration) error {
-	format := e.GetResolver().Partitions.Directory.Format
-	if c := getCatalogCache(e).newest.Load(); !format.IsUpgradePending() || c != nil && c.Tables[d.name] != nil {
-		return nil
-	}
-	if c, err := loadCatalog(ctx, e); err != nil || c.Tables[d.name] != nil {
-		return err
-	}
-	return format.RequireCurrentFormat(ctx)
-}
-
-// bindReadableIndex returns d if it is complete at asOf or, if that is nil, now.
-func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, asOf *read.Snapshot, isReadOnly bool) (*boundIndex, error) {
-	if isReadOnly {
-		if err := requireRegistrationAllowed(ctx, e, d.table); err != nil {
-			return nil, err
-		}
-	}
-	return bindToCatalog(ctx, e, d.table, func(c *catalog) (*boundIndex, error) {
-		index, err := c.bindIndex(d)
-		switch {
-		case err != nil:
-			return nil, err
-		case index.stored.State != IndexReady:
-			return nil, d.newNotReadyError(fmt.Sprintf("is in state %q", index.stored.State))
-		case asOf != nil && asOf.Timestamp < index.stored.ReadyTimestamp:
-			return nil, d.newNotReadyError(fmt.Sprintf("is complete from timestamp %d, and the read is as of %d", index.stored.ReadyTimestamp, asOf.Timestamp))
-		}
-		return index, nil
-	})
-}
-
 // hasChangedState reports whether some earlier state of the database lacks entries, or has outdated ones.
 func (x *boundIndex) hasChangedState() bool {
 	return max(x.stored.ReadyTimestamp, x.stored.VersionedTimestamp) != 0

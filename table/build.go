@@ -91,7 +91,7 @@ func advanceBuild(ctx context.Context, e *engine.Engine, index *boundIndex, opti
 		if err != nil {
 			return nil, err
 		}
-		next.State, next.ReadyTimestamp, next.DuplicateHashes = IndexReady, snapshot.Timestamp, nil
+		next.State, next.ReadyTimestamp, next.DuplicateHashes = IndexReady, max(snapshot.Timestamp, 1), nil
 	}
 	return index.storeNextState(ctx, e, next)
 }

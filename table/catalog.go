@@ -83,7 +83,7 @@ type storedIndex struct {
 	// ID is part of each entry's key and is never reused, so the entries of a dropped index are never read.
 	ID    uint64     `json:"id"`
 	State IndexState `json:"state"`
-	// ReadyTimestamp is the lowest timestamp at which the index is complete.
+	// ReadyTimestamp is the lowest timestamp at which the index is complete. It is 0 only if the index was registered with its table.
 	ReadyTimestamp uint64          `json:"ready_timestamp"`
 	Versioning     versioningState `json:"versioning,omitempty"`
 	// VersionedTimestamp is at or above every commit that has changed a record and not its entries.

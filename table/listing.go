@@ -109,6 +109,8 @@ type snapshotRead struct {
 	index   *boundIndex
 	scan    read.Scan
 	options read.Options
+	// isReadOnly means that the database has refused to make index versioned.
+	isReadOnly bool
 }
 
 func (r snapshotRead) isUnversioned() bool { return r.index != nil && !r.index.isVersioned() }
@@ -118,10 +120,10 @@ var errUnversioned = errors.New("the index is not versioned")
 
 // runSnapshotRead calls run with the read of query, and again once the index has been replaced or versioned.
 func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, query Query, options []ledger.ReadOption, run func(snapshotRead) error) (err error) {
-	for {
-		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options)}
+	for isReadOnly := false; ; {
+		r := snapshotRead{layout: l.records.getQueryLayout(query), options: read.BuildOptions(options), isReadOnly: isReadOnly}
 		if l.index != nil {
-			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf, true); err != nil {
+			if r.index, err = bindReadableIndex(ctx, e, l.index, r.options.AsOf); err != nil {
 				return err
 			}
 			if r.index.isNewerThan(r.options.MaxStaleness) {
@@ -137,7 +139,9 @@ func (l listing[K, V]) runSnapshotRead(ctx context.Context, e *engine.Engine, qu
 		case errors.Is(err, failure.ErrFenced):
 			err = replaceFencedCatalog(ctx, e, r.index.catalog.Version)
 		case errors.Is(err, errUnversioned):
-			err = waitForVersioning(ctx, e, l.index)
+			if err = waitForVersioning(ctx, e, l.index); errors.Is(err, ledger.ErrReadOnly) && !isReadOnly {
+				isReadOnly, err = true, nil
+			}
 		default:
 			return err
 		}
@@ -166,8 +170,13 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_page", func(ctx context.Context) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.isUnversioned() {
+			if r.isUnversioned() && !r.isReadOnly {
 				return errUnversioned
+			}
+			if cursor == "" {
+				if err := r.coverRecords(ctx, e); err != nil {
+					return err
+				}
 			}
 			r.options.CountEntries = r.layout.countEntries
 			r.options.GetPage = func(ctx context.Context, session *read.Session, scan read.Scan) ([]tree.Entry, error) {
@@ -196,8 +205,11 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 	e := engine.UnwrapHandle(db)
 	return engine.NewIterator(ctx, e, "scan", func(ctx context.Context, yield func(Record[K, V]) bool) error {
 		return l.runSnapshotRead(ctx, e, query, options, func(r snapshotRead) error {
-			if r.isUnversioned() && r.options.AsOf == nil {
+			if r.isUnversioned() && r.options.AsOf == nil && !r.isReadOnly {
 				return l.scanInTransaction(ctx, e, query, read.BuildOptions(options), yield)
+			}
+			if err := r.coverRecords(ctx, e); err != nil {
+				return err
 			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {

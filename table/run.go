@@ -156,9 +156,15 @@ func (s *runState) explainRefusal(refusal error) error {
 
 // bindIndex returns d if the run can read it, and declares its fence.
 func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
-	index, err := bindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf, s.Transaction == nil)
+	index, err := bindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf)
+	isRefused := errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch)
+	if isRefused && s.Transaction == nil || err == nil && index.isUnregistered() {
+		if err := s.dependOnCatalog(d); err != nil {
+			return nil, s.recordFailure(err)
+		}
+	}
 	switch {
-	case errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch):
+	case isRefused:
 		return nil, err // The closure may fall back on another read.
 	case err != nil:
 		return nil, s.recordFailure(err)

@@ -13,6 +13,7 @@ import (
 // cursor therefore makes the index versioned, for good. Every write then rewrites all its entries,
 // and the version of a record is that at the timestamp of its entry or, if that is
 // higher, at storedIndex.VersionedTimestamp. See journal/table-api-cost.md.
+// A read-only database refuses that change, so a cursor there takes a snapshot of the table's partitions too.
 type versioningState string
 
 const (
@@ -24,6 +25,14 @@ const (
 )
 
 func (x *boundIndex) isVersioned() bool { return x.stored.Versioning == versioningOn }
+
+// coverRecords gives r a snapshot that is valid for the records too, if its index is not versioned and it has none.
+func (r *snapshotRead) coverRecords(ctx context.Context, e *engine.Engine) (err error) {
+	if r.isUnversioned() && r.options.AsOf == nil {
+		r.options.AsOf, err = openSnapshot(context.WithValue(ctx, admittedContextKey{}, true), e, r.index.table.getAllKeys(), r.index.getAllKeys())
+	}
+	return err
+}
 
 // waitForVersioning makes d versioned. That continues after ctx has ended, so that calls with short deadlines finish it too.
 func waitForVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaration) error {
@@ -45,7 +54,7 @@ func waitForVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaratio
 
 func enableVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaration) error {
 	for {
-		index, err := bindReadableIndex(ctx, e, d, nil, true)
+		index, err := bindReadableIndex(ctx, e, d, nil)
 		if err != nil || index.isVersioned() {
 			return err
 		}
