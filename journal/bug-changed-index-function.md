@@ -12,6 +12,9 @@
 of the written parent. While one differs, new values get `ErrSchemaMismatch`. That detects a change that affects most records, any change in an index of up to 32 entries
 that affects one of them, and usually one of leading spaces or capitals. The sample is read outside the transaction, which reads it again only to confirm a difference.
 
+The first version confirmed through reads that include the transaction's own writes, and so compared a new value with its old manifest.
+Seed 8 of `TestLifecycle` found that false refusal.
+
 **What remains, and why.** A function is opaque Go code, so Ledger can only call it. For any record that an instance has not read, some function differs from
 the old one for that record's value alone, and agrees with all that the instance has seen. The new record is no evidence, because the old function's result for it was never stored.
 Complete detection therefore reads every record before a process's first write. That is `VerifyIndexes`, and it cannot precede each start with 2 billion records.

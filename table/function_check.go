@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -30,52 +31,62 @@ func (s *runState) checkIndexFunction(added indexEntry) error {
 		return nil
 	}
 	// Reads of the transaction would make it conflict with every writer of the sample, so they only confirm a difference.
-	key, err := findChangedRecord(s.Context, newCurrentSession(s.Engine), added)
-	if key != "" {
-		key, err = findChangedRecord(s.Context, s.Source, added)
-	}
-	if key != "" {
-		return index.newChangedFunctionError(key)
+	session := newCurrentSession(s.Engine)
+	keys, entries, err := selectSample(s.Context, session, added)
+	if err == nil {
+		keys, err = index.selectChangedRecords(s.Context, session.GetEntries, keys, entries)
 	}
 	if err == nil {
-		checked.Store(id, true)
+		keys, err = index.selectChangedRecords(s.Context, s.Transaction.GetStoredEntries, keys, entries)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	if len(keys) > 0 {
+		return index.newChangedFunctionError(keys[0])
+	}
+	checked.Store(id, true)
+	return nil
 }
 
-// findChangedRecord returns the key of a sampled record that has other stored values in the index of added than its function returns, or "".
-func findChangedRecord(ctx context.Context, source engine.Source, added indexEntry) (string, error) {
-	index := added.index
-	keys, storedEntries, err := selectSample(ctx, source, added)
-	if err != nil || len(keys) == 0 {
-		return "", err
+// selectChangedRecords returns those of keys whose record has other stored values in x than its function returns.
+// The stored values are those of its manifest, and of its sampledEntries that still exist.
+func (x *boundIndex) selectChangedRecords(
+	ctx context.Context, getEntries func(context.Context, ...string) ([]tree.Entry, error), keys []string, sampledEntries map[string][]indexEntry,
+) (changed []string, err error) {
+	if len(keys) == 0 {
+		return nil, nil
 	}
-	recordCount := len(keys)
+	var readKeys []string
 	for _, key := range keys {
-		keys = append(keys, key+manifestSuffix)
+		readKeys = append(append(readKeys, key, key+manifestSuffix), listEntryKeys(sampledEntries[key])...)
 	}
-	versions, err := source.GetEntries(ctx, keys...)
+	versions, err := getEntries(ctx, readKeys...)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
-	for position, version := range versions[:recordCount] {
-		record := storedRecord{Entry: version}
-		computed, err := index.table.computeEntries([]*boundIndex{index}, version)
-		if err != nil || version.IsTombstone() || record.setManifest(versions[recordCount+position]) != nil {
+	getVersion := func(key string) tree.Entry { return versions[slices.Index(readKeys, key)] }
+	for _, key := range keys {
+		record := storedRecord{Entry: getVersion(key)}
+		computed, err := x.table.computeEntries([]*boundIndex{x}, record.Entry)
+		if err != nil || record.IsTombstone() || record.setManifest(getVersion(key+manifestSuffix)) != nil {
 			continue // It says nothing about the function.
 		}
-		hasOtherEntry := slices.ContainsFunc(storedEntries[record.Key], func(entry indexEntry) bool { return !slices.Contains(computed, entry) })
-		if hasOtherEntry || index.checkManifest(record, selectValues(index, computed)) != nil {
-			return record.Key, nil
+		hasOtherEntry := slices.ContainsFunc(sampledEntries[key], func(entry indexEntry) bool {
+			return entry.isStoredAs(getVersion(entry.key)) && !slices.Contains(computed, entry)
+		})
+		if hasOtherEntry || x.checkManifest(record, selectValues(x, computed)) != nil {
+			changed = append(changed, key)
 		}
 	}
-	return "", nil
+	return changed, nil
 }
 
 // selectSample returns the keys of the records at both ends of the index of added, with those entries, and of the
 // first records of its parent or ungrouped table. Values that start with a space, a capital or a non-ASCII letter sort at the ends.
 func selectSample(ctx context.Context, source engine.Source, added indexEntry) (keys []string, entries map[string][]indexEntry, err error) {
-	index, table := added.index, added.index.table
+	index, table := added.index, added.index.table.layout
+	table.omitsValues = true
 	records, err := table.getRecords(ctx, source, read.Scan{
 		Keys: keyrange.ForPrefix(table.getParentPrefix(table.makeKey(added.recordKey)) + table.infix), Limit: functionSampleCount,
 	})

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
@@ -30,6 +31,22 @@ func TestChangedFunctionIsDetectedByRecordWithoutEntry(t *testing.T) {
 	db := ledgertest.OpenDatabase(t)
 	requireSuccess(t, newSchema().changeNameFunction(func(string) string { return "" }).putAgent(t, db, agentKey{Number: 1}, agent{Name: "ada"}))
 	requireError(t, newSchema("name").putAgent(t, db, agentKey{Number: 2}, agent{Name: "ada"}), table.ErrSchemaMismatch)
+}
+
+// Another instance renames the written record between any two reads of the sample.
+func TestConcurrentWriteIsNoChangedFunction(t *testing.T) {
+	for delay := roundTrip / 2; delay < 12*roundTrip; delay += roundTrip {
+		runDeployment(t, 1, func(t *testing.T, d deployment) {
+			s, writer, other, result := newSchema("name"), d.openDatabase(), d.database.OpenInstance().DB, make(chan error, 1)
+			requireSuccess(t, s.putAgent(t, other, firstKey, agent{Name: "ada"}))
+			go func() {
+				result <- getError(commitWrites(t, writer, func(tx *ledger.Tx) { s.agents.InsertRecord(tx, firstKey, agent{Name: "cy"}) }))
+			}()
+			time.Sleep(delay)
+			requireSuccess(t, s.putAgent(t, other, firstKey, agent{Name: "bob"}))
+			requireError(t, <-result, ledger.ErrKeyExists)
+		})
+	}
 }
 
 // The functions differ for one record, which is in the middle of the table and of the index.
