@@ -70,6 +70,16 @@ func OpenGroup(ctx context.Context, db *ledger.DB, name string) (*Group[tuple.Tu
 				return !selectGroup(info)
 			})
 		}
+		if err != nil || group != nil {
+			return err
+		}
+		erased, err := s.listErasedPrefixes(ctx, keys.Start)
+		for _, key := range erased {
+			header, prefix, isGrouped := cutGroup(key)
+			if types := tuple.ListElementTypes(key[len(prefix):]); isGrouped && len(types) == header.ParentLength {
+				group = newUntypedGroup(name, types)
+			}
+		}
 		return err
 	})
 	if err == nil && group == nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -38,12 +39,16 @@ type CollectionInfo struct {
 	KeyTypes     []string
 	ParentLength int
 	Indexes      []IndexInfo
+	// DroppedIndexNames has the indexes that DropIndex has removed from the schema. If it was interrupted, they may still have entries.
+	DroppedIndexNames []string
 }
 
 // InventoryOptions configures ListCollections. The zero value is valid.
 type InventoryOptions struct {
 	// AllParents searches every parent of each group for logs and counters, with one seek for each parent and collection.
 	AllParents bool
+	// AsOf, if set, selects the collections of that time. If one may be missing, the error is ledger.ErrHistoryUnavailable.
+	AsOf ledger.Timestamp
 }
 
 // Inventory is the result of ListCollections.
@@ -61,6 +66,9 @@ const maxSampleSeekCount, maxSearchWidth = 64, 32
 // counters that it finds in the stored keys. It needs no declarations.
 func ListCollections(ctx context.Context, db *ledger.DB, options InventoryOptions) (Inventory, error) {
 	s := newCollectionSearch(db)
+	if options.AsOf != 0 {
+		s.snapshot = read.BuildOptions([]ledger.ReadOption{ledger.AsOf(options.AsOf)}).AsOf
+	}
 	err := s.engine.RunUnboundedOperation(ctx, "list_collections", func(ctx context.Context) error {
 		for _, tag := range []string{counterTag, logTag} {
 			if _, err := s.searchPrefix(ctx, keyrange.TableNamespace+tag, false); err != nil {
@@ -94,6 +102,9 @@ type collectionSearch struct {
 	engine    *engine.Engine
 	found     map[collectionID]CollectionInfo
 	isPartial bool
+	// snapshot is nil for the current state. If includesHistory is set, the search also finds the keys that were deleted before it.
+	snapshot        *read.Snapshot
+	includesHistory bool
 }
 
 type collectionID struct {
@@ -107,6 +118,9 @@ func newCollectionSearch(db *ledger.DB) *collectionSearch {
 
 func (s *collectionSearch) addTables(ctx context.Context) error {
 	c, err := loadCatalog(ctx, s.engine)
+	if err == nil && s.snapshot != nil {
+		c, err = readCatalog(ctx, s.newSession())
+	}
 	if err != nil {
 		return err
 	}
@@ -124,7 +138,11 @@ func (t *storedTable) describeTable(name string) (CollectionInfo, error) {
 	if err != nil || parentLength < 0 || parentLength > len(keyTypes) {
 		return CollectionInfo{}, fmt.Errorf("%w: the catalog has the malformed key type %q for table %q", ledger.ErrCorrupt, t.KeyType, name)
 	}
-	return CollectionInfo{name, KindTable, keyTypes, parentLength, t.describeIndexes()}, nil
+	info := CollectionInfo{Name: name, Kind: KindTable, KeyTypes: keyTypes, ParentLength: parentLength, Indexes: t.describeIndexes()}
+	for _, dropped := range t.Dropped {
+		info.DroppedIndexNames = append(info.DroppedIndexNames, dropped.Name)
+	}
+	return info, nil
 }
 
 // cutElementTypes splits a stored key type or index definition, which starts as "(string, integer) ".
@@ -177,11 +195,54 @@ func getSearchPrefix(key string) string {
 	return key[:min(len(key), len(keyrange.TableNamespace+logTag))]
 }
 
+func (s *collectionSearch) newSession() *read.Session {
+	if s.snapshot == nil {
+		return newCurrentSession(s.engine)
+	}
+	return s.engine.GetReader().NewSnapshotSession(s.snapshot, nil)
+}
+
+// getFirstEntry returns a version of the first of keys, or none.
+func (s *collectionSearch) getFirstEntry(ctx context.Context, session *read.Session, keys keyrange.Range) (first []tree.Entry, err error) {
+	if !s.includesHistory {
+		return session.GetRange(ctx, read.Scan{Keys: keys, Limit: 1})
+	}
+	_, err = s.engine.GetReader().ScanVersions(ctx, keys, s.snapshot.Timestamp, func(version tree.Entry) bool {
+		first = []tree.Entry{version}
+		return false
+	})
+	return first, err
+}
+
+// searchHistory is searchPrefix for all stored versions.
+func (s *collectionSearch) searchHistory(ctx context.Context, prefix string) (err error) {
+	history := collectionSearch{engine: s.engine, found: s.found, includesHistory: true}
+	if history.snapshot, err = openSnapshot(ctx, s.engine, keyrange.ForPrefix(prefix)); err == nil {
+		_, err = history.searchPrefix(ctx, prefix, false)
+	}
+	return err
+}
+
+// listErasedPrefixes returns the prefixes, of streams and parents, that start with prefix and that the history floors record
+// as erased. Nothing else names one whose erasure was interrupted between the removal of its versions and of their copies.
+func (s *collectionSearch) listErasedPrefixes(ctx context.Context, prefix string) (prefixes []string, err error) {
+	partitions := s.engine.GetResolver().Partitions
+	segments, err := partitions.LoadRange(ctx, keyrange.ForPrefix(prefix), partitions.RequireFresh())
+	for _, segment := range segments {
+		for _, floor := range segment.View.HistoryFloors {
+			if floor.IsErasure() && strings.HasPrefix(floor.Keys.Start, prefix) {
+				prefixes = append(prefixes, floor.Keys.Start)
+			}
+		}
+	}
+	return prefixes, err
+}
+
 // seekPrefixes passes the first of keys to visit, and continues after the keys with the prefix that it returns.
 func (s *collectionSearch) seekPrefixes(ctx context.Context, keys keyrange.Range, isSample bool, visit func(key string) (string, error)) (hasMore bool, err error) {
-	session := newCurrentSession(s.engine)
+	session := s.newSession()
 	for seekCount := 0; !keys.IsEmpty(); seekCount++ {
-		first, err := session.GetRange(ctx, read.Scan{Keys: keys, Limit: 1})
+		first, err := s.getFirstEntry(ctx, session, keys)
 		if err != nil || len(first) == 0 {
 			return false, err
 		}

@@ -31,7 +31,7 @@ type UntypedIndex struct {
 
 // OpenCollection returns the collection that has name and kind, or ledger.ErrNotFound. If
 // kind is empty, a table takes precedence. To find a log or counter that few parents
-// of its group use, or none, it searches all parents.
+// of its group use, or none, it searches all parents, and then their history.
 func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) (*UntypedCollection, error) {
 	kinds := []Kind{KindTable, KindLog, KindCounter}
 	if slices.Contains(kinds, kind) {
@@ -51,23 +51,29 @@ func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) 
 	return NewUntypedCollection(info), nil
 }
 
-// findCollection tries the catalog, a sample of the keys and then all keys.
+// findCollection tries the catalog, a sample of the keys, all keys, all versions and then the erased streams.
 func (s *collectionSearch) findCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
 	steps := []func() error{func() error { return s.addTables(ctx) }}
-	addSearch := func(tag, name string, isSample bool) {
+	addSearch := func(prefix string, isSample bool) {
 		steps = append(steps, func() error {
-			_, err := s.searchPrefix(ctx, keyrange.TableNamespace+tag+nameCodec.EncodeKey(name), isSample)
+			_, err := s.searchPrefix(ctx, prefix, isSample)
 			return err
 		})
 	}
+	var prefixes []string
 	switch groupName, _, isGrouped := strings.Cut(name, "/"); {
 	case slices.Equal(kinds, []Kind{KindTable}):
 	case isGrouped:
-		addSearch(groupTag, groupName, true)
-		addSearch(groupTag, groupName, false)
+		prefixes = []string{keyrange.TableNamespace + groupTag + nameCodec.EncodeKey(groupName)}
+		addSearch(prefixes[0], true)
 	default:
-		addSearch(logTag, name, false)
-		addSearch(counterTag, name, false)
+		prefixes = []string{keyrange.TableNamespace + logTag + nameCodec.EncodeKey(name), keyrange.TableNamespace + counterTag + nameCodec.EncodeKey(name)}
+	}
+	for _, prefix := range prefixes {
+		addSearch(prefix, false)
+	}
+	for _, prefix := range prefixes {
+		steps = append(steps, func() error { return s.searchHistory(ctx, prefix) }, func() error { return s.addErasedLogs(ctx, prefix) })
 	}
 	for _, runSearch := range steps {
 		if err := runSearch(); err != nil {
@@ -80,6 +86,17 @@ func (s *collectionSearch) findCollection(ctx context.Context, name string, kind
 		}
 	}
 	return CollectionInfo{}, fmt.Errorf("%w: the database has no collection %q of the kinds %v", ledger.ErrNotFound, name, kinds)
+}
+
+// addErasedLogs adds the logs with prefix that have had a stream erased.
+func (s *collectionSearch) addErasedLogs(ctx context.Context, prefix string) error {
+	erased, err := s.listErasedPrefixes(ctx, prefix)
+	for _, key := range erased {
+		if info, _ := parseCollectionKey(key); info.Kind == KindLog {
+			s.found[collectionID{info.Name, info.Kind}] = info
+		}
+	}
+	return err
 }
 
 // NewUntypedCollection returns the collection that info, from ListCollections, describes. It panics if info is invalid.

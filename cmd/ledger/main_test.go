@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"testing"
 
@@ -30,7 +31,7 @@ func runDataScripts(t *testing.T, environment []string, getStoreURL func(workDir
 			env.Setenv("GORACE", "atexit_sleep_ms=0")
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"expect-status": expectExitStatus, "write-bytes": writeBytesFile},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"expect-status": expectExitStatus, "write-bytes": writeBytesFile, "set-match": setMatchVariable},
 	})
 }
 
@@ -40,6 +41,15 @@ func expectExitStatus(script *testscript.TestScript, _ bool, arguments []string)
 	if exit, isExit := errors.AsType[*exec.ExitError](err); !isExit || strconv.Itoa(exit.ExitCode()) != arguments[0] {
 		script.Fatalf("err=%v, expected exit status %s", err, arguments[0])
 	}
+}
+
+// setMatchVariable implements "set-match VARIABLE PATTERN", which stores the first group of PATTERN in the last stdout.
+func setMatchVariable(script *testscript.TestScript, _ bool, arguments []string) {
+	match := regexp.MustCompile(arguments[1]).FindStringSubmatch(script.ReadFile("stdout"))
+	if match == nil {
+		script.Fatalf("stdout has no match of %q", arguments[1])
+	}
+	script.Setenv(arguments[0], match[1])
 }
 
 // writeBytesFile implements "write-bytes FILE LITERAL", where LITERAL is a Go string literal.

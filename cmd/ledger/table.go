@@ -257,7 +257,7 @@ readable keys. The output is for people and other tools. For a backup, use "ledg
 					}
 					timestamp = snapshot.GetTimestamp()
 				}
-				collections, err := selectCollections(command.Context(), db, names)
+				collections, err := selectCollections(command.Context(), db, names, timestamp)
 				if err != nil {
 					return err
 				}
@@ -277,10 +277,10 @@ readable keys. The output is for people and other tools. For a backup, use "ledg
 	return command
 }
 
-// selectCollections returns the collections with names or, if there are none, all.
-func selectCollections(ctx context.Context, db *ledger.DB, names []string) (collections []*table.UntypedCollection, err error) {
+// selectCollections returns the collections with names or, if there are none, all that existed at timestamp.
+func selectCollections(ctx context.Context, db *ledger.DB, names []string, timestamp ledger.Timestamp) (collections []*table.UntypedCollection, err error) {
 	if len(names) == 0 {
-		inventory, err := table.ListCollections(ctx, db, table.InventoryOptions{AllParents: true})
+		inventory, err := table.ListCollections(ctx, db, table.InventoryOptions{AllParents: true, AsOf: timestamp})
 		for _, info := range inventory.Collections {
 			collections = append(collections, table.NewUntypedCollection(info))
 		}

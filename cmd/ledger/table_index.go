@@ -16,7 +16,8 @@ func newTableDropIndexCommand() *cobra.Command {
 		GroupID: dataGroupID,
 		Short:   "Remove an index, so that releases without it can write the table",
 		Long: `Remove an index and its entries. The records stay. Releases that do not declare the
-index can then write the table again. Those that do can still write, but not read the index.`,
+index can then write the table again. Those that do can still write, but not read the index.
+If it is interrupted, run it again.`,
 		Example:           "  ledger table drop-index orgs/members role --yes",
 		Args:              requireOperands("NAME", "INDEX"),
 		ValidArgsFunction: cobra.NoFileCompletions,
@@ -33,7 +34,8 @@ func dropIndex(command *cobra.Command, db *ledger.DB, tableName, indexName strin
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(collection.Info.Indexes, func(index table.IndexInfo) bool { return index.Name == indexName }) {
+	isStored := slices.ContainsFunc(collection.Info.Indexes, func(index table.IndexInfo) bool { return index.Name == indexName })
+	if !isStored && !slices.Contains(collection.Info.DroppedIndexNames, indexName) {
 		return fmt.Errorf(`table %q has no index named %q; "ledger table list" shows the names`, tableName, indexName)
 	}
 	err = requireConfirmation(command, "dropped", func() (string, error) {
