@@ -30,6 +30,9 @@ func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads 
 	if err := c.exchangeClockReports(ctx, names); err != nil {
 		return err
 	}
+	if err := c.storeClockLag(ctx, names); err != nil {
+		return err
+	}
 	if c.readClocks().source != sourceStore {
 		return nil
 	}
@@ -43,7 +46,7 @@ func (c *Client) PrepareReadClock(ctx context.Context, names Names, readHeads fu
 	if c.readClocks().isDecided {
 		return nil
 	}
-	stored, err := c.LoadClockReports(ctx, names)
+	stored, err := c.loadClockVotes(ctx, names)
 	if c.adoptVerdict(stored); err != nil || c.readClocks().isDecided {
 		return err
 	}
@@ -88,7 +91,7 @@ func (c *Client) narrowTimeBounds(ctx context.Context, names Names) {
 		if reading.source != sourceStore || width <= 2*c.GetRoundTrip() || background.SleepFor(ctx, time.Second-time.Duration(arrival.Nanosecond())) != nil {
 			return
 		}
-		_, _ = c.LoadClockReports(ctx, names) // Only the time of the reply matters.
+		_, _ = c.loadClockVotes(ctx, names) // Only the time of the reply matters.
 	}
 }
 
@@ -98,7 +101,7 @@ func (c *Client) searchStoredTimes(ctx context.Context, names Names, readHeads f
 	if hasWriter, err := c.findWriterAtEarlierTime(ctx, readHeads); err != nil || !hasWriter {
 		return err
 	}
-	stored, err := c.LoadClockReports(ctx, names)
+	stored, err := c.loadClockVotes(ctx, names)
 	reading := c.readClocks()
 	if err == nil && !slices.ContainsFunc(stored.reports, func(report clockReport) bool { return report.matchesSample(reading.clockSample) }) {
 		c.decideClock(reading, reading.source)

@@ -24,7 +24,7 @@ type clockReport struct {
 	offset time.Duration
 	// start and end are times of the earlier of the two clocks.
 	start, end time.Time
-	// isWallClockCorrect is false if the reporter was undecided, and so took its timestamps from the earlier clock.
+	// isWallClockCorrect is a verdict for the wall clock. Without it, the reporter took its timestamps from the earlier clock.
 	isWallClockCorrect bool
 }
 
@@ -34,7 +34,12 @@ func (r clockReport) matchesSample(sample clockSample) bool {
 	return (r.offset-sample.getWallOffset()).Abs() <= clockTolerance && !now.Before(r.start) && now.Before(r.end)
 }
 
-// ClockReports is the content of the object that Names.GetClockReportsName names.
+// outlastsSample reports whether r matches sample, and does so for another half of clockReportLifetime.
+func (r clockReport) outlastsSample(sample clockSample) bool {
+	return r.matchesSample(sample) && r.end.Sub(sample.getEarlierTime()) > clockReportLifetime/2
+}
+
+// ClockReports is a list of stored reports.
 type ClockReports struct {
 	reports []clockReport
 	// laterTime is the later of the reader's two clocks.
@@ -73,7 +78,7 @@ func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports [
 		switch {
 		case !report.matchesSample(reading.clockSample) || report.isWallClockCorrect != added.isWallClockCorrect:
 			reports = append(reports, report)
-		case report.end.Sub(now) > clockReportLifetime/2:
+		case report.outlastsSample(reading.clockSample):
 			return r.reports
 		default:
 			added.start = report.start
@@ -82,12 +87,10 @@ func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports [
 	return append(reports[max(len(reports)+1-maxClockReportCount, 0):], added)
 }
 
-// LoadClockReports reads the reports of the database that has names.
-func (c *Client) LoadClockReports(ctx context.Context, names Names) (ClockReports, error) {
+// loadClockVotes reads the reports that can support a wall clock.
+func (c *Client) loadClockVotes(ctx context.Context, names Names) (ClockReports, error) {
 	reports, err := c.getClockReportsObject(names).ReadItems(ctx)
-	sample, _ := c.sampleClocks()
-	_, later := sample.sortSources()
-	return ClockReports{reports, sample.getTime(later)}, err
+	return ClockReports{reports: reports}, err
 }
 
 func (c *Client) getClockReportsObject(names Names) ListObject[clockReport] {

@@ -18,6 +18,8 @@ type wallClock struct {
 	// firstSearchDone is closed after the first search for the readings of other clocks.
 	firstSearchDone chan struct{}
 	nextCheckUptime atomic.Int64
+	// storedLags is the last result of storeClockLag, or nil.
+	storedLags atomic.Pointer[[]clockReport]
 
 	mutex   sync.Mutex // Guards the fields below.
 	arbiter clockArbiter

@@ -47,6 +47,9 @@ var clockMutations = []Mutation{
 	{"clock-reports-do-not-delay-retention", scenarios, "TestUndecidedClockExpiresNothingEarly", []Edit{
 		{"internal/storeio/clockreports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
+	{"clock-verdict-permits-early-expiry", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
+		{"internal/storeio/clocklags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},
 	}},
