@@ -142,7 +142,11 @@ func TestAddsDoNotQueueBehindWritesInAnotherPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		runners := openRunners(t, partitiontest.CreateStore(t, "b"), 8)
 		failureCount := runAtInterval(300, roundTrip, func(index int) error {
-			return commitWithin(t, runners[index%8], 100, rewriteKeys(nil, "a+", fmt.Sprint("b", index), fmt.Sprint("c", index)))
+			err := commitWithin(t, runners[index%8], 100, rewriteKeys(nil, "a+", fmt.Sprint("b", index), fmt.Sprint("c", index)))
+			if err != nil {
+				t.Logf("index=%d: %v", index, err)
+			}
+			return err
 		})
 		if failureCount > 0 {
 			t.Errorf("failureCount=%d, expected 0", failureCount)

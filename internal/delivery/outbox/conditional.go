@@ -18,7 +18,7 @@ import (
 // SendConditionalCommit posts a Commit that has a Prerequisite. Until it is withdrawn, the attempt's ordinary Commit is not posted.
 func (h CombinedHead) SendConditionalCommit(request *head.Request) delivery.ConditionalCommit {
 	h.service.Telemetry.CountEvent(telemetry.CombineEarly)
-	posting := &Posting{entry: entry{request: request}}
+	posting := &Posting{entry: entry{request: request}, awaitsPrewrite: true}
 	h.service.postToGroup(h.group, posting)
 	return posting
 }
@@ -33,6 +33,7 @@ func (r *route) adoptConditionalCommit(view *delivery.View, p *delivery.Pending)
 	for _, posting := range r.getGroupLocked(view.Load.Group).outbox.postings {
 		if posting.request.Prerequisite.RequestID != 0 && posting.request.Owner.Attempt == p.Request.Owner.Attempt {
 			p.AddCopy()
+			posting.awaitsPrewrite, posting.firstPostedAt = false, time.Now()
 			r.postings[p], p.WasSent, p.PostingLead = posting, true, r.getInterval(policy.PollInterval)
 		}
 	}

@@ -14,7 +14,7 @@ import (
 // delaySampleCount is the count of postings whose median stands for all groups.
 const delaySampleCount = 4
 
-// delaySample is the time for which a write has stayed in an outbox.
+// delaySample is the time for which a write has waited for a combiner.
 type delaySample struct {
 	delay   time.Duration
 	endedAt time.Time
@@ -27,16 +27,27 @@ func (sample delaySample) getRecentDelay() time.Duration {
 	return sample.delay
 }
 
+// getDelayLocked returns for how long p has waited for a running combiner. That excludes a conditional Commit's wait for
+// its own Prewrite, the time without a combiner, and the start of one. Those say nothing about the delay of the next write.
+func (p *Posting) getDelayLocked() time.Duration {
+	if p.awaitsPrewrite {
+		return 0
+	}
+	// Senders that have found no combiner race with a new one for policy.DeliveryTimeout.
+	servedDuration := time.Since(p.group.vacantAt) - p.group.store.GetDelay(policy.DeliveryTimeout)
+	return max(min(time.Since(p.firstPostedAt), servedDuration), 0)
+}
+
 func (p *Posting) recordDelayLocked() {
 	if g := p.group; len(p.request.Writes) > 0 {
 		copy(g.delays[1:], g.delays[:])
-		g.delays[0] = delaySample{time.Since(p.firstPostedAt), time.Now()}
+		g.delays[0] = delaySample{p.getDelayLocked(), time.Now()}
 	}
 }
 
 func (g *group) getLongestWaitLocked() (wait time.Duration) {
 	for _, posting := range g.outbox.postings {
-		wait = max(wait, time.Since(posting.firstPostedAt))
+		wait = max(wait, posting.getDelayLocked())
 	}
 	return wait
 }

@@ -16,6 +16,7 @@ import (
 
 // watchLease reads the lease while postings are waiting, and takes over if it is free or stalled.
 func (g *group) watchLease(ctx context.Context) {
+	isVacant := true
 	for pause := time.Duration(0); g.continueWatching(background.SleepFor(ctx, pause)); {
 		requestedAt := time.Now()
 		stepContext, cancel := context.WithTimeout(overload.WithPriority(ctx, overload.PriorityRead), g.store.GetDelay(policy.CombinerRequestTimeout))
@@ -25,6 +26,9 @@ func (g *group) watchLease(ctx context.Context) {
 			if current.ETag != g.leaseETag || g.leaseSeenAt.IsZero() {
 				g.leaseETag, g.leaseSeenAt = current.ETag, time.Now()
 				g.updateState(func() { g.combinerLag, g.lagReadAt = lease.getLag(), time.Now() })
+			}
+			if isVacant = isVacant && lease.owner == 0; isVacant {
+				g.updateState(func() { g.vacantAt = time.Now() })
 			}
 			isStalled := requestedAt.Sub(g.leaseSeenAt) >= g.getLeaseTimeout()
 			if err = nil; isStalled || lease.owner == 0 && !g.shouldYieldLease() {

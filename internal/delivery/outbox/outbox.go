@@ -47,6 +47,9 @@ type Posting struct {
 	group *group
 	// firstPostedAt precedes PostedAt if the request was posted before.
 	PostedAt, firstPostedAt time.Time
+	// awaitsPrewrite marks a conditional Commit whose Prewrite has no result yet. firstPostedAt
+	// then becomes the time of that result. Service.mutex guards it.
+	awaitsPrewrite bool
 	// repostCount counts the earlier postings of the request that were lost, and raceCount the rounds in which the
 	// route has also declined it. Both belong to the route.
 	repostCount, raceCount int

@@ -73,6 +73,8 @@ type group struct {
 	lagReadAt   time.Time
 	// unservedAt is when an instance that declines the role last found no combiner.
 	unservedAt time.Time
+	// vacantAt is when the lease was last free, unless a combiner had released it while postings were waiting.
+	vacantAt time.Time
 	// stalledAt is when a route last gave up waiting for the combiner. Its PUT then moves the head to another group.
 	stalledAt time.Time
 }

@@ -45,6 +45,6 @@ var storeMutations = []Mutation{
 		{"internal/delivery/outbox/groups.go", `h.Load.ClaimedAt < r.startTime`, `false`},
 	}},
 	{"sender-ignores-late-posting", scenarios, "TestCommitBehindLatePostingIsRefusedBeforeItsPrewrite", []Edit{
-		{"internal/delivery/outbox/delay.go", `time.Since(posting.firstPostedAt)`, `0 * time.Since(posting.firstPostedAt)`},
+		{"internal/delivery/outbox/delay.go", `posting.getDelayLocked()`, `0 * posting.getDelayLocked()`},
 	}},
 }
