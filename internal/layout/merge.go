@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -49,14 +50,14 @@ func (c *Conditions) IsIdle(h *head.Head) bool {
 // DecideMerge judges the boundary between two complete, adjacent heads.
 func (c *Conditions) DecideMerge(lower, upper *head.Head) MergeReason {
 	rate := c.getRecentRate(lower) + c.getRecentRate(upper)
-	if c.hasFlushBacklog(lower) || c.hasFlushBacklog(upper) || rate > maxMergedRatio*c.Settings.TargetDemand {
+	if c.hasFlushBacklog(lower) || c.hasFlushBacklog(upper) {
 		return NoMerge
 	}
 	operations, dividedCount := sampleNeighbors(lower, upper, rate)
-	switch {
-	case c.isBoundaryLoss(lower, upper, workload{operations, c.listRangeReads(lower.Keys.ExtendRange(upper.Keys), rate)}, dividedCount):
+	switch isRateLow := rate <= maxMergedRatio*c.Settings.TargetDemand; {
+	case isRateLow && c.isBoundaryLoss(lower, upper, workload{operations, c.listRangeReads(lower.Keys.ExtendRange(upper.Keys), rate)}, dividedCount):
 		return MergeForLatency
-	case c.HasOwners && c.isSteady(lower) && c.isSteady(upper) && c.savesPuts(c.GetPeakDemand(lower), c.GetPeakDemand(upper)):
+	case isRateLow && c.HasOwners && c.isSteady(lower) && c.isSteady(upper) && c.savesPuts(c.GetPeakDemand(lower), c.GetPeakDemand(upper)):
 		return MergeForCost
 	case len(operations) < minEvidenceCount && rate*c.Settings.SplitWindow.Seconds() >= minEvidenceCount:
 		return NeedsSample
@@ -64,12 +65,29 @@ func (c *Conditions) DecideMerge(lower, upper *head.Head) MergeReason {
 	return NoMerge
 }
 
-// getRecentRate returns the requests per second of h, also if its window has just begun.
+// getRecentRate returns the requests per second of h, also if its window has just begun, as those of
+// a busy head always have. PeakDemand is only an upper bound: it includes the bursts of the last minutes.
 func (c *Conditions) getRecentRate(h *head.Head) float64 {
 	if c.getTimeSince(h.Load.StartedAt) < c.Settings.SplitWindow {
-		return max(float64(h.Load.PeakDemand), c.getWindowRate(h, c.Settings.SplitWindow))
+		return max(min(float64(h.Load.PeakDemand), c.getSampleRate(h)), c.getWindowRate(h, c.Settings.SplitWindow))
 	}
 	return c.getWindowRate(h, 0)
+}
+
+// getSampleRate returns the transactions per second in the newest part of the sample of h that
+// has SplitWindow and minEvidenceCount transactions, or else in all of it. It returns +Inf if the sample has no duration.
+func (c *Conditions) getSampleRate(h *head.Head) float64 {
+	rate, transactions := math.Inf(1), sampleTransactions(h)
+	for index, sampled := range transactions {
+		seconds := float64(transactions[0].timestamp-sampled.timestamp) * time.Microsecond.Seconds()
+		if seconds > 0 {
+			rate = float64(index) / seconds
+		}
+		if seconds >= c.Settings.SplitWindow.Seconds() && index >= minEvidenceCount {
+			break
+		}
+	}
+	return rate
 }
 
 // FitsOneHead reports whether owned heads whose peak demands sum to demand may merge for cost.

@@ -89,15 +89,15 @@ func TestOnlyOwnerTakesOverMerge(t *testing.T) {
 }
 
 // runLoadInBothModes calls run with a function that commits 100 times per second on 4 instances.
-func runLoadInBothModes(t *testing.T, boundaries []string, targetDemand float64, run func(c *cluster, commitFor func(time.Duration, func(index int) closure))) {
+func runLoadInBothModes(t *testing.T, boundaries []string, run func(c *cluster, commitFor func(time.Duration, func(index int) closure))) {
 	for _, hasOwners := range []bool{false, true} {
 		t.Run(fmt.Sprint("hasOwners=", hasOwners), func(t *testing.T) {
 			runScenario(t, boundaries, func(c *cluster) {
 				var members []*member
 				if hasOwners {
-					members = c.openFleet(4, withOwnerLayout(targetDemand)).members
+					members = c.openFleet(4, withOwnerLayout(60)).members
 				} else {
-					for _, opened := range c.openInstances(4, withCombining, withOwnerLayout(targetDemand)) {
+					for _, opened := range c.openInstances(4, withCombining, withOwnerLayout(60)) {
 						members = append(members, &member{instance: opened})
 					}
 				}
@@ -110,7 +110,7 @@ func runLoadInBothModes(t *testing.T, boundaries []string, targetDemand float64,
 }
 
 func TestBoundaryThroughEveryTransactionIsMergedAway(t *testing.T) {
-	runLoadInBothModes(t, []string{"b"}, 150, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
+	runLoadInBothModes(t, []string{"b"}, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
 		const commitCount = 1000
 		commitFor(10*time.Second, func(int) closure {
 			return joinClosures(appendValue("a/", "event"), appendValue("b/", "event"))
@@ -123,7 +123,7 @@ func TestBoundaryThroughEveryTransactionIsMergedAway(t *testing.T) {
 
 // The random idempotency record is the lowest key of each commit, and the rate is above the threshold of a split.
 func TestBusyTenantWithIdempotencyKeysStaysInOnePartition(t *testing.T) {
-	runLoadInBothModes(t, nil, 60, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
+	runLoadInBothModes(t, nil, func(c *cluster, commitFor func(time.Duration, func(int) closure)) {
 		commitFor(4*time.Second, func(index int) closure {
 			id := fmt.Sprintf("%04d", index*7919%10007)
 			return joinClosures(insertValue("acme/idempotency/"+id, "1"), appendValue("acme/log/", "event"), insertValue("acme/record/"+id, "1"))
