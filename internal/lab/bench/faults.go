@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
+	"fmt"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
@@ -37,7 +39,7 @@ func (d *driver) startFaults(ctx context.Context) {
 			})
 		}
 		if phase.HasOwnerKill {
-			d.startTicker(ctx, max(start-time.Second, 0), 0, func(ctx context.Context, _ arrival) { d.killBusiestOwner(ctx, d.startTime.Add(start)) })
+			d.startTicker(ctx, max(start-time.Second, 0), 0, func(ctx context.Context, _ arrival) { d.killBusiestOwner(ctx, index, d.startTime.Add(start)) })
 		}
 		rolledCount := d.countInstances(phase.RollPercent)
 		for slotIndex := range d.pool.slots {
@@ -69,6 +71,8 @@ func (d *driver) startFaults(ctx context.Context) {
 	}
 }
 
+const ownerCheckInterval = 250 * time.Millisecond
+
 // ownerCheckOperation sets Response.IsOwner if the instance owns the head of Key.
 type ownerCheckOperation struct{ Key string }
 
@@ -86,11 +90,19 @@ func (o ownerCheckOperation) executeOperation(ctx context.Context, s *server, re
 	return err
 }
 
-// killBusiestOwner kills the present owner of the busiest org's pointers, if it runs on this machine.
-// It waits until killAt, so that no machine finds the successor.
-func (d *driver) killBusiestOwner(ctx context.Context, killAt time.Time) {
+// killBusiestOwner kills the owner of the busiest org's pointers at killAt, if it runs on this machine. While the head
+// moves, no instance or two may report that they own it. So each is asked until killAt, and the first claim in the store wins.
+func (d *driver) killBusiestOwner(ctx context.Context, phaseIndex int, killAt time.Time) {
+	claimName := d.getMessageName(fmt.Sprintf("kill-owner-%d-%d", d.epoch, phaseIndex), 0)
 	d.pool.killSlots(func(m *member) bool {
-		response, _ := m.sendRequest(ctx, Request{Operation: ownerCheckOperation{dataset.GetPointerKey(0, 0)}, Timeout: defaultTimeout})
-		return response.IsOwner && sleepFor(ctx, time.Until(killAt))
+		for {
+			response, _ := m.sendRequest(ctx, Request{Operation: ownerCheckOperation{dataset.GetPointerKey(0, 0)}, Timeout: defaultTimeout})
+			if response.IsOwner {
+				return createObject(ctx, d.platform.store, claimName, []byte(rand.Text())) == nil && sleepFor(ctx, time.Until(killAt))
+			}
+			if time.Until(killAt) < ownerCheckInterval || !sleepFor(ctx, ownerCheckInterval) {
+				return false
+			}
+		}
 	})
 }
