@@ -125,7 +125,7 @@ func TestInsertsStayWithTheParentThatTheyRead(t *testing.T) {
 }
 
 func TestAscendingKeysStopSplittingAtAnyReorderingDelay(t *testing.T) {
-	for delay, maxCount := range map[time.Duration]int{300 * time.Millisecond: 1, 2 * time.Second: MaxPieceCount} {
+	for delay, maxCount := range map[time.Duration]int{300 * time.Millisecond: 1, 2 * time.Second: 20} {
 		runInBothModes(t, func(d *database) {
 			drawKey := func() []string {
 				return []string{fmt.Sprintf("k%016x", d.WallTime+d.random.Uint64N(uint64(delay.Microseconds()))) + d.drawID()}

@@ -18,7 +18,7 @@ func TestPublishInPeerCutCostsFewSmallRequests(t *testing.T) {
 	cut := result.Phases[1]
 	requireAllAnswered(t, cut.Operations)
 	for name, cost := range map[string]struct{ total, limit float64 }{
-		"requests":       {cut.Totals["store_gets"] + cut.Totals["store_puts"], 35},
+		"requests":       {cut.Totals["store_gets"] + cut.Totals["store_puts"], 30},
 		"PUTs":           {cut.Totals["store_puts"], 6},
 		"bytes":          {cut.Totals["store_bytes_out"], 120e3},
 		"head downloads": {float64(cut.Counters["cache.lookups:head_miss"]), 0.5},

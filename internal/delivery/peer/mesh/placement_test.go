@@ -219,8 +219,8 @@ func TestReturningZoneTakesNoHeadBack(t *testing.T) {
 		}
 		t.Log(f.waitForRoster(members, 15*time.Second))
 		time.Sleep(5 * time.Second)
-		if count := f.sumCounter("peer.health:unreachable") - failureCount; count > 15 {
-			t.Errorf("%d of 50 connections failed after the return, expected about 0", count)
+		if count := f.sumCounter("peer.health:unreachable") - failureCount; count != 0 {
+			t.Errorf("%d connections failed after the return, expected 0", count)
 		}
 		if owners := f.waitForAssignment(members, headCount, 2*time.Second); !slices.Equal(owners, expected) {
 			t.Errorf("owners=%v, expected %v", owners, expected)
