@@ -45,6 +45,8 @@ type flushPause struct {
 	// minRevision is a bound for the next PUT. A merge takes the higher of two watermarks, and
 	// would otherwise abort the running attempts of the head with the lower revision.
 	minRevision uint64
+	// ended is closed when the instance resumes the flushes, at the latest at deadline.
+	ended chan struct{}
 }
 
 func (p flushPause) appliesTo(h *head.Head) bool {
@@ -94,22 +96,42 @@ func (m *Manager) isOwner(start string) bool {
 // pauseFlushes starts a flushPause of view's head, unless that has one. It returns the function that ends the pause early, or nil.
 func (m *Manager) pauseFlushes(view *View, minRevision uint64) (resumeFlushes func()) {
 	timeout := m.Store.GetDelay(policy.FlushPauseTimeout)
-	pause := flushPause{view.Keys, time.Now().Add(timeout), minRevision}
+	pause := flushPause{view.Keys, time.Now().Add(timeout), minRevision, make(chan struct{})}
 	m.layout.mutex.Lock()
 	defer m.layout.mutex.Unlock()
 	if m.layout.pauses[pause.keys.Start].appliesTo(view.Head) {
 		return nil
 	}
 	m.layout.pauses[pause.keys.Start] = pause
-	resumeFlushes = func() {
+	resumeFlushes = sync.OnceFunc(func() {
+		close(pause.ended)
 		m.layout.mutex.Lock()
 		defer m.layout.mutex.Unlock()
 		if m.layout.pauses[pause.keys.Start] == pause {
 			delete(m.layout.pauses, pause.keys.Start)
 		}
-	}
+	})
 	time.AfterFunc(timeout, resumeFlushes)
 	return resumeFlushes
+}
+
+// WaitForLayoutChange delays a planned move. The next owner would have neither the pause nor the
+// prepared merge, and the writes that wait for a frozen head would wait for the handover too.
+func (h routeHost) WaitForLayoutChange(ctx context.Context, headHash uint64) {
+	var ended <-chan struct{}
+	h.layout.mutex.Lock()
+	for start, pause := range h.layout.pauses {
+		if peer.HashHead(start) == headHash {
+			ended = pause.ended
+		}
+	}
+	h.layout.mutex.Unlock()
+	if ended != nil {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // waitForLastFlush returns a view after the last flush of a paused head, or nil if its range has changed.

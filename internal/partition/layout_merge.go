@@ -126,7 +126,7 @@ func (m *Manager) mergeOwnedHead(ctx context.Context, lower, view *View, demand 
 		return nil
 	}
 	view, err := m.waitForLastFlush(ctx, view)
-	if view == nil {
+	if view == nil || !m.isOwner(start) { // A move that was prepared before the pause has not waited for it.
 		return err
 	}
 	if lower, err = m.LoadHeadByStart(ctx, lower.Keys.Start); err != nil || !lower.IsActive() || lower.Keys.End != start {

@@ -6,6 +6,8 @@ import "time"
 const (
 	// FlushPauseTimeout bounds the time for which an owner postpones the flushes of a head for a split or a merge.
 	FlushPauseTimeout = Timeout(4 * time.Second)
+	// MovePreparationTimeout bounds the time for which an owner delays a planned move of a head that it is splitting or merging.
+	MovePreparationTimeout = Timeout(time.Second)
 	// RerouteDelay is how long the owner of a new head waits for more requests before its first PUT.
 	RerouteDelay = Interval(4 * time.Millisecond)
 	// OwnerLossTimeout is how long an instance in peer mode has no owner before it lays out heads for racing writers.

@@ -28,6 +28,15 @@ const maxHandedOverNodeCount = 64
 
 // prepareMove implements mesh.MovePreparer.
 func (s *Service) prepareMove(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
+	s.sendCachedNodes(ctx, unit, destination)
+	if unit.ID == unit.Head {
+		s.host.WaitForLayoutChange(ctx, unit.Head)
+	}
+}
+
+func (s *Service) sendCachedNodes(ctx context.Context, unit placement.Unit, destination mesh.MemberID) {
+	ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.PlanInterval)))
+	defer cancel()
 	start, isFound := s.sliceMaps.findStart(unit.Head)
 	if !isFound {
 		return

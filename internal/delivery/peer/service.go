@@ -78,6 +78,8 @@ type Host interface {
 	HastenResolves(view *delivery.View, intents []head.Intent) []head.Status
 	// NoticeReply reports a view from a peer, and the final statuses of some of its intents.
 	NoticeReply(view *delivery.View, statuses []head.Status)
+	// WaitForLayoutChange returns once the head with headHash is no longer reserved for a split or a merge, or ctx ends.
+	WaitForLayoutChange(ctx context.Context, headHash uint64)
 }
 
 // Service is one instance as a caller and as an owner.

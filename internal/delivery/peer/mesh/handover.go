@@ -14,7 +14,8 @@ import (
 // A unit of a healthy member moves in three steps: its source fills the caches of its destination, the destination gets
 // the new assignment, and then the source does. A member that closes has its units moved in that way before it refuses calls.
 
-// MovePreparer fills the caches of destination for a unit that this instance serves. It returns by the end of ctx.
+// MovePreparer fills the caches of destination for a unit that this instance serves, and
+// waits for work that the move would interrupt. It returns by the end of ctx.
 type MovePreparer func(ctx context.Context, unit placement.Unit, destination MemberID)
 
 // HandleMoves registers prepare. It must precede Start.
@@ -35,7 +36,7 @@ func (m *Mesh) publishAssignment(ctx context.Context, next *placement.Assignment
 		})
 	}
 	if !slices.ContainsFunc(sources, func(unit placement.Unit) bool { return m.getHealth(unit.Member) != placement.Healthy }) {
-		sendAssignment(sources, controlPrepareMoves, m.store.GetDelay(policy.Timeout(policy.PlanInterval)))
+		sendAssignment(sources, controlPrepareMoves, m.store.GetDelay(policy.MovePreparationTimeout))
 	}
 	sendAssignment(destinations, controlInstallAssignment, m.getPingTimeout())
 	m.installAssignment(next)
