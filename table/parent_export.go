@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // ExportOptions configure Group.ExportParent. The zero value is valid.
@@ -182,6 +183,8 @@ type parentRecord struct {
 	// indexValues has the encoded values of a table's record in each of indexes.
 	indexes     []indexIdentity
 	indexValues [][]string
+	// origin is set for an idempotency record that is copied.
+	origin txn.Origin
 	// replacedTimestamp is, in a change, the result of getValueTimestamp for the version that it was compared with.
 	replacedTimestamp uint64
 }
@@ -231,14 +234,17 @@ func (s *parentSnapshot) requireValue(ctx context.Context, selected keyrange.Set
 	return fmt.Errorf("%w: parent %v had nothing to %s at timestamp %d (%s)", ledger.ErrNotFound, describeKey(s.parent.key), operation, timestamp, timestamp.GetTime().UTC().Format(time.RFC3339))
 }
 
-// visitRecords passes the values in keys, except manifests, to visit.
+// visitRecords passes the values in keys, except manifests and origins, to visit.
 func (s *parentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, visit func(parentRecord) error) error {
 	var pending tree.Entry
-	visitPending := func(encodedManifest string) error {
-		if pending.Key == "" {
+	visitPending := func(encodedManifest, nextKey string) error {
+		if pending.Key == "" || s.parent.isOriginKey(pending.Key) {
 			return nil
 		}
 		record, err := s.addIndexValues(ctx, pending, encodedManifest)
+		if err == nil && strings.HasPrefix(pending.Key[len(s.parent.prefix):], idempotencyTag) {
+			record.origin, err = s.loadOrigin(ctx, &pending, nextKey, s.scanOptions.AsOf.Timestamp)
+		}
 		if pending.Key = ""; err != nil {
 			return err
 		}
@@ -248,16 +254,16 @@ func (s *parentSnapshot) visitRecords(ctx context.Context, keys keyrange.Range, 
 		return s.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: keys}, s.scanOptions, visit)
 	}, func(entry tree.Entry) (bool, error) {
 		if isManifest, err := s.finder.isManifestKey(entry.Key); isManifest || err != nil {
-			return true, cmp.Or(err, visitPending(entry.Value))
+			return true, cmp.Or(err, visitPending(entry.Value, entry.Key))
 		}
-		err := visitPending("")
+		err := visitPending("", entry.Key)
 		pending = entry
 		return true, err
 	})
 	if err != nil {
 		return err
 	}
-	return visitPending("")
+	return visitPending("", "")
 }
 
 // addIndexValues returns entry with its values in the indexes that have been complete since the snapshot.

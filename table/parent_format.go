@@ -105,7 +105,7 @@ func (e *parentEncoder) writeRecord(record parentRecord) error {
 	case isIdempotencyRecord && txn.IsRefusalValue(record.Value):
 		return nil // It concerns only the calls to this database.
 	case isIdempotencyRecord:
-		line.IdempotencyKey = formatTuple(tuple.Tuple{key})
+		line.IdempotencyKey, line.Indexes = formatTuple(tuple.Tuple{key}), formatOrigin(record.origin)
 	default:
 		if err := e.beginCollection(&record); err != nil {
 			return err

@@ -40,10 +40,14 @@ func (j *parentRestore) visitDeletedRecords(ctx context.Context, visit func(pare
 	isDeleted := false
 	addVersion := func(version tree.Entry) (_ bool, err error) {
 		if isDeleted && version.Key != commit.Key {
-			commit, isDeleted, err = tree.Entry{}, false, visit(parentRecord{Entry: commit})
+			record := parentRecord{Entry: commit}
+			if record.origin, err = j.loadOrigin(ctx, &commit, version.Key, j.currentTimestamp); err != nil {
+				return false, err
+			}
+			commit, isDeleted, err = tree.Entry{}, false, visit(record)
 		}
 		switch {
-		case read.HasValue(&version) && txn.IsRefusalValue(version.Value):
+		case j.parent.isOriginKey(version.Key), read.HasValue(&version) && txn.IsRefusalValue(version.Value):
 		case read.HasValue(&version):
 			commit, isDeleted = version, false
 		case version.Key == commit.Key && j.isLaterDeletion(&version):

@@ -100,6 +100,9 @@ func (p *parentParser) parseRecord(line *parentLine) (err error) {
 	case record.Key <= p.lastKey:
 		return newInputError("the key is repeated or out of order; records must ascend as in an export")
 	case line.Key == nil:
+		if record.origin, err = p.parseOrigin(line); err != nil {
+			return err
+		}
 	case p.collection.Kind == KindCounter:
 		if _, err := strconv.ParseInt(record.Value, 10, 64); err != nil {
 			return newInputError("the value %.40q of a counter is not a decimal 64-bit integer", record.Value)

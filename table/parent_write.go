@@ -353,6 +353,9 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 		} else {
 			state.addRecordWrite(change.table.tableDeclaration, write, true)
 		}
+		if change.origin.Timestamp != 0 {
+			state.Transaction.AddWrite(transfer.NewWrite(&tree.Entry{Key: change.Key + txn.OriginSuffix, Value: txn.EncodeOrigin(change.origin)}))
+		}
 	}
 	return nil
 }

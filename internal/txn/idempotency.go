@@ -258,7 +258,7 @@ func (c *call) findReplay(ctx context.Context, outcome error) (Commit, error) {
 				return Commit{}, err
 			}
 		}
-		return Commit{Timestamp: entry.Timestamp, Transaction: entry.Transaction, IsReplay: true, Result: stored.result}, nil
+		return c.loadReplay(ctx, &entry, stored.result)
 	}
 	if state.isRecordCondition(outcome) {
 		return Commit{}, &retryError{cause: telemetry.RetryStaleRead}
