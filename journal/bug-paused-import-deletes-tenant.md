@@ -28,3 +28,7 @@ A parent that changes during the check is checked twice. A process of fa7faaa ne
 
 **Limit.** A process that is paused before it calls the library is indistinguishable from one that was started later. If the first read stalls, only the
 instance's clock shows that a claim is later than the call, as for [a removal](bug-stalled-removal.md). A clock that is behind then causes a needless refusal, and one that is ahead hides the repetition.
+
+**Why the random tests missed it.** Their clients repeated a call only after it had returned. The simulation and `ledger audit` now stall an import, restore or deletion before
+a commit point, repeat it, write the tenant, and resume the first call. On fa7faaa that fails 8 of the 20 seeds of `TestTenants`, and 4 of 9 rounds of an audit of 30 s.
+With the fix, 300 further seeds passed.

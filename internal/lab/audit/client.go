@@ -31,6 +31,7 @@ var (
 type client struct {
 	db    *ledger.DB
 	store objectstore.Store
+	*tenantClient
 }
 
 func createDatabase(ctx context.Context, store objectstore.Store, boundaries []string) error {
@@ -154,6 +155,8 @@ func (c client) callDatabase(ctx context.Context, request *Request, response *Re
 		} else {
 			response.Listing, err = collectAll(c.db.ScanHistory(ctx, key, historyQuery), convertEntry)
 		}
+	case kindWriteTenant, kindReadTenant, kindImportTenant, kindRestoreTenant, kindDeleteTenant, kindResumeCall:
+		return c.executeTenantRequest(ctx, c.db, request, response)
 	case kindCollectGarbage:
 		_, err = admin.CollectGarbage(ctx, c.db, admin.GCOptions{})
 	case kindVerify:

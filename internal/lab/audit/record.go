@@ -110,6 +110,8 @@ type Request struct {
 	MaxStaleness          time.Duration    `json:",omitzero"`
 	// KnownValue is the value of the first key during which a wait continues.
 	KnownValue string `json:",omitzero"`
+	// StalledFlipNumber, if set, is the commit of an operation on a tenant that waits for kindResumeCall.
+	StalledFlipNumber int `json:",omitzero"`
 
 	Writes         []Write `json:",omitzero"`
 	FailsInClosure bool    `json:",omitzero"`

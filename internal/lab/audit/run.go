@@ -48,7 +48,7 @@ type Options struct {
 type run struct {
 	Options
 	cluster    *storecluster.Cluster
-	processes  [processCount]atomic.Pointer[process]
+	processes  [totalProcessCount]atomic.Pointer[process]
 	generator  generator
 	startTime  time.Time
 	lastCallID atomic.Int64
@@ -143,6 +143,7 @@ func (r *run) runLoad(ctx context.Context) error {
 		group.Go(func() error { return r.injectCutsOfAllPeers(loadContext) })
 	}
 	group.Go(func() error { return r.injectStorageFaults(ctx, loadContext) })
+	group.Go(func() error { return r.runTenantRounds(ctx, loadContext) })
 	group.Go(func() error {
 		r.overwriteAppendedKeys(loadContext)
 		return nil
@@ -192,7 +193,7 @@ func (r *run) restartProcess(ctx context.Context, index int, createsDatabase boo
 }
 
 func (r *run) killProcesses() {
-	for index := range processCount {
+	for index := range totalProcessCount {
 		r.killProcess(r.processes[index].Load())
 	}
 }

@@ -149,10 +149,12 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 	store.clockOffset.Store(int64(settings.StoreClockOffset))
 	var clockOffset atomic.Int64
 	var lag outage
+	var tenantCalls tenantClient
 	options := []ledger.Option{
 		ledger.WithLogger(slog.New(slog.DiscardHandler)),
 		// This uses a private API: the operating system has no wall clock per process.
 		func(c *config.Config) {
+			c.BeforeFlip = tenantCalls.waitWhileStalled
 			c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 			c.MeasureLag = func(ctx context.Context, interval time.Duration) time.Duration {
 				added := min(max(lag.getRemainingTime(), 0), injectedLag)
@@ -198,7 +200,7 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 			return err
 		case message.Request != nil:
 			go func() {
-				_ = encoder.Encode(client{db, store}.executeRequest(ctx, message.Request)) // It fails only if the parent has exited.
+				_ = encoder.Encode(client{db, store, &tenantCalls}.executeRequest(ctx, message.Request)) // It fails only if the parent has exited.
 			}()
 		case message.StoreCutDuration != 0:
 			store.setDuration(message.StoreCutDuration)

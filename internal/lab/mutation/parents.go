@@ -1,5 +1,7 @@
 package mutation
 
+var ignoreLaterClaim = []Edit{{"table/parent_claim.go", `!isAvailable && !c.isOwnVersion(&newest)`, `!isAvailable && false`}}
+
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
 	{"deletion-of-parent-covers-other-group", removalTests, "TestDeleteParentSparesGroupOfSameName", []Edit{
@@ -8,9 +10,9 @@ var parentMutations = []Mutation{
 	{"undo-reverts-other-writers", removalTests, "TestRefusedRestoreAndImportAreUndone", []Edit{
 		{"table/parent_restore.go", `|| j.isUndo && !j.claim.isOwnVersion(&version)`, ``},
 	}},
-	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", []Edit{
-		{"table/parent_claim.go", `!isAvailable && !c.isOwnVersion(&newest)`, `!isAvailable && false`},
-	}},
+	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", ignoreLaterClaim},
+	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreLaterClaim},
+	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreLaterClaim},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
 		{"table/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
 	}},
@@ -36,7 +38,7 @@ var parentMutations = []Mutation{
 		{"table/parent_restore.go", `len(gaps) > 0`, `len(gaps) < 0`},
 	}},
 	{"restore-accepts-unchanged-holder", removalTests, "TestRestoreBelowIndexBuildNeedsDeclarationAndNoDuplicate", []Edit{
-		{"table/parent_dependencies.go", `node.change.Key == ""`, `false`},
+		{"table/parent_dependencies.go", `return node.conflict`, `node.change.Key = key`},
 	}},
 	{"restore-divides-cycle-of-holders", removalTests, "TestRestoreUndoesRotationOfUniqueValues", []Edit{
 		{"table/parent_dependencies.go", `} else if !holder.isListed {`, `} else if false {`},

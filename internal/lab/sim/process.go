@@ -126,6 +126,7 @@ func (p *process) getRandom() uint64 {
 
 // delayFlip may suspend an attempt between its prewrites and its commit point.
 func (p *process) delayFlip(ctx context.Context) error {
+	waitWhileStalled(ctx)
 	s, r := p.simulation, workload.NewRandom(p.seed, p.getRandom())
 	s.mutex.Lock()
 	isDelayed := s.isInjectingFaults && s.drawFaultLocked(r, s.faults.flipDelayRate, "flip_delay")

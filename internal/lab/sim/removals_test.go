@@ -26,7 +26,7 @@ func TestRemovals(t *testing.T) {
 // It runs a third of the seeds.
 func TestTenants(t *testing.T) {
 	runRemovalSeeds(t, baseTenantSeed, 3, "tenant/write", "tenant/erase_record", "tenant/erase_history", "tenant/delete_parent", "tenant/erase_parent",
-		"tenant/restore", "tenant/import", "tenant/expired", "tenant/uniqueness_error")
+		"tenant/restore", "tenant/import", "tenant/expired", "tenant/uniqueness_error", "tenant/resumed_call")
 }
 
 // TestLifecycle is TestTenants beside exports, increments, restores, feeds, waits and a wrong store clock.

@@ -47,6 +47,8 @@ type tenantClient struct {
 	values       map[int][]string
 	erasedValues []string
 	hasFailed    bool
+	// resumeCall is set while a call is stalled.
+	resumeCall func()
 }
 
 const sessionNumber = -1
@@ -89,6 +91,7 @@ func (c *tenantClient) runCalls() {
 		} else {
 			c.runStep(workload.DrawElement(r, c.writeMembers, c.writeMembers, c.writeMembers, c.eraseMember, c.eraseMember, c.deleteParent, c.eraseParent, c.restoreParent, c.restoreParent, c.importParent))
 		}
+		c.writeAndResumeCall()
 		c.checkState()
 	}
 }
@@ -131,7 +134,7 @@ func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.D
 		c.countEvent(name)
 	}
 	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
-	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome), err
+	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || errors.Is(err, table.ErrParentChanged), err
 }
 
 func (c *tenantClient) drawSecret(number int) string {
@@ -237,7 +240,9 @@ func (c *tenantClient) eraseMember() {
 
 func (c *tenantClient) deleteParent() {
 	c.markPartialStep(memberState{})
-	c.repeatCall("delete_parent", func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) })
+	call := func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) }
+	c.startStalledCall("delete_parent", call)
+	c.repeatCall("delete_parent", call)
 	c.members, c.sessionToken = memberState{}, ""
 }
 
@@ -297,9 +302,13 @@ func (c *tenantClient) importParent() {
 // replaceMembers runs a restore or an import. If another tenant takes a value meanwhile, some of its transactions may
 // have committed, or may still do so. An erasure then leads back to a known state.
 func (c *tenantClient) replaceMembers(name string, expected memberState, call func(context.Context, *ledger.DB) error) {
-	if c.markPartialStep(expected); c.repeatCall(name, call) {
+	c.markPartialStep(expected)
+	if c.startStalledCall(name, call); c.repeatCall(name, call) {
 		c.members = expected
 	} else {
+		if c.resumeCall != nil {
+			c.resumeCall()
+		}
 		time.Sleep(time.Minute)
 		c.eraseParent()
 	}

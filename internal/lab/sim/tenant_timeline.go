@@ -21,6 +21,8 @@ type tenantStep struct {
 	before, after      tenantState
 	// partialTarget is set if the step may take several transactions, and has the members that those write.
 	partialTarget memberState
+	// retainedMembers has the members that none of those transactions may delete.
+	retainedMembers memberState
 }
 
 // observation is what a call has seen of all tenants, by name.
@@ -50,6 +52,11 @@ func (o *observation) matchesStep(tenant string, step *tenantStep) bool {
 	if step.partialTarget == nil {
 		return o.matchesState(tenant, step.before)
 	}
+	for number := range step.retainedMembers {
+		if _, exists := o.members[tenant][number]; !exists {
+			return false
+		}
+	}
 	for number, member := range o.members[tenant] {
 		if member != step.before.members[number] && member != step.partialTarget[number] {
 			return false
@@ -71,9 +78,11 @@ func (c *tenantClient) runStep(operation func()) {
 
 // markPartialStep declares that the current step may take several transactions, unless that is known.
 func (c *tenantClient) markPartialStep(target memberState) {
-	if step := c.steps[len(c.steps)-1]; step.partialTarget == nil {
-		step.partialTarget = maps.Clone(target)
+	step := c.steps[len(c.steps)-1]
+	if step.partialTarget == nil {
+		step.partialTarget, step.retainedMembers = maps.Clone(target), maps.Clone(step.before.members)
 	}
+	maps.DeleteFunc(step.retainedMembers, func(number int, _ tenantMember) bool { return target[number] == tenantMember{} })
 }
 
 // checkObservation requires that the tenant had the observed state at some time during the call.
