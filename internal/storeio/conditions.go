@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -16,7 +17,7 @@ import (
 // probeName is the object on which conditional writes are tested.
 const probeName = "probe"
 
-// ProbeFalseConditions returns ErrUnsafeStore if the store accepts a PUT whose
+// ProbeFalseConditions returns ErrUnsafeStore if an endpoint of the store accepts a PUT whose
 // condition is false. Once the probe object exists, that takes one round trip.
 //
 // Only objectstore.ErrPreconditionFailed is a pass. After any error, such as the
@@ -62,6 +63,7 @@ func (c *Client) RequireVerifiedStore(ctx context.Context) error {
 func (c *Client) sendFalseConditions(ctx context.Context) error {
 	const wrongETag = `"00000000000000000000000000000000"`
 	conditions := []objectstore.ETag{objectstore.NoETag, wrongETag}
+	ctx = storehint.AddHint(ctx, storehint.ConditionProbe)
 	// The first round may create the object, and some stores accept any If-Match on a missing one.
 	for round := 0; ; round++ {
 		accepted := make([]bool, len(conditions))

@@ -50,6 +50,9 @@ type bucketClient struct {
 	signingRegion string
 	putHeader     http.Header // Part of every PUT.
 	clock         *serverClock
+
+	health          endpointHealth
+	hasRefusedProbe [len(conditionHeaders)]atomic.Bool
 }
 
 // serverClock is what the clients of a Store know of their servers' time.
@@ -133,14 +136,22 @@ func (c *bucketClient) exchangeMessages(httpRequest *http.Request) (response, er
 		return response{}, err
 	}
 	defer httpResponse.Body.Close()
+	if err := checkRedirect(httpResponse); err != nil {
+		return response{}, err
+	}
 	serverTime, err := http.ParseTime(httpResponse.Header.Get("Date"))
 	if err == nil {
 		c.clock.estimator.RecordReply(sentAt, serverTime, time.Second)
 	}
 	output, err := readResponseBody(httpResponse)
+	if err == nil {
+		c.health.recordResponse()
+	}
 	// S3 can report an error in the body of a 200 response to a write.
 	if output.statusCode >= http.StatusMultipleChoices || httpRequest.Method == http.MethodPut && bytes.Contains(output.body, []byte("<Error>")) {
 		err = newResponseError(output, serverTime)
+	} else if err == nil {
+		err = checkSuccess(httpRequest.Method, output)
 	}
 	return output, err
 }

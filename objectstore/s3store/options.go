@@ -67,13 +67,24 @@ func OpenStore(ctx context.Context, options Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	configuration, err := loadConfiguration(ctx, options)
+	configuration, err := loadConfiguration(ctx, options, imds.ClientDefaultEnableState)
 	if err != nil {
 		return nil, err
 	}
 	store.clients = make([]*bucketClient, max(len(options.Endpoints), 1))
 	store.requestCount.Store(uint64(rand.IntN(len(store.clients)))) // Spreads the first requests of many processes.
 	clientOptions := s3.NewFromConfig(configuration).Options()
+	if clientOptions.Credentials != nil {
+		credentials, err := clientOptions.Credentials.Retrieve(ctx)
+		if err != nil {
+			return nil, fmt.Errorf("no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure another source: %w", err)
+		}
+		if options.Credentials == nil {
+			chain := &defaultChain{options: options, source: credentials.Source}
+			chain.configuration.Store(&configuration)
+			clientOptions.Credentials = chain
+		}
+	}
 	settings := configuration.HTTPClient.(*awshttp.BuildableClient).GetTransport()
 	for index := range store.clients {
 		if len(options.Endpoints) > 0 {
@@ -87,11 +98,6 @@ func OpenStore(ctx context.Context, options Options) (*Store, error) {
 		}
 		store.clients[index].putHeader = putHeader
 	}
-	if clientOptions.Credentials != nil {
-		if _, err := clientOptions.Credentials.Retrieve(ctx); err != nil {
-			return nil, fmt.Errorf("no AWS credentials; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or configure another source: %w", err)
-		}
-	}
 	return store, nil
 }
 
@@ -99,8 +105,8 @@ func OpenStore(ctx context.Context, options Options) (*Store, error) {
 // uses the endpoint settings, credentials, signer and HTTP client of client, and
 // never retries. It runs no SDK middleware, so it refuses a client with
 // APIOptions, Interceptors or a legacy EndpointResolver; wrap HTTPSignerV4 or
-// HTTPClient instead. The HTTP client must not resend requests, and its idle
-// connection limit should cover the expected number of concurrent requests.
+// HTTPClient instead. The HTTP client must not resend requests or follow redirects, and its
+// idle connection limit should cover the expected number of concurrent requests.
 func NewStoreFromClient(client *s3.Client, bucket, prefix string) (*Store, error) {
 	store, err := newStore(bucket, prefix)
 	if err != nil {
@@ -112,6 +118,7 @@ func NewStoreFromClient(client *s3.Client, bucket, prefix string) (*Store, error
 		return nil, fmt.Errorf("%w: a Store does not run the APIOptions, Interceptors or EndpointResolver of client; "+
 			"use HTTPSignerV4, HTTPClient or EndpointResolverV2", ErrInvalidOptions)
 	}
+	options.HTTPClient = disableRedirects(options.HTTPClient)
 	endpointClient, err := newBucketClient(context.Background(), options, bucket, &store.clock)
 	if err != nil {
 		return nil, err
@@ -161,8 +168,7 @@ func newEncryptionHeader(options Options) (http.Header, error) {
 	return header, nil
 }
 
-func loadConfiguration(ctx context.Context, options Options) (aws.Config, error) {
-	metadataState := imds.ClientDefaultEnableState
+func loadConfiguration(ctx context.Context, options Options, metadataState imds.ClientEnableState) (aws.Config, error) {
 	for _, endpoint := range options.Endpoints {
 		parsed, err := parseEndpoint(endpoint)
 		if err != nil {

@@ -1,6 +1,7 @@
 package s3store
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,6 +15,20 @@ type response struct {
 	statusCode int
 	header     http.Header
 	body       []byte
+}
+
+// checkSuccess returns a transient error for a 2xx response that is not a store's
+// answer to a completed request, such as the maintenance page of a gateway.
+func checkSuccess(method string, output response) error {
+	isExpected := output.statusCode == http.StatusOK
+	if method == http.MethodPut {
+		isComplete := isExpected || output.statusCode == http.StatusCreated || output.statusCode == http.StatusNoContent
+		isExpected = isComplete && len(bytes.TrimSpace(output.body)) == 0
+	}
+	if !isExpected {
+		return fmt.Errorf("HTTP status %d with a body of %d bytes is not an S3 response to a %s", output.statusCode, len(output.body), method)
+	}
+	return nil
 }
 
 // readResponseBody reads the body to its end, with one allocation if its length is known.

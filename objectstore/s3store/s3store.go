@@ -12,7 +12,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/nuvola-fleet/ledger/internal/base/httptransport"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -27,6 +26,8 @@ type Store struct {
 	settings     observedSettings
 	bucket       string
 	keyPrefix    string // Empty, or ends in '/'.
+	// probes has, for each condition, the last probe that an endpoint has refused.
+	probes [len(conditionHeaders)]atomic.Pointer[request]
 }
 
 var (
@@ -38,19 +39,6 @@ var (
 // GetTimeBounds implements objectstore.Clock, from the Date headers of responses.
 func (s *Store) GetTimeBounds() (objectstore.TimeBounds, bool) {
 	return s.clock.estimator.GetTimeBounds()
-}
-
-// sendRequest uses the endpoints in turn, and skips those to which it cannot connect.
-func (s *Store) sendRequest(ctx context.Context, input *request) (output response, err error) {
-	firstIndex, count := s.requestCount.Add(1), uint64(len(s.clients))
-	for offset := range count {
-		output, err = s.clients[(firstIndex+offset)%count].sendRequest(ctx, input)
-		if !httptransport.IsDialError(err) || ctx.Err() != nil {
-			break
-		}
-	}
-	s.settings.recordHeader(output.header)
-	return output, err
 }
 
 // GetObject implements objectstore.Store.

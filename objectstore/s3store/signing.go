@@ -5,17 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
-	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // maxClockSkew is the largest clock offset that every server accepts.
 const maxClockSkew = 4 * time.Minute
+
+// outdatedCredentialsCodes are the errors for credentials that have expired, or that a rotation has revoked.
+var outdatedCredentialsCodes = []string{"ExpiredToken", "TokenRefreshRequired", "InvalidToken", "InvalidAccessKeyId", "SignatureDoesNotMatch"}
 
 // signingInput is what a request was signed with. It is zero for an unsigned request.
 type signingInput struct {
@@ -29,8 +32,7 @@ func (c *bucketClient) signRequest(httpRequest *http.Request) (signingInput, err
 	}
 	ctx := httpRequest.Context()
 	credentials, err := c.credentials.Retrieve(ctx)
-	if failure, hasResponse := errors.AsType[*smithyhttp.ResponseError](err); hasResponse &&
-		(failure.HTTPStatusCode() == http.StatusUnauthorized || failure.HTTPStatusCode() == http.StatusForbidden) {
+	if isRetrievalRefused(err) {
 		return signingInput{}, fmt.Errorf("%w: retrieve credentials: %w", objectstore.ErrRejected, err)
 	}
 	if err != nil {
@@ -59,7 +61,7 @@ func (c *bucketClient) renewSigningInput(ctx context.Context, used signingInput,
 	if hasClockSkew {
 		c.clock.signingOffset.Store(int64(time.Until(failure.serverTime)))
 	}
-	isExpired := failure.Code == "ExpiredToken" || failure.Code == "TokenRefreshRequired"
+	isExpired := slices.Contains(outdatedCredentialsCodes, failure.Code)
 	return isExpired && c.refreshCredentials(ctx, used.credentials) || hasClockSkew
 }
 
@@ -68,11 +70,12 @@ func (c *bucketClient) renewSigningInput(ctx context.Context, used signingInput,
 func (c *bucketClient) refreshCredentials(ctx context.Context, expired aws.Credentials) bool {
 	hasChanged := func() bool {
 		current, err := c.credentials.Retrieve(ctx)
-		return err != nil || current.AccessKeyID != expired.AccessKeyID || current.SessionToken != expired.SessionToken
+		return err != nil || current.AccessKeyID != expired.AccessKeyID ||
+			current.SecretAccessKey != expired.SecretAccessKey || current.SessionToken != expired.SessionToken
 	}
 	// Of the requests that were signed with expired, the later ones must keep its replacement.
-	if cache, isCache := c.credentials.(*aws.CredentialsCache); isCache && !hasChanged() {
-		cache.Invalidate()
+	if !hasChanged() {
+		invalidateCredentials(ctx, c.credentials)
 	}
 	return hasChanged()
 }
