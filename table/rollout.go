@@ -19,8 +19,8 @@ import (
 // rolloutPollInterval is the time between two checks of a build that waits for older writers.
 const rolloutPollInterval = 2 * time.Second
 
-// writerPresence tells index builds which declarations the instance writes with. It has no timer: it
-// announces them beside the application's calls, so an idle or short-lived instance sends nothing.
+// writerPresence tells index builds which declarations the instance writes with. It announces them
+// only beside the application's calls, so an idle or short-lived instance sends nothing.
 type writerPresence struct {
 	// declarations maps a table's name to the *tableDeclaration of its last write.
 	declarations       sync.Map
@@ -29,6 +29,7 @@ type writerPresence struct {
 	announcementUptime atomic.Int64
 	// callCount counts the first calls after a write. A process that makes only a few does not pay for an announcement.
 	callCount atomic.Int64
+	hasTimer  atomic.Bool
 }
 
 func getWriterPresence(e *engine.Engine) *writerPresence {
@@ -52,7 +53,22 @@ func (p *writerPresence) recordWrite(d *tableDeclaration) {
 	}
 }
 
+// scheduleRenewal repeats the announcement for as long as a scan, wait or feed is running.
+func (p *writerPresence) scheduleRenewal(e *engine.Engine) {
+	if !e.HasUnboundedCall() || p.hasTimer.Load() || p.hasTimer.Swap(true) {
+		return
+	}
+	e.GetResolver().Tasks.StartGoroutine(func(ctx context.Context) {
+		err := background.SleepFor(ctx, registry.WriterAnnouncementInterval)
+		if p.hasTimer.Store(false); err == nil && e.HasUnboundedCall() {
+			p.callCount.Store(policy.MaxShortCallCount + 1)
+			p.announceIfDue(e)
+		}
+	})
+}
+
 func (p *writerPresence) announceIfDue(e *engine.Engine) {
+	p.scheduleRenewal(e)
 	if p.callCount.Load() <= policy.MaxShortCallCount && p.callCount.Add(1) <= policy.MaxShortCallCount {
 		return
 	}

@@ -40,8 +40,9 @@ type Engine struct {
 	// newWaits and wokenWaits are separate, so that a burst of new waits delays no wake-up.
 	newWaits, wokenWaits *waitSteps
 	// extensionStates has what package table caches per instance.
-	extensionStates sync.Map
-	callObserver    atomic.Pointer[func()]
+	extensionStates    sync.Map
+	callObserver       atomic.Pointer[func()]
+	unboundedCallCount atomic.Int64
 	// isClosing refuses application calls while the instance still serves its peers.
 	isClosing atomic.Bool
 }
@@ -139,9 +140,7 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		defer e.activity.EndCall(call.reported)
 		err := e.endCall(call, e.runAdmitted(callContext, name, getGroupName, run))
 		e.meetObligations(ctx, obligations)
-		if err == nil {
-			e.startPeriodicWork(name)
-		}
+		e.startPeriodicWork(name, err)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, overload.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}
@@ -188,6 +187,9 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 	if tasks.IsDraining() {
 		return failure.ErrClosed
 	}
+	e.unboundedCallCount.Add(1)
+	defer e.unboundedCallCount.Add(-1)
+	e.notifyCallObserver()
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
 		startedAt := time.Now()
 		err := e.explainTimeout(run(ctx), startedAt)

@@ -1,0 +1,19 @@
+# BuildIndex overlooks an older instance
+
+**Fixed for every instance that makes calls. Open for idle ones.**
+
+**Found by** an independent model-run test of the tables.
+
+**How it showed.** An instance without a new index polled with `ScanRecords`. A canary's `BuildIndex` did not wait, and the instance's next write got `ErrSchemaMismatch`. Nothing was lost.
+
+**Cause.** An instance announced its declarations only after a bounded call that had succeeded.
+
+**Fix.** Every call counts, whatever its result. While a scan, wait or feed is running, a timer renews the announcement every 5 s.
+
+**What remains, and why.** An idle instance sends no request, as the manual promises. In the store, it then looks exactly like one that was killed. A build that waited
+for it would wait for ever after any crash, and a heartbeat would break that promise. A process that has made fewer than nine short calls does not announce either.
+An announcement at its first write would add two requests to every short-lived process, and would expire after 20 s all the same.
+
+**Tests.** `TestBuildWaitsForOlderInstanceWithAnyKindOfCall`, which also requires that the instance sends nothing once it is idle. `TestBuildWaitsForIdleOlderInstance` is an expected failure.
+
+**Cost.** An instance that has written a table, and then only scans, waits or follows a feed, sends one GET every 5 s. Instances with equal declarations share the PUTs.
