@@ -143,6 +143,11 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	if dropped == nil || dropped.State != IndexDropping {
 		return reclaimDroppedIndexes(ctx, e, c)
 	}
+	return finishIndexDrop(ctx, e, c, d, dropped)
+}
+
+// finishIndexDrop removes dropped, an index of d that is in IndexDropping in c.
+func finishIndexDrop(ctx context.Context, e *engine.Engine, c *catalog, d *tableDeclaration, dropped *storedIndex) error {
 	// A unique lookup may read only the partition of its record.
 	if err := raiseFence(ctx, e, d.prefix, d.name, c.Version); err != nil {
 		return err
@@ -228,7 +233,7 @@ func runStep(ctx context.Context, e *engine.Engine, step func(context.Context) e
 // editTable is updateCatalog for one table, which it registers first.
 func editTable(ctx context.Context, e *engine.Engine, d *tableDeclaration, edit func(*catalog, *storedTable) (bool, error)) (c *catalog, err error) {
 	if err := runStep(ctx, e, func(ctx context.Context) error {
-		_, err := registerTable(ctx, e, d)
+		_, err := loadTableCatalog(ctx, e, d)
 		return err
 	}); err != nil {
 		return nil, err

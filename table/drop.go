@@ -226,7 +226,12 @@ func reclaimDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) er
 }
 
 // eraseDroppedIndexes also removes every other copy of their keys. Manifests may not list their entries.
+// It first finishes each DropTable that has begun, because that deletes the records and manifests before the entries.
 func eraseDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
+	c, err := finishTableDrops(ctx, e, c)
+	if err != nil {
+		return err
+	}
 	return removeDroppedIndexes(ctx, e, c, func(c *catalog) *[]uint64 { return &c.ErasedIndexIDs }, func(index layout, timestamp uint64) error {
 		return removal.NewRemover(e).EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys())})
 	})

@@ -125,3 +125,15 @@ func TestReadOnlyDatabaseReadsIndexOfUnusedTable(t *testing.T) {
 		requireSuccess(t, errors.Join(admin.SetReadOnly(ctx, writer, false), s.putAgent(t, writer, firstKey, agent{Name: "ada"}), <-result))
 	})
 }
+
+func TestOutdatedCatalogReportsNoFinishedDrop(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		s, db, operator := newSchema("tag"), d.openDatabase(), d.openDatabase()
+		s.putTaggedAgent(t, db)
+		requireSuccess(t, s.agents.DropTable(t.Context(), operator))
+		if page := requireResult(s.byTag.ListPage(t.Context(), db, table.Query{}, ""))(t); len(page.Records) > 0 {
+			t.Errorf("page=%v, expected no record", page)
+		}
+		requireSuccess(t, errors.Join(s.agents.DropTable(t.Context(), operator), s.agents.DropIndex(t.Context(), db, "tag")))
+	})
+}

@@ -58,3 +58,33 @@ func TestInterruptedErasureOfLastParentIsRepeatedWithoutDeclaration(t *testing.T
 		d.requireNoSecret()
 	})
 }
+
+func TestErasureAfterInterruptedDropTableLeavesNoEntry(t *testing.T) {
+	s := newSchema("name")
+	runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, s.agents.DropTable, func(t *testing.T, d deployment, db *ledger.DB) {
+		requireSuccess(t, s.agents.EraseRecord(t.Context(), db, firstKey))
+		d.requireNoSecret()
+	})
+}
+
+func TestFinishDropsCompletesOnlyDropsThatHaveBegun(t *testing.T) {
+	s := newSchema("name")
+	for _, runDrop := range []func(context.Context, *ledger.DB) error{
+		s.agents.DropTable, func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "name") },
+	} {
+		runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, runDrop, func(t *testing.T, d deployment, db *ledger.DB) {
+			hasBegun := getError(s.byName.LoadRecord(t.Context(), db, "secret")) != nil
+			requireSuccess(t, table.FinishDrops(t.Context(), db))
+			if !hasBegun {
+				s.requireConsistentIndexes(t, db, 1)
+				requireEntryCount(t, db, "tx", 1)
+				return
+			}
+			requireEntryCount(t, db, "tx", 0)
+			if _, err := s.agents.LoadRecord(t.Context(), db, firstKey); err != nil {
+				d.requireNoSecret()
+			}
+			requireSuccess(t, s.putAgent(t, db, firstKey, agent{}))
+		})
+	}
+}

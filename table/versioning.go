@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 )
@@ -65,7 +66,10 @@ func enableVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaration
 			}
 			next.Versioning = versioningOn
 		}
-		if _, err := index.storeNextState(ctx, e, next); err != nil {
+		if _, err = index.storeNextState(ctx, e, next); errors.Is(err, ErrSchemaMismatch) {
+			_, err = loadCatalog(ctx, e) // The cached catalog precedes a drop of the table, which may have finished.
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,26 @@ If it is interrupted, run it again.`,
 	return command
 }
 
+func newTableFinishDropsCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:               "finish-drops",
+		GroupID:           dataGroupID,
+		Short:             "Complete every drop of a table or index that was interrupted",
+		Example:           "  ledger table finish-drops",
+		Args:              requireOperands(),
+		ValidArgsFunction: cobra.NoFileCompletions,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return runWithDatabase(command, func(db *ledger.DB) error {
+				if err := table.FinishDrops(command.Context(), db); err != nil {
+					return err
+				}
+				command.PrintErrln("All drops are complete.")
+				return nil
+			}, ledger.WithoutCreate())
+		},
+	}
+}
+
 func dropIndex(command *cobra.Command, db *ledger.DB, tableName, indexName string) error {
 	collection, err := openCollection(command.Context(), db, tableName, table.KindTable)
 	if err != nil {
