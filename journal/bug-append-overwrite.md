@@ -16,6 +16,7 @@ kept returning the appended value, the insert did not fail, and `ledger verify` 
 - `TestEveryWriteFollowsEveryCommittedWrite` and `TestEveryReadFollowsEveryCommittedWrite` run every kind of write and read, in a Commit and in a Prewrite, after every kind
   of write as an intent, a buffered version and a flushed one. Without the fix, exactly the 12 writes of single keys after a tentative append fail.
 - `TestAppendIsBlockedByTentativeWriteOfItsKey` and `TestLateResolutionStaysBelowLaterVersions` fail without it too.
+- Without the fix, the simulation's `TestOutcomes` fails in 31 of 60 seeds, and `ledger audit` reports lost writes within 30 s.
 - `TestOperatorRepairsAppendThatReplacedLaterVersion` follows [the runbook](../docs/runbook/lost-append-write.md).
 
 **Wrong guesses.** The first fix used the rule for reads: a conflict with every append whose range has the key. A pending append then blocked the deletion of other

@@ -24,4 +24,7 @@ Making the invalidation last was rejected. It needs a trace of each range deleti
 
 **Tests.** `TestCommitBehindRangeDeletionDoesNotApplyFromOutboxLater` and `TestCommitBehindRangeDeletionDoesNotApplyAtOwnerLater`. Both show two increments without the fix.
 
-**Cost.** A forwarded or posted request that loses to a committed intent waits for one more PUT of the head. A posted Commit with a stale read waits until the combiner has recorded that.
+The simulation's new `TestOutcomes` fails in 5 of 60 seeds without the fix, and in none of 1,000 with it. Its first form caught nothing, until its heads stopped splitting
+and half of the peer messages got a late duplicate. `ledger audit` has these requests too, but two runs of 90 s with `--peers --hot` did not catch the unfixed code.
+
+**Cost.** A forwarded or posted request that loses to a committed intent waits for one more PUT of the head. A posted Commit with a stale read waits until the combiner has recorded that. Neither was measured.

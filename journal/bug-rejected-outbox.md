@@ -13,4 +13,6 @@ a conditional Commit counts that separately.
 
 **Test.** `TestRejectedOutboxKeepsUnansweredHeadPutInDoubt`. Without the fix, the call fails with the store's error and one of its two writes is applied.
 
+The simulation's `TestOutcomes` fails in 3 of 60 seeds without the fix. `ledger audit` rejects outboxes too, but its calls end after 3 s, before this schedule can occur.
+
 **Cost.** Such a call now returns `ErrUnknownOutcome`.
