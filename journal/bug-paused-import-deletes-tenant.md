@@ -25,6 +25,8 @@ and `TestParentOperationWithLapsedProtectionKeepsRecords` for a pause in which r
 
 **Cost.** One more commit and one more version per import, restore and `DeleteParent`, even if it changes nothing. Each transaction reads two more keys and one history.
 A parent that changes during the check is checked twice. A process of fa7faaa neither takes nor respects a claim.
+A killed call's claim can land during the check of its repetition, which then gets `ErrParentChanged` and must be repeated once more. Ignoring a claim without
+writes was rejected: a resumed call could then displace a later one, or pass a `DeleteParent` that was meant to cancel it.
 
 **Limit.** A process that is paused before it calls the library is indistinguishable from one that was started later. If the first read stalls, only the
 instance's clock shows that a claim is later than the call, as for [a removal](bug-stalled-removal.md). A clock that is behind then causes a needless refusal, and one that is ahead hides the repetition.

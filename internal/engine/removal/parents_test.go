@@ -206,13 +206,14 @@ func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
 
 func TestPausedDeletionOfParentCoversNewIndex(t *testing.T) {
 	unindexed := table.NewTable[memberKey, member]("members", table.InGroup(orgs))
-	for delay := time.Duration(0); delay < 400*time.Millisecond; delay += 10 * time.Millisecond {
+	for delay, isFinished := time.Duration(0), false; delay < 400*time.Millisecond || !isFinished; delay += 10 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			d.commitWrites(func(tx *ledger.Tx) { unindexed.PutRecord(tx, memberKey{"acme", 1}, member{}) })
 			paused, result := d.openInstance(), make(chan error, 1)
 			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme") }()
 			time.Sleep(delay)
 			paused.DisconnectStore()
+			isFinished = len(result) > 0
 			d.requireError(errors.Join(membersByEmail.BuildIndex(t.Context(), d.db, table.BuildOptions{}), membersByTeam.BuildIndex(t.Context(), d.db, table.BuildOptions{})), nil)
 			paused.ReconnectStore()
 			d.requireError(<-result, nil)
