@@ -37,7 +37,7 @@ func (a *attempt) startLease(parts []*part) {
 	}
 	if len(parts) > 1 {
 		for _, p := range parts[:min(len(parts), maxListedParticipants)] {
-			a.owner.Participants = append(a.owner.Participants, p.span.Start)
+			a.owner.Participants = append(a.owner.Participants, getUnwrittenPrimaryKey(p.span.Start, p.view))
 		}
 	}
 }

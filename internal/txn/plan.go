@@ -144,6 +144,9 @@ func (a *attempt) choosePrimary(ctx context.Context, parts []*part) error {
 	if len(primary.writes) > 0 {
 		key = primary.writes[0].GetRoutingKey()
 	}
+	if a.isErasable() {
+		key = getUnwrittenPrimaryKey(key, primary.view)
+	}
 	if !primary.view.Keys.ContainsKey(key) {
 		return &retryError{cause: telemetry.RetrySplit} // The base revision must be one of the key's head.
 	}

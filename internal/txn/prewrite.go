@@ -30,6 +30,9 @@ func (a *attempt) prewritePlan(ctx context.Context) (commit *head.Request, err e
 		}
 	}
 	defer a.startRenewing(a.getRenewalAge())()
+	if err := a.confirmErasableReads(ctx); err != nil {
+		return nil, err
+	}
 	err = background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		switch {
 		case index == 1:
@@ -67,6 +70,9 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if result.Code == head.CodeWrongRange && !p.isStackable {
 		// The request spans a split and can never apply, so new requests are safe. A view from a peer has no Sequence.
 		parts, err := a.call.planParts(ctx, p.items, partition.Freshness{Sequence: cmp.Or(result.View.Sequence, a.partitions.GetSequence())})
+		if err == nil && len(p.writes) > 0 {
+			err = a.confirmErasableReads(ctx)
+		}
 		if err != nil {
 			return err
 		}
@@ -75,6 +81,11 @@ func (a *attempt) prewritePart(ctx context.Context, p *part) error {
 	if result.Code == head.CodeBelowWatermark && result.View.Keys.ContainsRange(p.span) && !result.View.HasWritesOf(a.owner.ID) {
 		// The request can never apply, and has left no write, so a new one is safe. Starting
 		// over instead would starve a transaction that needs many busy heads at once.
+		if len(p.writes) > 0 {
+			if err := a.confirmErasableReads(ctx); err != nil {
+				return err
+			}
+		}
 		return a.prewritePart(ctx, p)
 	}
 	if a.recordPrewrite(p, result.Outcome) {

@@ -69,6 +69,7 @@ type Transaction struct {
 	wasValidated bool
 	// hasIntents means that the attempt placed intents before this run.
 	hasIntents bool
+	isErasable bool
 }
 
 func (t *Transaction) addReadDuration(startedAt time.Time) { t.readDuration += time.Since(startedAt) }

@@ -58,6 +58,7 @@ func (r Remover) commitTransaction(ctx context.Context, run func(*engine.Run) er
 	commit, err := r.engine.RunCommitStep(ctx, stepName, func(ctx context.Context) (txn.Commit, error) {
 		return r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
 			last = tx.GetTransaction()
+			last.MarkErasable()
 			return run(tx.GetRun())
 		})
 	})
@@ -175,10 +176,11 @@ func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
 // can still derive the keys of a stage from the versions of a later one.
 func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
 	purges := slices.Concat(stages...)
-	if err := r.settleCommits(ctx, purges); err != nil {
+	// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
+	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests); err != nil {
 		return err
 	}
-	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests); err != nil {
+	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
