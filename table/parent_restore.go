@@ -69,6 +69,9 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	if j.selected, err = j.selectCollections(ctx, db, options.Exclude, false); err != nil {
 		return report, err
 	}
+	if err := j.protection.CheckEarlierTrims(ctx, j.selected); err != nil {
+		return report, err
+	}
 	if err := j.requireValue(ctx, j.selected, "restore"); err != nil {
 		return report, err
 	}

@@ -70,15 +70,23 @@ func (s *state) removeProtections(id uint64) {
 }
 
 // AddProtection protects timestamp in keys for policy.ProtectionDuration. It returns the
-// unfinished trims that precede the protection, and may still make timestamp unreadable.
+// unfinished trims that precede the protection, and may still make timestamp unreadable. It omits
+// those of a policy that has been extended since, because no later pass finishes them.
 func (r Registry) AddProtection(ctx context.Context, id uint64, keys keyrange.Range, timestamp uint64) (unfinished []Trim, err error) {
 	err = r.updateState(ctx, func(s *state) error {
 		s.removeProtections(id)
 		s.protections = append(s.protections, protection{id, keys, timestamp, r.getExpiryTime(policy.ProtectionDuration), false})
-		unfinished = slices.DeleteFunc(slices.Clone(s.trims), func(trim Trim) bool { return trim.MaxEndTimestamp <= timestamp || !trim.Keys.OverlapsRange(keys) })
+		unfinished = slices.DeleteFunc(slices.Clone(s.trims), func(trim Trim) bool {
+			return trim.MaxEndTimestamp <= timestamp || !trim.Keys.OverlapsRange(keys) || r.exceedsAges(trim, s.getAges(trim.Scope))
+		})
 		return nil
 	})
 	return unfinished, err
+}
+
+func (r Registry) exceedsAges(trim Trim, ages Ages) bool {
+	now := r.store.GetLatestTime()
+	return now.Sub(time.UnixMicro(int64(trim.MaxTimestamp))) < ages.VersionAge || now.Sub(time.UnixMicro(int64(trim.MaxEndTimestamp))) < ages.EndAge
 }
 
 // RenewProtection returns ErrHistoryUnavailable if the protection has been dropped.

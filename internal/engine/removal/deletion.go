@@ -68,7 +68,7 @@ func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) err
 		return nil
 	}
 	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (refusal error) {
-		_, _, err := d.getReader().ScanVersionsAfter(read.WithoutValues(ctx), keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
+		_, _, err := d.remover.getRemnantReader().ScanVersionsAfter(read.WithoutValues(ctx), keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
 			if !version.IsTombstone() && version.Timestamp > d.startTimestamp {
 				refusal = errConcurrentWrite
 			}
@@ -189,9 +189,9 @@ func (d *Deletion) findPendingKey(ctx context.Context, keys keyrange.Set) (keyra
 	return nil, d.CheckRetainedKeys(ctx, keys)
 }
 
-// getReader returns a reader of whatever versions other removals have left.
-func (d *Deletion) getReader() read.Reader {
-	reader := d.remover.engine.GetReader()
+// getRemnantReader returns a reader of whatever versions other removals have left.
+func (r Remover) getRemnantReader() read.Reader {
+	reader := r.engine.GetReader()
 	reader.AcceptsErasures, reader.IgnoresFloors = true, true
 	return reader
 }

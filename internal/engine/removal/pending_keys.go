@@ -26,7 +26,7 @@ type pendingSearch struct {
 }
 
 func (d *Deletion) newSearch(timestamp uint64) *pendingSearch {
-	return &pendingSearch{reader: d.getReader(), startTimestamp: d.startTimestamp, timestamp: timestamp}
+	return &pendingSearch{reader: d.remover.getRemnantReader(), startTimestamp: d.startTimestamp, timestamp: timestamp}
 }
 
 // hasAmbiguousValue reports whether a current value may precede the deletion of all pending keys. It may then be a copy of one.

@@ -1,15 +1,18 @@
 package removal_test
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 var shortHistory = ledger.Retention{HistoryAge: time.Minute}
@@ -57,15 +60,19 @@ func TestProtectionOfUnreachableInstanceExpiresAtAnyClockOffset(t *testing.T) {
 	}
 }
 
-// A restore must fail before its first write, not when the paused pass resumes.
-func TestProtectionFinishesEarlierTrim(t *testing.T) {
+// A restore must fail before its first write, not when the paused pass resumes. The pass may also be dead, and its policy a mistake.
+func TestReadersFinishNoEarlierTrim(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		first, second := d.putValue("a/1", "first"), uint64(d.putValue("a/1", "second"))
+		first, second := d.putMember(memberKey{"acme", 1}, member{Email: "first"}), uint64(d.putMember(memberKey{"acme", 1}, member{Email: "second"}).Timestamp)
 		partitions := engine.UnwrapHandle(d.db).GetResolver().Partitions
-		trim := registry.Trim{Scope: registry.Scope{Keys: keyrange.ForPrefix(keyrange.UserNamespace)}, MaxTimestamp: second, MaxEndTimestamp: second}
-		_, err := registry.NewRegistry(partitions.Store, partitions.Directory.Names).BeginTrim(t.Context(), trim)
+		policies := registry.NewRegistry(partitions.Store, partitions.Directory.Names)
+		trim := registry.Trim{Scope: registry.Scope{Keys: keyrange.ForPrefix(keyrange.TableNamespace + "g")}, MaxTimestamp: second, MaxEndTimestamp: second}
+		_, err := policies.BeginTrim(t.Context(), trim)
 		d.requireError(err, nil)
-		d.protectTimestamp(d.db, "", first)
-		d.requireError(d.getReadError("a/1", ledger.AsOf(first)), ledger.ErrHistoryUnavailable)
+		time.Sleep(time.Minute)
+		d.expectRefusal(ledger.ErrHistoryUnavailable, "unfinished retention pass")(d.restoreParent("acme", first, table.RestoreOptions{}))
+		d.requireError(getError(admin.ExportRecords(t.Context(), d.db, io.Discard, admin.ExportOptions{AsOf: first.Timestamp})), nil)
+		d.requireError(getError(policies.ExtendPolicy(t.Context(), trim.Scope, registry.Ages{ValueAge: time.Hour, VersionAge: time.Hour, EndAge: time.Hour})), nil)
+		d.expectReport(1, 0, 0)(d.restoreParent("acme", first, table.RestoreOptions{}))
 	})
 }

@@ -25,8 +25,8 @@ var removalMutations = []Mutation{
 	{"trim-ignores-protections", removalTests, "TestProtectionKeepsOnlyItsKeysUntilRelease", []Edit{
 		{"internal/registry/protections.go", `min(cutoff, limit)`, `max(cutoff, limit)`},
 	}},
-	{"protection-ignores-earlier-trim", removalTests, "TestProtectionFinishesEarlierTrim", []Edit{
-		{"internal/engine/removal/protection.go", `range unfinished {`, `range unfinished[:0] {`},
+	{"protection-ignores-earlier-trim", removalTests, "TestReadersFinishNoEarlierTrim", []Edit{
+		{"internal/engine/removal/protection.go", `range p.unfinished {`, `range p.unfinished[:0] {`},
 	}},
 	{"erasure-floor-accepts-absent-key", removalTests, "TestErasureKeepsEarlierStatesOfOtherIndexValues", []Edit{
 		{"internal/read/floor.go", `entry.Timestamp != 0`, `true`},
