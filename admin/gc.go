@@ -8,7 +8,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
-	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -26,7 +25,7 @@ const (
 type GCOptions struct {
 	// Full checks every object, not only those written since the last sweep of
 	// their partition. It also finds objects whose PUT landed after that sweep,
-	// and those of partitions that have been merged. It removes abandoned intents,
+	// and those of partitions that have been merged. It removes abandoned intents and loads,
 	// and the old requests in outboxes and mailboxes, which may hold erased data.
 	Full       bool
 	OnProgress ProgressFunc
@@ -70,7 +69,7 @@ func CollectGarbage(ctx context.Context, db *ledger.DB, options GCOptions) (GCRe
 		if c.report.PartitionCount = int64(len(found.owners)); err != nil || !options.Full {
 			return err
 		}
-		return errors.Join(c.sweepRemainingHeads(ctx), outbox.ScrubOutboxes(ctx, manager.Store, manager.Directory.Names, manager.Settings.ReclaimDelay))
+		return errors.Join(c.sweepRemainingHeads(ctx), c.sweeper.SweepOutboxesAndLoads(ctx))
 	})
 	return c.report, errors.Join(append(c.faults, err)...)
 }

@@ -2,12 +2,16 @@ package scenario_test
 
 import (
 	"context"
+	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 // killPrewriter returns the rule that suspends the Prewrite in the head of "c" of a dead process, whose status object is that of "a".
@@ -24,12 +28,36 @@ func (c *cluster) killPrewriter(pairs ...string) *scenario.Rule {
 	return prewrite
 }
 
+var lateUploadRemovals = map[string]func(*cluster){
+	"full garbage collection": func(c *cluster) { c.collectGarbage() },
+	"scheduled sweep":         func(*cluster) { time.Sleep(35 * time.Minute) },
+}
+
+func TestLoadStoredAfterErasureIsRemoved(t *testing.T) {
+	for name, removeUpload := range lateUploadRemovals {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := memstore.NewStore()
+				importer := scenario.NewConnection(store)
+				upload := importer.FailRequests(matchObjectPut, objectstore.ErrRejected)
+				_, err := admin.ImportRecords(t.Context(), importer, strings.NewReader(`{"key":"a","value":"`+largeSecret+`"}`), admin.ImportOptions{})
+				requireErrorIs(t, err, objectstore.ErrRejected)
+				c := newCluster(t, store)
+				c.operator.commitValues("a=secret")
+				c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a") })
+				upload.ReleaseRequests()
+				c.requireErasure(func() error {
+					removeUpload(c)
+					return nil
+				})
+			})
+		})
+	}
+}
+
 // The intent names its primary key, which is erased, in a head that the erasure does not write.
 func TestIntentStoredAfterErasureIsRemoved(t *testing.T) {
-	for name, removeIntent := range map[string]func(*cluster){
-		"full garbage collection": func(c *cluster) { c.collectGarbage() },
-		"scheduled sweep":         func(*cluster) { time.Sleep(35 * time.Minute) },
-	} {
+	for name, removeIntent := range lateUploadRemovals {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				c.operator.commitValues("a/secret1=1")

@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -143,7 +144,7 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) 
 	names := s.manager.Directory.Names
 	return background.RunParallel(ctx, len(claimed)+1, func(ctx context.Context, index int) error {
 		if index == len(claimed) {
-			return outbox.ScrubOutboxes(ctx, s.manager.Store, names, s.manager.Settings.ReclaimDelay)
+			return s.SweepOutboxesAndLoads(ctx)
 		}
 		stored, err := s.readStoredHead(ctx, names.GetHeadName(claimed[index].headID))
 		if err != nil {
@@ -151,6 +152,12 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) 
 		}
 		return s.sweepCompletely(ctx, strings.Clone(stored.Keys.Start))
 	})
+}
+
+// SweepOutboxesAndLoads removes the copies of data that belong to no head: old requests, and the objects of loads that cannot complete.
+func (s *Sweeper) SweepOutboxesAndLoads(ctx context.Context) error {
+	store, names := s.manager.Store, s.manager.Directory.Names
+	return errors.Join(outbox.ScrubOutboxes(ctx, store, names, s.manager.Settings.ReclaimDelay), bulk.ReclaimAbandonedLoads(ctx, store, names.ID))
 }
 
 // completeSweeps gives each of completed, which began at startTime, its next due time, or removes it.
