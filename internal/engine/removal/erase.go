@@ -185,7 +185,7 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	}
 	sweeper := sweep.NewSweeper(r.partitions, maxSweptObjectCount)
 	for index, stage := range stages {
-		if err := r.runPurges(ctx, stage); err != nil {
+		if err := r.runPurges(ctx, stage, maxErasureStepCount); err != nil {
 			return err
 		}
 		var scrub sync.WaitGroup

@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/conflict"
@@ -21,8 +23,14 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
 
-// maxPurgeSize bounds the bytes of keys that one purge adds to a head.
-const maxPurgeSize = 256 << 10
+const (
+	// maxPurgeSize bounds the bytes of keys that one purge adds to a head.
+	maxPurgeSize = 256 << 10
+	// The purges of an erasure hold the leaves of up to maxErasureStepCount full compaction steps in memory.
+	maxErasureStepCount = 16
+	// A trim must pass all heads of its policy in each interval, and skips the leaves without old versions.
+	maxTrimStepCount = 1024
+)
 
 // stepName is the operation name of each step of a removal.
 const stepName = "removal_step"
@@ -50,7 +58,7 @@ func (r Remover) TrimVersions(ctx context.Context, purges ...head.Purge) error {
 	if err := r.settleCommits(ctx, purges); err != nil {
 		return err
 	}
-	return r.runPurges(ctx, purges)
+	return r.runPurges(ctx, purges, maxTrimStepCount)
 }
 
 func getAllRanges(purges []head.Purge) keyrange.Set {
@@ -61,10 +69,20 @@ func getAllRanges(purges []head.Purge) keyrange.Set {
 	return keyrange.NewSet(ranges...)
 }
 
-// runPurges gives each head its parts of purges, and waits for them.
-func (r Remover) runPurges(ctx context.Context, purges []head.Purge) error {
+// runPurges gives each head its parts of purges, and waits for them. They read the leaves of up to maxStepCount compaction steps at once.
+func (r Remover) runPurges(ctx context.Context, purges []head.Purge, maxStepCount int64) error {
+	stepLeafCount := int64(r.partitions.Settings.CompactionLeafCount)
+	leaves := semaphore.NewWeighted(maxStepCount * stepLeafCount)
 	return background.RunParallel(ctx, len(purges), func(ctx context.Context, index int) error {
 		return r.partitions.VisitHeads(ctx, purges[index].Ranges, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+			leafCount := stepLeafCount
+			if part[0].IsSingleKey() {
+				leafCount = min(leafCount, int64(len(part)))
+			}
+			if err := leaves.Acquire(ctx, leafCount); err != nil {
+				return nil, err
+			}
+			defer leaves.Release(leafCount)
 			for purge := purges[index]; len(part) > 0; {
 				count := 0
 				for size := 0; count < len(part) && size < maxPurgeSize; count++ {
