@@ -9,6 +9,8 @@ import (
 	"fmt"
 	"io/fs"
 	"iter"
+	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -206,13 +208,41 @@ func writeBatches[Change any](w *watcher, batches iter.Seq2[ledger.FeedBatch[Cha
 			err = cmp.Or(encoder.Encode(checkpointFields{batch.Checkpoint, batch.Cursor}), output.Flush())
 		}
 		if err == nil && w.cursorPath != "" {
-			err = renameio.WriteFile(w.cursorPath, []byte(batch.Cursor+"\n"), 0o600)
+			err = w.saveCursor(batch.Cursor)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// syncableFile is implemented by *os.File.
+type syncableFile interface {
+	Stat() (fs.FileInfo, error)
+	Sync() error
+}
+
+// saveCursor makes the output durable, if that is a regular file, and then the cursor.
+func (w *watcher) saveCursor(cursor string) error {
+	if output, isFile := w.command.OutOrStdout().(syncableFile); isFile {
+		info, err := output.Stat()
+		if err == nil && info.Mode().IsRegular() {
+			err = output.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := renameio.WriteFile(w.cursorPath, []byte(cursor+"\n"), 0o600); err != nil {
+		return err
+	}
+	directory, err := os.Open(filepath.Dir(w.cursorPath))
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync() // Without its first cursor file, a restart would skip to the present.
 }
 
 // explainEnd returns nil for the interrupt of a feed that has no other end.
