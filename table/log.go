@@ -42,9 +42,25 @@ func (l *Log[K, V]) AppendRecord(tx *ledger.Tx, stream K, event V) {
 // restoreAppendCommit gives an event the timestamp and transaction ID in its key. An import or a restore writes it as a new version.
 func (c *collection[K, V]) restoreAppendCommit(version tree.Entry) tree.Entry {
 	if c.suffixSize > 0 {
-		_, version.Timestamp, _ = head.ParseAppendKey(version.Key)
-		id := version.Key[len(version.Key)-eventIDSize:][:2*len(version.Transaction)]
-		_, _ = hex.Decode(version.Transaction[:], []byte(id)) // An import has checked the digits.
+		version.Timestamp, version.Transaction = parseAppendCommit(version.Key)
 	}
 	return version
+}
+
+// parseAppendCommit returns zero values unless key is that of an append.
+func parseAppendCommit(key string) (timestamp uint64, id tree.TransactionID) {
+	_, timestamp, isAppend := head.ParseAppendKey(key)
+	if !isAppend {
+		return 0, id
+	}
+	_, _ = hex.Decode(id[:], []byte(key[len(key)-eventIDSize:][:2*len(id)])) // An import has checked the digits.
+	return timestamp, id
+}
+
+// GetAppendCommit returns the commit that appended the event of a [Log] at p. A change feed
+// reports another commit when an import or a restore of its parent writes the event again.
+func (p Position) GetAppendCommit() (ledger.Timestamp, ledger.TransactionID) {
+	key, _ := layout{}.parsePosition(p)
+	timestamp, id := parseAppendCommit(key)
+	return ledger.Timestamp(timestamp), ledger.TransactionID(id)
 }

@@ -94,6 +94,14 @@ func newServeCommand() *cobra.Command {
 
 func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
+	if err := service.MigrateSlugs(ctx, db, slog.Default()); err != nil {
+		return fmt.Errorf("migrate slugs: %w", err)
+	}
+	go func() {
+		if err := service.BuildIndexes(ctx, db); err != nil && ctx.Err() == nil {
+			slog.ErrorContext(ctx, "index build failed; the next start resumes it", "error", err)
+		}
+	}()
 	server := &http.Server{
 		Handler:           service.NewService(ctx, db, authenticator, slog.Default()),
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,

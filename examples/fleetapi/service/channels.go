@@ -89,10 +89,13 @@ func (s *Service) listHistory(c *call) (response, error) {
 		Time    time.Time `json:"time"`
 	}
 	result := page[item]{Items: []item{}}
-	query := ledger.HistoryQuery{Reverse: true, After: ledger.Timestamp(after), Limit: limit + 1}
+	query := ledger.HistoryQuery{Reverse: true, After: ledger.Timestamp(after)}
 	for record, err := range pointers.ScanHistory(ctx, s.db, c.getChannelKey(), query) {
 		if err != nil {
 			return response{}, err
+		}
+		if !record.Exists { // The org was deleted or erased.
+			continue
 		}
 		if len(result.Items) == limit {
 			result.Cursor = strconv.FormatUint(after, 10)

@@ -86,7 +86,10 @@ func (s *Service) findMember(c *call) (response, error) {
 	}
 	var found memberResponse
 	err := s.db.RunReadTransaction(c.Context(), func(tx *ledger.ReadTx) error {
-		record, err := membersByEmail.GetRecord(tx, normalizeEmail(email))
+		record, err := membersByFoldedEmail.GetRecord(tx, foldEmail(email))
+		if errors.Is(err, table.ErrIndexNotReady) {
+			record, err = membersByEmail.GetRecord(tx, normalizeEmail(email))
+		}
 		found = memberResponse{memberKey: record.Key, member: record.Value}
 		if err != nil || channel == "" {
 			return err

@@ -32,7 +32,6 @@ func (s *Service) pollConfig(c *call) (response, error) {
 		active.Config = config.Value
 		return err
 	}
-	var unchanged configResponse
 	hasAnswer := false
 	if waitSeconds > 0 {
 		ctx, cancel := context.WithTimeout(c.Context(), time.Duration(waitSeconds)*time.Second)
@@ -40,17 +39,12 @@ func (s *Service) pollConfig(c *call) (response, error) {
 		defer context.AfterFunc(s.shutdown, cancel)()
 		err := s.db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
 			err := readConfig(tx)
-			if err == nil && active.Config == nil {
-				unchanged = active // The run has read one key, which needs no validation.
-			}
 			return active.Config != nil, err
 		})
 		if err != nil && ctx.Err() == nil {
 			return response{}, err
 		}
-		if hasAnswer = err == nil; !hasAnswer {
-			active, hasAnswer = unchanged, unchanged.Version != ""
-		}
+		hasAnswer = err == nil // A run that returned false may have read an earlier state.
 	}
 	if !hasAnswer {
 		if err := s.db.RunReadTransaction(c.Context(), readConfig); err != nil {

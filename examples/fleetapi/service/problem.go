@@ -34,7 +34,7 @@ func classifyError(err error) *problemError {
 	}
 	if duplicate, isDuplicate := errors.AsType[*table.UniquenessError](err); isDuplicate {
 		subject := "the org ID"
-		if duplicate.Index == membersByEmail.GetName() {
+		if duplicate.Index == membersByEmail.GetName() || duplicate.Index == membersByFoldedEmail.GetName() {
 			subject = "the email"
 		} else if duplicate.Table == slugs.GetName() {
 			subject = "the slug"

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"strings"
 
+	"golang.org/x/text/cases"
+
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -24,11 +26,18 @@ var (
 	// it is deleted and restored with the org, and a restore checks it against this index.
 	slugsByName    = table.NewUniqueIndex(slugs, "name", func(key slugKey, _ versionKey) string { return key.Slug })
 	membersByEmail = table.NewUniqueIndex(members, "email", func(_ memberKey, value member) string { return normalizeEmail(value.Email) })
+	// membersByEmail protects the addresses until BuildIndexes has built this index on an existing database.
+	membersByFoldedEmail = table.NewUniqueIndex(members, "folded-email", func(_ memberKey, value member) string { return foldEmail(value.Email) }, table.WithStagedRollout())
 
 	webhookCursors = table.NewTableWithCodec[string]("webhook-cursors", table.BytesCodec[string]{})
 )
 
 func normalizeEmail(email string) string { return strings.ToLower(email) }
+
+// foldEmail also unites the letters that share an upper case, such as σ and ς, or i and ı.
+func foldEmail(email string) string {
+	return cases.Fold().String(strings.ToUpper(normalizeEmail(email)))
+}
 
 type org struct {
 	Name string `json:"name"`

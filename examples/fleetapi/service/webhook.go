@@ -37,12 +37,14 @@ type webhookEvent struct {
 	Org  string    `json:"org"`
 	Time time.Time `json:"time"`
 	auditEvent
+	position table.Position
 }
 
 // DeliverEvents returns nil when ctx ends. After a failure, it starts again from the saved cursor, unless that can never succeed.
 func (w *Webhook) DeliverEvents(ctx context.Context) error {
+	postedPositions := map[table.Position]bool{}
 	for delay := minWebhookDelay; ; delay = min(2*delay, maxWebhookDelay) {
-		err := w.followEvents(ctx, func() { delay = minWebhookDelay })
+		err := w.followEvents(ctx, postedPositions, func() { delay = minWebhookDelay })
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -57,22 +59,30 @@ func (w *Webhook) DeliverEvents(ctx context.Context) error {
 	}
 }
 
-func (w *Webhook) followEvents(ctx context.Context, reportProgress func()) error {
+// followEvents skips postedPositions, the accepted events after the saved cursor, so that every try makes progress.
+func (w *Webhook) followEvents(ctx context.Context, postedPositions map[table.Position]bool, reportProgress func()) error {
 	saved, err := webhookCursors.LoadRecord(ctx, w.DB, w.Name)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return err
 	}
 	cursor := saved.Value
-	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, ledger.FeedOptions{Cursor: cursor, StartsNow: true}) {
+	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, ledger.FeedOptions{Cursor: cursor, StartsNow: true, AcceptsRemovals: true}) {
 		if err != nil {
 			return err
 		}
-		// The deletion of an event, as with its org, is a change too.
-		appended := slices.DeleteFunc(batch.Changes, func(change table.Record[string, auditEvent]) bool { return !change.Exists })
-		for records := range slices.Chunk(appended, maxWebhookEventCount) {
-			if err := w.postEvents(ctx, records); err != nil {
+		for _, gap := range batch.Gaps {
+			w.Logger.WarnContext(ctx, "events may have been removed before their delivery", "name", w.Name, "until", gap.Timestamp.GetTime())
+		}
+		events := listEvents(batch.Changes)
+		unposted := slices.DeleteFunc(slices.Clone(events), func(event webhookEvent) bool { return postedPositions[event.position] })
+		for chunk := range slices.Chunk(unposted, maxWebhookEventCount) {
+			if err := w.postEvents(ctx, chunk); err != nil {
 				return err
 			}
+			for _, event := range chunk {
+				postedPositions[event.position] = true
+			}
+			reportProgress()
 		}
 		if batch.Cursor != cursor {
 			if err := w.saveCursor(ctx, cursor, batch.Cursor); err != nil {
@@ -81,8 +91,22 @@ func (w *Webhook) followEvents(ctx context.Context, reportProgress func()) error
 			cursor = batch.Cursor
 			reportProgress()
 		}
+		for _, event := range events {
+			delete(postedPositions, event.position)
+		}
 	}
 	return nil
+}
+
+func listEvents(changes []table.Record[string, auditEvent]) (events []webhookEvent) {
+	for _, change := range changes {
+		if change.Exists { // The deletion of an event, as with its org, is a change too.
+			// Each transaction of the service appends one event. A restore of the org writes it again.
+			timestamp, id := change.Position.GetAppendCommit()
+			events = append(events, webhookEvent{id.String(), change.Key, timestamp.GetTime().UTC(), change.Value, change.Position})
+		}
+	}
+	return events
 }
 
 // saveCursor replaces only previous, so that a process which was paused cannot move the cursor back.
@@ -98,13 +122,8 @@ func (w *Webhook) saveCursor(ctx context.Context, previous, next string) error {
 	return err
 }
 
-func (w *Webhook) postEvents(ctx context.Context, records []table.Record[string, auditEvent]) error {
-	var events page[webhookEvent]
-	for _, record := range records {
-		// Each transaction of the service appends one event.
-		events.Items = append(events.Items, webhookEvent{record.TransactionID.String(), record.Key, record.Timestamp.GetTime().UTC(), record.Value})
-	}
-	body, err := json.Marshal(events)
+func (w *Webhook) postEvents(ctx context.Context, events []webhookEvent) error {
+	body, err := json.Marshal(page[webhookEvent]{Items: events})
 	if err != nil {
 		return err
 	}

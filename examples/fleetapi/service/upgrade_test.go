@@ -1,0 +1,43 @@
+package service_test
+
+import (
+	"errors"
+	"log/slog"
+	"net/http"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestSlugsOfSecondReleaseKeepTheirOwner(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		legacySlugs := table.NewTable[string, map[string]string]("slugs")
+		claimLegacySlug := func(slug string) error {
+			_, err := f.instances[0].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				legacySlugs.InsertRecord(tx, slug, map[string]string{"org": "globex", "channel": "stable", "version": "v1"})
+				return nil
+			})
+			return err
+		}
+		f.publishConfig(http.StatusCreated, "duplicate")
+		requireNoError(t, errors.Join(claimLegacySlug("duplicate"), claimLegacySlug("production")))
+		for range 2 {
+			requireNoError(t, service.MigrateSlugs(t.Context(), f.instances[1].DB, slog.New(slog.DiscardHandler)))
+		}
+		f.publishConfig(http.StatusConflict, "production")
+		f.expectStatus(http.StatusOK, f.globex, "GET /v1/orgs/globex/slugs/production", "")
+		f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/slugs/duplicate", "")
+		if err := claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
+			t.Errorf("claim by the second release: err=%v, expected ErrSchemaMismatch", err)
+		}
+	})
+}
