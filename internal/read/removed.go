@@ -55,12 +55,17 @@ func (r Reader) explainValueError(ctx context.Context, version *tree.Entry, valu
 	if !errors.Is(valueErr, head.ErrValueReclaimed) {
 		return valueErr
 	}
-	view, err := r.Partitions.LoadHead(ctx, version.Key, r.Partitions.RequireFresh())
-	switch {
-	case err != nil:
-		return err
-	case view.MaxPurgedTimestamp < version.Timestamp:
-		return valueErr
+	// A purge reclaims a value only after the head has stopped referring to it.
+	s, isReferenced := r.NewSnapshotSession(nil, nil), false
+	s.freshness = r.Partitions.RequireFresh()
+	err := s.usePin(ctx, head.Extent{Keys: keyrange.ForKey(version.Key)}, func(p *pin) error {
+		return s.visitHistory(ctx, p, HistoryScan{Key: version.Key, Reverse: true, After: version.Timestamp + 1, Limit: 1}, func(stored tree.Entry) bool {
+			isReferenced = stored.Timestamp == version.Timestamp && stored.Flags&tree.FlagExternal != 0
+			return false
+		})
+	})
+	if err != nil || isReferenced {
+		return cmp.Or(err, valueErr)
 	}
 	version.Flags = head.FlagErased
 	return nil
