@@ -13,7 +13,10 @@ import (
 // A purge removes the commit record of an attempt only after all its intents are resolved. So
 // a presumed abort is right for every intent that still exists, and for nothing else.
 
-var errIntentOutdated = fmt.Errorf("%w: the read is older than a removal of the history that it needs", failure.ErrRetryable)
+var (
+	errIntentOutdated   = fmt.Errorf("%w: %w", failure.ErrRetryable, partition.ErrIntentOutdated)
+	errAbortUnconfirmed = fmt.Errorf("%w: a purge may have removed the commit record of an intent", failure.ErrRetryable)
+)
 
 // ConfirmAbort returns status, which is presumed, as certain if the attempt's intent in intentView still exists.
 func (r *Resolver) ConfirmAbort(ctx context.Context, intentView *partition.View, status head.Status) (head.Status, error) {

@@ -158,7 +158,7 @@ func (r *Resolver) ValidateUnlockedReads(ctx context.Context, owner *head.Owner,
 func (r *Resolver) PushAttempt(ctx context.Context, attempt head.Attempt, timestamp uint64) (head.Status, error) {
 	status, err := r.pushStatusObject(ctx, attempt, timestamp)
 	if status.IsPresumed {
-		err = errIntentOutdated
+		err = errAbortUnconfirmed
 	}
 	return status, err
 }

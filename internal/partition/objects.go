@@ -191,11 +191,14 @@ func (o *Objects) GetValue(ctx context.Context, entry *tree.Entry) (string, erro
 	return value, nil
 }
 
-// ReplaceStaleView handles err from reading view's trees. If a node was
+// ErrIntentOutdated means that an intent of a view has been resolved since, and that a purge may have removed its commit record.
+var ErrIntentOutdated = errors.New("the read is older than a removal of the history that it needs")
+
+// ReplaceStaleView handles err from reading view's trees or intents. If an intent is outdated or a node was
 // reclaimed, it returns a view of the head that owns key now. If that head still
 // has the same trees, the marker is corruption.
 func (m *Manager) ReplaceStaleView(ctx context.Context, view *View, key string, err error) (*View, error) {
-	if errors.Is(err, failure.ErrNotInPartialView) {
+	if errors.Is(err, failure.ErrNotInPartialView) || errors.Is(err, ErrIntentOutdated) {
 		return m.LoadHead(ctx, key, m.RequireFresh())
 	}
 	var objectError *failure.ObjectError

@@ -65,6 +65,11 @@ func (s *Session) sealTail(ctx context.Context, p *pin, keys keyrange.Range) err
 	return background.RunParallel(ctx, len(intents), func(ctx context.Context, index int) error {
 		in := intents[index]
 		status, err := r.Resolver.PushAttemptFrom(ctx, s.findStatusSource(p, in.Attempt), in.Attempt, last.Timestamp)
+		if status.IsPresumed {
+			if status, err = r.Resolver.ConfirmAbort(ctx, view, status); errors.Is(err, partition.ErrIntentOutdated) {
+				return errChanged
+			}
+		}
 		if status.State == head.StateCommitted && in.ChangesRange(keys, status.Timestamp) {
 			return errChanged
 		}

@@ -37,6 +37,15 @@ func (r Reader) OpenListing(ctx context.Context, scan Scan, options Options) (*S
 
 // openListingSession returns a session at the snapshot of OpenListing.
 func (r Reader) openListingSession(ctx context.Context, scan Scan, options Options) (*Session, error) {
+	for {
+		if s, err := r.tryOpenListingSession(ctx, scan, options); !errors.Is(err, partition.ErrIntentOutdated) {
+			return s, err
+		}
+		options.MaxStaleness, options.Freshness = 0, r.Partitions.RequireFresh()
+	}
+}
+
+func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Options) (*Session, error) {
 	if options.AsOf != nil {
 		return r.NewSnapshotSession(options.AsOf, options.Fences), nil
 	}
@@ -304,6 +313,9 @@ func (r Reader) pushExclusions(ctx context.Context, exclusions []exclusion, time
 			return nil
 		}
 		status, err := r.Resolver.PushAttempt(ctx, excluded.attempt, timestamp)
+		if status.IsPresumed {
+			return nil // It may have committed, so it stays in the list.
+		}
 		if status.State != head.StateCommitted || status.Timestamp > timestamp {
 			excluded.minTimestamp = timestamp + 1
 		}

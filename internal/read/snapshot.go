@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -20,6 +21,13 @@ func (r Reader) FindMaxCommitTimestamp(ctx context.Context, segment partition.Se
 		status, err := r.Resolver.GetStatus(ctx, segment.View, &intents[index].Owner)
 		if status.State == head.StateCommitted {
 			timestamps[index] = status.Timestamp
+		}
+		if !errors.Is(err, partition.ErrIntentOutdated) {
+			return err
+		}
+		current, err := r.Partitions.LoadRange(ctx, segment.Keys, r.Partitions.RequireFresh())
+		for _, part := range current {
+			timestamps[index] = max(timestamps[index], part.View.MaxCommitTimestamp)
 		}
 		return err
 	})

@@ -211,7 +211,7 @@ func (s *Session) checkRead(ctx context.Context, view *partition.View, read head
 		} else {
 			var status head.Status
 			status, err = s.reader.Resolver.GetStatus(ctx, view, &intents[index].Owner)
-			changed = status.State == head.StateCommitted
+			changed = status.State == head.StateCommitted || errors.Is(err, partition.ErrIntentOutdated)
 		}
 		if changed {
 			return errChanged

@@ -2,6 +2,7 @@ package read
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -64,6 +65,9 @@ func (r Reader) OpenWait(ctx context.Context, keys keyrange.Range, isAwaited fun
 	segments, err := r.loadSegments(ctx, Scan{Keys: keys, Limit: 1}, s.freshness)
 	if err == nil {
 		err = s.pinSegments(ctx, segments)
+	}
+	if errors.Is(err, partition.ErrIntentOutdated) {
+		return r.OpenWait(ctx, keys, isAwaited, fences)
 	}
 	if err != nil {
 		return Wait{}, err
