@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -24,13 +25,14 @@ import (
 
 // The first byte of a key is its kind.
 const (
-	kindLogEntry      = 'e' // shard, index: a log entry, which ends with its body
-	kindHardState     = 'h' // shard: Raft's term, vote and commit index
-	kindInstalledBody = 'i' // shard, index: a body received during catch-up
-	kindIdentity      = 'n' // the node's Identity
-	kindSyncCounts    = 'q' // the node's SyncCounts
-	kindAppliedState  = 's' // shard: usage and the last applied entry
-	kindVersion       = 'v' // shard, name: an object's Version
+	kindLogEntry       = 'e' // shard, index: a log entry, which ends with its body
+	kindHardState      = 'h' // shard: Raft's term, vote and commit index
+	kindInstalledBody  = 'i' // shard, index: a body received during catch-up
+	kindIdentity       = 'n' // the node's Identity
+	kindSyncCounts     = 'q' // the node's SyncCounts
+	kindAppliedState   = 's' // shard: usage and the last applied entry
+	kindVersion        = 'v' // shard, name: an object's Version
+	kindSequenceNumber = 'w' // number: empty; see commitBatch
 )
 
 // Identity ties a data directory to one member of one cluster.
@@ -54,6 +56,10 @@ type Disk struct {
 	// cache holds current objects by name. It changes only under the mutex of the
 	// object's Shard, together with the database.
 	cache *otter.Cache[string, Object]
+
+	// sequenceMutex orders the commits of batches, and guards sequenceNumber, the number of the last one.
+	sequenceMutex  sync.Mutex
+	sequenceNumber uint64
 }
 
 const (
@@ -96,7 +102,12 @@ func openDisk(directory string, options *pebble.Options) (*Disk, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open data directory %q: %w", directory, err)
 	}
-	return &Disk{database: database, cache: NewObjectCache(cacheSize)}, nil
+	disk := &Disk{database: database, cache: NewObjectCache(cacheSize)}
+	if err := disk.loadSequenceNumber(); err != nil {
+		return nil, errors.Join(fmt.Errorf("verify data directory %q: %w; in a cluster of 3 or more, start the node on an empty directory",
+			directory, err), database.Close())
+	}
+	return disk, nil
 }
 
 // NewObjectCache returns a cache of objects by name that holds about maxBytes.
@@ -132,7 +143,15 @@ func saveJSON[Record Identity | SyncCounts](d *Disk, kind byte, record Record) e
 	if err != nil {
 		return err
 	}
-	return d.database.Set([]byte{kind}, value, pebble.Sync)
+	batch := d.database.NewBatch()
+	defer closeBatch(batch)
+	if err := batch.Set([]byte{kind}, value, nil); err != nil {
+		return err
+	}
+	if err := d.commitBatch(batch); err != nil {
+		return err
+	}
+	return d.syncBatches()
 }
 
 func loadJSON[Record Identity | SyncCounts](d *Disk, kind byte) (Record, error) {

@@ -131,7 +131,7 @@ func (s *Shard) AppendLog(hardState *raftpb.HardState, snapshot *raftpb.Snapshot
 			return err
 		}
 	}
-	return batch.Commit(pebble.NoSync)
+	return s.disk.commitBatch(batch)
 }
 
 // truncateLog deletes the entries after lastKeptIndex. None of them is applied,

@@ -134,7 +134,7 @@ func (s *Shard) commitObjects(batch *pebble.Batch, written map[string]Object) er
 	for name := range written {
 		s.disk.cache.Invalidate(name)
 	}
-	if err := batch.Commit(pebble.NoSync); err != nil {
+	if err := s.disk.commitBatch(batch); err != nil {
 		return err
 	}
 	for name, object := range written {
@@ -149,7 +149,7 @@ func (s *Shard) InstallObjects(objects []Object) error {
 	if err := s.writeInstalledObjects(objects); err != nil {
 		return err
 	}
-	return s.disk.database.LogData(nil, pebble.Sync)
+	return s.disk.syncBatches()
 }
 
 func (s *Shard) writeInstalledObjects(objects []Object) error {
