@@ -12,6 +12,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/google/renameio/v2"
 )
 
 // Free ports are drawn below the kernel's ephemeral range, so that no outgoing
@@ -86,7 +88,8 @@ func (r *portReservations) assignAddresses(ctx context.Context, directory, liste
 	if err := os.MkdirAll(directory, 0o750); err != nil {
 		return nil, err
 	}
-	return addresses, os.WriteFile(path, []byte(strings.Join(ports, "\n")+"\n"), 0o600)
+	// Each node syncs directory when it opens its own below it, before the cluster is ready.
+	return addresses, renameio.WriteFile(path, []byte(strings.Join(ports, "\n")+"\n"), 0o600)
 }
 
 func (r *portReservations) reserveFreePort(ctx context.Context, host string, assignedPorts []string) (string, error) {
