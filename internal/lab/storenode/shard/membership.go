@@ -21,8 +21,8 @@ import (
 //
 //   - An empty data directory gets a new random ID.
 //   - A directory that was restored from a copy gets one when a neighbor has
-//     received a higher sync count from that ID than the directory holds. The node
-//     exchanges no Raft message with a neighbor before it has asked it.
+//     received a higher sync count from that ID than the directory holds. A replica
+//     exchanges no Raft message before all nodes of its shard have answered; see mayExchange.
 //
 // Messages to an old ID are dropped. Each shard's leader removes the old ID, adds
 // the new one as a learner, and makes it a voter when it has caught up.
@@ -32,8 +32,10 @@ const (
 	// joinPollInterval applies until a neighbor is verified, describeInterval after.
 	joinPollInterval = 25 * time.Millisecond
 	describeInterval = 250 * time.Millisecond
-	// neighborTimeout bounds the wait for the neighbors' answers at start.
+	// At start, a node waits neighborTimeout for a connection to its neighbors, and joinTimeout
+	// for their answers. If a later answer exposes a restored copy, the node must restart.
 	neighborTimeout = time.Second
+	joinTimeout     = 10 * time.Second
 )
 
 var errRestoredCopy = errors.New("the data directory is older than what this node has acknowledged")
@@ -45,6 +47,8 @@ type neighbor struct {
 	isVerified atomic.Bool
 	// memberID is zero while the neighbor does not answer.
 	memberID atomic.Uint64
+	// logPositions is from the first verified answer of the neighbor's latest member ID, or nil.
+	logPositions atomic.Pointer[map[int]logPosition]
 }
 
 func generateMemberID(nodeIndex int) uint64 {
@@ -109,8 +113,8 @@ func (s *Store) joinCluster(ctx context.Context) (disk.Identity, error) {
 		return identity, err
 	}
 	startSyncCount, neighborNodes := s.syncCount.Load(), s.getNeighborNodes()
-	unasked := slices.Clone(neighborNodes)
-	for attempt := 0; len(unasked) > 0 && attempt < int(neighborTimeout/joinPollInterval); attempt++ {
+	unasked, deadline := slices.Clone(neighborNodes), time.Now().Add(joinTimeout)
+	for attempt := 0; len(unasked) > 0 && attempt < int(neighborTimeout/joinPollInterval) && time.Now().Before(deadline); attempt++ {
 		isRestoredCopy := false
 		unasked = slices.DeleteFunc(unasked, func(nodeIndex int) bool {
 			answer := s.describeNode(ctx, nodeIndex, identity)
@@ -185,6 +189,13 @@ func (s *Store) getNeighborNodes() []int {
 // watchNeighbor verifies a neighbor, and then tracks its member ID.
 func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.Identity, startSyncCount uint64) {
 	neighbor := &s.neighbors[nodeIndex]
+	warning := time.AfterFunc(joinTimeout, func() {
+		slog.Warn("the replicas that share a shard with a peer wait for its first answer; start that peer",
+			"address", s.options.Addresses[nodeIndex])
+	})
+	defer warning.Stop()
+	// Once verifiedID is set, the neighbor receives sync counts above startSyncCount from this process.
+	var verifiedID uint64
 	for interval := time.Duration(0); sleepUntil(ctx, time.Now().Add(interval)) == nil; {
 		answer := s.describeNode(ctx, nodeIndex, identity)
 		switch {
@@ -196,13 +207,21 @@ func (s *Store) watchNeighbor(ctx context.Context, nodeIndex int, identity disk.
 			neighbor.memberID.Store(0)
 			slog.Error("peer's data directory belongs to another cluster", "address", s.options.Addresses[nodeIndex])
 			interval = neighborTimeout
-		case !neighbor.isVerified.Load() && answer.CallerSyncCount > startSyncCount:
+		case verifiedID == 0 && answer.CallerSyncCount > startSyncCount:
 			identity.MemberID = generateMemberID(identity.NodeIndex)
 			s.reportFailure(errors.Join(
 				fmt.Errorf("%w: start the node again, and it rejoins as a new member", errRestoredCopy),
 				s.saveIdentity(identity)))
 			return
+		case answer.IsStarting:
+			neighbor.memberID.Store(0)
+			interval = joinPollInterval
 		default:
+			if verifiedID != answer.Identity.MemberID {
+				verifiedID = answer.Identity.MemberID
+				neighbor.logPositions.Store(&answer.LogPositions)
+				warning.Stop()
+			}
 			neighbor.isVerified.Store(true)
 			neighbor.memberID.Store(answer.Identity.MemberID)
 			interval = describeInterval

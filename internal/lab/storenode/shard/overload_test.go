@@ -23,6 +23,9 @@ func openTestReplica(t *testing.T) (opened *replica, peerID uint64) {
 	identity := store.getIdentity()
 	identity.FounderIDs = []uint64{identity.MemberID, generateMemberID(1), generateMemberID(2)}
 	requireNoError(t, store.saveIdentity(identity))
+	for index := range store.neighbors {
+		store.neighbors[index].logPositions.Store(&map[int]logPosition{})
+	}
 	opened, err = openReplica(store, 0, identity)
 	requireNoError(t, err)
 	store.replicas[0].Store(opened)

@@ -86,6 +86,9 @@ type description struct {
 	Identity disk.Identity
 	// CallerSyncCount is the highest SyncCount that the caller has ever sent.
 	CallerSyncCount uint64
+	// IsStarting means that the node has not opened all its replicas, so LogPositions is incomplete.
+	IsStarting   bool
+	LogPositions map[int]logPosition
 }
 
 type status byte

@@ -36,6 +36,7 @@ type replica struct {
 	store      *Store
 	shard      int
 	memberID   uint64
+	neighbors  []*neighbor // The other nodes of the shard.
 	objects    *disk.Shard
 	applyQueue *queue[*raftpb.Message]
 	leaderID   atomic.Uint64
@@ -69,8 +70,12 @@ type replica struct {
 
 func openReplica(store *Store, shard int, identity disk.Identity) (*replica, error) {
 	var founderIDs []uint64
+	var neighbors []*neighbor
 	for _, nodeIndex := range store.getReplicaNodes(shard) {
 		founderIDs = append(founderIDs, identity.FounderIDs[nodeIndex])
+		if nodeIndex != identity.NodeIndex {
+			neighbors = append(neighbors, &store.neighbors[nodeIndex])
+		}
 	}
 	objects, state, err := store.disk.OpenShard(shard, founderIDs)
 	if err != nil {
@@ -98,7 +103,7 @@ func openReplica(store *Store, shard int, identity disk.Identity) (*replica, err
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	opened := &replica{
-		store: store, shard: shard, memberID: identity.MemberID, objects: objects,
+		store: store, shard: shard, memberID: identity.MemberID, neighbors: neighbors, objects: objects,
 		applyQueue: newQueue[*raftpb.Message](), hardState: state.HardState,
 		raft: node, log: raftLog, lastID: rand.Uint64(), proposals: map[uint64]proposal{},
 		lastAppends: map[int]sentAppend{},
@@ -141,7 +146,7 @@ func (r *replica) routeMessageLocked(output *raftpb.Message) {
 		r.unsentSnapshots = append(r.unsentSnapshots, output)
 	case isAppendWithEntries(output) && !r.admitAppendLocked(output):
 	default:
-		if !r.store.isVerified(receiverID) || !r.sendMessageLocked(output) {
+		if !r.store.isVerified(receiverID) || !r.mayExchange(output) || !r.sendMessageLocked(output) {
 			r.raft.ReportUnreachable(receiverID)
 		}
 	}
@@ -170,7 +175,7 @@ func (r *replica) sendMessageLocked(output *raftpb.Message) bool {
 // stepMessage delivers a message from another node, unless it is addressed to
 // an earlier member ID of this node. Raft repeats a dropped MsgApp.
 func (r *replica) stepMessage(input *raftpb.Message, readTerm uint64) {
-	if input.GetTo() == r.memberID {
+	if input.GetTo() == r.memberID && r.mayExchange(input) {
 		r.mutex.Lock()
 		defer r.unlockAndDispatch()
 		if r.canConfirmReadLocked(input.GetFrom(), readTerm) {

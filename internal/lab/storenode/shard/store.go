@@ -259,10 +259,13 @@ func (h peerHandler) HandleMessage(received *message) {
 // HandleRequest implements peer.Handler.
 func (h peerHandler) HandleRequest(received *request) *response {
 	if received.Describe != nil {
+		replicas := h.getLocalReplicas()
+		positions := getLogPositions(replicas)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
 		return &response{Status: statusDone, Description: &description{
 			Identity: h.identity, CallerSyncCount: h.syncCounts[received.Describe.CallerID],
+			IsStarting: len(replicas) < len(h.getReplicaNodes(0)), LogPositions: positions,
 		}}
 	}
 	if received.Probe != nil {
