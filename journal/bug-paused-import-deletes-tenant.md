@@ -18,12 +18,13 @@ of the call's attempts, and runs under the same claim. An undo that leaves anyth
 | Claim after the check, and trust the check | The earlier call can undo its writes in between. The call therefore checks again if the parent has changed |
 | A value in the claim key | The export of fa7faaa would take it for a record. Deletions are invisible to that release, and an erasure of the parent removes them |
 | The undo claims again, to decide its unknown outcomes | Built first. It superseded a repetition that was still checking, which a test showed. The undo now writes a second key |
+| `DeleteParent` takes the claim in a commit of its own | Built first. It doubled the commits of a small deletion, and the reproduction of a lost reply no longer reached the deletion |
 
 **Tests.** `TestResumedUndoKeepsResultOfRepetition`, `TestRepetitionWritesWhatWasUndoneDuringItsCheck`, `TestResumedParentOperationWritesNothingAfterErasure`,
 `TestImportOfReplacedInputIsUndone`, `TestDeleteParentSupersedesPausedParentOperation`, `TestParentOperationWithStalledFirstReadKeepsLaterCommits`,
 and `TestParentOperationWithLapsedProtectionKeepsRecords` for a pause in which retention trims the history.
 
-**Cost.** One more commit and one more version per import, restore and `DeleteParent`, even if it changes nothing. Each transaction reads two more keys and one history.
+**Cost.** One more commit and one more version per import or restore, even if it changes nothing, and one version per `DeleteParent`. Each transaction reads two more keys and one history.
 A parent that changes during the check is checked twice. A process of fa7faaa neither takes nor respects a claim.
 A killed call's claim can land during the check of its repetition, which then gets `ErrParentChanged` and must be repeated once more. Ignoring a claim without
 writes was rejected: a resumed call could then displace a later one, or pass a `DeleteParent` that was meant to cancel it.

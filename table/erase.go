@@ -107,10 +107,11 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 		return err
 	}
 	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error {
-		if err := r.revokeClaim(ctx, r.deletion.GetTimestamp()); err != nil {
+		startTimestamp := r.deletion.GetTimestamp()
+		if err := r.deleteRecords(ctx, r.parent.getIdempotencyKeys()); err != nil || r.isClaimRevoked.Load() {
 			return err
 		}
-		return r.deleteRecords(ctx, r.parent.getIdempotencyKeys())
+		return r.revokeClaim(ctx, startTimestamp) // An import may not have written its first record yet.
 	})
 }
 

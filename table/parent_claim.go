@@ -62,6 +62,22 @@ func (r *recordRange) newParentClaim(ctx context.Context) (*parentClaim, error) 
 	})
 }
 
+// deleteAndRevokeClaim is removal.Deletion.DeleteRanges whose first commit in a parent supersedes its imports and restores.
+func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Set, deleteKeys func(*engine.Run, keyrange.Set) error) error {
+	writesClaim := false
+	err := r.deletion.DeleteRanges(ctx, keys, func(run *engine.Run, keys keyrange.Set) error {
+		err := deleteKeys(run, keys)
+		if writesClaim = r.parent != nil && !r.isClaimRevoked.Load(); writesClaim {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: r.parent.getClaimKey()})
+		}
+		return err
+	})
+	if err == nil && writesClaim {
+		r.isClaimRevoked.Store(true)
+	}
+	return err
+}
+
 // revokeClaim supersedes the imports and restores of the parent, unless one has acquired the claim after timestamp.
 func (r *recordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
 	claim, err := r.newParentClaim(ctx)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -38,6 +39,8 @@ type recordRange struct {
 	deletion *removal.Deletion
 	// hasStartedBatches means that some of keys may have been deleted, and written again.
 	hasStartedBatches bool
+	// isClaimRevoked means that a transaction of deletion has written the claim key of parent.
+	isClaimRevoked atomic.Bool
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 
@@ -136,7 +139,7 @@ func (r *recordRange) deleteRecords(ctx context.Context, excluded ...keyrange.Ra
 	case err != nil:
 		return err
 	case isFiltered:
-		return r.deletion.DeleteRanges(ctx, keys, r.deleteWithFilters)
+		return r.deleteAndRevokeClaim(ctx, keys, r.deleteWithFilters)
 	}
 	return r.deleteInBatches(ctx, c, keys)
 }
@@ -151,7 +154,7 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyr
 		batch := keyrange.Range{Start: rest.Start, End: end}
 		rest.Start, readSize, entrySize = end, 0, 0
 		group.Go(func() error {
-			return r.deletion.DeleteRanges(ctx, keys.IntersectRange(batch), r.deleteBatch)
+			return r.deleteAndRevokeClaim(ctx, keys.IntersectRange(batch), r.deleteBatch)
 		})
 	}
 	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {

@@ -17,6 +17,15 @@ func TestDeleteParentSupersedesPausedParentOperation(t *testing.T) {
 	})
 }
 
+// For the import without Overwrite, the deletion finds no record.
+func TestDeleteParentSupersedesParentOperationDuringItsCheck(t *testing.T) {
+	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
+		err := operation(d.openInstance().DB, declareMembersWithInterruptedCheck(func() { d.requireError(orgs.DeleteParent(d.t.Context(), d.db, "acme"), nil) }))
+		d.requireIntact(0)
+		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
 func TestParentOperationWithStalledFirstReadKeepsLaterCommits(t *testing.T) {
 	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
 		stalled, result := d.openInstance(), make(chan error, 1)

@@ -24,7 +24,7 @@ func (r *run) runTenantRounds(ctx, loadContext context.Context) error {
 	kinds := []Kind{kindImportTenant, kindRestoreTenant, kindDeleteTenant}
 	err := errors.Join(r.restartProcess(ctx, stalledProcessIndex, false), r.restartProcess(ctx, repeatingProcessIndex, false))
 	for number := 0; err == nil && loadContext.Err() == nil; number++ {
-		// The first commit of each operation takes the tenant's claim, and the second changes its records.
+		// The first commit of an import or a restore takes the tenant's claim, and the second changes its records.
 		err = r.runTenantRound(ctx, Request{Kind: kinds[number%len(kinds)], Prefix: fmt.Sprint("tenant", number), StalledFlipNumber: 1 + number%2})
 	}
 	return err
