@@ -48,6 +48,10 @@ func TestPutOfUntypedMapKeepsLargeInteger(t *testing.T) {
 	if expected := `{"id":9007199254740993,"name":"b"}`; text != expected {
 		t.Errorf("text=%s, expected %s", text, expected)
 	}
+	inInterface := rewriteText(t, `{"id":9007199254740993,"name":"a"}`, func(fields *any) { (*fields).(map[string]any)["name"] = "b" })
+	if inInterface != text {
+		t.Errorf("text=%s, expected %s", inInterface, text)
+	}
 }
 
 func TestPutRefusesValueWhoseDecodingPanics(t *testing.T) {
