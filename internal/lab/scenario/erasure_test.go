@@ -216,14 +216,17 @@ func TestPausedReaderDoesNotTakeErasedCommitRecordForAbort(t *testing.T) {
 		c.commitWithoutResolving(putValues("a/1=1", "a/2=1", "c=1"), withLongExpiry)
 		reader, result := c.openInstance(), make(chan error, 1)
 		lookup := reader.SuspendRequests(c.matchHead(scenario.MethodGet, "a/1"))
+		var value []byte
 		go func() {
-			_, err := reader.GetValue(c.t.Context(), "c")
+			var err error
+			value, err = reader.GetValue(c.t.Context(), "c")
 			result <- err
 		}()
 		c.waitForMatch(lookup)
 		requireNoError(c.t, c.erasePrefix("a/"))
 		lookup.ReleaseRequests()
-		requireErrorIs(c.t, waitForChannel(c.t, "read", result), ledger.ErrRetryable)
+		requireNoError(c.t, waitForChannel(c.t, "read", result))
+		requireEqual(c.t, "value", string(value), "1")
 	})
 }
 
