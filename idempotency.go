@@ -65,7 +65,7 @@ func WithFinalFailure() TransactionOption {
 // WithIdempotencyPrefix. That release kept them as ordinary keys, at prefix + key, so Ledger cannot tell them from other values.
 //
 // With this option, such a value is always replayed. Without it, the value is replayed only if its transaction
-// had the result and the writes of this call. Any other call gets ErrIdempotencyKeyReused.
+// made the writes of this call, and had its result if it sets one. Any other call gets ErrIdempotencyKeyReused.
 func WithLegacyReplay() TransactionOption {
 	return func(options *engine.TransactionOptions) { options.ReplaysLegacyValue = true }
 }

@@ -7,16 +7,17 @@ returned success, wrote nothing, and had that value as its result. The record of
 
 **Cause.** Format 1 stored a record as an ordinary insert at prefix + key, and every such insert counted as the record.
 
-**Fix.** By default the value is replayed only if it equals the call's result, and its transaction has a version of each key that the call writes, with
-the same value unless that is an add or a merge. Any other call gets `ErrIdempotencyKeyReused`, which names the key. `WithLegacyReplay` lets an application state
+**Fix.** By default the value is replayed only if its transaction has, for each key that the call writes, the version that the call would have created from the
+version before it. If the call sets a result, that must equal the value. Any other call gets `ErrIdempotencyKeyReused`, which names the key. `WithLegacyReplay` lets an application state
 that a prefix held only records, so that a repetition with another result or other writes replays too.
 
 **Rejected.** Rules about names, such as a prefix that ends with a slash: they pass the first report and prove nothing. Refusing every call: no
-repetition from the first release would replay without a change to the program.
+repetition from the first release would replay without a change to the program. The first version of the fix compared even an empty result, and accepted any
+amount of an add. It refused a real repetition whose result a retention policy had destroyed.
 
 **Still open, and impossible to decide.** Let transaction A insert an ordinary empty value at prefix + key and add 1 to a counter. Let call B, which has that prefix and key
 and no result, add 1 to the counter. The first release stores the same bytes for both. After B, a later call like B must not commit, and is promised a replay. After A it must not be replayed.
-The amount of an add is not stored either. `TestFirstCallCommitsBesideOrdinaryValueOfEqualLegacyTransaction` is the expected failure.
+`TestFirstCallCommitsBesideOrdinaryValueOfEqualLegacyTransaction` is the expected failure.
 
 **Tests.** `TestLegacyValueReplaysOnlyForEqualCall` failed before the fix. `TestLegacyIdempotencyRecordsReplayAfterRangeDeletion` checks the imported databases again, and expects a refusal there.
 Its form before 7e1f51f expected a commit. No code can pass that: in a version 1 export, the lines of the put `b/plan` and of the record `b/flushed` have the same form.

@@ -57,23 +57,25 @@ func (c *call) checkLegacyHistory(ctx context.Context, t *Transaction) error {
 	return err
 }
 
-// requireEqualLegacyCall returns ErrIdempotencyKeyReused unless the transaction that stored legacy had
-// the result and all writes of t. Nothing else tells a record of format 1 from an ordinary value.
+// requireEqualLegacyCall returns ErrIdempotencyKeyReused unless the transaction that stored legacy made
+// all writes of t, and had its result if t has one. Nothing else tells a record of format 1 from an ordinary value.
 func (c *call) requireEqualLegacyCall(ctx context.Context, t *Transaction, legacy tree.Entry) error {
 	refusal := fmt.Errorf("%w: the first release stored the key %q, which is an ordinary value, or the idempotency record of a call that cannot be matched with this one; see WithLegacyReplay",
 		failure.ErrIdempotencyKeyReused, legacy.Key[len(keyrange.UserNamespace):])
 	recordKey := c.idempotency.RecordKey
-	if hasSucceeded := len(t.writes[recordKey]) > 0 && !c.idempotency.isRefusing; !hasSucceeded || !read.HasValue(&legacy) || legacy.Value != t.result || len(t.deletedRanges) > 0 {
+	if hasSucceeded := len(t.writes[recordKey]) > 0 && !c.idempotency.isRefusing; !hasSucceeded || t.result != "" && legacy.Value != t.result || len(t.deletedRanges) > 0 {
 		return refusal
 	}
-	writes := t.getWrites()
-	err := background.RunParallel(ctx, len(writes), func(ctx context.Context, index int) error {
-		write := writes[index]
-		isOverwritten := write.Operation != head.OperationAppend && index+1 < len(writes) && writes[index+1].Key == write.Key && writes[index+1].Operation != head.OperationCheckLegacy
-		if isOverwritten || write.Key == recordKey || write.Operation == head.OperationCheckLegacy {
-			return nil
+	var groups [][]head.Write
+	for rest := t.getWrites(); len(rest) > 0; {
+		count := head.CountWritesToKey(rest)
+		if rest[0].Key != recordKey && rest[0].Operation != head.OperationCheckLegacy {
+			groups = append(groups, rest[:count])
 		}
-		if hasWrite, err := c.hasLegacyWrite(ctx, legacy, write); hasWrite || err != nil && !errors.Is(err, failure.ErrHistoryUnavailable) {
+		rest = rest[count:]
+	}
+	err := background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error {
+		if hasVersion, err := c.hasLegacyVersion(ctx, legacy, groups[index]); hasVersion || err != nil && !errors.Is(err, failure.ErrHistoryUnavailable) {
 			return err
 		}
 		return refusal
@@ -84,16 +86,29 @@ func (c *call) requireEqualLegacyCall(ctx context.Context, t *Transaction, legac
 	return classifyError(err)
 }
 
-// hasLegacyWrite reports whether the transaction of legacy has a version that write can have created.
-func (c *call) hasLegacyWrite(ctx context.Context, legacy tree.Entry, write head.Write) (hasWrite bool, err error) {
-	scan := read.HistoryScan{Key: write.Key, Reverse: true, After: legacy.Timestamp + 1, Limit: 1}
-	if write.Operation == head.OperationAppend {
-		scan.Key = head.GetAppendKey(write.Key, legacy.Timestamp, legacy.Transaction, write.Sequence)
+// hasLegacyVersion reports whether the transaction of legacy created the version that writes, which have one key, would have created in its position.
+func (c *call) hasLegacyVersion(ctx context.Context, legacy tree.Entry, writes []head.Write) (bool, error) {
+	scan := read.HistoryScan{Key: writes[0].Key, Reverse: true, After: legacy.Timestamp + 1, Limit: 2}
+	if writes[0].Operation == head.OperationAppend {
+		scan.Key = head.GetAppendKey(scan.Key, legacy.Timestamp, legacy.Transaction, writes[0].Sequence)
 	}
-	isComputed := write.Operation == head.OperationAdd || write.Operation == head.OperationMerge
-	err = c.reader.ScanHistory(ctx, scan, read.Options{Freshness: c.freshness}, func(version tree.Entry) bool {
-		hasWrite = version.Transaction == legacy.Transaction && version.IsTombstone() == (write.Operation == head.OperationDelete) && (isComputed || version.Value == write.Value)
-		return false
+	var versions []tree.Entry
+	err := c.reader.ScanHistory(ctx, scan, read.Options{Freshness: c.freshness}, func(version tree.Entry) bool {
+		versions = append(versions, version)
+		return true
 	})
-	return hasWrite, err
+	if err != nil || len(versions) == 0 || versions[0].Transaction != legacy.Transaction {
+		return false, err
+	}
+	value := head.AbsentValue
+	if len(versions) > 1 {
+		value = head.Value{Bytes: versions[1].Value, Flags: versions[1].Flags}
+	}
+	for index := range writes {
+		var rejection head.Rejection
+		if value, rejection = head.EvaluateWrite(&writes[index], value, c.Settings.MergeFunctions); rejection.Reason != head.ReasonNone {
+			return false, nil
+		}
+	}
+	return value.Bytes == versions[0].Value && (value.Flags&tree.FlagTombstone == 0) == read.HasValue(&versions[0]), nil
 }

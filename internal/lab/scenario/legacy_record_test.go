@@ -33,9 +33,13 @@ func TestLegacyValueReplaysOnlyForEqualCall(t *testing.T) {
 			tx.AppendValue("a/events/", nil)
 			return nil
 		}
+		addOtherAmount := func(tx *ledger.Tx) error {
+			tx.AddValue("a/charges", -1)
+			return nil
+		}
 		for _, run := range []closure{
 			addCharge("another result"), declineCharge, withResult(putValues("a/other=1")), withResult(putValues("a/x=2")),
-			withResult(appendEvent), withResult(deleteRange("b", "c")), joinClosures(addCharge("intent"), putValues("b/plan=gold")),
+			addOtherAmount, withResult(appendEvent), withResult(deleteRange("b", "c")), joinClosures(addCharge("intent"), putValues("b/plan=gold")),
 		} {
 			c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, run, withRecord("c/int", "ent")...)
 		}
