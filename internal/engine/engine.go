@@ -178,7 +178,7 @@ func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run fun
 		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || name != OperationErase {
 			return err
 		}
-		return e.checkOverwritesDestroy()
+		return e.resolver.Tasks.RunUntilClosed(ctx, e.resolver.Store.FinishErasure)
 	})
 }
 

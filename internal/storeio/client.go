@@ -34,6 +34,7 @@ type Client struct {
 	convergentClock                     convergentClock
 	wallClock                           wallClock
 	hasLoggedExpiration                 atomic.Bool
+	hasMarkedVersioning                 atomic.Bool
 	lastFailure                         atomic.Pointer[transientFailure]
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64

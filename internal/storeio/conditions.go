@@ -40,7 +40,10 @@ func (c *Client) checkPut(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	return c.RequireVerifiedStore(ctx)
+	if err := c.RequireVerifiedStore(ctx); err != nil {
+		return err
+	}
+	return c.markVersioning(ctx)
 }
 
 // RequireVerifiedStore repeats ProbeFalseConditions if its last call failed. Concurrent callers share one probe.

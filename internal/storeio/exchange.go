@@ -1,12 +1,14 @@
 package storeio
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -51,6 +53,8 @@ type exchange struct {
 	unrejectedPutCount int
 	// rejection is the first objectstore.ErrRejected. No hedge or retry follows it.
 	rejection error
+	// damagedBody is the last body with a damaged envelope.
+	damagedBody []byte
 }
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
@@ -138,6 +142,16 @@ func isDefinite(err error) bool {
 		errors.Is(err, objectstore.ErrPreconditionFailed)
 }
 
+// checkBody returns a transient error for a damaged envelope, unless the previous one
+// had the same bytes. Only then is the damage in the store, and not in the transmission.
+func (x *exchange) checkBody(body []byte) error {
+	if !codec.IsDamagedEnvelope(body) || bytes.Equal(body, x.damagedBody) {
+		return nil
+	}
+	x.damagedBody = body
+	return errors.New("the body of the reply fails its checksum")
+}
+
 // receiveReply returns the next definite reply, or isDue when it is time to send again.
 func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
 	for {
@@ -148,6 +162,9 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		select {
 		case result = <-x.replies:
 			x.outstandingCount--
+			if result.err == nil && !result.isPut {
+				result.err = x.checkBody(result.object.Body)
+			}
 			if isDefinite(result.err) {
 				x.recordAnswer(result)
 				return result, false, nil

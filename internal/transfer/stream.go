@@ -87,17 +87,25 @@ func (r *streamReader) Read(buffer []byte) (int, error) {
 	return r.segment.Read(buffer)
 }
 
+// loadSegment reports corruption only if two replies have the same damaged body. One may have been damaged in transit.
 func (r *streamReader) loadSegment(name string) error {
-	object, err := r.client.GetRequiredObject(r.ctx, name)
-	if err != nil {
-		return err
+	var damagedBody []byte
+	for {
+		object, err := r.client.GetRequiredObject(r.ctx, name)
+		if err != nil {
+			return err
+		}
+		r.segment.Reset()
+		content, err := gzip.NewReader(bytes.NewReader(object.Body))
+		if err == nil {
+			_, err = r.segment.ReadFrom(content)
+		}
+		if err == nil {
+			return nil
+		}
+		if bytes.Equal(object.Body, damagedBody) {
+			return &failure.ObjectError{Name: name, Err: fmt.Errorf("%w: %s", failure.ErrCorrupt, err.Error())}
+		}
+		damagedBody = object.Body
 	}
-	content, err := gzip.NewReader(bytes.NewReader(object.Body))
-	if err == nil {
-		_, err = r.segment.ReadFrom(content)
-	}
-	if err != nil {
-		return &failure.ObjectError{Name: name, Err: fmt.Errorf("%w: %s", failure.ErrCorrupt, err.Error())}
-	}
-	return nil
 }

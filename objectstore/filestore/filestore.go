@@ -7,13 +7,13 @@
 //   - An object's file is complete and synced before it gets its name, and is
 //     never modified afterwards.
 //   - Creation is link(2), which fails if the name exists. Replacement is
-//     rename(2), under an flock(2) on the file that it replaces.
+//     rename(2), after the removal of every other temporary file for that object and a
+//     check of the condition. A writer whose file has been removed starts again.
 //   - Every directory above a file is synced before the file gets its name.
 //   - A call reports an object, or a condition that fails on it, only after
 //     syncing its directory, because the writer may have died between rename and sync.
 //
-// A process that is paused while it holds a lock delays other writers of that
-// object. Readers take no lock.
+// No call holds an exclusive lock, so a paused process delays no other.
 package filestore
 
 import (
@@ -28,6 +28,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -37,6 +38,7 @@ type Store struct {
 	// isRootSynced means that the proper ancestors of root have been synced.
 	isRootSynced  atomic.Bool
 	syncDirectory func(path string) error
+	renameFile    func(oldPath, newPath string) error
 	cleanupOnce   sync.Once
 }
 
@@ -55,7 +57,7 @@ func OpenStore(directory string) (*Store, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("open file store: %w", err)
 	}
-	return &Store{root: root, syncDirectory: syncDirectory}, nil
+	return &Store{root: root, syncDirectory: syncDirectory, renameFile: os.Rename}, nil
 }
 
 // GetObject implements objectstore.Store.
@@ -63,6 +65,11 @@ func (s *Store) GetObject(ctx context.Context, name string, cachedETag objectsto
 	path, err := s.resolvePath(ctx, name)
 	if err != nil {
 		return objectstore.Object{}, err
+	}
+	if storehint.HasHint(ctx, storehint.ErasureEnd) {
+		if err := s.discardUnfinishedPuts(); err != nil {
+			return objectstore.Object{}, translateError("remove the temporary files of", s.root, err)
+		}
 	}
 	object, err := readObject(path)
 	if err == nil {

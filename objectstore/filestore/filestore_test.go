@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -86,7 +87,7 @@ func TestConcurrentProcessesLoseNoUpdate(t *testing.T) {
 func TestHeldLockDelaysOnlyWritersOfThatObject(t *testing.T) {
 	store := openTestStore(t, t.TempDir())
 	lockedETag, otherETag := createTestObject(t, store, "locked"), createTestObject(t, store, "other")
-	lock, err := lockCurrentFile(t.Context(), filepath.Join(store.root, "locked"))
+	lock, err := lockCurrentFile(t.Context(), filepath.Join(store.root, "locked"), (*flock.Flock).TryLockContext)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -168,7 +169,7 @@ func TestLockCurrentFileNeverReturnsReplacedFile(t *testing.T) {
 				if err := os.WriteFile(temporaryPath, nil, fileMode); err != nil {
 					return err
 				}
-				lock, err := lockCurrentFile(t.Context(), path)
+				lock, err := lockCurrentFile(t.Context(), path, (*flock.Flock).TryLockContext)
 				if err != nil {
 					return err
 				}

@@ -20,7 +20,7 @@ const (
 	// temporaryDirectoryName is not a valid object name, so listings omit it.
 	temporaryDirectoryName = "+tmp"
 	// maxTemporaryFileAge is the age at which a temporary file counts as left by
-	// a dead process. If its writer is only paused, that PUT fails unapplied.
+	// a dead process. If its writer is only paused, it writes the file again.
 	maxTemporaryFileAge = time.Hour
 	lockPollInterval    = time.Millisecond
 	// The umask restricts both modes.
@@ -28,13 +28,19 @@ const (
 	directoryMode = 0o777
 )
 
+var errTemporaryFileRemoved = errors.New("another writer or an erasure has removed the temporary file")
+
 // PutObject implements objectstore.Store.
 func (s *Store) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
 	path, err := s.resolvePath(ctx, name)
 	if err != nil {
 		return objectstore.NoETag, err
 	}
-	err = s.writeObject(ctx, path, body, expectedETag)
+	for err = errTemporaryFileRemoved; errors.Is(err, errTemporaryFileRemoved); {
+		if err = ctx.Err(); err == nil {
+			err = s.writeObject(ctx, name, path, body, expectedETag)
+		}
+	}
 	if err == nil || errors.Is(err, objectstore.ErrPreconditionFailed) {
 		// An If-Match can fail because the directory is missing.
 		if syncErr := s.syncDirectory(filepath.Dir(path)); syncErr != nil && (err == nil || !isMissing(syncErr)) {
@@ -48,7 +54,7 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	return objectstore.ComputeETag(body), nil
 }
 
-func (s *Store) writeObject(ctx context.Context, path string, body []byte, expectedETag objectstore.ETag) error {
+func (s *Store) writeObject(ctx context.Context, name, path string, body []byte, expectedETag objectstore.ETag) error {
 	// This check only saves the write and sync of a PUT that has already lost.
 	if err := checkETag(path, expectedETag); err != nil {
 		return err
@@ -58,15 +64,23 @@ func (s *Store) writeObject(ctx context.Context, path string, body []byte, expec
 		return err
 	}
 	s.cleanupOnce.Do(func() { removeExpiredFiles(temporaryDirectory) })
-	temporaryPath := filepath.Join(temporaryDirectory, rand.Text())
+	temporaryPath := filepath.Join(temporaryDirectory, getTemporaryPrefix(name)+rand.Text())
 	defer os.Remove(temporaryPath)
-	if err := writeSyncedFile(temporaryPath, body); err != nil {
+	err := writeSyncedFile(temporaryPath, body)
+	if err != nil {
 		return err
 	}
 	if expectedETag == objectstore.NoETag {
-		return s.createObject(temporaryPath, path)
+		err = s.createObject(temporaryPath, path)
+	} else {
+		err = s.replaceObject(ctx, name, temporaryPath, path, expectedETag)
 	}
-	return replaceObject(ctx, temporaryPath, path, expectedETag)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, statErr := os.Stat(temporaryPath); isMissing(statErr) {
+			return errTemporaryFileRemoved
+		}
+	}
+	return err
 }
 
 func checkETag(path string, expectedETag objectstore.ETag) error {
@@ -121,8 +135,21 @@ func (s *Store) syncAncestors(directory string) error {
 	return nil
 }
 
-func replaceObject(ctx context.Context, temporaryPath, path string, expectedETag objectstore.ETag) error {
-	lock, err := lockCurrentFile(ctx, path)
+// replaceObject needs no exclusive lock. Of two writers, the one that lists the temporary files later
+// either removes the other's file before its rename, or sees the result of that rename in its last check.
+func (s *Store) replaceObject(ctx context.Context, name, temporaryPath, path string, expectedETag objectstore.ETag) error {
+	// A writer that has already lost must not make others start again.
+	if _, err := os.Stat(temporaryPath); err != nil {
+		return err
+	}
+	if err := checkETag(path, expectedETag); err != nil {
+		return err
+	}
+	if err := s.removeTemporaryFiles(getTemporaryPrefix(name), temporaryPath); err != nil {
+		return err
+	}
+	// Writers of earlier releases remove no files, and rely on an exclusive lock.
+	lock, err := lockCurrentFile(ctx, path, (*flock.Flock).TryRLockContext)
 	if err != nil {
 		return err
 	}
@@ -130,14 +157,14 @@ func replaceObject(ctx context.Context, temporaryPath, path string, expectedETag
 	if err := checkETag(path, expectedETag); err != nil {
 		return err
 	}
-	return os.Rename(temporaryPath, path)
+	return s.renameFile(temporaryPath, path)
 }
 
 // lockCurrentFile locks the file that path names when the function returns.
-func lockCurrentFile(ctx context.Context, path string) (*flock.Flock, error) {
+func lockCurrentFile(ctx context.Context, path string, acquireLock func(*flock.Flock, context.Context, time.Duration) (bool, error)) (*flock.Flock, error) {
 	for {
 		lock := flock.New(path, flock.SetFlag(os.O_RDONLY))
-		if _, err := lock.TryLockContext(ctx, lockPollInterval); err != nil {
+		if _, err := acquireLock(lock, ctx, lockPollInterval); err != nil {
 			return nil, err
 		}
 		lockedInfo, lockedErr := lock.Stat()
@@ -149,16 +176,6 @@ func lockCurrentFile(ctx context.Context, path string) (*flock.Flock, error) {
 		// The previous holder replaced the file between our open and our lock.
 		if err := errors.Join(err, lock.Close()); err != nil {
 			return nil, err
-		}
-	}
-}
-
-// removeExpiredFiles ignores errors, because the next process repeats it.
-func removeExpiredFiles(directory string) {
-	entries, _ := os.ReadDir(directory)
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > maxTemporaryFileAge {
-			_ = os.Remove(filepath.Join(directory, entry.Name()))
 		}
 	}
 }

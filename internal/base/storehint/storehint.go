@@ -11,6 +11,8 @@ const (
 	// ConditionProbe marks a PUT that tests whether the store refuses a false condition. It may be
 	// applied any number of times. An adapter with several endpoints must test each of them.
 	ConditionProbe Hint = iota
+	// ErasureEnd marks the GET that ends an erasure. An adapter must first destroy its stored copies of unfinished PUTs.
+	ErasureEnd
 )
 
 // AddHint returns a context whose requests have hint.

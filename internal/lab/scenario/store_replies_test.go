@@ -1,0 +1,55 @@
+package scenario_test
+
+import (
+	"bytes"
+	"context"
+	"sync"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// damagingStore flips one bit in its first reply for each object.
+type damagingStore struct {
+	objectstore.Store
+	byteIndex    int
+	damagedNames sync.Map
+}
+
+func (s *damagingStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	object, err := s.Store.GetObject(ctx, name, cachedETag)
+	if len(object.Body) > s.byteIndex {
+		if _, wasDamaged := s.damagedNames.Swap(name, true); !wasDamaged {
+			object.Body = bytes.Clone(object.Body)
+			object.Body[s.byteIndex] ^= 1
+		}
+	}
+	return object, err
+}
+
+func TestReplyDamagedInTransitIsFetchedAgain(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.operator.commitValues("a=1")
+		for byteIndex := range 8 {
+			reader, err := (&cluster{t: c.t, store: &damagingStore{Store: c.store, byteIndex: byteIndex}}).tryOpenInstance()
+			requireNoError(c.t, err)
+			reader.requireValues("a=1")
+		}
+	})
+}
+
+// The erasing instance receives no version ID, as after the suspension of versioning.
+func TestErasureReportsVersionsOfEarlierInstance(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.operator.commitValues("a=secret1")
+		requireNoError(c.t, c.operator.EraseKey(c.t.Context(), "a"))
+
+		db, err := ledger.OpenDatabase(c.t.Context(), versionedStore{c.store})
+		requireNoError(c.t, err)
+		requireNoError(c.t, getError(db.RunTransaction(c.t.Context(), putValues("b=secret2"))))
+		requireNoError(c.t, db.Close(c.t.Context()))
+		requireErrorIs(c.t, c.operator.EraseKey(c.t.Context(), "b"), ledger.ErrVersionedBucket)
+		c.requireNoSecret()
+	})
+}

@@ -1,0 +1,17 @@
+# An erasure succeeded on a bucket with suspended versioning
+
+**Found by** an independent model-run test of the clients, on MinIO.
+
+**Symptom.** A secret was written while versioning was enabled, and erased after its suspension. The erasure reported success, and a GET with a version ID still returned the secret.
+
+**Cause.** An instance knew of versioning only from the version IDs in its own replies.
+
+**Fix.** An instance that has seen a version ID creates the object `versioned-bucket` before its next PUT, and every erasure looks for it. Earlier releases ignore that object.
+
+Ledger still cannot know of versions if no instance of this release has written after seeing one: for example if versioning was suspended before the upgrade.
+
+**Test.** `TestErasureReportsVersionsOfEarlierInstance`.
+
+**Rejected.** `GetBucketVersioning` needs a permission that Ledger does not ask for. The version ID `null` does not prove that older versions exist.
+
+**Cost.** One GET per erasure, and on a versioned bucket one PUT per instance. Erasures return `ErrVersionedBucket` until an operator deletes the marker.
