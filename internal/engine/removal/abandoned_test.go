@@ -104,7 +104,7 @@ func TestPassExpiresValueThatIsStillAnIntent(t *testing.T) {
 	}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 }
 
-// An intent on a plain key names its other participant, an index entry. A merge or split of its head then stops halfway.
+// An intent on a plain key names its other participant, an idempotency record. A merge or split of its head then stops halfway.
 func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 	const start = keyrange.UserNamespace + "m"
 	for headPutCount, changeLayout := range map[int64]func(context.Context, *partition.Manager, *partition.View) error{
@@ -128,7 +128,7 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 				members.InsertRecord(tx, memberKey{"acme", 1}, member{Email: "secret@test"})
 				tx.PutValue("plain", nil)
 				return nil
-			})
+			}, ledger.WithIdempotencyKey("secret@test"), orgs.WithIdempotencyParent("acme"))
 			manager := engine.UnwrapHandle(d.openLimitedInstance(headPutCount)).GetResolver().Partitions
 			view, loadErr := manager.LoadHead(t.Context(), start, manager.RequireFresh())
 			if d.requireError(errors.Join(err, loadErr), nil); len(view.Intents) != 1 {
@@ -136,7 +136,7 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 			}
 			d.requireError(changeLayout(t.Context(), manager, view), nil)
 			time.Sleep(time.Minute)
-			d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
 			d.requireSecretCount(0)
 		}, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 	}

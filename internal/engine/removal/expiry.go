@@ -137,7 +137,7 @@ func (r Remover) findCandidates(ctx context.Context, view *partition.View, keys 
 // expireKeys deletes those of keys that have not been written since p.cutoff. It halves a transaction
 // that is too large or has a record that cannot expire, and skips that record.
 func (p *expiryPass) expireKeys(ctx context.Context, keys []string) error {
-	policy, cutoff := p.policy, p.cutoff
+	policy := p.policy
 	err := p.RunTransaction(ctx, func(run *engine.Run) error {
 		readContext := run.Context
 		if policy.ExpireKey == nil {
@@ -146,7 +146,7 @@ func (p *expiryPass) expireKeys(ctx context.Context, keys []string) error {
 		entries, err := run.Transaction.GetEntries(readContext, keys...)
 		for _, entry := range entries {
 			switch {
-			case entry.IsTombstone() || entry.Timestamp > cutoff:
+			case entry.IsTombstone() || entry.Timestamp > p.cutoff:
 			case policy.ExpireKey != nil:
 				policy.ExpireKey(run, entry.Key)
 			default:

@@ -161,7 +161,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
 	}},
 	{"expiry-deletes-renewed-value", "internal/lab/sim", "TestRemovals", []Edit{
-		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > cutoff`, `entry.IsTombstone()`},
+		{"internal/engine/removal/expiry.go", `entry.IsTombstone() || entry.Timestamp > p.cutoff`, `entry.IsTombstone()`},
 	}},
 	{"trim-removes-tombstone-of-retained-value", removalTests, "TestTrimmingKeepsDeletionOfRetainedValue", []Edit{
 		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `current.key == retainedKey && false`},
