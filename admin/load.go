@@ -38,7 +38,7 @@ type Record struct {
 type Version struct {
 	Value   []byte
 	Deleted bool
-	// Timestamp must ascend within a Record. Zero stands for the time of the load.
+	// Timestamp must ascend within a Record. Zero stands for the time of the plan's first LoadPartition.
 	Timestamp     ledger.Timestamp
 	TransactionID ledger.TransactionID
 }
@@ -99,12 +99,13 @@ func (p *LoadPlan) LoadPartition(ctx context.Context, store objectstore.Store, i
 		return fmt.Errorf("%w: index=%d, the plan has %d partitions", ledger.ErrInvalidArgument, index, p.GetPartitionCount())
 	}
 	return storeio.UseClient(ctx, store, options, func(client *storeio.Client) error {
-		if err := bulk.RegisterLoad(ctx, client, p.DatabaseID); err != nil {
+		loadTime, err := bulk.RegisterLoad(ctx, client, p.DatabaseID)
+		if err != nil {
 			return err
 		}
 		writer := bulk.NewWriter(ctx, client, storeio.NewNames(p.DatabaseID), p.getInternalRange(index))
 		defer writer.Close()
-		loadTime, previousKey := client.Settings.GetWallMicros(), ""
+		previousKey := ""
 		for record := range records {
 			if record.Key <= previousKey {
 				return fmt.Errorf("%w: partition %d: key %q follows %q", ledger.ErrInvalidArgument, index, record.Key, previousKey)

@@ -57,14 +57,16 @@ type verifier struct {
 	nodeSlots, valueSlots *semaphore.Weighted
 	progress              *progressCounter
 
-	mutex  sync.Mutex
-	report VerifyReport
-	faults map[string]string
+	mutex            sync.Mutex
+	report           VerifyReport
+	faults           map[string]string
+	unreadableValues []intentValue
 }
 
 // VerifyDatabase reads every object that the database in store references. It checks
 // checksums, the order and summaries of the trees, that the partitions cover the
-// key space exactly once, and that every large value has its committed content.
+// key space exactly once, and that every large value has its committed content. It also checks the
+// checksums of the retention registry and of the other objects on which backups and erasures depend.
 //
 // It changes nothing and is safe beside writers. Damage goes into the report; an
 // error means that the check did not finish.
@@ -92,7 +94,16 @@ func VerifyDatabase(ctx context.Context, store objectstore.Store, options Verify
 		for start, message := range found.faults {
 			v.faults[v.names.GetHeadName(head.GetID(start))] = fmt.Sprintf("%v: %s", failure.ErrCorrupt, message)
 		}
-		return err
+		if err != nil {
+			return err
+		}
+		for _, value := range v.unreadableValues {
+			// The walk has reported a damaged status object.
+			if err := v.confirmUnreadableValue(ctx, found.owners, value); err != nil && !isUnreadable(err) {
+				return err
+			}
+		}
+		return v.checkSideObjects(ctx)
 	})
 	v.report.Faults = []Fault{}
 	for _, name := range slices.Sorted(maps.Keys(v.faults)) {
@@ -176,7 +187,7 @@ func (v *verifier) verifyPartition(ctx context.Context, link head.Link) (*head.H
 		}
 	}
 	v.countObject(new(int64), check.head.size) // Only the walk knows whether the head is a partition.
-	return check.head.Head, nil
+	return check.head.Head, v.checkIntentValues(ctx, link, check.head)
 }
 
 func (c *partitionCheck) checkRevision() error {

@@ -12,14 +12,20 @@ import (
 )
 
 // RegisterLoad lets ReclaimAbandonedLoads find the objects of a load that is not a Load. It must precede their PUTs.
-func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) error {
-	return storeRecord(ctx, client, recordPrefix+hex.EncodeToString(id[:]), id)
+// Every call for id returns the wall time of the first.
+func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (loadTime uint64, err error) {
+	name := RecordPrefix + hex.EncodeToString(id[:])
+	if err := storeRecord(ctx, client, name, id); err != nil {
+		return 0, err
+	}
+	record, err := readRecord(ctx, client, name)
+	return record.loadTime, err
 }
 
 // ReclaimAbandonedLoads overwrites the objects of every load but the one that created the database
 // currentID. The descriptor never names another ID, so those loads can no longer complete.
 func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) error {
-	records, err := client.ListObjects(ctx, recordPrefix)
+	records, err := client.ListObjects(ctx, RecordPrefix)
 	for index := 0; err == nil && index < len(records); index++ {
 		var record loadRecord
 		if record, err = readRecord(ctx, client, records[index].Name); err == nil && record.databaseID != currentID {

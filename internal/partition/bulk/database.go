@@ -46,9 +46,10 @@ type loadRecord struct {
 	loadTime   uint64
 }
 
-const recordPrefix = "imports/"
+// RecordPrefix starts the name of the record of each load.
+const RecordPrefix = "imports/"
 
-func (l Load) getRecordName() string { return recordPrefix + hex.EncodeToString(l.Digest[:]) }
+func (l Load) getRecordName() string { return RecordPrefix + hex.EncodeToString(l.Digest[:]) }
 
 func readRecord(ctx context.Context, client *storeio.Client, name string) (record loadRecord, err error) {
 	object, err := client.GetObject(ctx, name, objectstore.NoETag)

@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/objectstore"
+)
+
+// checkSideObjects checks the envelopes of the optional objects that no head references, and on which backups, erasures, retention and feeds depend.
+func (v *verifier) checkSideObjects(ctx context.Context) error {
+	kinds := map[string]codec.Kind{
+		v.names.GetRegistryName(): codec.KindRegistry, v.names.GetOriginName(): codec.KindImport,
+		v.names.GetSweepScheduleName(): codec.KindSweepSchedule, v.names.GetClockReportsName(): codec.KindClockReports,
+	}
+	if err := v.client.VisitObjects(ctx, bulk.RecordPrefix, func(object objectstore.ObjectInfo) { kinds[object.Name] = codec.KindImport }); err != nil {
+		return err
+	}
+	for name, kind := range kinds {
+		object, err := v.client.GetObject(ctx, name, objectstore.NoETag)
+		if errors.Is(err, objectstore.ErrNotFound) {
+			continue
+		}
+		if err == nil {
+			_, err = codec.OpenEnvelope(kind, object.Body)
+		}
+		if err := v.recordFault(name, err); err != nil {
+			return err
+		}
+	}
+	return nil
+}
