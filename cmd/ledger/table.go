@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -244,37 +246,66 @@ func newTableExportCommand() *cobra.Command {
 		GroupID: dataGroupID,
 		Short:   "Write one snapshot of tables, logs and counters as JSON Lines with readable keys",
 		Long: `Write one snapshot of the named tables, logs and counters, or of all, as JSON Lines with
-readable keys. The output is for people and other tools. For a backup, use "ledger export".`,
+readable keys. The output is for people and other tools. For a backup, use "ledger export".
+
+Without --as-of, the records go to a temporary file first, so that the export can start again
+if an erasure or a retention policy removes one of them.`,
 		Example:           "  ledger table export orgs/members orgs/audit > members.jsonl",
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(command *cobra.Command, names []string) error {
 			return runReadCommand(command, func(db *ledger.DB) (err error) {
-				timestamp := ledger.Timestamp(asOf)
-				if timestamp == 0 {
-					snapshot, err := db.OpenSnapshot(command.Context())
-					if err != nil {
-						return err
-					}
-					timestamp = snapshot.GetTimestamp()
+				export := &tableExport{db: db, names: names, timestamp: ledger.Timestamp(asOf)}
+				writeRecords := export.writeRecords
+				if asOf == 0 {
+					writeRecords = export.writeCurrentRecords
 				}
-				collections, err := selectCollections(command.Context(), db, names, timestamp)
-				if err != nil {
-					return err
+				if err = writeRecords(command.Context(), command.OutOrStdout()); err == nil {
+					command.PrintErrf("Exported %s as of timestamp %d.\n", formatCount(export.recordCount, "record"), export.timestamp)
 				}
-				recordCount := 0
-				for _, collection := range collections {
-					records := countItems(collection.ScanRecords(command.Context(), db, table.Query{}, ledger.AsOf(timestamp)), &recordCount)
-					if err := writeExportedRecords(command.OutOrStdout(), collection.Info, records); err != nil {
-						return fmt.Errorf("the export is incomplete: %w", err)
-					}
-				}
-				command.PrintErrf("Exported %s as of timestamp %d.\n", formatCount(recordCount, "record"), timestamp)
-				return nil
+				return err
 			})
 		},
 	}
 	addAsOfFlag(command, &asOf)
 	return command
+}
+
+// tableExport is one run of "ledger table export".
+type tableExport struct {
+	db          *ledger.DB
+	names       []string
+	timestamp   ledger.Timestamp
+	recordCount int
+}
+
+// writeCurrentRecords starts again at a later timestamp whenever a removal has destroyed a part of its snapshot.
+func (e *tableExport) writeCurrentRecords(ctx context.Context, output io.Writer) error {
+	const maxAttemptCount = 32
+	for attemptCount := 1; ; attemptCount++ {
+		snapshot, err := e.db.OpenSnapshot(ctx)
+		if err != nil {
+			return err
+		}
+		e.timestamp, e.recordCount = snapshot.GetTimestamp(), 0
+		err = transfer.SpoolOutput(output, func(file io.Writer) error { return e.writeRecords(ctx, file) })
+		if !errors.Is(err, ledger.ErrHistoryUnavailable) || attemptCount == maxAttemptCount {
+			return err
+		}
+	}
+}
+
+func (e *tableExport) writeRecords(ctx context.Context, output io.Writer) error {
+	collections, err := selectCollections(ctx, e.db, e.names, e.timestamp)
+	if err != nil {
+		return err
+	}
+	for _, collection := range collections {
+		records := countItems(collection.ScanRecords(ctx, e.db, table.Query{}, ledger.AsOf(e.timestamp)), &e.recordCount)
+		if err := writeExportedRecords(output, collection.Info, records); err != nil {
+			return fmt.Errorf("the export is incomplete: %w", err)
+		}
+	}
+	return nil
 }
 
 // selectCollections returns the collections with names or, if there are none, all that existed at timestamp.
