@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
@@ -25,7 +26,7 @@ type RestoreOptions struct {
 
 // RestoreDatabase builds a database in store from the last complete backup that [BackUpDatabase] has saved in
 // source, which it only reads. The database appears atomically, with the timestamps and the partitions of the original.
-// If store holds another database, the error is ledger.ErrKeyExists.
+// If store holds another database, or this one with later commits, the error is ledger.ErrKeyExists.
 //
 // Any number of processes may call it at once. They share the work, and each returns when the
 // database exists. After an error or a crash, a new call continues where the others have stopped.
@@ -105,13 +106,7 @@ func (j *restoreJob) buildDatabase(ctx context.Context) (_ int64, err error) {
 	if err := j.getPartTasks().finishTasks(ctx, j.options.OnProgress, "parts restored", j.restorePart); err != nil {
 		return 0, err
 	}
-	var firstPartIndexes []int
-	var starts []string
-	for index, part := range j.plan.Parts {
-		if part.StartsPartition {
-			firstPartIndexes, starts = append(firstPartIndexes, index), append(starts, string(part.Start))
-		}
-	}
+	firstPartIndexes, starts := j.listPartitions()
 	partitions := newTasks[int64](j.load.Client, len(starts), j.names.GetLoadPrefix()+"partitions/")
 	err = partitions.finishTasks(ctx, j.options.OnProgress, "partitions restored", func(ctx context.Context, index int) (int64, error) {
 		return j.joinParts(ctx, firstPartIndexes[index])
@@ -141,5 +136,34 @@ func (j *restoreJob) requireFreeLocation(ctx context.Context) error {
 	if err == nil && !isOwn {
 		err = fmt.Errorf("%w: the store already holds a database; restore into an empty location", ledger.ErrKeyExists)
 	}
+	if err != nil {
+		return err
+	}
+	return j.requireUnchangedDatabase(ctx)
+}
+
+// requireUnchangedDatabase fails if a transaction has written to the database that this restore has created.
+func (j *restoreJob) requireUnchangedDatabase(ctx context.Context) error {
+	id, err := directory.ReadDatabaseID(ctx, j.load.Client)
+	if err != nil {
+		return err
+	}
+	_, starts := j.listPartitions()
+	_, err = walkHeads(ctx, starts, maxVerifiedHeadCount, func(ctx context.Context, link head.Link) (*head.Head, error) {
+		h, err := headReader{j.load.Client, storeio.NewNames(id)}.readHead(ctx, link)
+		if err == nil && (h.MaxCommitTimestamp > j.header.Timestamp || len(h.Intents) > 0) {
+			err = fmt.Errorf("%w: this backup was restored here before, and that database has changed since; restore into an empty location", ledger.ErrKeyExists)
+		}
+		return h.Head, err
+	})
 	return err
+}
+
+func (j *restoreJob) listPartitions() (firstPartIndexes []int, starts []string) {
+	for index, part := range j.plan.Parts {
+		if part.StartsPartition {
+			firstPartIndexes, starts = append(firstPartIndexes, index), append(starts, string(part.Start))
+		}
+	}
+	return firstPartIndexes, starts
 }
