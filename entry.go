@@ -71,8 +71,8 @@ const (
 	RemovalErased Removal = "erased"
 	// RemovalExpired is a deletion by a retention policy.
 	RemovalExpired Removal = "expired"
-	// RemovalGap is no version. It starts a history from which a retention policy,
-	// or the erasure of a range, has removed any versions up to its Timestamp.
+	// RemovalGap is no version. It starts a history from which a retention policy, the erasure
+	// of a range or a restore without history has removed any versions up to its Timestamp.
 	RemovalGap Removal = "gap"
 )
 

@@ -100,6 +100,7 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var end transfer.Trailer
 	for passIndex := firstIndex; passIndex < firstIndex+maxPassCount; passIndex++ {
 		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) { return j.startPass(ctx, passIndex) })
 		if err != nil {
@@ -108,7 +109,7 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 		if err := j.requireExportAt(ctx, start.Header.Timestamp); err != nil {
 			return err
 		}
-		end, err := j.exportParts(ctx, passIndex, start.Header)
+		end, err = j.exportParts(ctx, passIndex, start.Header, end.Continues)
 		if err != nil {
 			return err
 		}
@@ -145,15 +146,12 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 }
 
 // exportParts returns the sum of their trailers.
-func (j *backupJob) exportParts(ctx context.Context, passIndex int, header exportHeader) (transfer.Trailer, error) {
+func (j *backupJob) exportParts(ctx context.Context, passIndex int, header exportHeader, isContinuation bool) (transfer.Trailer, error) {
 	tasks := j.getPartTasks(j.plan, passIndex)
 	err := runPass(ctx, j.engine, header, func(pass *exportPass) error {
-		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (part exportedPart, err error) {
-			part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", index, passIndex), func(output io.Writer) (err error) {
-				part.Trailer, err = pass.writeExport(ctx, j.plan.getKeys(index, index+1), output)
-				return err
-			})
-			return part, err
+		pass.isContinuation = isContinuation
+		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (exportedPart, error) {
+			return j.exportPart(ctx, *pass, passIndex, index)
 		})
 	})
 	if err != nil {
@@ -166,4 +164,25 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 		}
 		return sum, err
 	})
+}
+
+func (j *backupJob) exportPart(ctx context.Context, pass exportPass, passIndex, partIndex int) (part exportedPart, err error) {
+	if passIndex > 0 {
+		previous, err := j.getPartTasks(j.plan, passIndex-1).loadResult(ctx, partIndex)
+		if err != nil {
+			return part, err
+		}
+		for _, key := range previous.IncompleteKeys {
+			pass.repeatedKeys = append(pass.repeatedKeys, string(key))
+		}
+	}
+	var incompleteKeys []string
+	part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", partIndex, passIndex), func(output io.Writer) (err error) {
+		part.Trailer, incompleteKeys, err = pass.writeExport(ctx, j.plan.getKeys(partIndex, partIndex+1), output)
+		return err
+	})
+	for _, key := range incompleteKeys {
+		part.IncompleteKeys = append(part.IncompleteKeys, []byte(key))
+	}
+	return part, err
 }

@@ -29,6 +29,8 @@ type passStart struct {
 type exportedPart struct {
 	Stream  transfer.Stream  `json:"stream"`
 	Trailer transfer.Trailer `json:"trailer"`
+	// IncompleteKeys are those that the next pass must replace.
+	IncompleteKeys [][]byte `json:"incomplete_keys_base64,omitempty"`
 }
 
 func (b backupStore) getPlanTask() typedTasks[backupPlan] {

@@ -77,6 +77,9 @@ type exportJob struct {
 	options  ExportOptions
 	progress *progressCounter
 	report   ExportReport
+	// hasPass means that a pass has been written. incompleteKeys are those of the last.
+	hasPass        bool
+	incompleteKeys []string
 	// observation is set while an upgrade is pending.
 	observation *directory.Observation
 }
@@ -104,7 +107,9 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 		if pass.erasedKeys, err = listErasedKeys(ctx, j.engine, header); err != nil {
 			return err
 		}
-		trailer, err := pass.writeExport(ctx, header.getKeys(), output)
+		pass.isContinuation, pass.repeatedKeys = j.hasPass, j.incompleteKeys
+		trailer, incompleteKeys, err := pass.writeExport(ctx, header.getKeys(), output)
+		j.hasPass, j.incompleteKeys = true, incompleteKeys
 		j.report.RecordCount, isOvertaken = j.report.RecordCount+trailer.RecordCount, trailer.Continues
 		return err
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -22,12 +23,17 @@ import (
 // A pass is overtaken if a version of that state may have been removed before it was read: the pass finds a stub in
 // its position, or a floor above the timestamp. Such a version has ended after the timestamp. The next pass, which is
 // an increment, therefore has its successor or replaces all keys of the floor. So a chain of passes is complete if its last is.
+// A removal among the versions of a key that the pass has partly written overtakes it too, and the next pass replaces that key.
 type exportPass struct {
 	reader        read.Reader
 	header        exportHeader
 	legacyImports read.LegacyImports
 	erasedKeys    []exportErasedKey
 	progress      *progressCounter
+	// repeatedKeys were incomplete in the previous pass, so this one replaces them.
+	repeatedKeys []string
+	// isContinuation means that the previous pass of this call was overtaken.
+	isContinuation bool
 	// isFinal means that the caller has chosen the timestamp, so that no pass can follow.
 	isFinal bool
 	// observation, if set, must confirm the reads before the trailer is written.
@@ -53,34 +59,38 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 
 // removals is what a scan has found to be missing.
 type removals struct {
-	floors head.HistoryFloors
-	// gaps has the keys of which an incremental scan has read everything.
-	gaps        []head.HistoryFloor
+	read.VersionScanReport
+	erasedKeys  []exportErasedKey
 	isOvertaken bool
 }
 
-func (r *removals) addRemovals(other removals) {
-	*r = removals{r.floors.AddFloors(other.floors...), append(r.gaps, other.gaps...), r.isOvertaken || other.isOvertaken}
+func mergeRemovals(parts []removals) (merged removals) {
+	var floors []head.HistoryFloor
+	for _, part := range parts {
+		floors, merged.Gaps = append(floors, part.Floors...), append(merged.Gaps, part.Gaps...)
+		merged.erasedKeys = append(merged.erasedKeys, part.erasedKeys...)
+		merged.IncompleteKeys, merged.isOvertaken = append(merged.IncompleteKeys, part.IncompleteKeys...), merged.isOvertaken || part.isOvertaken
+	}
+	merged.Floors = merged.Floors.AddFloors(floors...)
+	return merged
 }
 
-// writeExport writes the lines of keys, from the header to the trailer.
-func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (transfer.Trailer, error) {
+// writeExport writes the lines of keys, from the header to the trailer. It returns the repeatedKeys of the next pass.
+func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, output io.Writer) (_ transfer.Trailer, incompleteKeys []string, _ error) {
 	starts, err := p.reader.Partitions.Directory.ListStarts(ctx, keys)
 	if err != nil {
-		return transfer.Trailer{}, err
+		return transfer.Trailer{}, nil, err
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
-	return transfer.Export[exportLine]{
+	trailer, err := transfer.Export[exportLine]{
 		Header: &exportLine{Header: &p.header}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
 		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
 			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
 			return err
 		},
 		ListLastLines: func(trailer *transfer.Trailer) (lines []exportLine, err error) {
-			var found removals
-			for _, next := range foundByRange {
-				found.addRemovals(next)
-			}
+			found := mergeRemovals(foundByRange)
+			incompleteKeys = found.IncompleteKeys
 			if trailer.Continues = found.isOvertaken; p.isFinal && p.header.Since == 0 && trailer.RecordCount == 0 {
 				err = p.requireEarlierCommit(ctx)
 			}
@@ -90,19 +100,20 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 			return append(p.listRemovalLines(found), exportLine{Trailer: trailer}), err
 		},
 	}.WriteLines(ctx, output)
+	return trailer, incompleteKeys, err
 }
 
 func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
-	for _, floor := range found.floors {
+	for _, floor := range found.Floors {
 		// Without history, an import sets its own floor. The next pass has the floors above the timestamp.
 		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && isErasure(floor)) {
 			lines = append(lines, exportLine{Floor: encodeFloor(floor)})
 		}
 	}
-	for _, gap := range found.gaps {
+	for _, gap := range found.Gaps {
 		lines = append(lines, exportLine{Replaced: encodeFloor(gap)})
 	}
-	for _, key := range p.erasedKeys {
+	for _, key := range slices.Concat(p.erasedKeys, found.erasedKeys) {
 		lines = append(lines, exportLine{ErasedKey: &key})
 	}
 	return lines
@@ -119,7 +130,7 @@ func (p *exportPass) requireEarlierCommit(ctx context.Context) error {
 			stopSearch()
 		}
 	}}}
-	trailer, err := search.writeExport(ctx, allExportedKeys, io.Discard)
+	trailer, _, err := search.writeExport(ctx, allExportedKeys, io.Discard)
 	if trailer.RecordCount > 0 {
 		return nil
 	}

@@ -1,15 +1,18 @@
 package admin
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -34,7 +37,26 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 	if err == nil && s.found.isOvertaken && p.isFinal {
 		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
+	if err == nil && p.header.History && p.header.Since != 0 && !p.isContinuation {
+		err = s.findEarlierStubs(ctx, keys)
+	}
 	return s.found, cmp.Or(s.encodeErr, err)
+}
+
+// findEarlierStubs finds the erased versions that the exports before an increment may have. The second release
+// writes no erasure log, and nothing shows whether it has run. The log alone keeps a continuation short.
+func (s *partitionScan) findEarlierStubs(ctx context.Context, keys keyrange.Range) error {
+	return s.reader.VisitEndedVersions(ctx, keys, func(view *partition.View) uint64 { return min(view.MaxPurgedTimestamp, s.header.Since) }, func(version tree.Entry) {
+		if version.Flags != head.FlagErased { // A trimmed idempotency record of format 1 has a further flag.
+			return
+		}
+		digest, lines := removal.ComputeKeyDigest(version.Key), s.found.erasedKeys
+		if len(lines) == 0 || !bytes.Equal(lines[len(lines)-1].Digest, digest[:]) {
+			lines = append(lines, exportErasedKey{Digest: digest[:]})
+		}
+		last := &lines[len(lines)-1]
+		last.Timestamp, s.found.erasedKeys = max(last.Timestamp, version.EndTimestamp), lines
+	})
 }
 
 func (s *partitionScan) encodeVersion(version tree.Entry) {
@@ -94,8 +116,11 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 	}
 	reader := s.reader
 	reader.IgnoresFloors = !s.isFinal
-	floors, gaps, err := reader.ScanVersionsAfter(ctx, keys, s.header.Since, s.header.Timestamp, addVersion)
+	report, err := reader.RunVersionScan(ctx, read.VersionScan{
+		Keys: keys, After: s.header.Since, Timestamp: s.header.Timestamp, RepeatedKeys: s.repeatedKeys, RepeatsJoinedErasures: s.header.History,
+	}, addVersion)
 	addVersion(tree.Entry{})
-	s.found.addRemovals(removals{floors, gaps, floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp})
+	isOvertaken := len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp
+	s.found.VersionScanReport, s.found.isOvertaken = report, s.found.isOvertaken || isOvertaken
 	return err
 }

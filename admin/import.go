@@ -135,7 +135,7 @@ func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error)
 	hash := sha256.New()
 	var e codec.Encoder
 	e.PutString(j.options.ID)
-	bounds, err = j.mergeIncrements(func(entry tree.Entry) error {
+	bounds, err = j.mergeIncrements(ctx, func(entry tree.Entry) error {
 		if j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
 			return nil
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
-// isErasure reports whether floor is that of an erasure that removes keys, and covers no other range.
+// isErasure reports whether floor is that of an erasure that removes keys, and has not been joined with another range.
 func isErasure(floor head.HistoryFloor) bool { return floor.Removal == head.RemovalErased }
 
 func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErasedKey) {
@@ -20,15 +20,21 @@ func addErasedKeys(timestamps map[removal.KeyDigest]uint64, lines []exportErased
 }
 
 func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
-	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return !isErasure(floor) })
+	return slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return !isErasure(floor) && !floor.IsJoinedErasure() })
 }
 
 // erasureFilter drops the versions that had ended at the floor of an erasure. Such an erasure
 // is no change for an increment if the versions ended before that, but the earlier exports have them.
 // For the same reason it replaces the ended values of erasedKeys with stubs.
+//
+// A floor with a fingerprint covers keys that were not erased, and the filter cannot tell them
+// from the others. They lose their ended versions too, unless the last increment has replaced them.
 type erasureFilter struct {
-	visit      func(tree.Entry) error
-	erasedKeys map[removal.KeyDigest]uint64
+	visit                        func(tree.Entry) error
+	erasedKeys, sharedErasedKeys map[removal.KeyDigest]uint64
+	last                         *increment
+	// addedFloors cover the versions that were dropped.
+	addedFloors map[head.HistoryFloor]bool
 	// activeFloors contain the key of pending, and laterFloors start above it.
 	activeFloors, laterFloors head.HistoryFloors
 	// pending is the last version, which has not been visited. floorTimestamp is that of its key, or 0.
@@ -39,20 +45,35 @@ type erasureFilter struct {
 // addVersion takes the versions in the order of an export, and then the zero value.
 func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
 	isLastVersion := next.Key != f.pending.Key
-	if !isLastVersion && len(f.erasedKeys) > 0 && !f.pending.IsTombstone() && next.Timestamp <= f.erasedKeys[removal.ComputeKeyDigest(next.Key)] {
+	if !isLastVersion && len(f.sharedErasedKeys)+len(f.erasedKeys) > 0 && !f.pending.IsTombstone() && next.Timestamp <= f.getErasureTimestamp(next.Key) {
 		f.pending.Value, f.pending.Flags = "", tree.FlagTombstone|head.FlagErased
 	}
 	switch {
 	case f.pending.Key == "":
 	case f.floorTimestamp == 0 || f.pending.Timestamp > f.floorTimestamp, !f.pending.IsTombstone() && (isLastVersion || next.Timestamp > f.floorTimestamp):
 		err = f.visit(f.pending)
-	case isLastVersion:
-		err = f.visit(tree.Entry{Key: f.pending.Key, Flags: tree.FlagTombstone}) // See isRemovedKey.
+	default:
+		if f.coverDroppedVersion(); isLastVersion {
+			err = f.visit(tree.Entry{Key: f.pending.Key, Flags: tree.FlagTombstone}) // See isRemovedKey.
+		}
 	}
 	if f.pending = next; isLastVersion {
 		f.floorTimestamp = f.findFloorTimestamp(next.Key)
 	}
 	return err
+}
+
+func (f *erasureFilter) getErasureTimestamp(key string) uint64 {
+	digest := removal.ComputeKeyDigest(key)
+	return max(f.erasedKeys[digest], f.sharedErasedKeys[digest])
+}
+
+func (f *erasureFilter) coverDroppedVersion() {
+	for _, floor := range f.activeFloors {
+		if filled := floor.FillFingerprint(); filled != floor && floor.Timestamp == f.floorTimestamp && f.pending.Timestamp != 0 {
+			f.addedFloors[filled] = true
+		}
+	}
 }
 
 func (f *erasureFilter) findFloorTimestamp(key string) (timestamp uint64) {
@@ -61,7 +82,7 @@ func (f *erasureFilter) findFloorTimestamp(key string) (timestamp uint64) {
 	}
 	f.activeFloors = slices.DeleteFunc(f.activeFloors, func(floor head.HistoryFloor) bool { return !floor.Keys.ContainsKey(key) })
 	for _, floor := range f.activeFloors {
-		if floor.Pattern.MatchesKey(key) {
+		if floor.Pattern.MatchesKey(key) && !f.last.replacesKey(key) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}

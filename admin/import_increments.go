@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -21,8 +24,11 @@ type exportChain struct {
 	increments []*increment
 	// hasContinuation means that increments starts with those with which base continues.
 	hasContinuation bool
-	// erasedKeys has those of all increments.
-	erasedKeys map[removal.KeyDigest]uint64
+	// erasedKeys has those that the increments list, and sharedErasedKeys those of all parts of a backup.
+	erasedKeys, sharedErasedKeys map[removal.KeyDigest]uint64
+	erasedKeysMutex              sync.Mutex
+	// maxMergeWidth, if set, bounds the increments that are read at once. A temporary file holds the result of the earlier ones.
+	maxMergeWidth int
 	// wallTime is the start of the import.
 	wallTime uint64
 }
@@ -55,6 +61,10 @@ func (c *exportChain) checkIncrement(ctx context.Context, name string, input sec
 	for pattern, ranges := range next.replaced {
 		next.replaced[pattern] = keyrange.NewSet(ranges...)
 	}
+	c.erasedKeysMutex.Lock()
+	defer c.erasedKeysMutex.Unlock()
+	addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
+	next.bounds.erasedKeys = nil
 	return next, nil
 }
 
@@ -65,7 +75,6 @@ func (c *exportChain) checkIncrements(ctx context.Context, name string, input se
 		if err != nil {
 			return nil, err
 		}
-		addErasedKeys(c.erasedKeys, next.bounds.erasedKeys)
 		if increments = append(increments, next); !next.bounds.continues {
 			return increments, nil
 		}
@@ -86,8 +95,12 @@ func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
 
 // isRemovedKey reports whether entry is the deletion that stands for a key that an erasure or a retention
 // policy has removed after an earlier export. An existing database needs it, and a new one must not get the key.
+// Without history, that holds for every deletion: no erasure could find the tombstone of an index entry without its manifest.
 func (c *exportChain) isRemovedKey(entry tree.Entry) bool {
-	return len(c.increments) > 0 && entry.Timestamp == 0
+	if len(c.increments) == 0 {
+		return false
+	}
+	return entry.Timestamp == 0 || !c.increments[0].bounds.onlyHeader.History && entry.IsTombstone() && !bulk.IsDeletedLegacyValue(entry)
 }
 
 // continuationError says that a chain lacks the increments that follow the first lineCount lines of its base.
@@ -106,34 +119,64 @@ func (c *exportChain) readBase(visit func(tree.Entry) error) (historyBounds, err
 }
 
 // mergeIncrements is readRecords for the base with all increments applied.
-func (c *exportChain) mergeIncrements(visit func(tree.Entry) error) (historyBounds, error) {
+func (c *exportChain) mergeIncrements(ctx context.Context, visit func(tree.Entry) error) (historyBounds, error) {
 	if len(c.increments) == 0 {
 		return c.readBase(visit)
 	}
-	filter := &erasureFilter{visit: visit, erasedKeys: c.erasedKeys}
+	filter := &erasureFilter{
+		visit: visit, erasedKeys: c.erasedKeys, sharedErasedKeys: c.sharedErasedKeys,
+		last: c.increments[len(c.increments)-1], addedFloors: map[head.HistoryFloor]bool{},
+	}
 	for _, next := range c.increments {
 		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
 	}
-	bounds, err := c.readChain(len(c.increments), filter.addVersion)
+	bounds, err := c.readChain(ctx, filter.addVersion)
 	if err != nil {
 		return historyBounds{}, err
 	}
-	return bounds, filter.addVersion(tree.Entry{})
+	err = filter.addVersion(tree.Entry{})
+	bounds.floors = bounds.floors.AddFloors(slices.Collect(maps.Keys(filter.addedFloors))...)
+	return bounds, err
 }
 
-// readChain passes the records of the input and its first incrementCount increments to visit, in the order of an export.
-func (c *exportChain) readChain(incrementCount int, visit func(tree.Entry) error) (historyBounds, error) {
-	if incrementCount == 0 {
+// recordSource passes records to visit, in the order of an export.
+type recordSource func(visit func(tree.Entry) error) (historyBounds, error)
+
+// readChain is the recordSource of the input with all its increments.
+func (c *exportChain) readChain(ctx context.Context, visit func(tree.Entry) error) (historyBounds, error) {
+	source := func(visit func(tree.Entry) error) (historyBounds, error) {
 		return c.readBase(requireExportOrder(visit))
 	}
-	m := &incrementMerger{increment: c.increments[incrementCount-1], visit: visit}
-	pullRecord, stop := iter.Pull2(m.iterateRecords(c.wallTime))
+	spooled := &bulk.Sorter{}
+	defer func() { spooled.Close() }()
+	for index, next := range c.increments {
+		readEarlier := source
+		if c.maxMergeWidth > 0 && index > 0 && index%c.maxMergeWidth == 0 {
+			sorter := &bulk.Sorter{}
+			bounds, err := sortRecords(source, sorter)
+			spooled.Close()
+			if spooled = sorter; err != nil {
+				return historyBounds{}, err
+			}
+			readEarlier = func(visit func(tree.Entry) error) (historyBounds, error) {
+				return bounds, sorter.VisitEntries(ctx, visit)
+			}
+		}
+		source = func(visit func(tree.Entry) error) (historyBounds, error) {
+			return (&incrementMerger{increment: next, visit: visit}).mergeRecords(readEarlier, c.wallTime)
+		}
+	}
+	return source(visit)
+}
+
+func (m *incrementMerger) mergeRecords(readEarlier recordSource, wallTime uint64) (historyBounds, error) {
+	pullRecord, stop := iter.Pull2(m.iterateRecords(wallTime))
 	defer stop()
 	m.pullRecord = pullRecord
 	if err := m.loadNext(); err != nil {
 		return historyBounds{}, err
 	}
-	earlier, err := c.readChain(incrementCount-1, m.addEarlierRecord)
+	earlier, err := readEarlier(m.addEarlierRecord)
 	if err == nil {
 		err = m.visitRecordsWhile(func() bool { return true })
 	}

@@ -45,6 +45,7 @@ type inputParser struct {
 
 	reader transfer.Reader[exportLine]
 	bounds historyBounds
+	floors []head.HistoryFloor
 	// header is that of the export whose trailer is next, or nil.
 	header *exportHeader
 	// maxPlainTimestamp is the highest timestamp of the records outside an export.
@@ -61,11 +62,12 @@ func (s section) readRecords(wallTime uint64, isIncrement bool, visit func(tree.
 	p.bounds.continues, p.bounds.lineCount = p.reader.Continues, p.reader.LineCount
 	// Only a header declares that no version is missing. A listing, for example, has none.
 	p.addFloor(head.HistoryFloor{Timestamp: p.maxPlainTimestamp})
+	p.bounds.floors = p.bounds.floors.AddFloors(p.floors...)
 	return p.bounds, nil
 }
 
 func (p *inputParser) addFloor(floor head.HistoryFloor) {
-	p.bounds.floors = p.bounds.floors.AddFloors(floor)
+	p.floors = append(p.floors, floor)
 }
 
 func (p *inputParser) parseLine(line *exportLine) error {

@@ -10,9 +10,14 @@ import (
 // sortInput adds the records to sorter. A batch of sorted records reads and
 // rewrites a few adjacent leaves, and not one leaf for each record.
 func (j *importJob) sortInput(ctx context.Context, sorter *bulk.Sorter) error {
+	_, err := sortRecords(func(visit func(tree.Entry) error) (historyBounds, error) { return j.bounds, j.rereadInput(ctx, visit) }, sorter)
+	return err
+}
+
+func sortRecords(source recordSource, sorter *bulk.Sorter) (historyBounds, error) {
 	var run []tree.Entry
 	size := 0
-	err := j.rereadInput(ctx, func(entry tree.Entry) (err error) {
+	bounds, err := source(func(entry tree.Entry) (err error) {
 		if run, size = append(run, entry), size+entry.GetSize(); size >= bulk.RunSize {
 			err = sorter.AddRun(run)
 			run, size = run[:0], 0
@@ -20,7 +25,7 @@ func (j *importJob) sortInput(ctx context.Context, sorter *bulk.Sorter) error {
 		return err
 	})
 	if err != nil {
-		return err
+		return bounds, err
 	}
-	return sorter.AddRun(run)
+	return bounds, sorter.AddRun(run)
 }

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"io"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -38,9 +41,19 @@ func (j *restoreJob) findPartition(partIndex int) (_ bulk.Partition, startIndex,
 
 // openChain returns the exports of one part.
 func (j *restoreJob) openChain(ctx context.Context, partIndex int) (*exportChain, error) {
-	chain := &exportChain{hasContinuation: true, erasedKeys: j.erasedKeys, increments: make([]*increment, j.passCount-1)}
+	// The reader of a pass holds one segment of its stream in memory.
+	const maxOpenPassCount = 8
+	chain := &exportChain{
+		hasContinuation: true, increments: make([]*increment, j.passCount-1), maxMergeWidth: maxOpenPassCount,
+		erasedKeys: map[removal.KeyDigest]uint64{}, sharedErasedKeys: j.erasedKeys,
+	}
+	slots := semaphore.NewWeighted(maxOpenPassCount)
 	// The readers outlast the context of these calls.
-	return chain, background.RunParallel(ctx, j.passCount, func(_ context.Context, passIndex int) error {
+	return chain, background.RunParallel(ctx, j.passCount, func(callContext context.Context, passIndex int) error {
+		if err := slots.Acquire(callContext, 1); err != nil {
+			return err
+		}
+		defer slots.Release(1)
 		part, err := j.source.getPartTasks(j.plan, passIndex).loadResult(ctx, partIndex)
 		input := section{newReader: func() io.Reader { return part.Stream.NewReader(ctx, j.source.client) }}
 		if passIndex == 0 {
@@ -60,7 +73,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	var bounds historyBounds
 	chain, err := j.openChain(ctx, partIndex)
 	if err == nil {
-		bounds, err = chain.mergeIncrements(func(version tree.Entry) error {
+		bounds, err = chain.mergeIncrements(ctx, func(version tree.Entry) error {
 			if chain.isRemovedKey(version) {
 				return nil
 			}

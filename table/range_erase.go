@@ -28,6 +28,8 @@ type entryCollector struct {
 	entries map[uint64][]keyrange.Range
 	size    int
 	floors  head.HistoryFloors
+	// minStubTimestamp is that of the oldest erased version, or head.MaxTimestamp.
+	minStubTimestamp uint64
 	// oldest is the oldest value of the latest record, which is in table, until a manifest of that version is found.
 	oldest tree.Entry
 	table  *boundTable
@@ -43,13 +45,24 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 		return err
 	}
 	collector := &entryCollector{
-		recordRange: r, timestamp: timestamp, finder: tableFinder{catalog: c},
+		recordRange: r, timestamp: timestamp, finder: tableFinder{catalog: c}, minStubTimestamp: head.MaxTimestamp,
 		entries: map[uint64][]keyrange.Range{}, unlistedIndexes: map[uint64]*boundIndex{},
 	}
 	if err := collector.visitValues(ctx, r.keys, collector.addRecordVersion); err != nil {
 		return err
 	}
 	collector.finishRecord()
+	indexes, err := collector.listIndexes()
+	if err != nil {
+		return err
+	}
+	if mayLackManifests, err := collector.wasErasedBeforeRestore(ctx); err != nil {
+		return err
+	} else if mayLackManifests {
+		for _, index := range indexes {
+			collector.unlistedIndexes[index.stored.ID] = index
+		}
+	}
 	for _, id := range slices.Sorted(maps.Keys(collector.unlistedIndexes)) {
 		index := collector.unlistedIndexes[id]
 		err := collector.visitValues(ctx, index.getAllKeys(), func(entry tree.Entry) error {
@@ -65,7 +78,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := eraseDroppedIndexes(ctx, r.engine, c); err != nil {
 		return err
 	}
-	indexes, err := collector.listIndexes()
+	tombstonePurges, err := collector.listRestoredTombstonePurges(ctx, indexes)
 	if err != nil {
 		return err
 	}
@@ -74,7 +87,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 			collector.addKeys(index.stored.ID, index.prefix) // No entry has this key. Any purge also removes what failed attempts have left in its scope.
 		}
 	}
-	entryPurges := append(collector.takePurges(), collector.listTrimmedIndexPurges(indexes)...)
+	entryPurges := slices.Concat(collector.takePurges(), collector.listTrimmedIndexPurges(indexes), tombstonePurges)
 	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
 		return err
 	}
@@ -128,6 +141,9 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 			if err := c.EraseVersions(ctx, c.takePurges()); err != nil {
 				return false, err
 			}
+		}
+		if version.Flags&head.FlagErased != 0 {
+			c.minStubTimestamp = min(c.minStubTimestamp, version.Timestamp)
 		}
 		if !read.HasValue(&version) {
 			return true, nil

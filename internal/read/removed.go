@@ -114,7 +114,7 @@ func (s *Session) addRangeTombstones(ctx context.Context, p *pin, key string, ve
 
 // findHistoryGap returns the entry that precedes the oldest version of key, if earlier ones may have been removed.
 func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tree.Entry, error) {
-	gap := tree.Entry{Key: key, Timestamp: p.view.HistoryFloors.GetRemovalTimestamp(key, head.RemovalTrimmed), Flags: gapFlags}
+	gap := tree.Entry{Key: key, Timestamp: p.view.HistoryFloors.GetRemovalTimestamp(key, head.RemovalNone), Flags: gapFlags}
 	if gap.Timestamp == 0 {
 		return nil, nil
 	}
@@ -135,6 +135,9 @@ func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.R
 		return nil
 	}
 	removalErr := s.checkRemovalsAfter(ctx, p, keys, committed, 0)
+	if removalErr == nil && p.view.HistoryFloors.MayHideRemoval(lastKey, timestamp) {
+		return s.requireStoredAppend(ctx, lastKey, timestamp)
+	}
 	if !errors.Is(removalErr, failure.ErrHistoryUnavailable) {
 		return removalErr
 	}
@@ -149,6 +152,19 @@ func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.R
 	return s.checkRemovalsAfter(ctx, p, keys, committed, value.Timestamp)
 }
 
+// requireStoredAppend returns ErrHistoryUnavailable unless key, an append at timestamp, has a version. Appends
+// expire oldest first, and an erasure takes their whole prefix, so no later one has been removed in that case.
+func (s *Session) requireStoredAppend(ctx context.Context, key string, timestamp uint64) error {
+	missingErr := fmt.Errorf("%w: the append at timestamp %d has been removed, and later ones may have been", failure.ErrHistoryUnavailable, timestamp)
+	err := s.reader.ScanHistory(WithoutValues(ctx), HistoryScan{Key: key, Reverse: true, Limit: 1}, Options{AsOf: s.snapshot}, func(version tree.Entry) bool {
+		if version.Flags&gapFlags != gapFlags {
+			missingErr = nil
+		}
+		return false
+	})
+	return cmp.Or(err, missingErr)
+}
+
 // checkRemovalsAfter is checkFeedPosition for the removals after writeTimestamp. keys start just after an append.
 func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry, writeTimestamp uint64) error {
 	lastKey := strings.TrimSuffix(keys.Start, "\x00")
@@ -161,6 +177,9 @@ func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, keys keyrange.
 	}
 	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
 	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
+		if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalTrimmed) {
+			keys.End = p.view.Keys.End // Trimming keeps only the last expiry of prefix, which may be beyond keys.
+		}
 		keys = keys.IntersectRange(keyrange.Range{End: head.GetAppendKey(prefix, p.view.MaxExpiredTimestamp+1, tree.TransactionID{}, 0)})
 		versions := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, head.GetHistoryRange(keys), tree.ScanOptions{})
 		defer versions.closeScanners()

@@ -2,8 +2,10 @@ package read
 
 import (
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -21,17 +23,45 @@ func (r Reader) ScanVersions(ctx context.Context, keys keyrange.Range, timestamp
 // ScanVersionsAfter is ScanVersions that skips the versions up to after, and the subtrees that have no others. gaps are the floors
 // above after, restricted to the keys that were read under them. Their changes may be incomplete, so it skips none of their versions.
 func (r Reader) ScanVersionsAfter(ctx context.Context, keys keyrange.Range, after, timestamp uint64, yield func(tree.Entry) bool) (_ head.HistoryFloors, gaps []head.HistoryFloor, err error) {
+	report, err := r.RunVersionScan(ctx, VersionScan{Keys: keys, After: after, Timestamp: timestamp}, yield)
+	return report.Floors, report.Gaps, err
+}
+
+// VersionScan has the arguments of ScanVersionsAfter, and further keys that it treats as gaps.
+type VersionScan struct {
+	Keys             keyrange.Range
+	After, Timestamp uint64
+	// RepeatedKeys are the IncompleteKeys of the scan that ended at After.
+	RepeatedKeys []string
+	// RepeatsJoinedErasures adds the keys of joined erasure floors at any timestamp. Such a
+	// floor says neither which keys have lost their versions, nor whether that happened after After.
+	RepeatsJoinedErasures bool
+}
+
+// VersionScanReport says what a VersionScan may lack.
+type VersionScanReport struct {
+	Floors head.HistoryFloors
+	Gaps   []head.HistoryFloor
+	// IncompleteKeys came under a floor after some of their versions had been passed or skipped. Any of their versions may be missing.
+	IncompleteKeys []string
+}
+
+// RunVersionScan is the general form of ScanVersionsAfter.
+func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func(tree.Entry) bool) (_ VersionScanReport, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
-	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: keys}, isDone: keys.IsEmpty()}, after: after}
+	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsJoinedErasures: scan.RepeatsJoinedErasures}
+	for _, key := range scan.RepeatedKeys {
+		walk.pendingGaps = walk.pendingGaps.AddFloors(head.HistoryFloor{Keys: keyrange.ForKey(key), Timestamp: scan.After})
+	}
 	buffer := &keyBuffer{walk: walk, yield: func(entry tree.Entry) bool { return walk.skipsVersion(&entry) || values.addEntry(ctx, entry) }}
 	walk.visit = buffer.addVersion
 	for !walk.isDone && err == nil {
 		// A session per head keeps no head after the walk has left it.
-		walk.session = r.NewSnapshotSession(NewSnapshot(timestamp), nil)
+		walk.session = r.NewSnapshotSession(NewSnapshot(scan.Timestamp), nil)
 		walk.session.includesRecords = true
 		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return buffer.finishPin(walk.visitVersions(ctx, p)) })
 	}
-	return walk.floors, walk.allGaps, values.finishStream(ctx, err)
+	return VersionScanReport{walk.floors, walk.allGaps, slices.Compact(walk.incompleteKeys)}, values.finishStream(ctx, err)
 }
 
 // keyBuffer holds back the versions of the key that a versionWalk has reached, up to scanBatchSize of them. If the
@@ -86,6 +116,10 @@ type versionWalk struct {
 	after uint64
 	// gaps are those of allGaps that the current pin has.
 	gaps, allGaps []head.HistoryFloor
+	// pendingGaps apply whatever floors the next pin has.
+	pendingGaps           head.HistoryFloors
+	repeatsJoinedErasures bool
+	incompleteKeys        []string
 }
 
 func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
@@ -100,7 +134,10 @@ func (w *versionWalk) selectWindow(view *partition.View, keys keyrange.Range) (k
 	if w.after == 0 {
 		return keys, window
 	}
-	floors := slices.DeleteFunc(view.HistoryFloors.SelectFloors(keys), func(floor head.HistoryFloor) bool { return floor.Timestamp <= w.after || !floor.OverlapsRange(keys) })
+	floors := slices.DeleteFunc(view.HistoryFloors.SelectFloors(keys), func(floor head.HistoryFloor) bool {
+		isGap := floor.Timestamp > w.after || w.repeatsJoinedErasures && floor.IsJoinedErasure()
+		return !isGap || !floor.OverlapsRange(keys)
+	}).AddFloors(w.pendingGaps.SelectFloors(keys)...)
 	ranges := listDeletedRanges(w.deletions, w.after)
 	for _, floor := range floors {
 		ranges = append(ranges, floor.Keys)
@@ -117,7 +154,7 @@ func (w *versionWalk) selectWindow(view *partition.View, keys keyrange.Range) (k
 	for index := range w.gaps {
 		w.gaps[index].Keys = w.gaps[index].Keys.IntersectRange(keys)
 	}
-	w.allGaps = append(w.allGaps, w.gaps...)
+	w.allGaps, w.pendingGaps = append(w.allGaps, w.gaps...), w.pendingGaps.SelectFloors(w.rest.Keys).AddFloors(w.gaps...)
 	return keys, window
 }
 
@@ -134,7 +171,9 @@ func listDeletedRanges(deletions head.RangeDeletions, after uint64) (ranges []ke
 func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	s, keys := w.session, w.rest.Keys.IntersectRange(p.view.Keys)
 	// A purge since the previous pin may have removed the versions that follow lastTimestamp.
-	if err := s.checkHistoryPosition(ctx, p, HistoryScan{Key: keys.Start, After: w.lastTimestamp}); err != nil {
+	err := s.checkHistoryPosition(ctx, p, HistoryScan{Key: keys.Start, After: w.lastTimestamp})
+	isIncomplete := s.reader.IgnoresFloors && errors.Is(err, failure.ErrHistoryUnavailable)
+	if err != nil && !isIncomplete {
 		return err
 	}
 	committed, err := s.getCommittedEntries(ctx, p, keys)
@@ -142,7 +181,12 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 		return err
 	}
 	w.deletions = s.getDeletions(p)
+	firstVersion := &tree.Entry{Key: keys.Start}
+	wasSkipped := w.lastTimestamp != 0 && w.after != 0 && w.skipsVersion(firstVersion)
 	keys, window := w.selectWindow(p.view, keys)
+	if isIncomplete || wasSkipped && !w.skipsVersion(firstVersion) {
+		w.incompleteKeys = append(w.incompleteKeys, keys.Start)
+	}
 	historyKeys := head.GetHistoryRange(keys)
 	historyKeys.Start = head.GetVersionKey(keys.Start, w.lastTimestamp+1)
 	sources := newVersionMerger(ctx, s.reader.Partitions.Objects, partition.Segment{Keys: keys, View: p.view}, historyKeys, tree.ScanOptions{Window: window})

@@ -45,6 +45,9 @@ func NewLoadFloor(timestamp uint64) HistoryFloor {
 // IsLoad reports whether f is a result of NewLoadFloor. No version is missing below it.
 func (f HistoryFloor) IsLoad() bool { return f.Pattern == loadPattern }
 
+// IsRestore reports whether f is that of a restore or an import without history.
+func (f HistoryFloor) IsRestore() bool { return f.Removal == RemovalNone && !f.IsLoad() }
+
 // OverlapsRange reports whether f may apply to one of keys.
 func (f HistoryFloor) OverlapsRange(keys keyrange.Range) bool {
 	return f.Keys.OverlapsRange(keys) && f.Pattern.MayMatchRange(keys)
@@ -64,23 +67,36 @@ func (f HistoryFloor) impliesFloor(other HistoryFloor) bool {
 	return f.RaiseFloor(other) == f && f.Removal >= other.Removal && f.Keys.ContainsRange(other.Keys) && (f.Pattern == other.Pattern || f.Pattern == keyrange.Pattern{})
 }
 
-// AddFloors returns the union of floors and added.
+// AddFloors returns the union of floors and added. It sorts both, so pass many floors in one call.
 func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
-	for _, floor := range added {
-		for _, other := range floors {
-			if other.Keys == floor.Keys && other.Pattern == floor.Pattern && other.Removal == floor.Removal {
+	if len(added) == 0 {
+		return floors
+	}
+	all := slices.Concat(floors, added)
+	slices.SortStableFunc(all, compareFloors)
+	// Only the floors in overlapping end after the start of the next one.
+	var union, overlapping HistoryFloors
+	for _, floor := range all {
+		hasEnded := func(other HistoryFloor) bool { return !other.Keys.EndsAfter(floor.Keys.Start) }
+		for _, other := range overlapping {
+			if hasEnded(other) {
+				union = append(union, other)
+			} else if other.Keys == floor.Keys && other.Pattern == floor.Pattern && other.Removal == floor.Removal {
 				floor = floor.RaiseFloor(other)
 			}
 		}
-		if floor.Timestamp+floor.StatusBound == 0 || slices.ContainsFunc(floors, func(other HistoryFloor) bool { return other.impliesFloor(floor) }) {
-			continue
+		overlapping = slices.DeleteFunc(overlapping, hasEnded)
+		if floor.Timestamp+floor.StatusBound != 0 && !slices.ContainsFunc(overlapping, func(other HistoryFloor) bool { return other.impliesFloor(floor) }) {
+			overlapping = append(slices.DeleteFunc(overlapping, floor.impliesFloor), floor)
 		}
-		floors = append(slices.DeleteFunc(slices.Clone(floors), floor.impliesFloor), floor)
-		slices.SortFunc(floors, func(first, second HistoryFloor) int {
-			return cmp.Or(cmp.Compare(first.Keys.Start, second.Keys.Start), cmp.Compare(first.Timestamp, second.Timestamp))
-		})
 	}
-	return floors
+	union = append(union, overlapping...)
+	slices.SortStableFunc(union, compareFloors)
+	return union
+}
+
+func compareFloors(first, second HistoryFloor) int {
+	return cmp.Or(cmp.Compare(first.Keys.Start, second.Keys.Start), cmp.Compare(first.Timestamp, second.Timestamp))
 }
 
 // FloorFilter selects the floors that apply to a read.
@@ -102,14 +118,22 @@ func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range, filter FloorFil
 	return timestamp
 }
 
-// GetRemovalTimestamp is GetMinTimestamp for the floors whose Removal is at least minRemoval.
+// GetRemovalTimestamp is GetMinTimestamp for the floors whose Removal is at least minRemoval, except that of a load.
 func (floors HistoryFloors) GetRemovalTimestamp(key string, minRemoval Removal) (timestamp uint64) {
 	for index := range floors {
-		if floor := &floors[index]; floor.Removal >= minRemoval && floor.OverlapsRange(keyrange.ForKey(key)) {
+		if floor := &floors[index]; floor.Removal >= minRemoval && !floor.IsLoad() && floor.OverlapsRange(keyrange.ForKey(key)) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}
 	return timestamp
+}
+
+// MayHideRemoval reports whether key may have been erased or have expired after timestamp although neither
+// a floor with RemovalErased nor a tombstone records that. A join loses the former, and a restore without history both.
+func (floors HistoryFloors) MayHideRemoval(key string, timestamp uint64) bool {
+	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool {
+		return floor.Timestamp > timestamp && (floor.IsJoinedErasure() || floor.IsRestore()) && floor.OverlapsRange(keyrange.ForKey(key))
+	})
 }
 
 // hidesChange reports whether a version that read has missed may have been removed.

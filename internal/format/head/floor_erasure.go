@@ -35,6 +35,19 @@ func (f HistoryFloor) IsErasure() bool {
 	return f.getFingerprint() != 0 || f.Removal == RemovalErased && !strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
 }
 
+// IsJoinedErasure reports whether f replaces the floors of several erased ranges, and covers the keys between them too.
+func (f HistoryFloor) IsJoinedErasure() bool {
+	return f.Removal == RemovalTrimmed && f.getFingerprint() != 0
+}
+
+// FillFingerprint returns the floor that applies once all keys of f have lost their ended versions, whether erased or not.
+func (f HistoryFloor) FillFingerprint() HistoryFloor {
+	if f.getFingerprint() != 0 {
+		f.Pattern.Offset = fullFingerprint
+	}
+	return f
+}
+
 // cutFirstValue returns the part of an index entry's key that ends with the first element after the index ID.
 func cutFirstValue(key string) (prefix string, found bool) {
 	elements, isEntry := strings.CutPrefix(key, IndexEntryPrefix)

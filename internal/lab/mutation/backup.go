@@ -27,7 +27,7 @@ var backupMutations = []Mutation{
 		{"admin/export_pass.go", `defer protection.Release(ctx)`, `protection.Release(ctx)`},
 	}},
 	{"increment-keeps-erased-value", "admin", "TestIncrementPassesOnErasureOfEndedValue", []Edit{
-		{"admin/import_erasures.go", `len(f.erasedKeys) > 0`, `false`},
+		{"admin/import_erasures.go", `len(f.sharedErasedKeys)+len(f.erasedKeys) > 0`, `false`},
 	}},
 	{"import-accepts-increment-of-bucket-copy", "admin", "TestIncrementOfRestoredDatabaseIsRefused", []Edit{
 		{"admin/import_increments.go", `case namesDatabases && !slices`, `case false && !slices`},
@@ -39,7 +39,7 @@ var backupMutations = []Mutation{
 		{"internal/read/floor.go", `scan.After == 0 || floorErr == nil`, `true`},
 	}},
 	{"export-omits-history-floors", "admin", "TestRestoreWithoutHistoryRefusesEarlierReads", []Edit{
-		{"admin/export_pass.go", `r.floors.AddFloors(other.floors...)`, `nil`},
+		{"admin/export_pass.go", `merged.Floors.AddFloors(floors...)`, `floors[:0]`},
 	}},
 	{"merge-drops-history-floors", "admin", "TestKeyFloorSurvivesSplitMergeAndExport", []Edit{
 		{"internal/format/head/merge.go", `h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)`, ``},

@@ -82,7 +82,7 @@ func TestHistoryScanFailsIfYieldedVersionWasErased(t *testing.T) {
 }
 
 // exportDuringTrim writes versionCount versions of one key, and trims them while an export with history waits for a late leaf.
-func (c *cluster) exportDuringTrim(versionCount int) (string, error) {
+func (c *cluster) exportDuringTrim(versionCount int, hasFixedTimestamp bool) (string, error) {
 	pairs := formatKeys("a/1=v%d", versionCount)
 	pairs[versionCount*5/6] = "a/1=secret"
 	var timestamp uint64
@@ -94,8 +94,12 @@ func (c *cluster) exportDuringTrim(versionCount int) (string, error) {
 	exporter, result, leafName := c.openInstance(), make(chan error, 1), c.searchStore().ObjectNames["secret"]
 	laterLeaf := exporter.SuspendRequests(func(request scenario.Request) bool { return request.Name == leafName })
 	var output strings.Builder
+	options := admin.ExportOptions{History: true}
+	if hasFixedTimestamp {
+		options.AsOf = ledger.Timestamp(timestamp)
+	}
 	go func() {
-		result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, &output, admin.ExportOptions{History: true}))
+		result <- getError(admin.ExportRecords(c.t.Context(), exporter.DB, &output, options))
 	}()
 	c.waitForMatch(laterLeaf)
 	keys := keyrange.ForPrefix(makeInternalKey("a/"))
@@ -107,17 +111,28 @@ func (c *cluster) exportDuringTrim(versionCount int) (string, error) {
 	return output.String(), err
 }
 
-// A gap entry marks only the start of a history, so an export must not omit versions in its middle.
+// A gap entry marks only the start of a history, so an export must not omit versions in its middle. With AsOf, no later pass can replace them.
 func TestExportFailsIfRetentionRemovesItsNextVersions(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		requireErrorIs(c.t, getError(c.exportDuringTrim(400)), ledger.ErrHistoryUnavailable)
+		requireErrorIs(c.t, getError(c.exportDuringTrim(400, true)), ledger.ErrHistoryUnavailable)
+	}, withSmallNodes)
+}
+
+func TestExportReplacesKeyIfRetentionRemovesItsNextVersions(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		output, err := c.exportDuringTrim(400, false)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "passCount", strings.Count(output, "ledger_export_end"), 2)
+		restored := c.restoreExport(output, true)
+		requireEqual(c.t, "restored versions", strings.Count(restored.exportRecords(true), `"key":"a/1"`), 1)
+		restored.requireValues("a/1=v399")
 	}, withSmallNodes)
 }
 
 // The export has written none of a short history, so it reads that again.
 func TestExportRestartsKeyWhoseVersionsWereTrimmed(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
-		output, err := c.exportDuringTrim(erasedVersionCount)
+		output, err := c.exportDuringTrim(erasedVersionCount, false)
 		requireNoError(c.t, err)
 		requireEqual(c.t, "exported versions", strings.Count(output, `"key":"a/1"`), 1)
 	}, withSmallNodes)

@@ -1,0 +1,18 @@
+# A later backup restored a value that the second release had erased
+
+**Found by** an independent model-run test of backups.
+
+**Symptom.** An instance of the second release erased a key between two backups with history, and the restore had its value.
+
+**Cause.** A stub keeps the timestamp of its version, so increments learned of stubs only from the erasure log, which that release does not write.
+
+**Fix.** An increment with history also searches the history tree of each head that has purged a value, and lists the stubs as erased keys. The passes that continue an overtaken one rely on the log, so that they stay short.
+The runbook repeats the erasures of that period anyway.
+
+One case has no fix: if a retention policy has trimmed the version or its stub before the next backup, the second release leaves no trace of the erasure. Only a new destination then omits the value.
+
+**Tests.** `TestBackupPassesOnErasureThatIsNotLogged` fails without the fix.
+
+**Rejected.** Nothing stored shows that the second release has run, so the search cannot be limited to mixed fleets.
+
+**Cost.** An increment with history reads those history trees up to their last purged timestamp, and has a line for every key with a stub.
