@@ -7,8 +7,9 @@
 **Fix.** The undo uses [transaction IDs](bug-paused-import-deletes-tenant.md), and the holders [another pass](bug-erasure-during-restore-deletes-record.md).
 The unique values go through the external sort of the bulk load.
 
-**Test.** `TestCheckOfParentChangesFindsDuplicateInBoundedMemory`. Without the fix the heap grew by 65 bytes per change.
+The scan that finds the entries of records without a manifest kept all of the tenant's. It now keeps those of a range of records, up to 64 MiB per index (`table/entry_scan.go`).
 
-**Cost.** More than 1 MiB of unique entries take a temporary file.
+**Tests.** `TestCheckOfParentChangesFindsDuplicateInBoundedMemory`: without the fix the heap grew by 65 bytes per change. `TestEntryScanFindsEveryEntryInBoundedMemory`.
 
-**Remaining growth.** One ID per transaction attempt, and the index entries of the tenant's records that have no manifest, which only the first release wrote.
+**Cost.** More than 1 MiB of unique entries take a temporary file. An export, restore or deletion scans an index again for each further range of records without a manifest.
+A call still keeps the 12-byte ID of each of its transaction attempts.

@@ -24,13 +24,14 @@ func (d *indexDeclaration) hasOneValuePerRecord() bool { return !d.isSparse && !
 // findUnlistedValues returns the values in index of a record whose manifest has no section for it.
 // The key of a unique entry is only the value, so the erasure of a later holder also removes the entry of this record.
 func (s *parentSnapshot) findUnlistedValues(ctx context.Context, index *boundIndex, recordKey string) (values []string, err error) {
-	keys, err := s.findUnlistedEntries(ctx, index, recordKey)
+	scan, err := s.scanEntries(ctx, index, recordKey, maxEntryScanSize)
 	if err != nil {
 		return nil, err
 	}
+	keys := scan.entryKeys[recordKey]
 	mayLackEntries := index.hasOneValuePerRecord() && len(keys) == 0
 	if index.isUnique && !index.hasOneValuePerRecord() {
-		if mayLackEntries, err = s.mayHaveLostEntries(ctx, index); err != nil {
+		if mayLackEntries, err = s.mayHaveLostEntries(ctx, index, scan); err != nil {
 			return nil, err
 		}
 	}
@@ -44,11 +45,11 @@ func (s *parentSnapshot) findUnlistedValues(ctx context.Context, index *boundInd
 	return values, nil
 }
 
-// mayHaveLostEntries must follow the scan of index. It reports whether an erasure has removed entries that ended after
+// mayHaveLostEntries reports whether an erasure before the end of scan may have removed entries that ended after
 // the snapshot, and those can be the parent's. An entry ends only with a change of its record.
-func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundIndex) (bool, error) {
+func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundIndex, scan *entryScan) (bool, error) {
 	s.entryLosses.mutex.Lock()
-	result, isKnown := s.entryLosses.results[index.stored.ID]
+	result, isKnown := s.entryLosses.results[index.stored.ID], scan.isCheckedForErasures
 	s.entryLosses.mutex.Unlock()
 	if isKnown {
 		return result, nil
@@ -69,6 +70,6 @@ func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundInd
 	}
 	s.entryLosses.mutex.Lock()
 	defer s.entryLosses.mutex.Unlock()
-	s.entryLosses.results[index.stored.ID] = result
+	s.entryLosses.results[index.stored.ID], scan.isCheckedForErasures = result, true
 	return result, nil
 }

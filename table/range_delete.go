@@ -44,13 +44,13 @@ type recordRange struct {
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 
-	// scanned has the keys of the entries of each record in keys, for the indexes that had to be scanned. scanLock guards it.
-	scanned  map[uint64]map[string][]string
+	// scanned has the last scan of each index that had to be scanned. scanLock guards it.
+	scanned  map[uint64]*entryScan
 	scanLock *semaphore.Weighted
 }
 
 func newRecordRange(e *engine.Engine, keys keyrange.Range) *recordRange {
-	return &recordRange{Remover: removal.NewRemover(e), engine: e, keys: keys, scanned: map[uint64]map[string][]string{}, scanLock: semaphore.NewWeighted(1)}
+	return &recordRange{Remover: removal.NewRemover(e), engine: e, keys: keys, scanned: map[uint64]*entryScan{}, scanLock: semaphore.NewWeighted(1)}
 }
 
 // runScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.
@@ -224,29 +224,4 @@ func (r *recordRange) deleteWithEntries(run *engine.Run, keys keyrange.Range) er
 		run.Transaction.RequireCommitAfter(table.catalog.timestamp)
 	}
 	return nil
-}
-
-// findUnlistedEntries returns the entry keys of a record whose manifest has no section for index. One
-// scan serves all records, because whatever changes the entries of a readable index adds that section.
-func (r *recordRange) findUnlistedEntries(ctx context.Context, index *boundIndex, recordKey string) ([]string, error) {
-	if err := r.scanLock.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer r.scanLock.Release(1)
-	if r.scanned[index.stored.ID] == nil {
-		found := map[string][]string{}
-		reader := r.engine.GetReader()
-		reader.AcceptsErasures = true // An erasure removes the record together with its entries.
-		err := reader.ScanEntries(ctx, read.Scan{Keys: index.getAllKeys()}, r.scanOptions, func(entry tree.Entry) bool {
-			if key := index.getRecordKey(entry); r.keys.ContainsKey(key) {
-				found[key] = append(found[key], strings.Clone(entry.Key))
-			}
-			return true
-		})
-		if err != nil {
-			return nil, err
-		}
-		r.scanned[index.stored.ID] = found
-	}
-	return r.scanned[index.stored.ID][recordKey], nil
 }
