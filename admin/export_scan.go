@@ -1,11 +1,13 @@
 package admin
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
@@ -46,17 +48,38 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 // findEarlierStubs finds the erased versions that the exports before an increment may have. The second release
 // writes no erasure log, and nothing shows whether it has run. The log alone keeps a continuation short.
 func (s *partitionScan) findEarlierStubs(ctx context.Context, keys keyrange.Range) error {
-	return s.reader.VisitEndedVersions(ctx, keys, func(view *partition.View) uint64 { return min(view.MaxPurgedTimestamp, s.header.Since) }, func(version tree.Entry) {
-		if version.Flags != head.FlagErased { // A trimmed idempotency record of format 1 has a further flag.
-			return
+	newestStubs := map[string]tree.Entry{}
+	err := s.reader.VisitEndedVersions(ctx, keys, func(view *partition.View) uint64 { return min(view.MaxPurgedTimestamp, s.header.Since) }, func(version tree.Entry) {
+		// A trimmed idempotency record of format 1 has a further flag.
+		if version.Flags == head.FlagErased && version.Timestamp > newestStubs[version.Key].Timestamp {
+			key := strings.Clone(version.Key)
+			newestStubs[key] = tree.Entry{Key: key, Timestamp: version.Timestamp, EndTimestamp: version.EndTimestamp}
 		}
-		digest, lines := removal.ComputeKeyDigest(version.Key), s.found.erasedKeys
-		if len(lines) == 0 || !bytes.Equal(lines[len(lines)-1].Digest, digest[:]) {
-			lines = append(lines, exportErasedKey{Digest: digest[:]})
-		}
-		last := &lines[len(lines)-1]
-		last.Timestamp, s.found.erasedKeys = max(last.Timestamp, version.EndTimestamp), lines
 	})
+	if err != nil {
+		return err
+	}
+	stubKeys := slices.Sorted(maps.Keys(newestStubs))
+	s.found.erasedKeys, err = collectParallel(ctx, len(stubKeys), func(ctx context.Context, index int) (exportErasedKey, error) {
+		return s.describeErasure(ctx, newestStubs[stubKeys[index]])
+	})
+	return err
+}
+
+// describeErasure reads the successor of stub, because its EndTimestamp may be that of a later version.
+func (s *partitionScan) describeErasure(ctx context.Context, stub tree.Entry) (exportErasedKey, error) {
+	digest, reader := removal.ComputeKeyDigest(stub.Key), s.reader
+	line := exportErasedKey{digest[:], stub.Timestamp}
+	reader.IgnoresFloors = true
+	scan := read.HistoryScan{Key: stub.Key, After: stub.Timestamp, Limit: 1}
+	err := reader.ScanHistory(read.WithoutValues(ctx), scan, read.Options{AsOf: read.NewSnapshot(s.header.Timestamp)}, func(successor tree.Entry) bool {
+		line.Timestamp = successor.Timestamp
+		return false
+	})
+	if errors.Is(err, ledger.ErrHistoryUnavailable) { // The stub has just been removed.
+		line.Timestamp, err = stub.EndTimestamp, nil
+	}
+	return line, err
 }
 
 func (s *partitionScan) encodeVersion(version tree.Entry) {

@@ -242,3 +242,20 @@ func TestBackupPassesOnErasureThatIsNotLogged(t *testing.T) {
 		requireNoRemnants(t, store, "leaked")
 	})
 }
+
+// The version that replaces a flushed one can itself be replaced in a buffer, so the EndTimestamp of a stub is only an upper bound.
+func TestIncrementErasesNoVersionThatFollowsAStub(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount = 200
+		db, chain := openDatabase(t, loadRecords(t, recordCount, useSmallThresholds), useSmallThresholds), &exportChain{options: admin.ExportOptions{History: true}}
+		key := newRecord(0).Key
+		mustPutValue(t, db, key, []byte("second"))
+		mustSucceed(t, db.EraseHistory(t.Context(), key))
+		for index := range recordCount {
+			mustPutValue(t, db, newRecord(index).Key, []byte("third"))
+		}
+		chain.addExport(t, db)
+		chain.addExport(t, db)
+		chain.requireSameExport(t, db, chain.files...)
+	})
+}

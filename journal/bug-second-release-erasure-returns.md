@@ -15,4 +15,7 @@ One case has no fix: if a retention policy has trimmed the version or its stub b
 
 **Rejected.** Nothing stored shows that the second release has run, so the search cannot be limited to mixed fleets.
 
-**Cost.** An increment with history reads those history trees up to their last purged timestamp, and has a line for every key with a stub.
+**Wrong guess.** The first fix took a stub's `EndTimestamp` for the timestamp of its successor. It is only an upper bound, so the restore also erased later versions. The comparison of
+restores with their sources showed that in 2 of 120 seeds, and `TestIncrementErasesNoVersionThatFollowsAStub` covers it.
+
+**Cost.** An increment with history reads those history trees up to their last purged timestamp, and takes a read and a line for every key with a stub.
