@@ -45,7 +45,7 @@ func (db *DB) GetRange(ctx context.Context, query Query, options ...ReadOption) 
 // takes requests to every partition of the query. A Page.Cursor continues that
 // snapshot, on any instance, while its versions are kept. The query must be the same,
 // except for Limit. The snapshot is strictly serializable if the query spans at most
-// 64 partitions, and follows timestamp order otherwise.
+// 64 partitions. A wider one has the guarantee and the cost of OpenSnapshot, for its partitions.
 func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options ...ReadOption) (Page, error) {
 	scan, err := query.getScan()
 	if err != nil {

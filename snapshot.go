@@ -18,14 +18,11 @@ type Snapshot struct {
 	timestamp Timestamp
 }
 
-// OpenSnapshot returns a snapshot with every commit that was acknowledged before the call, at any clock offset.
-// It takes a GET of every partition. OpenSnapshotAt with DB.GetTimestamp takes no request.
+// OpenSnapshot returns the snapshot of one instant during the call, at any clock offset: it has every commit that was
+// visible before that instant, and none that began after it. It takes up to one PUT per partition, or three while
+// the database is being written. OpenSnapshotAt with DB.GetTimestamp takes no request.
 func (db *DB) OpenSnapshot(ctx context.Context) (*Snapshot, error) {
-	var timestamp uint64
-	err := db.getEngine().RunOperation(ctx, "open_snapshot", func(ctx context.Context) (err error) {
-		timestamp, err = db.getEngine().FindLastCommit(ctx)
-		return err
-	})
+	timestamp, err := db.getEngine().SelectPresent(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -49,13 +49,10 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 		Prefix: []byte(options.Prefix), DatabaseID: getDatabaseID(partitions),
 	}
 	if options.AsOf == 0 {
-		header.Timestamp = max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.
-		for _, keys := range []keyrange.Range{keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys()} {
-			snapshot, err := e.GetReader().OpenSnapshot(ctx, keys, partitions.RequireFresh())
-			if err != nil {
-				return header, err
-			}
-			header.Timestamp = max(header.Timestamp, snapshot.Timestamp)
+		minTimestamp := max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.
+		keys := keyrange.NewSet(keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys())
+		if header.Timestamp, err = e.GetReader().SelectPresent(ctx, keys, minTimestamp); err != nil {
+			return header, err
 		}
 	}
 	if err := checkExportTimestamp(header.Timestamp); err != nil {

@@ -54,11 +54,10 @@ func (g *Group[P]) ExportParent(ctx context.Context, db *ledger.DB, parent P, ou
 }
 
 func (r *recordRange) writeExport(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions, report *ExportReport) error {
-	timestamp, err := r.getCurrentTimestamp(ctx)
+	timestamp, err := r.selectExportTimestamp(ctx, options)
 	if err != nil {
 		return err
 	}
-	timestamp = cmp.Or(uint64(options.AsOf), timestamp)
 	snapshot, err := r.openParentSnapshot(ctx, timestamp)
 	if err != nil {
 		return err
@@ -82,6 +81,19 @@ func (r *recordRange) writeExport(ctx context.Context, db *ledger.DB, output io.
 	}.WriteLines(ctx, output)
 	*report = ExportReport{ledger.Timestamp(timestamp), trailer.RecordCount}
 	return err
+}
+
+// selectExportTimestamp returns options.AsOf, or else a timestamp of the present that includes all complete index builds.
+func (r *recordRange) selectExportTimestamp(ctx context.Context, options ExportOptions) (timestamp uint64, err error) {
+	c, err := loadCatalog(ctx, r.engine)
+	if err != nil || options.AsOf != 0 {
+		return uint64(options.AsOf), err
+	}
+	err = runStep(ctx, r.engine, func(ctx context.Context) (err error) {
+		timestamp, err = r.engine.GetReader().SelectPresent(ctx, keyrange.Set{r.keys}, c.timestamp)
+		return err
+	})
+	return timestamp, err
 }
 
 // getCurrentTimestamp returns a timestamp that includes all acknowledged commits in r.keys, and all complete index builds.

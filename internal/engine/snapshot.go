@@ -2,17 +2,36 @@ package engine
 
 import (
 	"context"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-// FindLastCommit returns a timestamp at or above every acknowledged commit to a key or a table, and below every commit that
-// begins later, as far as timestamp order promises that.
-func (e *Engine) FindLastCommit(ctx context.Context) (uint64, error) {
+// partitionsPerTimeout is the count of partitions for which SelectPresent gets another default timeout.
+const partitionsPerTimeout = 8192
+
+// SelectPresent is read.Reader.SelectPresent for all keys and tables, as an operation. The instance's later commits are above the result.
+func (e *Engine) SelectPresent(ctx context.Context) (timestamp uint64, err error) {
 	keys := keyrange.NewSet(keyrange.ForPrefix(keyrange.UserNamespace), keyrange.ForPrefix(keyrange.TableNamespace))
-	timestamp, err := e.GetReader().FindLastCommit(ctx, keys)
-	if err != nil {
-		return 0, err
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, e.getVisitDeadline(ctx, keys.GetSpan()))
+		defer cancel()
 	}
-	return timestamp, e.runner.PassTimestamp(ctx, timestamp)
+	err = e.RunOperation(ctx, "open_snapshot", func(ctx context.Context) (err error) {
+		if timestamp, err = e.GetReader().SelectPresent(ctx, keys, 0); err != nil {
+			return err
+		}
+		return e.runner.PassTimestamp(ctx, timestamp)
+	})
+	return timestamp, err
+}
+
+// getVisitDeadline returns the default deadline of an operation that visits every head of keys several times.
+func (e *Engine) getVisitDeadline(ctx context.Context, keys keyrange.Range) time.Time {
+	startedAt, timeout := time.Now(), e.resolver.Settings.OperationTimeout
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	starts, _ := e.resolver.Partitions.Directory.ListStarts(ctx, keys) // The operation reports the error.
+	return startedAt.Add(timeout * time.Duration(1+len(starts)/partitionsPerTimeout))
 }

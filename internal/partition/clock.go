@@ -93,6 +93,13 @@ func (m *Manager) isTimestampReached(timestamp uint64) bool {
 	return timestamp <= reached
 }
 
+// AcceptTimestamp keeps WaitUntilReached from refusing a timestamp of the oracle, which no head may have reached yet.
+func (m *Manager) AcceptTimestamp(timestamp uint64) {
+	if timestamp > m.Settings.GetWallMicros()+MaxClockLead {
+		m.observed.clock.RaiseValue(timestamp)
+	}
+}
+
 // WaitUntilReached keeps a read from moving the timestamps of later commits into the future.
 func (m *Manager) WaitUntilReached(ctx context.Context, timestamp uint64) error {
 	wallTime := m.Settings.GetWallMicros()

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/cache"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
 	"github.com/nuvola-fleet/ledger/internal/partition/queue"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -36,6 +37,7 @@ type Manager struct {
 	Store     *storeio.Client
 	Directory *directory.Directory
 	Objects   *Objects
+	Oracle    *oracle.Oracle
 	// Peers is nil in store-only mode.
 	Peers *peer.Service
 	// OnFinalStatus sees the final statuses that peers report. It must be set before JoinPeers.
@@ -77,6 +79,7 @@ func NewManager(client *storeio.Client, dir *directory.Directory) *Manager {
 	headBudget, nodeBudget := divideCacheBudget(client.Settings.CacheSize)
 	m := &Manager{
 		Services: client.Services, Store: client, Directory: dir, Objects: newObjects(client, dir.Names, nodeBudget),
+		Oracle: oracle.NewOracle(client, dir.Names),
 	}
 	m.heads = cache.NewHeads(client, dir.Names, headBudget, routeHost{m})
 	m.heads.LendSpace(m.Objects.nodes.BorrowSpace)
@@ -134,6 +137,7 @@ func (m *Manager) observeClocks(h *head.Contents, latestWriteTime uint64) {
 	m.Store.ObserveConvergentMicros(latestWriteTime)
 	m.Store.ObserveStoredWallMicros(h.MaxWallTime)
 	m.observed.clock.RaiseValue(h.Clock)
+	m.Oracle.ObserveVersion(h.GetOracleVersion())
 }
 
 func (h routeHost) NoticeDecodedHead(decoded *head.Head) {

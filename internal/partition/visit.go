@@ -14,6 +14,15 @@ type HeadVisitor func(ctx context.Context, view *View, part keyrange.Set) (*View
 
 // VisitHeads calls visit for the heads of keys, in parallel. It retains none of them.
 func (m *Manager) VisitHeads(ctx context.Context, keys keyrange.Set, visit HeadVisitor) error {
+	return m.visitHeadsAt(ctx, keys, m.RequireFresh, visit)
+}
+
+// VisitCachedHeads is VisitHeads that accepts views of any age.
+func (m *Manager) VisitCachedHeads(ctx context.Context, keys keyrange.Set, visit HeadVisitor) error {
+	return m.visitHeadsAt(ctx, keys, func() Freshness { return Freshness{} }, visit)
+}
+
+func (m *Manager) visitHeadsAt(ctx context.Context, keys keyrange.Set, getFreshness func() Freshness, visit HeadVisitor) error {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -24,7 +33,7 @@ func (m *Manager) VisitHeads(ctx context.Context, keys keyrange.Set, visit HeadV
 	ends := slices.Concat(starts[1:], []string{""})
 	return background.RunParallel(ctx, len(starts), func(ctx context.Context, index int) error {
 		for rest := keys.IntersectRange(keyrange.Range{Start: starts[index], End: ends[index]}); len(rest) > 0; {
-			view, err := m.LoadHead(ctx, rest[0].Start, m.RequireFresh())
+			view, err := m.LoadHead(ctx, rest[0].Start, getFreshness())
 			if err != nil {
 				return err
 			}

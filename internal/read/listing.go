@@ -15,7 +15,7 @@ import (
 )
 
 // MaxStrictPartitionCount is the most partitions of a strictly serializable listing.
-// A wider one follows timestamp order, because its locks would stop too many writers.
+// A wider one reads at SelectPresent, because its barriers would stop too many writers.
 const MaxStrictPartitionCount = 64
 
 const (
@@ -55,8 +55,8 @@ func (r Reader) tryOpenListingSession(ctx context.Context, scan Scan, options Op
 		return nil, err
 	}
 	if countHeads(segments) > MaxStrictPartitionCount {
-		snapshot, err := r.openSegments(ctx, segments, options.MinTimestamp)
-		return r.NewSnapshotSession(snapshot, options.Fences), err
+		timestamp, err := r.SelectPresent(ctx, keyrange.Set{scan.Keys}, options.MinTimestamp)
+		return r.NewSnapshotSession(NewSnapshot(timestamp), options.Fences), err
 	}
 	if len(segments) == 1 && scan.Limit > 0 && len(selectIntents(segments[0].View, scan.Keys)) > 0 {
 		// Fetch the page's nodes beside the status lookups.

@@ -49,25 +49,22 @@ func (s *Session) loadSnapshotView(ctx context.Context, extent head.Extent, fres
 }
 
 // OpenSnapshot returns a snapshot in timestamp order that has every commit in
-// keys that was acknowledged before the call, and none that starts after it.
+// keys that was acknowledged before the call, and none that starts after it. It
+// follows only the dependencies of the commits in between: a state for the application needs SelectPresent.
 func (r Reader) OpenSnapshot(ctx context.Context, keys keyrange.Range, freshness partition.Freshness) (*Snapshot, error) {
 	segments, err := r.Partitions.LoadRange(ctx, keys, freshness)
 	if err != nil {
 		return nil, err
 	}
-	return r.openSegments(ctx, segments, 0)
-}
-
-func (r Reader) openSegments(ctx context.Context, segments []partition.Segment, minTimestamp uint64) (*Snapshot, error) {
 	timestamps := make([]uint64, len(segments), len(segments)+1)
-	err := background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) (err error) {
+	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) (err error) {
 		timestamps[index], err = r.FindMaxCommitTimestamp(ctx, segments[index])
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
-	snapshot := NewSnapshot(slices.Max(append(timestamps, minTimestamp)))
+	snapshot := NewSnapshot(slices.Max(append(timestamps, 0)))
 	err = background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
 		return r.advanceClocks(ctx, segments[index], snapshot.Timestamp, func(partition.Segment) error { return nil })
 	})

@@ -119,3 +119,6 @@ func (n Names) GetLeaseName(group uint64) string {
 func (n Names) GetContentionName(id tree.HeadID) string {
 	return n.prefix + "contention/" + hex.EncodeToString(id[:])
 }
+
+// GetOracleName returns the name of the timestamp oracle.
+func (n Names) GetOracleName() string { return n.prefix + "timestamp-oracle" }

@@ -18,6 +18,8 @@ type wallClock struct {
 	// firstSearchDone is closed after the first search for the readings of other clocks.
 	firstSearchDone chan struct{}
 	nextCheckUptime atomic.Int64
+	isNarrowing     atomic.Bool
+	hasLoggedDelay  atomic.Bool
 	// storedLags is the last result of storeClockLag, or nil.
 	storedLags atomic.Pointer[[]clockReport]
 
@@ -34,15 +36,14 @@ type clockReading struct {
 	clockSample
 	source    clockSource
 	isDecided bool
+	// hasStoreTime is false if the bounds only repeat the wall time.
+	hasStoreTime bool
 }
 
 // installClockCorrection makes Settings.GetWallTime return the time of the clock that the arbiter selects.
 func (c *Client) installClockCorrection() {
 	c.wallClock.getLocalTime, c.wallClock.firstSearchDone = c.Settings.GetWallTime, make(chan struct{})
-	c.Settings.GetWallTime = func() time.Time {
-		reading := c.readClocks()
-		return reading.getTime(reading.source)
-	}
+	c.Settings.GetWallTime = func() time.Time { return c.readClocks().getCorrectedTime() }
 }
 
 // sampleClocks uses the wall time as the bounds of a store that reports no time.
@@ -57,7 +58,7 @@ func (c *Client) sampleClocks() (sample clockSample, hasStoreTime bool) {
 func (c *Client) readClocks() clockReading {
 	sample, hasStoreTime := c.sampleClocks()
 	if !hasStoreTime {
-		return clockReading{sample, sourceWall, true}
+		return clockReading{sample, sourceWall, true, false}
 	}
 	if sample.hasDisagreement() {
 		sample, _ = c.sampleClocks() // The process may have been paused between two of the clocks.
@@ -73,7 +74,7 @@ func (c *Client) readClocks() clockReading {
 	if needsWarning {
 		c.Settings.Logger.Warn("the wall clock differs from the store's time", "offset", sample.getWallOffset(), "uses_store_time", source == sourceStore)
 	}
-	return clockReading{sample, source, isDecided}
+	return clockReading{sample, source, isDecided, true}
 }
 
 // ObserveStoredWallMicros records the MaxWallTime of a head.

@@ -67,6 +67,8 @@ type attempt struct {
 	hasWaitTimedOut atomic.Bool
 	// maxWallTime is the highest known wall time at the start of the flip, or else of the attempt.
 	maxWallTime uint64
+	// oracleVersion is that of the fence in listFences.
+	oracleVersion uint64
 
 	mutex sync.Mutex
 	// prewritten has every part that may have an intent.
@@ -80,7 +82,7 @@ func (c *call) newAttempt() *attempt {
 	expiry := min(c.store.GetDelay(policy.Timeout(max(c.expiry, c.getMinExpiry()))), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
-	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
+	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), max(c.maxAcknowledged.GetValue()+1, c.minTimestamp)
 	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
 		c.setTicket(&a.owner.ID)
 	}
@@ -96,6 +98,9 @@ func (a *attempt) newRequest(ctx context.Context, kind head.RequestKind, p *part
 	request := &head.Request{
 		Kind: kind, BaseRevision: baseRevision, RoutingKey: p.span.Start, Span: p.span,
 		Owner: a.owner, Reads: p.reads, Writes: slices.Clone(p.writes), Locks: p.locks, Fences: a.call.fences, IsStackable: p.isStackable,
+	}
+	if len(p.writes) > 0 {
+		request.Fences = a.listFences()
 	}
 	return request, a.uploadValues(ctx, p.view, request)
 }
@@ -124,7 +129,7 @@ func (a *attempt) explainOutcome(outcome head.Outcome) error {
 		return &ConditionError{Key: rejection.Key, Err: failure.ErrKeyExists}
 	case rejection.Reason == head.ReasonConditionFailed:
 		return &ConditionError{Key: rejection.Key, Err: fmt.Errorf("%w: %s", failure.ErrConditionFailed, rejection.Message)}
-	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired:
+	case rejection.Reason == head.ReasonAppendOrder || rejection.Reason == head.ReasonValueExpired || a.isFencedByOracle(rejection):
 		return &retryError{cause: telemetry.RetryAborted, reason: rejection.Reason}
 	case rejection == head.ReadOnlyRejection:
 		return failure.ErrReadOnly

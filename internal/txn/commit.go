@@ -35,7 +35,13 @@ func (a *attempt) commitItems(ctx context.Context, t *Transaction, all items) er
 
 	var commit *head.Request
 	err := a.runBeforeCommit(ctx, func(ctx context.Context) (err error) {
-		if err = a.choosePlan(ctx, t, all); err == nil {
+		if err = a.consultOracle(ctx); err == nil {
+			err = a.choosePlan(ctx, t, all)
+		}
+		if err == nil && a.conditional == nil {
+			err = a.consultOracle(ctx) // The plan has loaded further heads.
+		}
+		if err == nil {
 			commit, err = a.prewritePlan(ctx)
 		}
 		return err
@@ -59,6 +65,9 @@ func (a *attempt) validateAttempt(ctx context.Context, commit *head.Request) err
 		if err := a.validateUnlockedReads(ctx, commit); err != nil {
 			return err
 		}
+	}
+	if err := a.applyOracleBounds(ctx, commit); err != nil {
+		return err
 	}
 	return a.checkTimeToCommit(ctx)
 }

@@ -65,14 +65,14 @@ func (a *attempt) mayPreferOther(ctx context.Context, primary, other part) bool 
 // heads turn out to have changed, it withdraws that Commit, which cannot apply without its Prewrite.
 func (a *attempt) planConditionalCommit(ctx context.Context, all items) (parts []*part, err error) {
 	target, primary, other := a.divideItems(ctx, all)
-	if target == nil {
+	if target == nil || a.call.oracle.isBounded {
 		return nil, nil
 	}
 	a.owner.PrimaryKey, a.owner.BaseRevision = primary.writes[0].GetRoutingKey(), target.EstimateRevision()
 	a.conditional = &conditionalCommit{prewriteID: a.partitions.NewRequestID()}
 	a.conditional.ConditionalCommit = target.SendConditionalCommit(&head.Request{
 		Kind: head.KindCommit, BaseRevision: a.owner.BaseRevision, RoutingKey: a.owner.PrimaryKey, Span: primary.span,
-		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.call.fences,
+		Owner: a.owner, Reads: primary.reads, Writes: primary.writes, Fences: a.listFences(),
 		Timestamp: a.Settings.GetWallMicros(), MinTimestamp: a.minTimestamp, MaxTimestamp: head.MaxTimestamp,
 		Prerequisite: head.Prerequisite{RoutingKey: other.span.Start, RequestID: a.conditional.prewriteID},
 	})

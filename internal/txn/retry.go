@@ -27,7 +27,7 @@ func (c *call) prepareRetry(ctx context.Context, a *attempt, retry *retryError) 
 		c.expiry = max(c.expiry, 2*(run.runDuration+run.readDuration))
 	}
 	switch {
-	case retry.cause == telemetry.RetrySplit:
+	case retry.cause == telemetry.RetrySplit, retry.reason == head.ReasonFenced:
 		return ctx.Err()
 	case retry.shouldReplan:
 		c.hasReplanned = true

@@ -44,6 +44,7 @@ const (
 
 	KindMailboxSlot    Kind = 'm'
 	KindMailboxReplies Kind = 'r'
+	KindOracle         Kind = 'o'
 )
 
 const (

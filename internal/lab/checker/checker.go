@@ -9,7 +9,7 @@
 //  2. turns every read into observations: for each key, the versions that are
 //     consistent with the response (observations.go);
 //  3. checks AsOf reads and wide listings against timestamp order (snapshots.go),
-//     and that order against real time (timestamps.go);
+//     and that order and the snapshots of the present against real time (timestamps.go, instants.go);
 //  4. checks all other calls for strict serializability, by a search for
 //     dependency cycles (graph.go) and, if they are few, with Porcupine;
 //  5. compares each change feed with the histories (feeds.go).

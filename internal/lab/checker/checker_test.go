@@ -236,9 +236,23 @@ var historyCases = []struct {
 		b.addRangeRead(KindReadTransaction, 2, 9, Query{})
 	}},
 	{"listing follows timestamp order against real time", RuleSerializability, "real-time", func(b *historyBuilder, isFaulty bool) {
-		b.addCommit(3, 4, 30, putKey("x"))
+		b.addCommit(3, chooseValue[time.Duration](isFaulty, 4, 6), 30, putKey("x"))
 		b.addCommit(5, 6, 20, putKey("y"))
-		b.addRangeRead(KindListPage, 2, 7, Query{}, b.getVersion("x", 1), b.getVersion("y", 2)).Response.IsWideListing = !isFaulty
+		b.addRangeRead(KindListPage, 2, 7, Query{}, b.getVersion("x", 1), b.getVersion("y", 2))
+	}},
+	{"wide listing follows timestamp order against real time", RuleSnapshot, "no instant", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(3, chooseValue[time.Duration](isFaulty, 4, 6), 30, putKey("x"))
+		b.addCommit(5, 6, 20, putKey("y"))
+		b.addRangeRead(KindListPage, 2, 7, Query{}, b.getVersion("x", 1), b.getVersion("y", 2)).Response.IsWideListing = true
+	}},
+	{"snapshot follows timestamp order against real time", RuleSnapshot, "no instant", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(3, chooseValue[time.Duration](isFaulty, 4, 6), 30, putKey("x"))
+		b.addCommit(5, 6, 20, putKey("y"))
+		b.addOperation(KindOpenSnapshot, 2, 7).Response.SnapshotTimestamp = 20
+	}},
+	{"snapshot has a commit that began after it", RuleSnapshot, "no instant", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(5, 6, 20, putKey("y"))
+		b.addOperation(KindOpenSnapshot, 2, chooseValue[time.Duration](isFaulty, 4, 5)).Response.SnapshotTimestamp = 20
 	}},
 	{"timestamps of one clock decrease", RuleTimestampOrder, "began after", func(b *historyBuilder, isFaulty bool) {
 		b.addCommit(2, 3, 30, putKey("x")).Response.ClockID = 1

@@ -260,7 +260,7 @@ type Response struct {
 	FeedCursors []string    `json:",omitzero"`
 	// HasSmallCache means that a transaction may exceed a batch of an ordered feed.
 	HasSmallCache bool `json:",omitzero"`
-	// IsWideListing marks a listing of so many partitions that it may follow timestamp order.
+	// IsWideListing marks a listing of so many partitions that only checkListingInstant orders it, and not the other reads.
 	IsWideListing bool `json:",omitzero"`
 	// ClockID, if set, is equal for the calls of one process, and for those of processes whose clocks agree.
 	ClockID int `json:",omitzero"`

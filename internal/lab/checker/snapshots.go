@@ -26,6 +26,7 @@ func (c *checker) checkSnapshots(transactions []*transaction) []*transaction {
 		// A wide listing does not say whether it used a timestamp, so either guarantee is valid.
 		if response.IsWideListing && c.hasCommonTimestamp(t) {
 			c.report.Counters[CounterWideListing]++
+			c.checkListingInstant(t)
 		} else {
 			strict = append(strict, t)
 		}

@@ -44,6 +44,7 @@ func (c *checker) checkSnapshotHandles() {
 	for _, operation := range c.operations {
 		if operation.Request.Kind == KindOpenSnapshot && operation.Response.Status == StatusOK {
 			c.checkPresentTimestamp(operation, c.keys, operation.Response.SnapshotTimestamp, RuleSnapshot)
+			c.checkTimestampInstant(operation, operation.Response.SnapshotTimestamp)
 		}
 	}
 }

@@ -30,7 +30,7 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
-		{"internal/storeio/wallclock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
+		{"internal/storeio/wallclock.go", `c.readClocks().getCorrectedTime()`, `c.readClocks().wallTime`},
 	}},
 	{"clock-ignores-step", scenarios, "TestStepOfEitherClockShiftsNoTimestamp", []Edit{
 		{"internal/storeio/clockarbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
@@ -42,13 +42,31 @@ var clockMutations = []Mutation{
 		{"internal/storeio/clockreports.go", `report.clockID != clockID`, `true`},
 	}},
 	{"clock-skips-uncertainty-wait", scenarios, "TestCommitAtStoreTimeFollowsAcknowledgedCommit", []Edit{
-		{"internal/storeio/clockcheck.go", `first.uptime+uncertainty-`, `0*uncertainty-`},
+		{"internal/storeio/storeorder.go", `latestStart.After(minTime)`, `false`},
 	}},
 	{"clock-reports-do-not-delay-retention", scenarios, "TestUndecidedClockExpiresNothingEarly", []Edit{
 		{"internal/storeio/clockreports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
 	{"clock-verdict-permits-early-expiry", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
-		{"internal/storeio/clocklags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+		{"internal/storeio/clockcheck.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
+	}},
+	{"clock-skips-store-wait", scenarios, "TestAcknowledgementFollowsLowerBoundOfStoreTime", []Edit{
+		{"internal/txn/commitwait.go", `WaitForStoreTime(ctx, timestamp)`, `WaitForStoreTime(ctx, 0)`},
+	}},
+	{"present-skips-oracle", scenarios, "TestPresentHasOneClaimAtAnyClockOffset", []Edit{
+		{"internal/read/present.go", `if last > timestamp {`, `if last > timestamp && false {`},
+	}},
+	{"present-ignores-unfenced-attempt", scenarios, "TestAttemptThatPrecedesOracleFenceIsInSnapshot", []Edit{
+		{"internal/read/present.go", `s.pending[attempt] = true`, ``},
+	}},
+	{"oracle-ceiling-is-ignored", scenarios, "TestCommitsDuringOracleRoundAreInSnapshot", []Edit{
+		{"internal/txn/oracle.go", `if !use.isBounded {`, `if true {`},
+	}},
+	{"oracle-floor-is-ignored", scenarios, "TestCommitsAfterOracleRoundAreAboveSnapshot", []Edit{
+		{"internal/txn/oracle.go", `a.raiseMinTimestamp(floor + 1)`, `_ = floor`},
+	}},
+	{"oracle-fence-is-not-declared", scenarios, "TestFrequentSnapshotsStarveNoWriter", []Edit{
+		{"internal/txn/oracle.go", `if a.call.oracle.isBounded {`, `if true {`},
 	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},

@@ -3,10 +3,12 @@ package mutation
 // watchMutations break snapshot handles and waits.
 var watchMutations = []Mutation{
 	{"snapshot-handle-ignores-intents", scenarios, "TestSnapshotHandleHasAcknowledgedCommitsAtAnyClockOffset", []Edit{
-		{"internal/read/last_commit.go", `last.RaiseValue(timestamp)`, `last.RaiseValue(min(timestamp, view.MaxCommitTimestamp))`},
+		{"internal/read/present.go", `s.last.RaiseValue(last)`, `s.last.RaiseValue(min(last, segment.View.MaxCommitTimestamp))`},
+		{"internal/read/present.go", `if last > timestamp {`, `if min(last, view.MaxCommitTimestamp) > timestamp {`},
 	}},
 	{"snapshot-handle-includes-later-commit", scenarios, "TestSnapshotHandleHasAcknowledgedCommitsAtAnyClockOffset", []Edit{
 		{"internal/engine/snapshot.go", `e.runner.PassTimestamp(ctx, timestamp)`, `nil`},
+		{"internal/read/present.go", `part[0].Start, timestamp)`, `part[0].Start, 0)`},
 	}},
 	{"current-timestamp-ignores-own-commits", scenarios, "TestCurrentTimestampSeparatesCommitsWithoutRequest", []Edit{
 		{"internal/txn/timestamp.go", `return r.maxAcknowledged.GetValue()`, `return r.Settings.GetWallMicros() - 1`},

@@ -66,6 +66,7 @@ func (d *Driver) RunProfile(ctx context.Context, profile *Profile) {
 	d.mutex.Lock()
 	d.generators = append(d.generators, g)
 	g.consumerGroups = d.drawConsumerGroupsLocked(g)
+	snapshotRandom := NewRandom(d.seed, streamSnapshots+uint64(len(d.generators)))
 	d.mutex.Unlock()
 
 	var consumers sync.WaitGroup
@@ -75,6 +76,7 @@ func (d *Driver) RunProfile(ctx context.Context, profile *Profile) {
 	for _, group := range g.consumerGroups {
 		consumers.Go(func() { group.runConsumers(ctx) })
 	}
+	consumers.Go(func() { d.openSnapshots(ctx, snapshotRandom) })
 
 	var clients sync.WaitGroup
 	for range profile.clientCount {

@@ -11,7 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 )
 
-// streamFeeds is above the other streams of NewRandom in this package.
+// streamFeeds is above the other streams of NewRandom in this package, except streamSnapshots.
 const streamFeeds = 2 * streamThresholds
 
 // consumerGroup follows one feed in short requests to random instances, and keeps dividing and joining it.

@@ -1,0 +1,145 @@
+// Package oracle implements the timestamp oracle: one object through which a snapshot of many busy heads gets a
+// timestamp that separates the commits before one instant from those after it, at any clock offset.
+//
+// A snapshot begins a round, raises head.NewOracleFence to the round's version in its heads, and ends the round.
+// That last PUT is the instant. It sets the floor and the ceiling to the snapshot's timestamp. Every commit does one of these:
+//
+//   - It declares the fence of a version up to which all rounds have ended, and stays above their floor. That takes no request.
+//   - It stays within the floor and the ceiling that it has read during its call. Any writer may raise the ceiling.
+//
+// In a fenced head, a commit at or below the snapshot has therefore begun before the instant, and one
+// above it flips after the instant. Clocks only decide how far the ceiling rises, and when a round is abandoned.
+package oracle
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+)
+
+// ErrRoundLost means that another instance has ended a round, or that the timestamp at which it ended is unknown.
+var ErrRoundLost = errors.New("the round of the timestamp oracle has expired")
+
+// Oracle is one instance's access to the timestamp oracle. It is safe for concurrent use.
+type Oracle struct {
+	object storeio.ListObject[state]
+	// observedVersion is the highest fence of any head that the instance has decoded.
+	observedVersion atomicmax.Uint64
+	// All rounds up to endedVersion have ended at or below floor, which is raised first.
+	endedVersion, floor atomicmax.Uint64
+}
+
+// Bounds are the timestamps (Floor, Ceiling]. Neither ever decreases in the store.
+type Bounds struct{ Floor, Ceiling uint64 }
+
+// Round is a snapshot that is fencing its heads.
+type Round struct {
+	Version uint64
+	id      uint64
+	// expiry is the ceiling above which the round counts as abandoned.
+	expiry uint64
+}
+
+type state struct {
+	Bounds
+	lastVersion uint64
+	// rounds has ascending versions.
+	rounds []Round
+}
+
+func (s *state) findRound(id uint64) (index int) {
+	return slices.IndexFunc(s.rounds, func(round Round) bool { return round.id == id })
+}
+
+func (s *state) raiseCeiling(ceiling uint64) {
+	s.Ceiling = max(s.Ceiling, ceiling)
+	s.rounds = slices.DeleteFunc(s.rounds, func(round Round) bool { return round.expiry < s.Ceiling })
+}
+
+// NewOracle returns the Oracle of the database that has names.
+func NewOracle(client *storeio.Client, names storeio.Names) *Oracle {
+	return &Oracle{object: newStateObject(client, names)}
+}
+
+// ObserveVersion records the GetOracleVersion of a head.
+func (o *Oracle) ObserveVersion(version uint64) { o.observedVersion.RaiseValue(version) }
+
+// GetEndedVersion returns the fence version that a commit above floor may declare. isCurrent is false if a known head refuses it.
+func (o *Oracle) GetEndedVersion() (version, floor uint64, isCurrent bool) {
+	version = o.endedVersion.GetValue()
+	return version, o.floor.GetValue(), !o.IsFenced(version)
+}
+
+// IsFenced reports whether a known head refuses the requests that declare version.
+func (o *Oracle) IsFenced(version uint64) bool { return version < o.observedVersion.GetValue() }
+
+// updateState returns the stored result of edit, which must be idempotent.
+func (o *Oracle) updateState(ctx context.Context, edit func(*state)) (stored state, err error) {
+	observedVersion := o.observedVersion.GetValue()
+	_, err = o.object.UpdateItems(ctx, func(states []state) []state {
+		stored = append(states, state{})[0]
+		// A copy of the bucket can have later heads than its oracle. Their fences must not refuse writers for ever.
+		stored.lastVersion = max(stored.lastVersion, observedVersion)
+		edit(&stored)
+		return []state{stored}
+	})
+	if err != nil {
+		return state{}, err
+	}
+	if o.floor.RaiseValue(stored.Floor); len(stored.rounds) == 0 {
+		o.endedVersion.RaiseValue(stored.lastVersion)
+	} else {
+		o.endedVersion.RaiseValue(stored.rounds[0].Version - 1)
+	}
+	return stored, nil
+}
+
+// LoadBounds returns the stored bounds. If their ceiling is below required, it first raises that to target.
+func (o *Oracle) LoadBounds(ctx context.Context, required, target uint64) (Bounds, error) {
+	stored, err := o.updateState(ctx, func(s *state) {
+		if required > 0 && s.Ceiling < max(required, s.Floor+1) {
+			s.raiseCeiling(max(target, s.Floor+MinWidth))
+		}
+	})
+	return stored.Bounds, err
+}
+
+// MinWidth is the count of timestamps that a new ceiling leaves above the floor. It is less than the
+// duration of a round, so that successive rounds do not move the timestamps ahead of the real time.
+const MinWidth = 500
+
+// BeginRound stores a new round, whose version is above the fences of all heads that the instance has read. It
+// expires once the ceiling is lifetime above both its current value and timestamp.
+func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
+	id := o.object.Client.Settings.GetRandom()
+	stored, err := o.updateState(ctx, func(s *state) {
+		if s.findRound(id) < 0 {
+			s.lastVersion++
+			s.rounds = append(s.rounds, Round{s.lastVersion, id, max(s.Ceiling, timestamp) + uint64(lifetime.Microseconds())})
+		}
+	})
+	if err != nil {
+		return Round{}, err
+	}
+	return stored.rounds[stored.findRound(id)], nil
+}
+
+// EndRound returns the timestamp of the snapshot, which is at least minTimestamp.
+func (o *Oracle) EndRound(ctx context.Context, round Round, minTimestamp uint64) (uint64, error) {
+	index := -1
+	stored, err := o.updateState(ctx, func(s *state) {
+		if index = s.findRound(round.id); index >= 0 {
+			s.rounds = slices.Delete(s.rounds, index, index+1)
+			s.raiseCeiling(minTimestamp)
+			s.Floor = s.Ceiling
+		}
+	})
+	if err == nil && index < 0 {
+		return 0, ErrRoundLost
+	}
+	return stored.Floor, err
+}

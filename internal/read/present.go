@@ -1,0 +1,177 @@
+package read
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+const (
+	// A round of the oracle lasts for minRoundLifetime plus roundLifetimeFactor passes over its heads, and twice as long after each loss.
+	minRoundLifetime    = 10 * time.Second
+	roundLifetimeFactor = 8
+	maxOracleRoundCount = 6
+)
+
+// SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
+// commit in keys at or below it has begun before that instant, and each one above it flips afterwards. A higher timestamp
+// lacks that property. The clocks of the heads have reached the result. It retains no head, and blocks no writer.
+func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimestamp uint64) (uint64, error) {
+	startedAt := time.Now()
+	first, err := r.scanCommits(ctx, keys, nil)
+	if err != nil {
+		return 0, err
+	}
+	timestamp, lifetime := max(first.last.GetValue(), minTimestamp), minRoundLifetime+roundLifetimeFactor*time.Since(startedAt)
+	if err := r.Partitions.WaitUntilReached(ctx, minTimestamp); err != nil {
+		return 0, err
+	}
+	if err := r.confirmLastCommit(ctx, keys, first, timestamp); !errors.Is(err, errChanged) {
+		return timestamp, err
+	}
+	for lossCount := range maxOracleRoundCount {
+		selected, err := r.runOracleRound(ctx, keys, timestamp, lifetime<<lossCount)
+		if err == nil {
+			r.Partitions.AcceptTimestamp(selected)
+			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+				return r.Partitions.AdvanceClock(ctx, view, part[0].Start, selected)
+			})
+		}
+		if !errors.Is(err, oracle.ErrRoundLost) && !errors.Is(err, errChanged) {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("%w: commits have overtaken %d attempts to open a snapshot", failure.ErrRetryable, maxOracleRoundCount)
+}
+
+// confirmLastCommit advances the clocks of keys to timestamp. It returns errChanged unless no commit is above it after that.
+func (r Reader) confirmLastCommit(ctx context.Context, keys keyrange.Set, first *commitScan, timestamp uint64) error {
+	visitHead := func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		view, err := r.Partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
+		if err != nil {
+			return nil, err
+		}
+		last, err := r.FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
+		if last > timestamp {
+			return nil, errChanged
+		}
+		return view, err
+	}
+	if first.minClock < timestamp {
+		if err := r.Partitions.VisitCachedHeads(ctx, keys, visitHead); err != nil {
+			return err
+		}
+	} else if first.headCount <= 1 {
+		return nil // The instant is that of the only GET.
+	}
+	return r.Partitions.VisitHeads(ctx, keys, visitHead)
+}
+
+// runOracleRound is the reader's part in the protocol of package oracle.
+func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, lifetime time.Duration) (timestamp uint64, err error) {
+	round, err := r.Partitions.Oracle.BeginRound(ctx, max(minTimestamp, r.Settings.GetWallMicros()), lifetime)
+	if err != nil {
+		return 0, err
+	}
+	fenced, err := r.scanCommits(ctx, keys, []head.Fence{head.NewOracleFence(round.Version)})
+	if err == nil {
+		err = r.reloadPending(ctx, fenced)
+	}
+	if minTimestamp = max(minTimestamp, fenced.last.GetValue()); len(fenced.pending) > 0 {
+		lead := min(uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead/2)
+		minTimestamp = max(minTimestamp, r.Settings.GetWallMicros()+lead)
+	}
+	if err == nil {
+		timestamp, err = r.Partitions.Oracle.EndRound(ctx, round, minTimestamp)
+	}
+	if err != nil {
+		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
+			_, _ = r.Partitions.Oracle.EndRound(ctx, round, 0) // After a failure the round expires.
+		})
+		return 0, err
+	}
+	// An attempt whose intents precede the fence knows no ceiling, and may have flipped before the end of the round.
+	if err = r.reloadPending(ctx, fenced); err == nil && fenced.last.GetValue() > timestamp {
+		err = errChanged
+	}
+	return timestamp, err
+}
+
+// commitScan is what one pass has found in the heads of some keys.
+type commitScan struct {
+	// last is at or above every commit that had flipped when its head was read.
+	last atomicmax.Uint64
+
+	mutex sync.Mutex
+	// pending has the owners of the intents that are not known to be final.
+	pending   map[head.Attempt]bool
+	minClock  uint64
+	headCount int
+}
+
+// scanCommits reads each head of keys, after raising fences there.
+func (r Reader) scanCommits(ctx context.Context, keys keyrange.Set, fences []head.Fence) (*commitScan, error) {
+	scan := &commitScan{pending: map[head.Attempt]bool{}, minClock: head.MaxTimestamp}
+	return scan, r.Partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		if len(fences) > 0 {
+			result, err := r.Partitions.SubmitRequest(ctx, view, &head.Request{Kind: head.KindRaiseFence, RoutingKey: part[0].Start, Fences: fences})
+			if err != nil {
+				return nil, err
+			}
+			view = result.View
+		}
+		segment := partition.Segment{Keys: part.GetSpan(), View: view}
+		last, err := r.FindMaxCommitTimestamp(ctx, segment)
+		scan.addSegment(segment, last)
+		return view, err
+	})
+}
+
+func (s *commitScan) addSegment(segment partition.Segment, last uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.last.RaiseValue(last)
+	s.minClock, s.headCount = min(s.minClock, segment.View.Clock), s.headCount+1
+	for _, in := range selectIntents(segment.View, segment.Keys) {
+		attempt := in.Attempt
+		attempt.PrimaryKey = strings.Clone(attempt.PrimaryKey) // Not a part of a head's payload.
+		s.pending[attempt] = true
+	}
+}
+
+func (s *commitScan) addStatus(attempt head.Attempt, status head.Status) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if status.State == head.StateCommitted {
+		s.last.RaiseValue(status.Timestamp)
+	}
+	if status.State != head.StatePending {
+		delete(s.pending, attempt)
+	}
+}
+
+// reloadPending looks up the pending attempts of scan again. It returns errChanged if a purge may have removed the commit record of one.
+func (r Reader) reloadPending(ctx context.Context, scan *commitScan) error {
+	attempts := slices.Collect(maps.Keys(scan.pending))
+	return background.RunParallel(ctx, len(attempts), func(ctx context.Context, index int) error {
+		status, err := r.Resolver.LoadCurrentStatus(ctx, attempts[index])
+		if scan.addStatus(attempts[index], status); status.IsPresumed {
+			return errChanged
+		}
+		return err
+	})
+}
