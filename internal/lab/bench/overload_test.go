@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/bench/report"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 )
 
 // The first head gets four times its capacity. The instances must still split it,
@@ -65,17 +66,44 @@ func TestOverloadedStoreGivesRetryableErrorsAndRecovers(t *testing.T) {
 	}
 }
 
-// The instances have the CPU for their normal load, and the busiest for less than half of four times that.
+// runWithoutSpareCPU runs phases on instances that have the CPU for their normal load, and the busiest for less than half of four times that.
+func runWithoutSpareCPU(t *testing.T, usesPeers bool, phases ...string) *report.Report {
+	t.Helper()
+	options := *NewOptions()
+	options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
+	options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
+	options.Phases = parsePhases(t, phases...)
+	result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
+	checkNoViolations(t, result)
+	return result
+}
+
+// The count varies widely between fleets, so several must stay without a failover.
+func TestSuddenOverloadCausesNoFailover(t *testing.T) {
+	t.Parallel()
+	bug := knownbug.ExpectFailure(t, "overload-causes-failover")
+	for range 5 {
+		overload := runWithoutSpareCPU(t, true, "1s", "2s,load=24", "1s").Phases[1]
+		if count := overload.Counters["peer.health:unreachable"]; count > 0 {
+			bug.Errorf("running members were marked as unreachable %g times, expected 0", count)
+			return
+		}
+	}
+}
+
 func TestInstancesWithoutSpareCPUKeepCommittingAndRecover(t *testing.T) {
-	for usesPeers, phases := range map[bool][]string{false: {"2s", "6s,load=12", "15s", "2s"}, true: {"2s", "6s,load=6", "6s,load=12", "15s", "2s"}} {
-		t.Run(fmt.Sprintf("usesPeers=%t", usesPeers), func(t *testing.T) {
+	for name, test := range map[string]struct {
+		usesPeers bool
+		phases    []string
+	}{
+		"store-only":      {false, []string{"2s", "6s,load=12", "15s", "2s"}},
+		"peers":           {true, []string{"2s", "6s,load=12", "15s", "2s"}},
+		"peers,two-steps": {true, []string{"2s", "6s,load=6", "6s,load=12", "15s", "2s"}},
+	} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := *NewOptions()
-			options.Workload, options.Scale, options.TopOrgCount, options.RecordCount, options.InstanceCount = "fleet", 0.1, 1, 1, 8
-			options.UsesPeers, options.ReadFactor, options.WarmUp = usesPeers, 0.25, 4*time.Second
-			options.Phases = parsePhases(t, phases...)
-			result := runVirtual(t, options, silentReporter{}, func(c *virtualCluster) { c.profiled.tick, c.coreCount = time.Millisecond, 0.07 })
-			checkNoViolations(t, result)
+			phases := test.phases
+			result := runWithoutSpareCPU(t, test.usesPeers, phases...)
 			normal, overloaded := result.Phases[0].Operations["publish"], result.Phases[1].Operations["publish"]
 			var retryableCount, unknownCount int64
 			for _, phase := range result.Phases[1 : len(phases)-2] {
