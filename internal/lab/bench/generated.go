@@ -56,8 +56,16 @@ func (w *generatedWorkload) getShape(o *Options) workloadShape {
 }
 
 func (w *generatedWorkload) prepareData(ctx context.Context, d *driver) error {
+	d.reportStep("Application: %v", drawApplication(d.data.Seed))
+	if err := w.createRecords(ctx, d); err != nil {
+		return err
+	}
+	return w.fleetWorkload.prepareData(ctx, d)
+}
+
+// createRecords declares the application's tables, and inserts their initial records.
+func (w *generatedWorkload) createRecords(ctx context.Context, d *driver) error {
 	w.schema, w.operations = declareSchema(d.data), map[dataset.ID]generatedOperation{}
-	d.reportStep("Application: %v", w.schema.application)
 	for _, t := range w.schema.declared {
 		w.recordRanks = append(w.recordRanks, dataset.NewZipf(t.recordCount, t.skew))
 		w.counterRanks = append(w.counterRanks, dataset.NewZipf(t.counterCount, t.skew))
@@ -71,7 +79,7 @@ func (w *generatedWorkload) prepareData(ctx context.Context, d *driver) error {
 			}
 		}
 	}
-	return w.fleetWorkload.prepareData(ctx, d)
+	return nil
 }
 
 func (w *generatedWorkload) startLoad(ctx context.Context, d *driver) {

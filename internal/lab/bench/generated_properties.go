@@ -23,6 +23,9 @@ const (
 // minJudgedArrivalCount is the fewest arrivals of a kind from which its starvation is judged.
 const minJudgedArrivalCount = 10
 
+// minAnsweredShare is the share of its arrivals in the overload below which a kind is starved.
+const minAnsweredShare = 0.05
+
 // getGeneratedTargets returns the properties. One whose figure is absent is missed.
 func getGeneratedTargets() []report.Target {
 	targets := []report.Target{
@@ -30,7 +33,7 @@ func getGeneratedTargets() []report.Target {
 		{Name: figureGoodputRatio, Limit: 0.7, IsMinimum: true},
 		{Name: figureRequestRatio, Limit: 2},
 		{Name: figurePublishRatio, Limit: 1.5},
-		{Name: figureAnsweredShare, Limit: 0.05, IsMinimum: true},
+		{Name: figureAnsweredShare, Limit: minAnsweredShare, IsMinimum: true},
 		{Name: figureRecovery, Limit: maxRecoverySeconds},
 	}
 	for index, target := range targets {

@@ -83,10 +83,10 @@ type loadRamp struct {
 // startRamp calls execute in a new goroutine for each arrival, and ends the load of d after the last step.
 func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, execute func(a arrival, kindIndex int, timeout time.Duration) Response) {
 	r.app = app
-	roundTrip, random := (app.minLatency+app.maxLatency)/2, d.newRandom()
+	roundTrip, random := app.getMeanRoundTrip(), d.newRandom()
 	stepSeconds := min(max(int((stepRoundTrips*roundTrip).Seconds()), minStepSeconds), maxStepSeconds)
 	stepSeconds = max(stepSeconds, int(d.options.MinStepDuration.Seconds()))
-	timeout := max(defaultTimeout, timeoutRoundTrips*roundTrip)
+	timeout := app.getTimeout()
 	handleArrival := func(a arrival, kindIndex int) {
 		r.updateCurrentStep(func(step *loadStep) { step.arrivalCounts[kindIndex]++ })
 		if response := execute(a, kindIndex, timeout); response.ErrorClass == "" && time.Since(a.time) <= timeout {
@@ -117,6 +117,14 @@ func (r *loadRamp) startRamp(ctx context.Context, d *driver, app *application, e
 			}
 		}
 	})
+}
+
+func (app *application) getMeanRoundTrip() time.Duration {
+	return (app.minLatency + app.maxLatency) / 2
+}
+
+func (app *application) getTimeout() time.Duration {
+	return max(defaultTimeout, timeoutRoundTrips*app.getMeanRoundTrip())
 }
 
 // plannedArrival is a transaction at offset seconds from the start of the warm-up.

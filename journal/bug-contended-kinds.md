@@ -1,0 +1,31 @@
+# Contended transactions with many keys starve, or time out below capacity
+
+**Open.** Two attempts at a fix failed. No answer is wrong, and no commit is lost.
+
+**Found by** model-run sweeps of the `generated` workload. CI ran the seeds 1009 to 1011, and left out 1012 and 1013 because they fail: 3 of 4 and 1 of 4 runs when last measured.
+
+**How it shows.** The ramp's steps are too short to show either fault in every run. The tests therefore run each seed's application alone, at fixed rates and for longer.
+
+| Test, with `-contention` | Seed | Result |
+| --- | --- | --- |
+| `TestContendedApplicationAnswersEveryCallAfterOverload` | 1012 | At a quarter of the rate that saturates it, 10 to 22 of 486 rewrites of 30 or 51 of 83 records fail |
+| `TestContendedApplicationStarvesNoKind` | 1013 | At four times that rate, at most 2% of the calls that rewrite two contended tables commit. The limit is 5% |
+
+**Probable cause,** from [earlier traces](contended-bursts.md). With fewer than 64 reads, a call queues for its keys only after two or three failures, which use most of its timeout.
+A call with keys in two queues must find both short at once.
+
+**Failed attempts,** one shorter run each:
+
+| Change | 1012: failures of 194 rewrites | 1013: commits of 137 calls on two tables | 1013: commits of the other kinds |
+| --- | --- | --- | --- |
+| None, two runs | 8, 7 | 0, 1 | 237, 230 |
+| `LockingReadCount` 17 instead of 64 | 13 | 6 | 209 |
+| That, and every call may join a queue of up to three turns | 13 | 9 | 188 |
+
+Neither helps 1012, and the gain in 1013 is smaller than the loss of the other kinds.
+
+## Seed 1011 has no such fault
+
+On its own ramp, with steps of 2 s, it missed the `goodput_ratio` of 0.7 in 1 of 20 runs. Its goodput does not fall: a step had 53.4 commits at the saturating rate and 52.2 at twice that, with standard
+deviations of 4.2 and 4.7. Eight counts drawn at random from those 160 steps miss the limit in 3% of the draws. So that limit on such steps measures sampling error.
+CI applies it to steps of 8 s, and requires half of the peak of each step of 2 s.
