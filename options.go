@@ -61,7 +61,7 @@ func WithMergeFunction(name string, version uint64, function MergeFunction) Opti
 }
 
 // WithoutCombinerRole keeps this instance from writing hot partitions on behalf
-// of others. Use it in a process that is frozen between requests.
+// of others. Use it in a process that is frozen between requests. In peer mode it implies [WithoutPeerWork].
 func WithoutCombinerRole() Option { return func(c *config.Config) { c.DeclineCombinerRole = true } }
 
 // WithoutCreate makes OpenDatabase return ErrDatabaseNotFound instead of creating a database.

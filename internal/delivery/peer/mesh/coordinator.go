@@ -51,7 +51,9 @@ func (m *Mesh) sendReports(ctx context.Context) {
 		report.Member, report.Uptime, report.Unreachable = m.self.ID, m.store.GetUptime()-m.view.Load().changedAt, m.listUnreachable()
 		measuredAt = time.Now()
 		m.work.hasUnits.Store(len(report.Units) > 0)
-		if id := m.findCoordinator(); id != m.self.ID {
+		if id := m.findCoordinator(); id == 0 && m.isMember() && m.GetWorkerCount() == 0 {
+			m.reportFailure(ctx, m.reloadAssignment(ctx)) // All workers are drained, so no coordinator notices that one is resumed.
+		} else if id != m.self.ID {
 			if _, err := m.callControl(ctx, id, controlReport, placement.EncodeReport(report)); err == nil {
 				m.recordRoundTrip(id, time.Since(measuredAt))
 			}

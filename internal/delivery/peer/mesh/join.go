@@ -15,6 +15,9 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
+// maxMembershipBackoff, with its jitter, lets an instance join within 3 s of the end of a fault.
+const maxMembershipBackoff = 3 * policy.RosterCheckInterval
+
 // runMembership keeps the instance in the roster until Close begins, and then leaves.
 func (m *Mesh) runMembership(ctx context.Context) {
 	defer m.leaveRoster(ctx)
@@ -38,7 +41,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 			err = m.joinRoster(ctx, current)
 		}
 		m.reportFailure(ctx, err)
-		if failureDelay = min(2*failureDelay, policy.FaultMemory); err == nil {
+		if failureDelay = min(2*failureDelay, maxMembershipBackoff); err == nil {
 			failureDelay = policy.RosterCheckInterval
 		}
 		m.sleepUnlessEvicted(ctx, m.Settings.AddJitter(failureDelay))

@@ -97,7 +97,7 @@ func NewMesh(store *storeio.Client, names storeio.Names) *Mesh {
 	m.view.Load().table.Store(placement.NewTable(nil, &placement.Assignment{}))
 	m.refresher.requested, m.refresher.finished = make(chan struct{}, 1), make(chan struct{})
 	if m.Settings.Peers != nil {
-		m.self = Member{ID: placement.MakeMemberID(m.Settings.GetRandom(), !m.Settings.IsPeerClient), Endpoint: m.Settings.Peers.GetEndpoint()}
+		m.self = Member{ID: placement.MakeMemberID(m.Settings.GetRandom(), !m.Settings.IsPeerClient && !m.Settings.DeclineCombinerRole), Endpoint: m.Settings.Peers.GetEndpoint()}
 		m.service.beginTerm()
 	}
 	return m
