@@ -21,6 +21,7 @@ I also considered raising the watermark of every head. Frequent erasures would t
 [late uploads](bug-late-upload.md).
 
 **Tests.** `TestDelayedPrewriteOfRemovalNamesNoErasedEntry` and `TestPrewriteThatArrivesDuringErasureIsRemoved` failed in every run before the fix.
+After it, seed 10 passed 500 runs of 500 on a loaded machine. At the earlier rate that is weak evidence by itself.
 
 **Cost.** One more round of GETs in each transaction of a removal, a tenant import or a restore that spans partitions. After a split, the cleanup of a dead attempt
 may miss its intent in an index, which the next reader resolves.

@@ -6,14 +6,16 @@
 again. A mailbox kept them after `gc --full`, which promises to find late uploads.
 
 **Cause.** Only erasures and scheduled sweeps scrubbed the outboxes and mailboxes. Neither those sweeps nor `gc --full` removed a late *intent* from an idle head.
-A later model-run test of the operator's tools found that they also missed the late upload of an import that had created no database.
+A later model-run test of the operator's tools found that they also missed the late upload of an import that had created no database,
+and that no sweep ran in a fleet that only read.
 
 **Fix.** `gc --full` and the scheduled sweeps scrub the outboxes and mailboxes, and reclaim abandoned loads. They clear the abandoned intents of all heads, and then the
-aborted statuses and rejections that name an index entry or a key of an erased range.
+aborted statuses and rejections that name an index entry or a key of an erased range. A read, and not only a commit, now starts the due sweeps.
 
-**Tests.** `TestFullGarbageCollectionRemovesLateMailboxCall`, `TestLoadStoredAfterErasureIsRemoved` and `TestIntentStoredAfterErasureIsRemoved` failed before the fix.
+**Tests.** `TestInstanceThatOnlyReadsRunsScheduledSweep`, `TestFullGarbageCollectionRemovesLateMailboxCall`, `TestLoadStoredAfterErasureIsRemoved` and `TestIntentStoredAfterErasureIsRemoved` failed before the fix.
 
 **Cost.** `gc --full` takes 2 to 3 s longer and one more GET per head. A round of scheduled sweeps reads every head twice.
+An instance that only reads sends one more GET in 5 minutes. With read-only credentials, it logs a failure while a sweep is due.
 
 ## Why a late upload is not prevented
 

@@ -16,6 +16,6 @@ Only errors of a single record divide a batch. With an error of the whole table,
 **What remains.** Such a record of a table does not expire until it is repaired, as no other write of it succeeds either.
 I expected `EraseKey` of a damaged value to succeed once it skips the value too. It deletes the key and then returns `ErrCorrupt`, because a sweep keeps corrupt objects.
 
-**Tests.** `TestDamagedValueExpires` and `TestRecordThatCannotExpireStopsNoOtherRemoval` failed before the fix.
+**Tests.** `TestDamagedValueExpires`, `TestFailingPolicySkipsNoScheduledSweep` and `TestRecordThatCannotExpireStopsNoOtherRemoval` failed before the fix.
 
 **Cost.** Up to 20 more transactions per pass for each such record.

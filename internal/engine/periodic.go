@@ -1,5 +1,11 @@
 package engine
 
+import (
+	"errors"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+)
+
 // SetCallObserver makes the instance call observe, which must not block, after each bounded call and at the start of each
 // unbounded one. Work that it triggers needs no timer, so an idle instance sends no request.
 func (e *Engine) SetCallObserver(observe func()) { e.callObserver.Store(&observe) }
@@ -13,10 +19,10 @@ func (e *Engine) notifyCallObserver() {
 	}
 }
 
-// startPeriodicWork follows the bounded call called name, which has returned err.
-func (e *Engine) startPeriodicWork(name string, err error) {
-	if name == "transaction" && err == nil {
-		e.sweeps.NoticeCommit()
+// startPeriodicWork follows a bounded call that has returned err.
+func (e *Engine) startPeriodicWork(_ string, err error) {
+	if !errors.Is(err, failure.ErrRetryable) {
+		e.sweeps.NoticeCall()
 	}
 	e.notifyCallObserver()
 }

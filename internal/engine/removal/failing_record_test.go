@@ -7,6 +7,10 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -60,4 +64,19 @@ func TestRecordThatCannotExpireStopsNoOtherRemoval(t *testing.T) {
 			d.requireError(d.getReadError("a/1"), ledger.ErrNotFound)
 		})
 	}
+}
+
+func TestFailingPolicySkipsNoScheduledSweep(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putValue("a/1", "value")
+		d.runInstance(func(db *ledger.DB) error { return db.EraseKey(t.Context(), "b") })
+		attempt := head.Attempt{ID: tree.TransactionID{1}, PrimaryKey: makeEmailEntryRange("secret@test").Start, BaseRevision: 1}
+		_, _, err := engine.UnwrapHandle(d.db).GetResolver().AbortAttempt(t.Context(), attempt)
+		d.requireError(errors.Join(err, admin.SetReadOnly(t.Context(), d.db, true)), nil)
+		time.Sleep(2 * time.Hour)
+		d.requireSecretCount(1)
+		db := d.openInstance().DB
+		d.requireError(errors.Join(db.DeclareRetention("a/", ledger.Retention{MaxAge: time.Hour}), db.ApplyRetention(t.Context())), ledger.ErrReadOnly)
+		d.requireSecretCount(0)
+	})
 }

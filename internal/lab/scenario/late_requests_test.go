@@ -104,3 +104,19 @@ func TestStoreHasNoValueAfterItsErasure(t *testing.T) {
 		c.requireNoSecret()
 	})
 }
+
+func TestInstanceThatOnlyReadsRunsScheduledSweep(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		upload, eraser := c.killFlusherOfSecret(), c.openInstance()
+		c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
+		requireNoError(c.t, eraser.Close(c.t.Context()))
+		upload.ReleaseRequests()
+		c.requireErasure(func() error {
+			for range 35 {
+				time.Sleep(time.Minute)
+				c.operator.requireValues("a=" + absent)
+			}
+			return nil
+		})
+	})
+}

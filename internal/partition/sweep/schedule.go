@@ -24,7 +24,7 @@ const (
 	lastSweepFactor = 96
 	// Erasures within ErasureSweepDelay / resolutionDivisor share one PUT of the schedule.
 	resolutionDivisor = 15
-	// scheduleCheckInterval is the time between two reads of the schedule by an instance that commits.
+	// scheduleCheckInterval is the time between two reads of the schedule by an instance that serves calls.
 	scheduleCheckInterval = 5 * time.Minute
 	// maxClaimedHeadCount bounds the heads that an instance sweeps at once.
 	maxClaimedHeadCount = 16
@@ -38,7 +38,7 @@ type scheduledSweep struct {
 }
 
 // Scheduler repeats the sweep of an erasure, for the PUTs that the store applies after it. The
-// schedule is stored, so any instance that commits continues the work of one that has exited.
+// schedule is stored, so any instance that serves calls continues the work of one that has exited.
 type Scheduler struct {
 	*Sweeper
 	delay, resolution time.Duration
@@ -94,8 +94,8 @@ func (s *Scheduler) pollSchedule(ctx context.Context) {
 	}
 }
 
-// NoticeCommit starts the due sweeps, at most once per scheduleCheckInterval.
-func (s *Scheduler) NoticeCommit() {
+// NoticeCall starts the due sweeps, at most once per scheduleCheckInterval.
+func (s *Scheduler) NoticeCall() {
 	last, uptime := s.lastCheckUptime.Load(), s.manager.Store.GetUptime()
 	if uptime-time.Duration(last) >= scheduleCheckInterval && s.lastCheckUptime.CompareAndSwap(last, int64(uptime)) {
 		s.manager.Tasks.StartGoroutine(func(ctx context.Context) { s.checkSchedule(ctx) })

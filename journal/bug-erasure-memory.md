@@ -1,0 +1,24 @@
+# The memory of a tenant's erasure had no limit
+
+**Found by** an independent model-run review of the measurements: `erase-parent` took 267 MiB for 100,000 members, and 686 MiB for a million.
+
+**Cause.** The collected entry keys already had a limit of 24 MiB, which their copies multiply. The purges had none: the erasure gave one to up to 256 heads of each index
+at once, and each step of those holds up to 128 leaves of both trees.
+
+**Fix.** The purges of an erasure together hold the leaves of at most 16 full steps. A head with few erased entries counts only for those.
+
+**Test.** `TestErasureCompactsBoundedCountOfHeads` failed before the fix.
+
+| Members, with two indexes | Peak live heap before | After |
+| --- | --- | --- |
+| 250,000 | 247 MiB | Not measured |
+| 1,000,000 | 434 MiB | 461 MiB |
+| 2,000,000 | Not measured | 524 MiB |
+
+Each is one run on a bulk-loaded file store, from `GODEBUG=gctrace=1`. I expected a gain at a million members, and there is none.
+The limit matters only for indexes with many partitions, which I did not measure.
+
+**What remains.** For records without manifests, as the first release wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
+Only the timeout of that step limits those.
+
+**Cost.** An erasure that fills the steps of more than 16 heads takes proportionally longer.
