@@ -15,9 +15,6 @@ import (
 )
 
 const (
-	// A batch has about CacheSize/batchCacheRatio bytes. An ordered feed buffers up to CacheSize/bufferedCacheRatio.
-	batchCacheRatio    = 12
-	bufferedCacheRatio = 3
 	// externalValueSize is the assumed size of a value that has not been loaded.
 	externalValueSize = 64 << 10
 	// entryOverhead is the memory of a tree.Entry without its strings.
@@ -37,8 +34,6 @@ func estimateLoadedSize(change *tree.Entry) int {
 	}
 	return getMemorySize(change)
 }
-
-func (f *follower) getBatchSize() int { return max(f.reader.Settings.CacheSize/batchCacheRatio, 1) }
 
 func sortChanges(changes []tree.Entry) {
 	slices.SortFunc(changes, func(first, second tree.Entry) int {
@@ -66,7 +61,7 @@ func (f *follower) acceptChunk(ctx context.Context, c chunk) error {
 	switch {
 	case !f.options.IsOrdered && f.bufferedSize >= f.getBatchSize():
 		return f.deliverChanges(ctx, false)
-	case f.options.IsOrdered && f.bufferedSize > f.reader.Settings.CacheSize/bufferedCacheRatio:
+	case f.options.IsOrdered && f.bufferedSize > max(f.getBufferSize(), f.retainedSize+f.getBatchSize()):
 		return f.dropLaterChanges(ctx)
 	}
 	return nil
@@ -84,11 +79,11 @@ func (f *follower) bufferChanges(changes []tree.Entry, ceiling uint64) {
 	}
 }
 
-// takeChanges removes the buffered changes, and returns them in order.
+// takeChanges removes the buffered changes, and returns them in delivery order.
 func (f *follower) takeChanges() []tree.Entry {
 	changes := f.buffered
-	f.buffered, f.bufferedSize = nil, 0
-	sortChanges(changes)
+	f.buffered, f.bufferedSize, f.retainedSize = nil, 0, 0
+	f.sortForDelivery(changes)
 	return changes
 }
 
@@ -103,24 +98,57 @@ func (f *follower) requireCeiling(ceiling uint64) {
 	}
 }
 
-// dropLaterChanges drops the later half of the buffered changes, which a later round reads again. If the
-// changes of the next timestamp alone are too many, as those of a range deletion can be, it delivers them.
+// dropLaterChanges drops the later half of the buffered bytes, which a later round reads again. It retains the changes
+// of the next timestamp, and delivers those that belong to a large transaction, such as a range deletion.
 func (f *follower) dropLaterChanges(ctx context.Context) error {
 	if err := f.deliverChanges(ctx, true); err != nil || len(f.buffered) == 0 {
 		return err
 	}
 	changes, checkpoint := f.takeChanges(), f.scanned.getMinTimestamp()
-	ceiling := max(changes[len(changes)/2].Timestamp-1, checkpoint+1)
+	ceiling := max(findMedianTimestamp(changes)-1, checkpoint+1)
 	f.requireCeiling(ceiling)
 	f.bufferChanges(changes, ceiling)
 	f.span, f.scanned = ceiling-checkpoint, f.scanned.clampTimestamps(0, ceiling)
 	for _, p := range f.delivered {
 		f.scanned = f.scanned.raiseRange(p)
 	}
-	if changes[len(changes)/2].Timestamp > ceiling {
+	var err error
+	if ceiling == checkpoint+1 {
+		err = f.deliverLargeTransactions(ctx)
+	}
+	f.retainedSize = f.bufferedSize
+	return err
+}
+
+// findMedianTimestamp returns the timestamp of the middle byte of changes, which are sorted and not empty.
+func findMedianTimestamp(changes []tree.Entry) uint64 {
+	totalSize := 0
+	for index := range changes {
+		totalSize += getMemorySize(&changes[index])
+	}
+	count := 0
+	for size := 0; size <= totalSize/2; count++ {
+		size += getMemorySize(&changes[count])
+	}
+	return changes[count-1].Timestamp
+}
+
+// deliverLargeTransactions delivers the buffered parts of large transactions. All buffered changes have the timestamp after the checkpoint.
+func (f *follower) deliverLargeTransactions(ctx context.Context) error {
+	sizes := map[commitID]int{}
+	for index := range f.buffered {
+		change := &f.buffered[index]
+		id := getCommitID(change)
+		if sizes[id] += getMemorySize(change); sizes[id] > f.getLargeTransactionSize() {
+			f.largeCommits[id] = true
+		}
+	}
+	changes := f.takeChanges()
+	count := sort.Search(len(changes), func(index int) bool { return !f.maySpanBatches(&changes[index]) })
+	if f.bufferChanges(changes[count:], head.MaxTimestamp); count == 0 {
 		return nil
 	}
-	return f.deliverChanges(ctx, false)
+	return f.deliverBatches(ctx, changes[:count], f.computeFrontier(changes[:count], nil))
 }
 
 // deliverChanges delivers the buffered changes or, if isOrdered is set, those up to the checkpoint.
@@ -141,30 +169,13 @@ func (f *follower) deliverChanges(ctx context.Context, isOrdered bool) error {
 		count := sort.Search(len(changes), func(index int) bool { return changes[index].Timestamp > checkpoint })
 		f.bufferChanges(changes[count:], head.MaxTimestamp)
 		changes = changes[:count]
-		for count := f.countBatchChanges(changes); count < len(changes); count = f.countBatchChanges(changes) {
-			f.delivered = f.delivered.clampTimestamps(changes[count-1].Timestamp, head.MaxTimestamp)
-			if err := f.deliverBatch(ctx, slices.Clone(changes[:count])); err != nil {
-				return err
-			}
-			changes = changes[count:]
-		}
 	}
-	f.delivered = slices.Clone(next)
-	err := f.deliverBatch(ctx, changes)
-	f.bufferedReads = slices.DeleteFunc(f.bufferedReads, func(read bufferedRead) bool { return len(f.buffered) == 0 || read.maxTimestamp <= checkpoint })
-	return err
-}
-
-// countBatchChanges returns how many of the sorted changes fill a batch that ends with the last one of a timestamp.
-func (f *follower) countBatchChanges(changes []tree.Entry) (count int) {
-	for size := 0; count < len(changes) && (size < f.getBatchSize() || changes[count].Timestamp == changes[count-1].Timestamp); count++ {
-		size += estimateLoadedSize(&changes[count])
-	}
-	return count
+	return f.deliverBatches(ctx, changes, slices.Clone(next))
 }
 
 // deliverBatch passes changes, which lead to f.delivered, to the consumer.
 func (f *follower) deliverBatch(ctx context.Context, changes []tree.Entry) error {
+	sortChanges(changes)
 	changes, err := f.dropErasedChanges(ctx, changes)
 	if err != nil {
 		return err

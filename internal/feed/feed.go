@@ -102,6 +102,10 @@ type follower struct {
 	bufferedSize       int
 	bufferedReads      []bufferedRead
 	deliveredAt        time.Time
+	// retainedSize is the bufferedSize that dropLaterChanges has left.
+	retainedSize int
+	// largeCommits has the transactions above the checkpoint that exceed getLargeTransactionSize.
+	largeCommits map[commitID]bool
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
 	gaps []Gap
 	// span is the distance from a ceiling that has been reached to the next.
@@ -124,6 +128,7 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 		options.Cursor, uint64(options.After), options.StartsNow, until, options.IsOrdered, options.CheckpointInterval, options.AcceptsRemovals,
 	}}
 	f.chunks, f.workerSlots, f.scanSlots = make(chan chunk), semaphore.NewWeighted(maxWorkerCount), semaphore.NewWeighted(maxScanCount)
+	f.largeCommits = map[commitID]bool{}
 	f.ceiling.Store(until)
 	ctx, cancel := context.WithCancel(ctx)
 	defer func() {

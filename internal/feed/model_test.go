@@ -202,7 +202,7 @@ func openInstances(t *testing.T, random *rand.Rand, hasPeers bool) (instances []
 	cacheSize, maxOffset := []int{3 << 10, 40 << 10, 1 << 20}[random.IntN(3)], []time.Duration{1, time.Second, time.Hour}[random.IntN(3)]
 	pageSize, reclaimDelay := []int{4, 2048}[random.IntN(2)], []time.Duration{time.Millisecond, time.Second}[random.IntN(2)]
 	withSmallThresholds := func(settings *config.Config) {
-		settings.DirectoryPageSize, settings.ReclaimDelay = pageSize, reclaimDelay
+		settings.DirectoryPageSize, settings.ReclaimDelay, settings.MinFeedBatchSize = pageSize, reclaimDelay, 1
 		settings.CacheSize, settings.FlushSize, settings.ResidentSize, settings.MaxInlineValueSize = cacheSize, 512, 128, 50
 		settings.LeafSize, settings.NodeBufferSize, settings.MaxFanout, settings.MaxRootFanout = 512, 512, 4, 4
 		settings.MinReplicaReadRate, settings.CompactionLeafCount, settings.Logger = 0.01, 2, slog.New(slog.DiscardHandler)

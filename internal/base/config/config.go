@@ -76,6 +76,8 @@ type Config struct {
 	DeclineCombinerRole bool
 	// CacheSize is the byte budget of the head and node caches together.
 	CacheSize int
+	// MinFeedBatchSize is the bytes that fill a batch of a change feed if CacheSize is small. It is at least 1.
+	MinFeedBatchSize int
 	// OperationTimeout applies to calls whose context has no deadline.
 	OperationTimeout time.Duration
 	// PollInterval is the interval between GETs of a watched head.
@@ -165,6 +167,7 @@ func NewConfig() *Config {
 		ErasureSweepDelay:  15 * time.Minute,
 		CreateIfMissing:    true,
 		CacheSize:          48 << 20,
+		MinFeedBatchSize:   4 << 20,
 		OperationTimeout:   30 * time.Second,
 		PollInterval:       250 * time.Millisecond,
 		MaxSchedulingDelay: 8 * time.Millisecond,

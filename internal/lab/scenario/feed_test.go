@@ -158,7 +158,7 @@ func TestFeedContinuesAfterItsNodesAreReclaimed(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		c.operator.commitValues(formatKeys("k%04d=1", 300)...)
 		c.flushHead("k")
-		reader := c.openInstance(func(settings *config.Config) { settings.CacheSize = 8 << 10 })
+		reader := c.openInstance(func(settings *config.Config) { settings.CacheSize, settings.MinFeedBatchSize = 8<<10, 1 })
 		lastChild := c.loadHead("k").LiveRoot[len(c.loadHead("k").LiveRoot)-1].ID
 		rule := reader.SuspendRequests(func(request scenario.Request) bool {
 			return request.Name == reader.getResolver().Partitions.Directory.Names.GetObjectName(lastChild)

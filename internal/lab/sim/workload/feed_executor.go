@@ -31,7 +31,8 @@ func (e *execution) followFeed(ctx context.Context) error {
 	if len(feed.Cursors) > 0 {
 		options.Cursor = feed.Cursors[0].Text
 	}
-	e.response.HasSmallCache = engine.UnwrapHandle(e.db).GetResolver().Settings.CacheSize < config.NewConfig().CacheSize
+	settings, defaults := engine.UnwrapHandle(e.db).GetResolver().Settings, config.NewConfig()
+	e.response.HasSmallCache = settings.CacheSize < defaults.CacheSize && settings.MinFeedBatchSize < defaults.MinFeedBatchSize
 	switch {
 	case feed.HasAllKeys:
 		return recordBatches(ctx, e, table.FollowDatabase(ctx, e.db, options), convertChanges)

@@ -1,0 +1,170 @@
+package feed
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+const (
+	// A batch has about CacheSize/batchCacheRatio bytes, or MinFeedBatchSize if that is more.
+	batchCacheRatio = 12
+	// maxValueLoadCount bounds the external values that a feed loads at once. A reference does not have the size of its value.
+	maxValueLoadCount = 32
+)
+
+// commitID identifies a transaction. The versions of a direct load may share one ID across timestamps.
+type commitID struct {
+	timestamp   uint64
+	transaction tree.TransactionID
+}
+
+func getCommitID(change *tree.Entry) commitID { return commitID{change.Timestamp, change.Transaction} }
+
+func (f *follower) getBatchSize() int {
+	return max(f.reader.Settings.CacheSize/batchCacheRatio, f.reader.Settings.MinFeedBatchSize)
+}
+
+// getBufferSize returns the bytes from which an ordered feed drops buffered changes.
+func (f *follower) getBufferSize() int { return 4 * f.getBatchSize() }
+
+// getLargeTransactionSize returns the memory size above which a transaction may span the batches of an ordered feed.
+// That is two batches, and a margin for the entryOverhead of the most keys that a transaction can write.
+func (f *follower) getLargeTransactionSize() int { return 2*f.getBatchSize() + f.getBatchSize()/4 }
+
+func (f *follower) maySpanBatches(change *tree.Entry) bool {
+	return !f.options.IsOrdered || f.largeCommits[getCommitID(change)]
+}
+
+// sortForDelivery sorts by timestamp. Within one, the changes that may span batches come first, so that the others are
+// in the batch whose checkpoint reaches them. They are sorted by key, so that a cursor between them has few positions.
+func (f *follower) sortForDelivery(changes []tree.Entry) {
+	slices.SortFunc(changes, func(first, second tree.Entry) int {
+		if first.Timestamp != second.Timestamp {
+			return cmp.Compare(first.Timestamp, second.Timestamp)
+		}
+		switch firstMaySpan, secondMaySpan := f.maySpanBatches(&first), f.maySpanBatches(&second); {
+		case firstMaySpan && secondMaySpan || first.Transaction == second.Transaction:
+			return strings.Compare(first.Key, second.Key)
+		case firstMaySpan:
+			return -1
+		case secondMaySpan:
+			return 1
+		}
+		return bytes.Compare(first.Transaction[:], second.Transaction[:])
+	})
+}
+
+// deliverBatches delivers changes, which are in delivery order and lead to next, in at least one batch.
+func (f *follower) deliverBatches(ctx context.Context, changes []tree.Entry, next frontier) error {
+	for isLast := false; !isLast; {
+		count, err := f.loadBatch(ctx, changes)
+		if err != nil {
+			return err
+		}
+		batch := slices.Clone(changes[:count])
+		clear(changes[:count]) // The array would retain the loaded values.
+		changes = changes[count:]
+		if isLast = len(changes) == 0; isLast {
+			f.delivered = next
+		} else {
+			f.delivered = f.computeFrontier(batch, changes)
+		}
+		if err := f.deliverBatch(ctx, batch); err != nil {
+			return err
+		}
+	}
+	checkpoint := f.delivered.getMinTimestamp()
+	f.bufferedReads = slices.DeleteFunc(f.bufferedReads, func(read bufferedRead) bool { return len(f.buffered) == 0 || read.maxTimestamp <= checkpoint })
+	maps.DeleteFunc(f.largeCommits, func(id commitID, _ bool) bool { return id.timestamp <= checkpoint })
+	return nil
+}
+
+// loadBatch returns how many of changes fill the next batch, and loads their values. It keeps changes in delivery order.
+func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count int, err error) {
+	for size, transactionSize := 0, 0; count < len(changes); count++ {
+		change := &changes[count]
+		if count > 0 {
+			previous := &changes[count-1]
+			if size >= f.getBatchSize() && (previous.Timestamp != change.Timestamp || f.maySpanBatches(previous)) {
+				break
+			}
+			if getCommitID(previous) != getCommitID(change) {
+				transactionSize = 0
+			}
+		}
+		if change.Flags&tree.FlagExternal != 0 {
+			if err := f.loadNextValues(ctx, changes[count:]); err != nil {
+				return 0, err
+			}
+		}
+		size, transactionSize = size+getMemorySize(change), transactionSize+getMemorySize(change)
+		if transactionSize > f.getLargeTransactionSize() && !f.maySpanBatches(change) {
+			f.largeCommits[getCommitID(change)] = true
+			f.sortForDelivery(changes)
+			return f.loadBatch(ctx, changes)
+		}
+	}
+	return count, nil
+}
+
+// loadNextValues loads the external values of the first changes, until those fill a batch. An erased value gives a stub, which deliverBatch checks.
+func (f *follower) loadNextValues(ctx context.Context, changes []tree.Entry) error {
+	loads, loadContext := errgroup.WithContext(ctx)
+	loads.SetLimit(maxValueLoadCount)
+	var size atomic.Int64
+	for index := 0; index < len(changes) && size.Load() < int64(f.getBatchSize()) && loadContext.Err() == nil; index++ {
+		if changes[index].Flags&tree.FlagExternal == 0 {
+			size.Add(int64(getMemorySize(&changes[index])))
+			continue
+		}
+		loads.Go(func() error {
+			err := f.reader.LoadValues(loadContext, changes[index:index+1], true)
+			size.Add(int64(getMemorySize(&changes[index])))
+			return err
+		})
+	}
+	return cmp.Or(loads.Wait(), ctx.Err())
+}
+
+// computeFrontier returns f.delivered after batch, which is not empty. rest and f.buffered follow it in delivery order.
+func (f *follower) computeFrontier(batch, rest []tree.Entry) frontier {
+	timestamp := batch[len(batch)-1].Timestamp
+	var pendingKeys []string
+	for _, changes := range [][]tree.Entry{rest, f.buffered} {
+		for index := 0; index < len(changes) && changes[index].Timestamp == timestamp; index++ {
+			pendingKeys = append(pendingKeys, changes[index].Key)
+		}
+	}
+	slices.Sort(pendingKeys)
+	// A range between two of pendingKeys reaches timestamp if it has a change of batch at timestamp.
+	reached, lastIndex := f.scanned.clampTimestamps(0, timestamp-1), -1
+	for _, change := range batch {
+		index, _ := slices.BinarySearch(pendingKeys, change.Key)
+		if change.Timestamp != timestamp || index == lastIndex {
+			continue
+		}
+		keys := keyrange.Range{Start: f.scanned[0].keys.Start, End: f.scanned[len(f.scanned)-1].keys.End}
+		if index > 0 {
+			keys.Start = keyrange.ForKey(pendingKeys[index-1]).End
+		}
+		if index < len(pendingKeys) {
+			keys.End = pendingKeys[index]
+		}
+		reached, lastIndex = append(reached, f.scanned.selectRange(keys).clampTimestamps(0, timestamp)...), index
+	}
+	next := slices.Clone(f.delivered)
+	for _, p := range reached {
+		next = next.raiseRange(p)
+	}
+	return next
+}
