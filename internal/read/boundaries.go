@@ -23,7 +23,7 @@ type region struct {
 func (r Reader) CutRange(ctx context.Context, scan Scan, count int, getPrefix func(key string) string) (pieces []keyrange.Range, rest keyrange.Range) {
 	first, _ := r.Partitions.Directory.FindStart(ctx, partition.GetFirstPosition(scan.getExtent())) // The read of a piece reports errors.
 	regions := []region{{start: first, isDivisible: true}}
-	starts := r.Partitions.Directory.ListNextStarts(scan.Keys, scan.Reverse, 2*count)
+	starts, _ := r.Partitions.Directory.LoadNextStarts(ctx, scan.Keys, scan.Reverse, 2*count)
 	for _, start := range starts {
 		regions = append(regions, region{start: start, isDivisible: true})
 	}

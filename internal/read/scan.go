@@ -214,6 +214,7 @@ func (w *rangeWalk) finishHead(p *pin, keys keyrange.Range) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.pins) > policy.MaxHeadReadAhead {
+		s.pinIndex.removePin(s.pins[0])
 		s.pins = slices.Delete(s.pins, 0, 1)
 	}
 }

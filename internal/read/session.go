@@ -68,6 +68,8 @@ type Session struct {
 
 	mutex sync.Mutex
 	pins  []*pin
+	// pinIndex has the same pins by key.
+	pinIndex pinIndex
 	// Fences lists the declared fences.
 	Fences []head.Fence
 	// failure is the first error that makes the run's result meaningless.
@@ -142,7 +144,7 @@ func canPin(view *partition.View, extent head.Extent) bool {
 }
 
 func (s *Session) findPin(extent head.Extent) *pin {
-	for _, p := range s.pins {
+	for _, p := range s.pinIndex.findCandidates(partition.GetFirstPosition(extent)) {
 		if !p.isRetired && canPin(p.view, extent) {
 			return p
 		}
@@ -225,6 +227,7 @@ func (s *Session) addPin(ctx context.Context, extent head.Extent, view *partitio
 		return p
 	}
 	p := &pin{view: view, loadedAt: loadedAt, settledAt: loadedAt}
+	s.pinIndex.addPin(p)
 	if s.pins = append(s.pins, p); s.needsSecondPass() && len(s.pins) == 2 {
 		s.startSecondPass(ctx)
 	}

@@ -144,6 +144,27 @@ func (d *Directory) ListNextStarts(keys keyrange.Range, reverse bool, count int)
 	return d.listKnownStarts(keys, reverse, count+1)[1:]
 }
 
+// LoadNextStarts is ListNextStarts that first loads the pages of those heads. count is at least 1.
+// After an error, it returns the known start keys too.
+func (d *Directory) LoadNextStarts(ctx context.Context, keys keyrange.Range, reverse bool, count int) ([]string, error) {
+	for pageCount := 1; ; pageCount *= 2 {
+		starts, covered := d.ListNextStarts(keys, reverse, count), keys
+		if len(starts) == count && reverse {
+			covered.Start = starts[count-1]
+		} else if len(starts) == count {
+			covered.End = starts[count-1]
+		}
+		pages := d.getUnloadedPages(covered)
+		if reverse {
+			slices.Reverse(pages)
+		}
+		pageCount = min(pageCount, len(pages))
+		if err := d.loadPages(ctx, pages[:pageCount]); err != nil || pageCount == 0 {
+			return starts, err
+		}
+	}
+}
+
 // listKnownStarts returns the start keys of 1 to count known heads that overlap keys, in scan order.
 func (d *Directory) listKnownStarts(keys keyrange.Range, reverse bool, count int) (starts []string) {
 	d.mutex.RLock()
