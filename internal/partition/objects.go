@@ -21,7 +21,13 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
-const rememberedObjectCount = 4096
+const (
+	rememberedObjectCount = 4096
+	// maxReadAheadSize bounds the bytes of the nodes that all scans have requested or hold, beyond the minimum window of each.
+	maxReadAheadSize = 48 << 20
+	// maxFetchSize bounds the bytes of the nodes whose GETs are in flight. Read-ahead leaves half of it to other reads.
+	maxFetchSize = 2 * maxReadAheadSize
+)
 
 // Objects reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
 type Objects struct {
@@ -33,6 +39,8 @@ type Objects struct {
 
 	nodes   *cache.Cache[tree.ObjectID, cachedNode]
 	fetches background.SharedCalls[tree.ObjectID, *tree.Node]
+
+	readAheadBudget, fetchBudget *semaphore.Weighted
 }
 
 type cachedNode struct {
@@ -43,6 +51,7 @@ type cachedNode struct {
 
 func newObjects(client *storeio.Client, names storeio.Names, budget int) *Objects {
 	o := &Objects{client: client, names: names, nodes: cache.NewCache[tree.ObjectID, cachedNode](budget)}
+	o.readAheadBudget, o.fetchBudget = semaphore.NewWeighted(maxReadAheadSize), semaphore.NewWeighted(maxFetchSize)
 	// New fails only for a size below 1.
 	o.installed, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
 	o.marked, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
@@ -74,7 +83,15 @@ func (o *Objects) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 	return o.fetches.ShareCall(ctx, id, func() (*tree.Node, error) { return o.fetchNode(ctx, id) })
 }
 
+// GetReadAheadBudget implements tree.BudgetedSource.
+func (o *Objects) GetReadAheadBudget() *semaphore.Weighted { return o.readAheadBudget }
+
 func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+	size := tree.GetSizeHint(ctx)
+	if err := o.fetchBudget.Acquire(ctx, size); err != nil {
+		return nil, err
+	}
+	defer o.fetchBudget.Release(size)
 	o.client.Telemetry.CountEvent(telemetry.CacheNodeMiss)
 	name := o.names.GetObjectName(id)
 	object, err := o.client.GetRequiredObject(ctx, name)

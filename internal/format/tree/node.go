@@ -144,7 +144,7 @@ func cloneNode(n *Node) *Node {
 // loadNode returns the node of pointer. Heights strictly decrease along a path,
 // so no stored data can make a traversal loop.
 func loadNode(ctx context.Context, source Source, pointer *Pointer) (*Node, error) {
-	node, err := source.GetNode(ctx, pointer.ID)
+	node, err := source.GetNode(withSizeHint(ctx, pointer), pointer.ID)
 	if err != nil {
 		return nil, err
 	}

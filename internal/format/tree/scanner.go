@@ -44,6 +44,8 @@ type segment struct {
 	err  error
 	// leafSize is the byte count of the leaf that the segment has loaded.
 	leafSize uint64
+	// reservedSize is its share of Scanner.reservedSize.
+	reservedSize int64
 }
 
 // Scanner yields every entry in a range in key order, tombstones and superseded
@@ -65,6 +67,8 @@ type Scanner struct {
 	// takenCount counts the entries that have moved to current. Read-ahead covers
 	// the scan up to entry number targetCount.
 	takenCount, targetCount int
+	// reservedSize is the bytes that the scan holds of the budget of a BudgetedSource.
+	reservedSize int64
 }
 
 // NewScanner starts the first fetches and returns without waiting for them.
@@ -95,6 +99,7 @@ func newScanner(ctx context.Context, source Source, buffer []Entry, root Root, o
 func (s *Scanner) Close() {
 	s.mutex.Lock()
 	s.front, s.current = nil, nil
+	s.releaseBudget(s.reservedSize)
 	s.mutex.Unlock()
 	s.cancel()
 	s.fetches.Wait()
@@ -142,6 +147,7 @@ func (s *Scanner) takeSegment() (bool, error) {
 		if len(front.pointers) == 0 {
 			s.front, s.current = front.next, front.layers
 			s.takenCount += countEntries(front.layers)
+			s.releaseBudget(front.reservedSize)
 			return true, nil
 		}
 		done := front.done
@@ -167,6 +173,9 @@ func (s *Scanner) startFetches() {
 			if current.done == nil && (pointer.Height > 0 || windowSize < readAheadSize && leafCount < maxWindowLeafCount) {
 				if s.expandFromCache(current) {
 					continue
+				}
+				if windowSize >= minWindowSize && !s.reserveBudget(current) {
+					return
 				}
 				s.startFetch(current)
 			}
