@@ -128,6 +128,7 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 	}
 	ctx, cancel := applyDefaultTimeout(ctx, e.resolver.Settings)
 	defer cancel()
+	defer context.AfterFunc(tasks.GetContext(), cancel)() // Close waits for the goroutines that the call has started with ctx.
 	return e.resolver.Telemetry.TraceOperation(ctx, name, func(ctx context.Context) error {
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("%w: %w", failure.ErrRetryable, err)
@@ -138,7 +139,7 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		callContext, call := beginCall(callContext, name, startedAt)
 		e.activity.BeginCall(call.reported)
 		defer e.activity.EndCall(call.reported)
-		err := e.endCall(call, e.runAdmitted(callContext, name, getGroupName, run))
+		err := e.endCall(call, e.explainClosing(e.runAdmitted(callContext, name, getGroupName, run)))
 		e.meetObligations(ctx, obligations)
 		e.startPeriodicWork(name, err)
 		if errors.Is(err, failure.ErrRetryable) {
@@ -198,6 +199,14 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 		}
 		return markRetryable(ctx, err)
 	})
+}
+
+// explainClosing replaces the cancellation by Close with ErrClosed. An unknown outcome remains one.
+func (e *Engine) explainClosing(err error) error {
+	if errors.Is(err, context.Canceled) && !errors.Is(err, failure.ErrUnknownOutcome) && e.resolver.Tasks.GetContext().Err() != nil {
+		return failure.ErrClosed
+	}
+	return err
 }
 
 // explainTimeout names the store error that kept an operation from finishing.

@@ -15,7 +15,7 @@ func (r Reader) startPrefetch(ctx context.Context, work func(context.Context) er
 	r.Tasks.StartGoroutine(func(context.Context) {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), policy.PrefetchTimeout)
 		defer cancel()
-		_ = work(ctx)
+		_ = r.Tasks.RunUntilClosed(ctx, work)
 	})
 }
 

@@ -158,10 +158,11 @@ func (s *Service) WaitForRetry(ctx context.Context, backoff *overload.Backoff) e
 // do not wait. If all used the store, a fleet that restarts under load would overload that, and so join late.
 //
 // After a long wait the calls continue newest first, at the rate at which they arrived. The load of the instance then only doubles.
+// An instance that is closing has left the roster for good, so its calls do not wait.
 func (s *Service) waitUntilJoined(ctx context.Context) bool {
 	isJoining := func() bool {
 		elapsed, isOutside := s.Mesh.GetTimeOutsideRoster()
-		return isOutside && elapsed < s.store.GetDelay(policy.JoinTimeout)
+		return isOutside && !s.Tasks.IsDraining() && elapsed < s.store.GetDelay(policy.JoinTimeout)
 	}
 	if !isJoining() || s.unjoinedCallCount.Add(1) <= policy.MaxUnjoinedCallCount {
 		return false
@@ -173,7 +174,7 @@ func (s *Service) waitUntilJoined(ctx context.Context) bool {
 		}
 	}
 	return s.Mesh.GetMemberCount() == 0 ||
-		background.SleepFor(ctx, min(time.Since(startedAt)-s.store.GetDelay(policy.RosterChangeTimeout), s.store.GetDelay(policy.JoinTimeout))) == nil
+		background.SleepUnless(ctx, min(time.Since(startedAt)-s.store.GetDelay(policy.RosterChangeTimeout), s.store.GetDelay(policy.JoinTimeout)), s.Tasks.GetDraining()) == nil
 }
 
 // GetTimeWithoutOwner returns the time since the last reply of another member or use of a mailbox, or since the start.
