@@ -194,7 +194,8 @@ func (s *simulation) runPhases(runClients func(), readFinalState func(reader *pr
 }
 
 func (s *simulation) getInstanceOptions(instanceIndex int) []ledger.Option {
-	return append(append(workload.GetInstanceOptions(s.seed, instanceIndex), s.profile.AdjustSettings), s.options...)
+	withSmallFeedBatches := func(c *config.Config) { c.MinFeedBatchSize = 1 } // Small caches then give many cursors inside transactions.
+	return append(append(workload.GetInstanceOptions(s.seed, instanceIndex), withSmallFeedBatches, s.profile.AdjustSettings), s.options...)
 }
 
 func (s *simulation) getHealthyConditions() memnet.Conditions {
