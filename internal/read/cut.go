@@ -65,13 +65,13 @@ func (c *cut) findStatusView(attempt head.Attempt) *partition.View {
 	return c.findSample(func(view *partition.View) bool { return view.OwnsStatusOf(attempt) })
 }
 
-// findSegments returns the samples from which to read ranges, if there are enough.
+// findSegments returns the samples from which to read ranges, up to the first key that has none.
 func (c *cut) findSegments(ranges []keyrange.Range) (segments []partition.Segment, found bool) {
 	for _, rest := range ranges {
 		for isDone := false; !isDone; {
 			view := c.findView(head.Extent{Keys: rest})
 			if view == nil {
-				return nil, false
+				return segments, false
 			}
 			segments = append(segments, partition.Segment{Keys: rest.IntersectRange(view.Keys), View: view})
 			isDone, rest.Start = view.Keys.ContainsRange(rest), view.Keys.End

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -47,7 +48,14 @@ type evidence struct {
 	intents map[partition.Segment][]*head.Intent
 	// candidates has the instants that have not been refuted.
 	candidates []candidate
+	// failedKeys are the keys in one head for which the last candidate has failed.
+	failedKeys keyrange.Set
 }
+
+// minWideSampleCount is the count of samples from which a check of all ranges is too slow for each candidate and reply.
+const minWideSampleCount = 256
+
+func (e *evidence) isWide() bool { return len(e.samples) >= minWideSampleCount }
 
 func newEvidence(nodes tree.Source, getSequence func() uint64) evidence {
 	return evidence{nodes: nodes, getSequence: getSequence, states: map[tree.TransactionID]head.State{}, intents: map[partition.Segment][]*head.Intent{}}
@@ -134,7 +142,14 @@ var errTooFewSamples = errors.New("a head has no sample after the instant")
 func (e *evidence) selectCut(ctx context.Context, ranges keyrange.Set, minSequence uint64) (*cut, error) {
 	e.candidates = slices.DeleteFunc(e.candidates, func(instant candidate) bool { return instant.lower < minSequence })
 	for index, instant := range slices.Backward(e.candidates) {
-		c, err := e.checkCandidate(ctx, instant, ranges)
+		var c *cut
+		err := ctx.Err()
+		if err == nil && e.isWide() { // Most candidates fail in the same head.
+			_, err = e.checkCandidate(ctx, instant, e.failedKeys)
+		}
+		if err == nil {
+			c, err = e.checkCandidate(ctx, instant, ranges)
+		}
 		if errors.Is(err, errChanged) {
 			e.candidates = slices.Delete(e.candidates, index, index+1)
 		} else if !errors.Is(err, errTooFewSamples) {
@@ -149,18 +164,28 @@ func (e *evidence) checkCandidate(ctx context.Context, instant candidate, ranges
 	c := &cut{anchor: instant.anchor, sequence: instant.upper, samples: e.samples}
 	segments, found := c.findSegments(ranges)
 	if !found {
+		if count := len(segments); count > 0 {
+			ranges = ranges.IntersectRange(keyrange.Range{Start: segments[count-1].Keys.End})
+		}
+		e.failedKeys = keyrange.Set{keyrange.ForKey(ranges[0].Start)}
 		return nil, errTooFewSamples
 	}
 	e.addPredecessors(c, instant)
 	for _, segment := range segments {
 		for _, in := range e.selectIntents(segment) {
 			if err := e.checkIntent(ctx, c, in.Attempt); err != nil {
+				e.failedKeys = keyrange.Set{segment.Keys}
 				return nil, err
 			}
 		}
 	}
+	var firstFailure sync.Once
 	err := background.RunParallel(ctx, len(segments), func(ctx context.Context, index int) error {
-		return c.checkVersions(ctx, e.nodes, segments[index].View, segments[index].Keys)
+		err := c.checkVersions(ctx, e.nodes, segments[index].View, segments[index].Keys)
+		if err != nil {
+			firstFailure.Do(func() { e.failedKeys = keyrange.Set{segments[index].Keys} })
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -25,7 +26,7 @@ import (
 //  3. Overlapping rounds, which bound the time of each commit more narrowly.
 //  4. Stored barriers, beside further rounds.
 //
-// Only the goroutine of the call uses its fields, apart from the channels.
+// Only the goroutine of the call uses its fields, apart from the channels and queuedSampleCount.
 type cutSearch struct {
 	reader  Reader
 	options Options
@@ -42,6 +43,8 @@ type cutSearch struct {
 	replies                       chan sampleReply
 	closed                        chan struct{}
 	roundCount, runningRoundCount int
+	// queuedSampleCount counts the samples that are being sent to replies.
+	queuedSampleCount atomic.Int64
 }
 
 // sampleReply is a sample or, if that has no view, the end of round.
@@ -200,7 +203,7 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 		interval := r.Store.GetDelay(policy.GetSampleInterval(len(targets), spacing))
 		due, freshness = time.After(interval), partition.Freshness{Sequence: q.minSequence, MaxAge: interval * 3 / 4} // The instance's reads share their GETs.
 	}
-	for round := q.startRound(ctx, targets, freshness); ; {
+	for round, hasNewSample := q.startRound(ctx, targets, freshness), false; ; {
 		select {
 		case reply := <-q.replies:
 			if reply.view == nil {
@@ -209,10 +212,14 @@ func (q *cutSearch) runRound(ctx context.Context, spacing int) (*cut, error) {
 				}
 				continue
 			}
-			if q.hasSample(reply.view) { // One reply ends all earlier rounds.
+			if !q.hasSample(reply.view) { // One reply ends all earlier rounds.
+				q.receiveSample(reply.sample)
+				hasNewSample = true
+			}
+			if isFollowed := q.queuedSampleCount.Add(-1) > 0; !hasNewSample || isFollowed && q.isWide() {
 				continue
 			}
-			q.receiveSample(reply.sample)
+			hasNewSample = false
 			if c, err := q.checkCandidates(ctx); c != nil || err != nil {
 				return c, err
 			}
@@ -244,6 +251,7 @@ func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness 
 		defer context.AfterFunc(lifetime, cancel)()
 		err := background.RunParallel(ctx, len(targets), func(ctx context.Context, index int) error {
 			return targets[index].loadViews(ctx, partitions, freshness, func(view *partition.View) {
+				q.queuedSampleCount.Add(1)
 				sendReply(sampleReply{sample: sample{view, partitions.GetSequence()}})
 			})
 		})

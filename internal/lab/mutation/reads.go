@@ -17,6 +17,7 @@ var readMutations = []Mutation{
 	}},
 	{"listing-follows-timestamp-order", scenarios, "TestRangeReadFollowsRealTimeAtAnyClockOffset", []Edit{
 		{"internal/read/listing.go", `countHeads(segments) > MaxStrictPartitionCount`, `countHeads(segments) > 1`},
+		{"internal/read/listing.go", `r.SelectPresent(ctx, keyrange.Set{scan.Keys}, options.MinTimestamp)`, `r.FindMaxCommitTimestamp(ctx, segments[1])`},
 	}},
 	{"cut-accepts-later-version", scenarios, "TestCutRejectsVersionThatFollowsIt", []Edit{
 		{"internal/read/cut.go", `if hasNewVersion ||`, `if hasNewVersion && false ||`},
