@@ -3,6 +3,7 @@ package delivery
 import (
 	"cmp"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"go.opentelemetry.io/otel/trace"
@@ -51,6 +52,8 @@ type Pending struct {
 	IsContended bool
 	// HasTurn marks a Commit that may have read the writes of the Commits with turns before it.
 	HasTurn bool
+	// HasWaitedForKeys marks a request that an intent, a barrier or a turn has kept in the queue. Any goroutine may read it.
+	HasWaitedForKeys atomic.Bool
 	// IsLatencyCritical justifies store requests that only save time.
 	IsLatencyCritical bool
 	// PostingLead is how long before EnqueuedAt a copy of the request was posted.

@@ -41,6 +41,13 @@ func (s *State) ReserveHandler(priority Priority, size int) bool {
 // ReleaseHandler ends a successful ReserveHandler of size.
 func (s *State) ReleaseHandler(size int) { s.handlerMemory.Add(-int64(size + handlerSize)) }
 
+// MayWaitForTurn reports whether a handler, with which totalCount wait for turns, queues behind keyWaiterCount of them.
+// A queue grows only to a multiple of the free slots, so contended keys always leave slots for shorter queues.
+func MayWaitForTurn(totalCount, keyWaiterCount int) bool {
+	const waitersPerFreeSlot = 8
+	return keyWaiterCount <= waitersPerFreeSlot*(MaxTurnWaiterCount-totalCount)
+}
+
 // GetLagTime returns how long one request waits for CPUs in all, on its way through an instance with lag.
 func GetLagTime(lag time.Duration) time.Duration {
 	const handOverCount = 10

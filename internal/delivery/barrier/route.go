@@ -71,6 +71,7 @@ func (r *route) selectRequests(s *headState, view *delivery.View, requests []*de
 			deadline = time.Time{}
 			r.deadlines[p] = deadline
 		case !wasDelayed && delay > 0:
+			p.HasWaitedForKeys.Store(true)
 			if deadline = time.Now().Add(delay); r.deadlines == nil {
 				r.deadlines = map[*delivery.Pending]time.Time{}
 			}

@@ -77,7 +77,7 @@ func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Enco
 		d.RecordError("the count of a turn's keys is out of range")
 	}
 	defer s.turnWaiterCount.Add(-1)
-	if s.turnWaiterCount.Add(1) > overload.MaxTurnWaiterCount {
+	if !overload.MayWaitForTurn(int(s.turnWaiterCount.Add(1)), s.turns.CountWaiters(&request)) {
 		e.PutBool(false)
 		return nil
 	}

@@ -84,6 +84,7 @@ func (t *Table) selectDueCommitsLocked(commits []*delivery.Pending, clock, maxOt
 		m := t.members[p.Request.Owner.ID]
 		isEarly := !m.hasEnded() && (hasPredecessor(m) || time.Now().Before(m.dueAt) && m.timestamp > maxOtherTimestamp)
 		if isEarly && time.Since(p.EnqueuedAt) < t.getDelay(2*policy.MaxExclusiveDuration) {
+			p.HasWaitedForKeys.Store(true)
 			continue
 		}
 		if !m.hasEnded() && m.commit != nil {

@@ -277,6 +277,18 @@ func (t *Table) ReleaseTurn(transaction tree.TransactionID) {
 	}
 }
 
+// CountWaiters returns the length of the longest queue among the keys of request.
+func (t *Table) CountWaiters(request *Request) (count int) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, key := range slices.Concat(request.RewrittenKeys, request.ReadKeys) {
+		if q := t.queues[key]; q != nil {
+			count = max(count, len(q.waiters))
+		}
+	}
+	return count
+}
+
 // HasRecentConflict reports whether a closure has recently lost key, or has followed another writer of it.
 func (t *Table) HasRecentConflict(key string) bool {
 	t.mutex.Lock()

@@ -97,7 +97,7 @@ var libraryMutations = []Mutation{
 		{"internal/format/head/versions.go", `if len(read.Observed) > 0 {`, `if false {`},
 	}},
 	{"turn-waiters-take-all-handlers", scenarios, "TestWaitersForOneKeyLeaveHandlersForOtherKeys", []Edit{
-		{"internal/delivery/peer/turns.go", `> overload.MaxTurnWaiterCount`, `> 100*overload.MaxTurnWaiterCount`},
+		{"internal/delivery/peer/turns.go", `s.turns.CountWaiters(&request)) {`, `s.turns.CountWaiters(&request)) && false {`},
 	}},
 	{"reject-without-put-inside-batch", scenarios, "TestRejectionThatDependsOnUnstoredWriteIsNotReported", []Edit{
 		{"internal/delivery/direct/direct.go", `changed && len(applied) == 0 &&`, `changed &&`},

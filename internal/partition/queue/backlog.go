@@ -15,7 +15,7 @@ func (t *Table) isBehindBacklog(p *delivery.Pending, s *state) bool {
 	}
 	// Refusals of other kinds already answer the waits for an owner or a combiner, and those for this instance's CPU.
 	median := requests[len(requests)/2]
-	for index := len(requests)/2 + 1; median.HasTurn; index++ { // Such a Commit waits for its predecessors, and not for the head.
+	for index := len(requests)/2 + 1; median.HasTurn || median.HasWaitedForKeys.Load(); index++ { // Such a request waits for its keys, and not for the head.
 		if index == len(requests) {
 			return false
 		}

@@ -43,6 +43,7 @@ func (q *Queue) settleRequests(view *delivery.View, requests []*delivery.Pending
 		outcome := view.Head.FindOutcome(p.Request)
 		switch {
 		case outcome.Code == head.CodeBlocked && (p.IsUnattended || isResolving(outcome.Blocker.ID) || q.keepBlockedCommit(p, &outcome.Blocker)):
+			p.HasWaitedForKeys.Store(true)
 			blocked = append(blocked, p)
 		case outcome.Code != head.CodeNotApplied:
 			p.SetOutcome(outcome, view)
