@@ -19,6 +19,13 @@ const maxBackoffFactor = 16
 // cost more CPU time in the application's retries than they save.
 func getMaxWait(remaining time.Duration) time.Duration { return remaining / 2 }
 
+// MayShed reports whether an overload may end the operation with ctx. It only delays the others.
+func MayShed(ctx context.Context) bool {
+	_, hasDeadline := ctx.Deadline()
+	priority := GetPriority(ctx)
+	return hasDeadline && priority > PriorityWait && priority < PriorityMaintenance
+}
+
 // Backoff paces the tries of one call that a peer refuses. The zero value is ready for use.
 type Backoff struct {
 	retryCount int
@@ -31,7 +38,7 @@ type Backoff struct {
 func (s *State) WaitForRetry(ctx context.Context, b *Backoff, minDelay time.Duration) error {
 	s.peerRefusal.raiseSignal()
 	priority := GetPriority(ctx)
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline && b.factor == 0 && priority > PriorityWait && priority < PriorityMaintenance {
+	if deadline, _ := ctx.Deadline(); b.factor == 0 && MayShed(ctx) {
 		b.shedAt = time.Now().Add(getMaxWait(time.Until(deadline)))
 	}
 	for {

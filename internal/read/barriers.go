@@ -133,7 +133,8 @@ func (q *cutSearch) callOwners(ctx context.Context, count int, callOwner func(ct
 	for _, view := range views {
 		q.receiveSample(sample{view, q.reader.Partitions.GetSequence()})
 	}
-	if err := errors.Join(errs...); errors.Is(err, overload.ErrShed) {
+	// A release has the priority of a Commit and the deadline of callContext, so it is shed even if its call must not be. That continues with the next step.
+	if err := errors.Join(errs...); errors.Is(err, overload.ErrShed) && overload.MayShed(ctx) {
 		return false, overload.ErrShed
 	}
 	return len(views) == count, ctx.Err()
