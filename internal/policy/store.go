@@ -65,6 +65,11 @@ func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOv
 	return max(time.Duration(count)*roundTrip, pacedGetCount*pacingInterval)
 }
 
+// IsStall reports whether silence, a time with requests and without a reply, is too long for a store with slowRoundTrip.
+func IsStall(silence, slowRoundTrip time.Duration) bool {
+	return silence > MaxMedianRatio*max(slowRoundTrip, ReferenceRoundTrip)
+}
+
 // GetMaxLag returns the scheduling delay from which an instance refuses work. In peer mode it first gives
 // up its heads: its own calls are a small part of an owner's load, and a limit would make them wait for seconds.
 func GetMaxLag(settings *config.Config) time.Duration {

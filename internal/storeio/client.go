@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -39,6 +40,9 @@ type Client struct {
 	// unansweredSince is the uptime at the first request since the last definite reply, or 0.
 	unansweredSince atomic.Int64
 	exchangeCount   atomic.Int64
+	// stallMutex guards stallEndedAt, the time of the first reply after the last stall.
+	stallMutex   sync.Mutex
+	stallEndedAt time.Time
 	// uploadSize is the bytes of the PUTs in flight.
 	uploadSize atomic.Int64
 	uploadRate uploadRate

@@ -127,14 +127,25 @@ func (c *Client) recordReply(name string, tracker *latencyTracker, result reply)
 	if !result.isPut {
 		size = len(result.object.Body)
 	}
-	if tracker.addSample(latency) && tracker == &c.getLatency {
+	if c.endSilence(tracker, result.sentAt) && tracker.addSample(latency) && tracker == &c.getLatency {
 		c.Overload.RecordStoreLatency(time.Duration(tracker.median.Load()), tracker.getQuantile())
 	}
-	c.unansweredSince.Store(0)
 	if size >= overload.LargeReplySize && c.WasThrottled() && c.Overload.IsQueuedReply(latency) {
 		c.Overload.Objects.RecordRefusal(name, result.sentAt) // Such replies are the likely cause of the refusals for other objects.
 	}
 	c.Overload.Objects.RecordReply(name, size, func() bool { return c.Overload.IsQueuedReply(latency) })
+}
+
+// endSilence records the reply to a request at sentAt, and reports whether its latency is a sample. All requests that
+// a stall has delayed count as one. They would otherwise be the median, and commits would be refused until they expire.
+func (c *Client) endSilence(tracker *latencyTracker, sentAt time.Time) (isSample bool) {
+	c.stallMutex.Lock()
+	defer c.stallMutex.Unlock()
+	isSample = !sentAt.Before(c.stallEndedAt)
+	if since := time.Duration(c.unansweredSince.Swap(0)); since != 0 && policy.IsStall(c.GetUptime()-since, tracker.getQuantile()) {
+		c.stallEndedAt = time.Now()
+	}
+	return isSample
 }
 
 func isDefinite(err error) bool {
