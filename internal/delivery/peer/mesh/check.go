@@ -190,6 +190,22 @@ func (m *Mesh) iterateRandomPeers() iter.Seq[MemberID] {
 	return m.iteratePeers(current, int(m.Settings.GetRandom()%uint64(max(len(current.ids), 1))))
 }
 
+// checkAfterLostMember follows the timeout of a member that has never replied. The roster may have many such members, and a call
+// must not wait for each in turn. The replies of the others also show that this instance is not isolated.
+func (m *Mesh) checkAfterLostMember() {
+	const maxCheckCount = 32
+	if m.getLag() >= m.Settings.MaxSchedulingDelay || m.IsIsolated() {
+		return // Further handshakes would only be late too.
+	}
+	count := 0
+	for id := range m.iterateRandomPeers() {
+		m.CheckSilentMember(id, 0)
+		if count++; count == maxCheckCount {
+			return
+		}
+	}
+}
+
 func (m *Mesh) checkRandomPeers(count int) {
 	for id := range m.iterateRandomPeers() {
 		m.CheckMember(id)

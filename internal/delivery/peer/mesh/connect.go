@@ -14,6 +14,8 @@ import (
 // maxEagerMemberCount is the fleet size above which an instance connects in advance only to the members of the assignment.
 const maxEagerMemberCount = 1024
 
+const unreachableWarning = "ledger: another instance cannot reach this one"
+
 // connectNewMembers keeps handshakes out of the latency of calls. All members connect to a new one,
 // so they spread that over time as they do their reports to the coordinator.
 func (m *Mesh) connectNewMembers(ctx context.Context) {
@@ -56,5 +58,21 @@ func (m *Mesh) connectMembers(ctx context.Context, ids []MemberID) {
 		if background.SleepFor(ctx, pause) != nil {
 			return
 		}
+	}
+}
+
+// addressChecker is a transport whose advertised address may be wrong.
+type addressChecker interface {
+	CheckAddress(ctx context.Context) error
+}
+
+// checkOwnAddress logs a wrong advertised address. The members that this instance has dialed reach it over that connection, and never suspect it.
+func (m *Mesh) checkOwnAddress(ctx context.Context) {
+	checker, isChecker := m.Settings.Peers.(addressChecker)
+	if !isChecker || background.SleepFor(ctx, policy.MaxPingBackoff) != nil { // A proxy may start with the instance.
+		return
+	}
+	if err := checker.CheckAddress(ctx); err != nil && ctx.Err() == nil && !m.Tasks.IsDraining() {
+		m.Settings.Logger.Warn(unreachableWarning, "advertised_address", m.self.Address, "error", err)
 	}
 }

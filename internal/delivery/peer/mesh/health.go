@@ -199,7 +199,11 @@ func (m *Mesh) markUnreachable(p *peer, cause error) {
 		}
 	}
 	isFirstTimeout := wasReachable && p.hasTimedOut && m.recordTimeoutLocked() // Any other failure costs a caller no time.
+	isLost := wasReachable && p.hasTimedOut && p.repliedAt.IsZero()
 	m.mutex.Unlock()
+	if isLost {
+		m.checkAfterLostMember()
+	}
 	if isFirstTimeout {
 		m.checkRandomPeers(policy.ProbedPeerCount - 1)
 	}

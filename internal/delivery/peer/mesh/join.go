@@ -34,7 +34,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 			err = m.evictMembers(ctx, current, &suspicions)
 		} else {
 			if current.hasJoined {
-				m.Settings.Logger.Warn("ledger: another instance cannot reach this one", "advertised_address", m.self.Address)
+				m.Settings.Logger.Warn(unreachableWarning, "advertised_address", m.self.Address)
 			} else if m.getTable().Version != 0 {
 				m.reportFailure(ctx, m.reloadAssignment(ctx)) // It has changed since the eviction.
 			}

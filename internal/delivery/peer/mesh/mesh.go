@@ -114,6 +114,7 @@ func (m *Mesh) Start() {
 	m.Tasks.StartGoroutine(func(ctx context.Context) { m.Settings.Peers.ServeRequests(ctx, (*server)(m)) })
 	m.Tasks.StartGoroutine(m.followRoster)
 	m.Tasks.StartGoroutine(m.connectNewMembers)
+	m.Tasks.StartGoroutine(m.checkOwnAddress)
 	m.Tasks.StartGoroutine(m.monitorMembers)
 	if m.self.ID.IsWorker() {
 		m.Tasks.StartGoroutine(m.monitorFitness)

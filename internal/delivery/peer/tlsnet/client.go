@@ -149,6 +149,15 @@ func (t *Transport) startClientLocked(target transport.Endpoint) *connection {
 	return c
 }
 
+// CheckAddress returns an error unless a connection to the advertised address reaches t.
+func (t *Transport) CheckAddress(ctx context.Context) error {
+	stream, err := t.dialPeer(ctx, t.GetEndpoint())
+	if err == nil {
+		stream.NetConn().Close()
+	}
+	return err
+}
+
 func (t *Transport) dialPeer(ctx context.Context, target transport.Endpoint) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
