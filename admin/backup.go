@@ -96,29 +96,26 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	firstIndex, err := j.countCompletePasses(ctx)
+	passIndex, err := j.countCompletePasses(ctx)
 	if err != nil {
 		return err
 	}
 	var end transfer.Trailer
-	for passIndex := firstIndex; passIndex < firstIndex+maxPassCount; passIndex++ {
+	return repeatPass(ctx, j.engine, 0, func() (bool, error) {
 		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) { return j.startPass(ctx, passIndex) })
 		if err != nil {
-			return err
+			return false, err
 		}
 		if err := j.requireExportAt(ctx, start.Header.Timestamp); err != nil {
-			return err
+			return false, err
 		}
-		end, err = j.exportParts(ctx, passIndex, start.Header, end.Continues)
-		if err != nil {
-			return err
+		if end, err = j.exportParts(ctx, passIndex, start.Header, end.Continues); err != nil {
+			return false, err
 		}
+		passIndex++
 		j.report = BackupReport{ledger.Timestamp(start.Header.Timestamp), j.report.RecordCount + end.RecordCount}
-		if !end.Continues && start.Header.Timestamp >= lastCommit {
-			return nil
-		}
-	}
-	return errTooManyPasses
+		return !end.Continues && start.Header.Timestamp >= lastCommit, nil
+	})
 }
 
 // requireExportAt refuses to continue the backup from a copy of the bucket that lacks one of its passes.

@@ -8,11 +8,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
-// maxPassCount bounds the passes of one export. Each is shorter than the one before it.
+// maxPassCount bounds the passes of one export.
 const maxPassCount = 32
 
 var errTooManyPasses = fmt.Errorf("%w: erasures have overtaken %d passes of the export", ledger.ErrRetryable, maxPassCount)
@@ -47,7 +48,8 @@ type ExportReport struct {
 // and idempotency records, so [ImportRecords] restores the whole database from it.
 //
 // Retention policies wait for the export. An erasure does not: if it removes a value of the snapshot,
-// the export continues with the changes since then, and so restores a state after that erasure.
+// the export continues with the changes since then, and so restores a state after that erasure. If that
+// happens twice, further erasures wait until the export has read everything.
 //
 // After an error the output lacks its last line, and ImportRecords refuses it.
 func ExportRecords(ctx context.Context, db *ledger.DB, output io.Writer, options ExportOptions) (report ExportReport, err error) {
@@ -117,10 +119,17 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 }
 
 func (j *exportJob) writeLaterPasses(ctx context.Context, output io.Writer) error {
-	for range maxPassCount - 1 {
-		if isOvertaken, err := j.writePass(ctx, output); err != nil || !isOvertaken {
-			return err
-		}
+	return repeatPass(ctx, j.engine, 1, func() (bool, error) {
+		isOvertaken, err := j.writePass(ctx, output)
+		return !isOvertaken, err
+	})
+}
+
+// repeatPass is removal.Remover.RepeatPass that returns errTooManyPasses if no pass is complete.
+func repeatPass(ctx context.Context, e *engine.Engine, firstPassIndex int, runPass func() (bool, error)) error {
+	isComplete, err := removal.NewRemover(e).RepeatPass(ctx, firstPassIndex, maxPassCount, runPass)
+	if err == nil && !isComplete {
+		err = errTooManyPasses
 	}
-	return errTooManyPasses
+	return err
 }

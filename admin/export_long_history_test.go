@@ -38,19 +38,20 @@ func (s *delayedObjectStore) GetObject(ctx context.Context, name string, cachedE
 	return s.Store.GetObject(ctx, name, cachedETag)
 }
 
+var databaseCopiers = map[string]func(*testing.T, *ledger.DB, admin.ExportOptions) *ledger.DB{
+	"export": func(t *testing.T, db *ledger.DB, options admin.ExportOptions) *ledger.DB {
+		return restoreDatabase(t, exportDatabase(t, db, options))
+	},
+	"backup": func(t *testing.T, db *ledger.DB, options admin.ExportOptions) *ledger.DB {
+		backup := memstore.NewStore()
+		backUpDatabase(t, db, backup, options.History)
+		return restoreBackup(t, memstore.NewStore(), backup, restoreOptions)
+	},
+}
+
 func TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup(t *testing.T) {
 	const versionCount = 1000
-	copiers := map[string]func(*testing.T, *ledger.DB, admin.ExportOptions) *ledger.DB{
-		"export": func(t *testing.T, db *ledger.DB, options admin.ExportOptions) *ledger.DB {
-			return restoreDatabase(t, exportDatabase(t, db, options))
-		},
-		"backup": func(t *testing.T, db *ledger.DB, options admin.ExportOptions) *ledger.DB {
-			backup := memstore.NewStore()
-			backUpDatabase(t, db, backup, options.History)
-			return restoreBackup(t, memstore.NewStore(), backup, restoreOptions)
-		},
-	}
-	for name, copyDatabase := range copiers {
+	for name, copyDatabase := range databaseCopiers {
 		// The erasure of a deleted key leaves no floor above the timestamp of the backup.
 		for _, isDeleted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("%s/isDeleted=%t", name, isDeleted), func(t *testing.T) {

@@ -10,4 +10,4 @@
 
 **Tests.** `TestTableExportStartsAgainAfterErasure` fails with a single attempt.
 
-**Cost.** The temporary file has the size of the output, which starts only when the scan has ended. Erasures that are more frequent than one per scan still make the command fail, now without partial output.
+**Cost.** The temporary file has the size of the output, which starts only when the scan has ended. From its third attempt on, the command [delays erasures](bug-export-repeats-beside-erasures.md) if it has write permission.

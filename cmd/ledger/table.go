@@ -7,12 +7,15 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"os"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/jsonl"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -281,17 +284,22 @@ type tableExport struct {
 // writeCurrentRecords starts again at a later timestamp whenever a removal has destroyed a part of its snapshot.
 func (e *tableExport) writeCurrentRecords(ctx context.Context, output io.Writer) error {
 	const maxAttemptCount = 32
-	for attemptCount := 1; ; attemptCount++ {
+	var file *os.File
+	var attemptErr error
+	_, err := removal.NewRemover(engine.UnwrapHandle(e.db)).RepeatPass(ctx, 0, maxAttemptCount, func() (bool, error) {
 		snapshot, err := e.db.OpenSnapshot(ctx)
 		if err != nil {
-			return err
+			return false, err
 		}
 		e.timestamp, e.recordCount = snapshot.GetTimestamp(), 0
-		err = transfer.SpoolOutput(output, func(file io.Writer) error { return e.writeRecords(ctx, file) })
-		if !errors.Is(err, ledger.ErrHistoryUnavailable) || attemptCount == maxAttemptCount {
-			return err
-		}
+		file, attemptErr = transfer.WriteTemporaryFile(func(file io.Writer) error { return e.writeRecords(ctx, file) })
+		return !errors.Is(attemptErr, ledger.ErrHistoryUnavailable), nil
+	})
+	if err = cmp.Or(err, attemptErr); err != nil {
+		return err
 	}
+	_, err = io.Copy(output, file)
+	return errors.Join(err, file.Close())
 }
 
 func (e *tableExport) writeRecords(ctx context.Context, output io.Writer) error {

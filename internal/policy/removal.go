@@ -23,6 +23,12 @@ const (
 	// ProtectionDuration is how long a protected timestamp outlasts its last renewal.
 	ProtectionDuration        = 15 * time.Minute
 	ProtectionRenewalInterval = ProtectionDuration / 5
+
+	// An export delays erasures after MaxUndelayedPassCount passes. That outlasts its last renewal by ErasureDelayDuration.
+	MaxUndelayedPassCount       = 2
+	ErasureDelayDuration        = time.Minute
+	ErasureDelayRenewalInterval = ErasureDelayDuration / 3
+	ErasureDelayPollInterval    = time.Second
 )
 
 // GetRegistryBackoff returns the delay after lossCount lost races for the registry, the last of which took attemptTime.

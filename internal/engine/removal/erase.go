@@ -175,6 +175,10 @@ func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
 // read can return one. Each stage is complete before the next starts, so a repetition
 // can still derive the keys of a stage from the versions of a later one.
 func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) error {
+	// A pass that begins its delay after this check has a timestamp at or above those of the purges.
+	if err := r.registry.WaitForErasureDelays(ctx); err != nil {
+		return err
+	}
 	purges := slices.Concat(stages...)
 	// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
 	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests); err != nil {

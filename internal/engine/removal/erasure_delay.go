@@ -1,0 +1,41 @@
+package removal
+
+import (
+	"context"
+	"sync"
+
+	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+)
+
+// RepeatPass calls runPass for the passes in [firstPassIndex, maxPassCount) until one is complete.
+// If erasures keep removing what a long pass needs, none would ever be.
+// After policy.MaxUndelayedPassCount passes, new erasures therefore wait before they remove versions.
+func (r Remover) RepeatPass(ctx context.Context, firstPassIndex, maxPassCount int, runPass func() (bool, error)) (isComplete bool, err error) {
+	for passIndex := firstPassIndex; passIndex < maxPassCount && !isComplete && err == nil; passIndex++ {
+		if passIndex == policy.MaxUndelayedPassCount {
+			defer r.delayErasures(ctx).Release(ctx)
+		}
+		isComplete, err = runPass()
+	}
+	return isComplete, err
+}
+
+// delayErasures only logs its failures: they cost a further pass, or delay erasures for up to policy.ErasureDelayDuration.
+func (r Remover) delayErasures(ctx context.Context) *Protection {
+	id, released := r.registry.NewProtectionID(), make(chan struct{})
+	storeDelay := func() {
+		r.partitions.Telemetry.ReportFailure(ctx, "delay erasures", r.runStep(ctx, func(ctx context.Context) error { return r.registry.DelayErasures(ctx, id) }))
+	}
+	storeDelay()
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for background.SleepUnless(ctx, policy.ErasureDelayRenewalInterval, released) == nil && !background.IsClosed(released) {
+			storeDelay()
+		}
+	})
+	return &Protection{remover: r, id: id, stopRenewal: func() {
+		close(released)
+		renewal.Wait()
+	}}
+}
