@@ -39,7 +39,7 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 	if err == nil && s.found.isOvertaken && p.isFinal {
 		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
-	if err == nil && p.header.History && p.header.Since != 0 && !p.isContinuation {
+	if err == nil && p.header.History && p.header.Since != 0 && !p.isContinuation && s.found.HasPurgedValues {
 		err = s.findEarlierStubs(ctx, keys)
 	}
 	return s.found, cmp.Or(s.encodeErr, err)

@@ -44,6 +44,8 @@ type VersionScanReport struct {
 	Gaps   []head.HistoryFloor
 	// IncompleteKeys came under a floor after some of their versions had been passed or skipped. Any of their versions may be missing.
 	IncompleteKeys []string
+	// HasPurgedValues reports that one of the heads has ever removed a value.
+	HasPurgedValues bool
 }
 
 // RunVersionScan is the general form of ScanVersionsAfter.
@@ -61,7 +63,7 @@ func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func
 		walk.session.includesRecords = true
 		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return buffer.finishPin(walk.visitVersions(ctx, p)) })
 	}
-	return VersionScanReport{walk.floors, walk.allGaps, slices.Compact(walk.incompleteKeys)}, values.finishStream(ctx, err)
+	return VersionScanReport{walk.floors, walk.allGaps, slices.Compact(walk.incompleteKeys), walk.hasPurgedValues}, values.finishStream(ctx, err)
 }
 
 // keyBuffer holds back the versions of the key that a versionWalk has reached, up to scanBatchSize of them. If the
@@ -120,6 +122,7 @@ type versionWalk struct {
 	pendingGaps           head.HistoryFloors
 	repeatsJoinedErasures bool
 	incompleteKeys        []string
+	hasPurgedValues       bool
 }
 
 func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
@@ -193,6 +196,7 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	defer sources.closeScanners()
 	sources.addEntries(slices.DeleteFunc(committed, func(entry tree.Entry) bool { return !keys.ContainsKey(entry.Key) }))
 	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
+	w.hasPurgedValues = w.hasPurgedValues || p.view.MaxPurgedTimestamp != 0
 	if err := w.visitKeys(sources.streams); err != nil || w.isDone {
 		return err
 	}
