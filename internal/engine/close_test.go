@@ -99,12 +99,24 @@ func createPartitions(t *testing.T, keys []string) *ledgertest.Database {
 }
 
 func TestCommitThatReturnsErrClosedIsNotApplied(t *testing.T) {
+	closedTotal, unknownTotal := 0, 0
+	for callCount := 20; callCount <= 200; callCount += 10 {
+		closedCount, unknownCount := interruptCommits(t, callCount)
+		closedTotal, unknownTotal = closedTotal+closedCount, unknownTotal+unknownCount
+	}
+	if closedTotal == 0 || unknownTotal == 0 {
+		t.Errorf("closedTotal=%d and unknownTotal=%d, expected at least 1 of each", closedTotal, unknownTotal)
+	}
+}
+
+// interruptCommits starts a commit every 2 ms, closes the instance, and compares each result with the database.
+func interruptCommits(t *testing.T, callCount int) (closedCount, unknownCount int) {
 	synctest.Test(t, func(t *testing.T) {
 		database := createPartitions(t, []string{"a", "b"})
 		writer := database.OpenInstance()
 		writer.SetProfile(faultFreeProfile)
 		var calls sync.WaitGroup
-		results := make([]error, 500)
+		results := make([]error, callCount)
 		for index := range results {
 			calls.Go(func() {
 				_, results[index] = writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
@@ -118,7 +130,7 @@ func TestCommitThatReturnsErrClosedIsNotApplied(t *testing.T) {
 		_ = closeWithin(t, writer.DB, 0) // The results show the interruption.
 		calls.Wait()
 		time.Sleep(time.Minute)
-		reader, closedCount, unknownCount := database.OpenInstance(), 0, 0
+		reader := database.OpenInstance()
 		for index, result := range results {
 			switch _, err := reader.GetValue(t.Context(), fmt.Sprint("a", index)); {
 			case errors.Is(result, ledger.ErrUnknownOutcome):
@@ -129,8 +141,50 @@ func TestCommitThatReturnsErrClosedIsNotApplied(t *testing.T) {
 				t.Errorf("commit %d returned %v, and the read of its key %v", index, result, err)
 			}
 		}
-		if closedCount == 0 || unknownCount == 0 {
-			t.Errorf("closedCount=%d and unknownCount=%d, expected at least 1 of each", closedCount, unknownCount)
+	})
+	return closedCount, unknownCount
+}
+
+// Commits of another instance make the reads search for a cut. Some of their closures are still running when Close has returned.
+func TestCloseInterruptsReadsOfSeveralPartitions(t *testing.T) {
+	keys := []string{"a", "b", "c", "d", "e", "f"}
+	synctest.Test(t, func(t *testing.T) {
+		database := createPartitions(t, keys)
+		reader, writer := database.OpenInstance(), database.OpenInstance()
+		reader.SetProfile(faultFreeProfile)
+		writer.SetProfile(faultFreeProfile)
+		writing, stopWriting := context.WithCancel(t.Context())
+		var calls sync.WaitGroup
+		for _, key := range keys[:3] {
+			calls.Go(func() {
+				for writing.Err() == nil {
+					if _, err := writer.RunTransaction(t.Context(), func(tx *ledger.Tx) error { tx.PutValue(key, nil); return nil }); err != nil {
+						t.Errorf("commit of %q: %v", key, err)
+					}
+				}
+			})
 		}
+		for index := range 40 {
+			calls.Go(func() {
+				time.Sleep(time.Duration(index) * 25 * time.Millisecond)
+				var err error
+				for err == nil {
+					err = reader.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error {
+						_, err := tx.GetRange(ledger.Query{})
+						time.Sleep(time.Duration(index%2) * time.Second)
+						return err
+					})
+				}
+				if !errors.Is(err, ledger.ErrClosed) {
+					t.Errorf("read %d returned %v, expected ErrClosed", index, err)
+				}
+			})
+		}
+		time.Sleep(3 * time.Second)
+		if err := closeWithin(t, reader.DB, time.Millisecond); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("Close returned %v, expected DeadlineExceeded", err)
+		}
+		stopWriting()
+		calls.Wait()
 	})
 }

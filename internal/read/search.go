@@ -240,6 +240,7 @@ func (q *cutSearch) startRound(ctx context.Context, targets []target, freshness 
 		select {
 		case q.replies <- reply:
 		case <-q.closed:
+		case <-q.reader.Tasks.GetContext().Done(): // Close does not wait for a running closure.
 		}
 	}
 	q.runningRoundCount++
