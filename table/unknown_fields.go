@@ -45,11 +45,19 @@ func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, 
 	expected := getKnownPart(values, next)
 	for _, omitsReadMembers := range []bool{false, true} {
 		m := fieldMerge{func(data json.RawMessage) []byte { return getKnownPart(values, data) }, omitsReadMembers}
-		if merged, err := m.mergeValues(stored, known, next); err != nil || bytes.Equal(getKnownPart(values, merged), expected) {
+		if merged, err := m.mergeValues(stored, known, next); err != nil || bytes.Equal(getKnownPart(values, merged), expected) || hasEqualValue(values, merged, next) {
 			return merged, err
 		}
 	}
 	return nil, errors.New("its stored fields that this program does not write would change the new value")
+}
+
+// hasEqualValue reports whether first and second decode to the same value, whose encodings may differ.
+func hasEqualValue[V any](values Codec[V], first, second []byte) bool {
+	defer func() { _ = recover() }() // As in getKnownPart.
+	firstValue, firstErr := values.DecodeValue(bytes.Clone(first))
+	secondValue, secondErr := values.DecodeValue(bytes.Clone(second))
+	return firstErr == nil && secondErr == nil && reflect.DeepEqual(firstValue, secondValue)
 }
 
 // hasAllMembers reports whether next has a member at the path of each object member of stored.
