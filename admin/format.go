@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -109,6 +110,9 @@ func encodeRecord(entry tree.Entry) *exportLine {
 	line := &exportLine{
 		Deleted: !read.HasValue(&entry), Removal: ledger.Removal(read.DescribeRemoval(&entry)),
 		Timestamp: entry.Timestamp, TransactionID: hex.EncodeToString(entry.Transaction[:]),
+	}
+	if bulk.IsDeletedLegacyValue(entry) && entry.Flags&head.FlagErased != 0 {
+		line.Removal = ledger.RemovalErased
 	}
 	namespace, key := splitKey(entry.Key)
 	if namespace != NamespaceUser {

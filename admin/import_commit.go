@@ -214,6 +214,9 @@ func (c *committer) writeRecords(ctx context.Context, t *txn.Transaction, record
 			return err
 		}
 	}
+	if records, err = omitOutrankedFailures(ctx, t, records); err != nil {
+		return err
+	}
 	for _, entry := range records {
 		write := transfer.NewWrite(&entry)
 		write.IsLegacyInsert = entry.Flags&tree.FlagLegacyInsert != 0

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -41,7 +42,9 @@ func (c *conflictChecker) selectWrites(ctx context.Context, source engine.Source
 			}
 			hasLoaded = true
 		}
-		if c.canReplace(current) {
+		// omitOutrankedFailures decides about a final refusal.
+		isRecord := txn.IsRecordKey(record.Key)
+		if isRecord && txn.IsFailureValue(record.Value) || c.canReplace(current) || isRecord && txn.OutranksRecord(&record, current) {
 			writes = append(writes, record)
 		} else if record.IsTombstone() || record.Value != current.Value {
 			namespace, key := splitKey(record.Key)
@@ -51,8 +54,30 @@ func (c *conflictChecker) selectWrites(ctx context.Context, source engine.Source
 	return writes, nil
 }
 
+// omitOutrankedFailures returns records without the final refusals whose keys have another outcome in source.
+func omitOutrankedFailures(ctx context.Context, source engine.Source, records []tree.Entry) ([]tree.Entry, error) {
+	var keys []string
+	indexes := map[string]int{}
+	for _, record := range records {
+		if txn.IsRecordKey(record.Key) && txn.IsFailureValue(record.Value) {
+			indexes[record.Key], keys = len(keys), append(keys, record.Key)
+		}
+	}
+	if len(keys) == 0 {
+		return records, nil
+	}
+	stored, err := source.GetEntries(ctx, keys...)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record tree.Entry) bool {
+		index, isFailure := indexes[record.Key]
+		return isFailure && !txn.OutranksRecord(&record, &stored[index])
+	}), nil
+}
+
 func (c *conflictChecker) canReplace(current *tree.Entry) bool {
-	return current.IsTombstone() || txn.IsRefusal(*current) || c.ownTransactions[current.Transaction]
+	return current.IsTombstone() || c.ownTransactions[current.Transaction]
 }
 
 func (c *conflictChecker) loadOwnTransactions(ctx context.Context) error {

@@ -15,13 +15,18 @@ import (
 )
 
 func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
+	checkCommitOutranksRefusal(t, ledger.WithReusableKey())
+	checkCommitOutranksRefusal(t, ledger.WithFinalFailure())
+}
+
+func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {
 	for _, prefix := range []string{"", "requests/"} {
 		errDeclined := errors.New("declined")
 		runCall := func(db *ledger.DB, closureErr error) (ledger.Commit, error) {
 			return db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				tx.AddValue("charges", 1)
 				return closureErr
-			}, ledger.WithIdempotencyKey("key"), ledger.WithIdempotencyPrefix(prefix), ledger.WithReusableKey())
+			}, ledger.WithIdempotencyKey("key"), ledger.WithIdempotencyPrefix(prefix), option)
 		}
 		store := memstore.NewStore()
 		source, destination := openDatabase(t, memstore.NewStore()), openDatabase(t, store)
@@ -29,11 +34,14 @@ func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
 		if _, err := runCall(destination, errDeclined); !errors.Is(err, errDeclined) {
 			t.Fatalf("prefix=%q: err=%v, expected %v", prefix, err, errDeclined)
 		}
-		var exported bytes.Buffer
-		mustSucceed(t, getError(admin.ExportRecords(t.Context(), source, &exported, admin.ExportOptions{})))
-		mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, bytes.NewReader(exported.Bytes()), admin.ImportOptions{})))
-		if commit, err := runCall(destination, nil); err != nil || !commit.IsReplay {
-			t.Errorf("prefix=%q: commit=%+v err=%v, expected a replay", prefix, commit, err)
+		var committed, failed bytes.Buffer
+		mustSucceed(t, getError(admin.ExportRecords(t.Context(), source, &committed, admin.ExportOptions{})))
+		mustSucceed(t, getError(admin.ExportRecords(t.Context(), destination, &failed, admin.ExportOptions{})))
+		for index, export := range [][]byte{committed.Bytes(), failed.Bytes(), failed.Bytes()} {
+			mustSucceed(t, getError(admin.ImportRecords(t.Context(), store, bytes.NewReader(export), admin.ImportOptions{ID: fmt.Sprint(index), Overwrite: index == 2})))
+			if commit, err := runCall(destination, nil); err != nil || !commit.IsReplay {
+				t.Errorf("prefix=%q index=%d: commit=%+v err=%v, expected a replay", prefix, index, commit, err)
+			}
 		}
 	}
 }

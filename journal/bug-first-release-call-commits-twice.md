@@ -16,6 +16,9 @@ After an import or a restore, the repetition committed again.
 **Failed attempt.** Reading the history in every call with a prefix needs no fence. It cost every database a round trip per call, and GETs of the head in peer mode.
 Three tests of request counts failed.
 
+The first fix of the export wrote `"removal":"gap"`, so a restored history showed an empty value. An independent model-run test found that.
+A restore without history still dates such a deletion 1 µs after the value, below its history floor.
+
 **Still open.** An import into an existing database skips the deleted records of an export, because a transaction cannot write a version that has already ended.
 A put and a delete would show an empty value in between, and could destroy a current one. A hidden record at a second key might work, and has not been tried.
 `TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord` is the expected failure.

@@ -13,7 +13,8 @@ that a prefix held only records, so that a repetition with another result or oth
 
 **Rejected.** Rules about names, such as a prefix that ends with a slash: they pass the first report and prove nothing. Refusing every call: no
 repetition from the first release would replay without a change to the program. The first version of the fix compared even an empty result, and accepted any
-amount of an add. It refused a real repetition whose result a retention policy had destroyed.
+amount of an add. It refused a real repetition whose result a retention policy had destroyed. An independent model-run test of the second version found that it
+took the value as evidence for itself if the call wrote that key or nothing, and that it compared the manifests of package `table`, which format 1 lacks.
 
 **Still open, and impossible to decide.** Let transaction A insert an ordinary empty value at prefix + key and add 1 to a counter. Let call B, which has that prefix and key
 and no result, add 1 to the counter. The first release stores the same bytes for both. After B, a later call like B must not commit, and is promised a replay. After A it must not be replayed.

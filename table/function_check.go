@@ -27,7 +27,7 @@ type functionID struct {
 func (s *runState) checkIndexFunction(added indexEntry) error {
 	index := added.index
 	checked, id := &engine.GetExtensionState[checkedFunctions](s.Engine).ids, functionID{index.indexDeclaration, index.stored.ID}
-	if _, isChecked := checked.Load(id); isChecked {
+	if _, isChecked := checked.Load(id); isChecked || index.table.hasCopiedValues {
 		return nil
 	}
 	// Reads of the transaction would make it conflict with every writer of the sample, so they only confirm a difference.

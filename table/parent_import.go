@@ -100,8 +100,8 @@ func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, ta
 }
 
 // refuseConflict is the parentWriter.resolveConflict of an import.
-func (j *parentImport) refuseConflict(stored *tree.Entry) (isWritten bool, err error) {
-	if isWritten, err = j.current.parent.refuseConflict(stored); err != nil && !j.overwrites {
+func (j *parentImport) refuseConflict(change, stored *tree.Entry) (isWritten bool, err error) {
+	if isWritten, err = j.current.parent.refuseConflict(change, stored); err != nil && !j.overwrites {
 		err = fmt.Errorf("%w: %w", err, ledger.ErrKeyExists)
 	}
 	return isWritten, err
@@ -133,7 +133,7 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 	}
 	replaceStored := func(record parentRecord) (err error) {
 		switch {
-		case strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag) && (record.IsTombstone() || !txn.IsRefusalValue(stored.Value)):
+		case strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag) && (record.IsTombstone() || !txn.OutranksRecord(&record.Entry, &stored)):
 		case hasSameValue(&record.Entry, &stored):
 		case j.overwrites || strings.HasPrefix(stored.Key, j.current.parent.prefix+idempotencyTag):
 			record.replacedTimestamp = stored.Timestamp

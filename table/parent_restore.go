@@ -113,7 +113,7 @@ func (j *parentRestore) checkStoredValues(ctx context.Context, batch []tableChan
 }
 
 // skipChange is the parentWriter.resolveConflict of an undo.
-func (j *parentRestore) skipChange(*tree.Entry) (isWritten bool, err error) {
+func (j *parentRestore) skipChange(_, _ *tree.Entry) (isWritten bool, err error) {
 	j.hasSkippedChange.Store(true)
 	return false, nil
 }

@@ -50,7 +50,7 @@ type parentWriter struct {
 	// validateBatch, if set, runs first in each transaction.
 	validateBatch func(*engine.Run, []tableChange) error
 	// resolveConflict decides about a change whose key has the version stored, and not the one that the change was compared with.
-	resolveConflict func(stored *tree.Entry) (isWritten bool, err error)
+	resolveConflict func(change, stored *tree.Entry) (isWritten bool, err error)
 
 	dependencies dependencyGraph
 	mutex        sync.Mutex
@@ -218,6 +218,7 @@ func (w *parentWriter) bindTables(batch []tableChange) (err error) {
 			continue
 		}
 		if last == nil || last.name != stored.name {
+			stored.hasCopiedValues = true
 			stored.computeValues = func(record tree.Entry, indexes []*boundIndex) ([][]string, error) {
 				return findIndexValues(batch, record, indexes)
 			}
@@ -339,7 +340,7 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 			continue
 		}
 		if getValueTimestamp(&stored[position]) != change.replacedTimestamp {
-			isWritten, err := w.resolveConflict(&stored[position])
+			isWritten, err := w.resolveConflict(&change.Entry, &stored[position])
 			if err != nil {
 				return err
 			}
@@ -361,9 +362,9 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 }
 
 // refuseConflict is the default parentWriter.resolveConflict. The idempotency record of a commit stays, and replaces that of a failed call.
-func (p *parentScope) refuseConflict(stored *tree.Entry) (isWritten bool, err error) {
+func (p *parentScope) refuseConflict(change, stored *tree.Entry) (isWritten bool, err error) {
 	if p.getIdempotencyKeys().ContainsKey(stored.Key) {
-		return stored.IsTombstone() || txn.IsRefusalValue(stored.Value), nil
+		return txn.OutranksRecord(change, stored), nil
 	}
 	return false, fmt.Errorf("%w: it has written %s", ErrParentChanged, p.describeRecord(stored.Key))
 }

@@ -29,6 +29,8 @@ type tableDeclaration struct {
 	name, keyType string
 	// computeValues returns the encoded values of a record for each of indexes.
 	computeValues func(record tree.Entry, indexes []*boundIndex) ([][]string, error)
+	// hasCopiedValues means that computeValues returns the values of an export or an earlier state, and calls no function.
+	hasCopiedValues bool
 	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
 	restoreFields func(stored, next []byte) ([]byte, error)
 

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -69,10 +70,13 @@ func (c *call) requireEqualLegacyCall(ctx context.Context, t *Transaction, legac
 	var groups [][]head.Write
 	for rest := t.getWrites(); len(rest) > 0; {
 		count := head.CountWritesToKey(rest)
-		if rest[0].Key != recordKey && rest[0].Operation != head.OperationCheckLegacy {
+		if rest[0].Key != recordKey && rest[0].Operation != head.OperationCheckLegacy && !slices.Contains(t.auxiliaryKeys, rest[0].Key) { // Format 1 had no auxiliary keys.
 			groups = append(groups, rest[:count])
 		}
 		rest = rest[count:]
+	}
+	if len(groups) == 0 || slices.ContainsFunc(groups, func(writes []head.Write) bool { return writes[0].Key == legacy.Key }) {
+		return refusal // The value is no evidence for itself.
 	}
 	err := background.RunParallel(ctx, len(groups), func(ctx context.Context, index int) error {
 		if hasVersion, err := c.hasLegacyVersion(ctx, legacy, groups[index]); hasVersion || err != nil && !errors.Is(err, failure.ErrHistoryUnavailable) {

@@ -55,11 +55,24 @@ func decodeRecord(value string) (record, error) {
 }
 
 // IsRefusal reports whether entry, which must be outside keyrange.TableNamespace, is the record of a failed call that has not used up its key.
-func IsRefusal(entry tree.Entry) bool {
-	if _, isRecord := keyrange.FindRecordRange(entry.Key); !isRecord && !strings.HasPrefix(entry.Key, keyrange.IdempotencyNamespace) {
-		return false
-	}
-	return IsRefusalValue(entry.Value)
+func IsRefusal(entry tree.Entry) bool { return IsRecordKey(entry.Key) && IsRefusalValue(entry.Value) }
+
+// IsRecordKey reports whether key, which must be outside keyrange.TableNamespace, is that of an idempotency record.
+func IsRecordKey(key string) bool {
+	_, hasPrefix := keyrange.FindRecordRange(key)
+	return hasPrefix || strings.HasPrefix(key, keyrange.IdempotencyNamespace)
+}
+
+// IsFailureValue reports whether the idempotency record value is a refusal, final or not.
+func IsFailureValue(value string) bool {
+	stored, err := decodeRecord(value)
+	return err == nil && stored.refusalAge != 0
+}
+
+// OutranksRecord reports whether the imported version of an idempotency record replaces the stored one.
+// A commit outranks a final refusal, which outranks any other refusal.
+func OutranksRecord(imported, stored *tree.Entry) bool {
+	return stored.IsTombstone() || IsRefusalValue(stored.Value) || IsFailureValue(stored.Value) && !imported.IsTombstone() && !IsFailureValue(imported.Value)
 }
 
 // IsRefusalValue is IsRefusal for the value of a key that is known to be an idempotency record.

@@ -41,8 +41,8 @@ type Transaction struct {
 	result  string
 	// deletedRanges precede all of writes.
 	deletedRanges []head.DeletedRange
-	// auxiliaryKeyCount is the count of written keys that MaxKeyCount does not limit.
-	auxiliaryKeyCount int
+	// auxiliaryKeys are the written keys that MaxKeyCount does not limit.
+	auxiliaryKeys []string
 	// minTimestamp is the lowest commit timestamp that RequireCommitAfter allows.
 	minTimestamp uint64
 	// err is the first invalid write. It fails the transaction.
@@ -118,7 +118,7 @@ func (t *Transaction) AddWrite(write head.Write) {
 		}
 		t.writes[write.Key] = append(earlier, write)
 	}
-	if keyCount := len(t.writes) + len(t.appends) - t.auxiliaryKeyCount; keyCount > MaxKeyCount {
+	if keyCount := len(t.writes) + len(t.appends) - len(t.auxiliaryKeys); keyCount > MaxKeyCount {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d keys", failure.ErrTooLarge, MaxKeyCount))
 	} else if t.size > MaxSize {
 		t.RecordError(fmt.Errorf("%w: the transaction writes more than %d bytes", failure.ErrTooLarge, MaxSize))
@@ -128,7 +128,7 @@ func (t *Transaction) AddWrite(write head.Write) {
 // AddAuxiliaryWrite is AddWrite for a key that does not count toward MaxKeyCount.
 // The caller writes it once, and writes at most one such key for each record.
 func (t *Transaction) AddAuxiliaryWrite(write head.Write) {
-	t.auxiliaryKeyCount++
+	t.auxiliaryKeys = append(t.auxiliaryKeys, write.Key)
 	t.AddWrite(write)
 }
 

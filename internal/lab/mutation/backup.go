@@ -63,7 +63,7 @@ var backupMutations = []Mutation{
 		{"admin/import_commit.go", `"records compared", c.checkBatch`, `"records compared", c.commitBatch`},
 	}},
 	{"import-conflicts-with-refusal", "admin", "TestImportedIdempotencyRecordReplacesRefusal", []Edit{
-		{"admin/import_conflict.go", `txn.IsRefusal(*current)`, `txn.IsRefusal(*current) && false`},
+		{"admin/import_conflict.go", `txn.OutranksRecord(&record, current)`, `false`},
 	}},
 	{"import-writes-record-from-plain-line", "admin", "TestImportRefusesPlainLineWithReservedKey", []Edit{
 		{"admin/format.go", `if line.TransactionID == "" {`, `if false {`},

@@ -2,12 +2,15 @@ package scenario_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -39,12 +42,16 @@ func TestLegacyValueReplaysOnlyForEqualCall(t *testing.T) {
 		}
 		for _, run := range []closure{
 			addCharge("another result"), declineCharge, withResult(putValues("a/other=1")), withResult(putValues("a/x=2")),
-			addOtherAmount, withResult(appendEvent), withResult(deleteRange("b", "c")), joinClosures(addCharge("intent"), putValues("b/plan=gold")),
+			joinClosures(), insertValue("c/intent", "intent"), addOtherAmount, withResult(appendEvent), withResult(deleteRange("b", "c")), joinClosures(addCharge("intent"), putValues("b/plan=gold")),
 		} {
 			c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, run, withRecord("c/int", "ent")...)
 		}
 		c.operator.requireReplay("intent", joinClosures(addCharge("intent"), putValues("a/x=1")), withRecord("c/", "intent")...)
 		c.operator.requireReplay("flushed", addCharge("flushed"), withRecord("b/", "flushed")...)
+		c.operator.requireReplay("flushed", joinClosures(addCharge("flushed"), func(tx *ledger.Tx) error { // As package table writes a manifest.
+			engine.UnwrapHandle(tx).GetTransaction().AddAuxiliaryWrite(head.Write{Operation: head.OperationPut, Key: makeInternalKey("a/manifest")})
+			return nil
+		}), withRecord("b/", "flushed")...)
 		c.requireValues("a/charges=6", "a/x=1", "a/other="+absent)
 	})
 }
@@ -91,6 +98,12 @@ func TestRetentionKeepsImportedLegacyCallCommitted(t *testing.T) {
 	})
 }
 
+func (c *cluster) countVersionsWithValue(key string) int {
+	versions, err := collectEntries(c.operator.ScanHistory(c.t.Context(), key, ledger.HistoryQuery{}))
+	requireNoError(c.t, err)
+	return len(slices.DeleteFunc(versions, func(version ledger.Entry) bool { return !version.Exists }))
+}
+
 func TestRestoreWithoutHistoryKeepsDeletedLegacyRecord(t *testing.T) {
 	for _, hasEarlierBackup := range []bool{false, true} {
 		runOnUpgradedDatabase(t, func(c *cluster, _ string) {
@@ -114,6 +127,7 @@ func TestRestoreWithoutHistoryKeepsDeletedLegacyRecord(t *testing.T) {
 			requireEqual(c.t, "the export has the deleted value", strings.Contains(c.exportRecords(false)+export, `"value":"flushed"`), false)
 			for _, database := range []*cluster{restored, c.restoreExport(export, true)} {
 				requireEqual(c.t, "entries", database.operator.scanDatabase(), c.operator.scanDatabase())
+				requireEqual(c.t, "stored results", database.countVersionsWithValue("b/flushed"), 0)
 				database.requireNoSecondCommit("b/", "flushed")
 				database.requireNoSecondCommit("b/", "imported")
 				database.operator.requireUnusedKey(withRecord("b/", "plan")...)
