@@ -9,7 +9,7 @@
 **Fix.** An increment with history also searches the history tree of each head that has purged a value, and lists the stubs as erased keys. The passes that continue an overtaken one rely on the log, so that they stay short.
 The runbook repeats the erasures of that period anyway.
 
-One case has no fix: if a retention policy has trimmed the version or its stub before the next backup, the second release leaves no trace of the erasure. Only a new destination then omits the value.
+[One case is open](bug-second-release-trimmed-erasure.md).
 
 **Tests.** `TestBackupPassesOnErasureThatIsNotLogged` fails without the fix.
 
