@@ -6,11 +6,14 @@
 
 **Cause.** Commit 28cde11 moved the slugs into the group of their org, without a migration.
 
-**Fix.** Before it serves, an instance adds an index to the old table, which makes the claims of older instances fail. It then moves each slug in one transaction.
-A slug that was claimed twice stays in the old table, and is logged at each start. A database that never had the old table does not refuse a later instance of the second release.
+**Fix.** Before it serves, an instance adds an index to the old table, which makes the claims of older instances fail. If that table has slugs, each claim
+also reads it, and a lookup falls back on it. Of two orgs that already hold one slug, the one that fa7faaa has admitted keeps it.
+
+**Failed attempt.** The first fix moved the slugs into their orgs. An independent model-run test found that a tenant restore to an earlier time then freed them,
+that older instances answered 404 for them, and that a database without the old table was not fenced.
 
 **Rejected.** Writing both tables. The old one is outside the group, so deleting or erasing an org would leave its slugs.
 
-**Test.** `TestSlugsOfSecondReleaseKeepTheirOwner` failed without the migration.
+**Test.** `TestSlugsOfSecondReleaseKeepTheirOwner` failed without the fix.
 
-**Cost.** The first start takes one transaction per slug. Instances of the second release cannot publish from then on.
+**Cost.** The first start builds an index of the old slugs, and each claim in such a database has one read. Instances of the second release cannot publish from then on.

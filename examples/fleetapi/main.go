@@ -94,8 +94,9 @@ func newServeCommand() *cobra.Command {
 
 func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
-	if err := service.MigrateSlugs(ctx, db, slog.Default()); err != nil {
-		return fmt.Errorf("migrate slugs: %w", err)
+	handler := service.NewService(ctx, db, authenticator, slog.Default())
+	if err := handler.FenceLegacySlugs(ctx); err != nil {
+		return fmt.Errorf("fence the slugs of earlier releases: %w", err)
 	}
 	go func() {
 		if err := service.BuildIndexes(ctx, db); err != nil && ctx.Err() == nil {
@@ -103,7 +104,7 @@ func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB,
 		}
 	}()
 	server := &http.Server{
-		Handler:           service.NewService(ctx, db, authenticator, slog.Default()),
+		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
 	}
 	failures := make(chan error, 1)

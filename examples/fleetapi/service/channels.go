@@ -22,7 +22,7 @@ func (c *call) getVersionKey(version string) versionKey {
 	return versionKey{c.org, c.PathValue("channel"), version}
 }
 
-// publishConfig is the main job. It reads nothing, so concurrent publishes conflict only over a slug.
+// publishConfig is the main job. Concurrent publishes conflict only over a slug.
 func (s *Service) publishConfig(c *call) (response, error) {
 	body, err := decodeBody[struct {
 		Slug   string          `json:"slug"`
@@ -37,10 +37,9 @@ func (s *Service) publishConfig(c *call) (response, error) {
 	key := c.getVersionKey(generateID())
 	event := auditEvent{Action: "publish", Channel: key.Channel, Version: key.Version, Slug: body.Slug}
 	return commitWrite(s, c, http.StatusCreated, key, event, func(tx *ledger.Tx) error {
-		slugs.InsertRecord(tx, slugKey{c.org, body.Slug}, key)
 		configs.PutRecord(tx, key, body.Config)
 		pointers.PutRecord(tx, c.getChannelKey(), key.Version)
-		return nil
+		return s.insertSlug(tx, body.Slug, key)
 	})
 }
 
@@ -122,18 +121,17 @@ func (s *Service) claimSlug(c *call) (response, error) {
 		if _, err := configs.GetRecord(tx, key); err != nil {
 			return err
 		}
-		slugs.InsertRecord(tx, slugKey{c.org, slug}, key)
-		return nil
+		return s.insertSlug(tx, slug, key)
 	})
 }
 
 func (s *Service) getSlug(c *call) (response, error) {
-	record, err := slugsByName.LoadRecord(c.Context(), s.db, c.PathValue("slug"))
+	version, err := s.loadSlug(c.Context(), c.PathValue("slug"))
 	if err != nil {
 		return response{}, err
 	}
-	if record.Value.Org != c.org {
+	if version.Org != c.org {
 		return response{}, ledger.ErrNotFound
 	}
-	return newResponse(http.StatusOK, record.Value)
+	return newResponse(http.StatusOK, version)
 }

@@ -23,12 +23,14 @@ type Service struct {
 	logger        *slog.Logger
 	// shutdown ends the long polls.
 	shutdown context.Context
+	// hasLegacySlugs is set by FenceLegacySlugs.
+	hasLegacySlugs bool
 }
 
 // NewService returns a Service. When ctx ends, long polls return at once.
 func NewService(ctx context.Context, db *ledger.DB, authenticator *Authenticator, logger *slog.Logger) *Service {
 	mux := http.NewServeMux()
-	s := &Service{mux, db, authenticator, logger, ctx}
+	s := &Service{Handler: mux, db: db, authenticator: authenticator, logger: logger, shutdown: ctx}
 	addRoute := func(pattern string, handle handler, roles ...Role) { mux.Handle(pattern, s.newEndpoint(handle, roles)) }
 
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })

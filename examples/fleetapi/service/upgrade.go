@@ -3,15 +3,11 @@ package service
 import (
 	"context"
 	"errors"
-	"log/slog"
-
-	"golang.org/x/sync/errgroup"
+	"net/http"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/table"
 )
-
-const migrationParallelism = 64
 
 // The first and second release kept the slugs outside the group of their org.
 var (
@@ -20,44 +16,36 @@ var (
 	legacySlugsByOrg = table.NewIndex(legacySlugs, "org", func(_ string, value versionKey) string { return value.Org })
 )
 
-// MigrateSlugs moves the slugs of earlier releases into their orgs. An instance must call it before it answers requests.
-func MigrateSlugs(ctx context.Context, db *ledger.DB, logger *slog.Logger) error {
-	if _, err := table.OpenCollection(ctx, db, legacySlugs.GetName(), table.KindTable); errors.Is(err, ledger.ErrNotFound) {
-		return nil
-	} else if err != nil {
+// FenceLegacySlugs makes further claims by the first and second release fail. It must precede the first request.
+func (s *Service) FenceLegacySlugs(ctx context.Context) error {
+	if err := legacySlugsByOrg.BuildIndex(ctx, s.db, table.BuildOptions{RefuseOlderWriters: true}); err != nil {
 		return err
 	}
-	if err := legacySlugsByOrg.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true}); err != nil {
-		return err
-	}
-	moves, ctx := errgroup.WithContext(ctx)
-	moves.SetLimit(migrationParallelism)
-	for record, err := range legacySlugs.ScanRecords(ctx, db, table.Query{}) {
-		moves.Go(func() error {
-			if err != nil {
-				return err
-			}
-			err := moveSlug(ctx, db, record.Key)
-			if errors.Is(err, ledger.ErrKeyExists) {
-				logger.ErrorContext(ctx, "a slug was claimed twice, and the claim of the earlier release is ignored", "slug", record.Key, "org", record.Value.Org)
-				return nil
-			}
-			return err
-		})
-	}
-	return moves.Wait()
+	records, err := legacySlugs.LoadRange(ctx, s.db, table.Query{Limit: 1})
+	s.hasLegacySlugs = len(records) > 0
+	return err
 }
 
-func moveSlug(ctx context.Context, db *ledger.DB, slug string) error {
-	_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
-		records, err := legacySlugs.GetRecords(tx, slug)
-		if err == nil && records[0].Exists { // Another instance may have moved it.
-			slugs.InsertRecord(tx, slugKey{records[0].Value.Org, slug}, records[0].Value)
-			legacySlugs.DeleteRecord(tx, slug)
-		}
-		return err
-	})
+// insertSlug makes tx fail if any release has given slug to an org.
+func (s *Service) insertSlug(tx *ledger.Tx, slug string, version versionKey) error {
+	slugs.InsertRecord(tx, slugKey{version.Org, slug}, version)
+	if !s.hasLegacySlugs {
+		return nil
+	}
+	records, err := legacySlugs.GetRecords(tx, slug)
+	if err == nil && records[0].Exists {
+		return newProblem(http.StatusConflict, "the slug is taken")
+	}
 	return err
+}
+
+func (s *Service) loadSlug(ctx context.Context, slug string) (versionKey, error) {
+	record, err := slugsByName.LoadRecord(ctx, s.db, slug)
+	if !errors.Is(err, ledger.ErrNotFound) || !s.hasLegacySlugs {
+		return record.Value, err
+	}
+	legacy, err := legacySlugs.LoadRecord(ctx, s.db, slug)
+	return legacy.Value, err
 }
 
 // BuildIndexes builds the indexes that earlier releases lack. It waits until their instances have stopped.

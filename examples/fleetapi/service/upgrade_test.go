@@ -2,12 +2,11 @@ package service_test
 
 import (
 	"errors"
-	"log/slog"
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -30,9 +29,14 @@ func TestSlugsOfSecondReleaseKeepTheirOwner(t *testing.T) {
 		}
 		f.publishConfig(http.StatusCreated, "duplicate")
 		requireNoError(t, errors.Join(claimLegacySlug("duplicate"), claimLegacySlug("production")))
-		for range 2 {
-			requireNoError(t, service.MigrateSlugs(t.Context(), f.instances[1].DB, slog.New(slog.DiscardHandler)))
+		beforeUpgrade := f.instances[0].GetTimestamp()
+		time.Sleep(time.Second)
+		for _, instance := range f.services {
+			requireNoError(t, instance.FenceLegacySlugs(t.Context()))
 		}
+		_, restoreErr := orgGroup.RestoreParent(t.Context(), f.instances[0].DB, "globex", beforeUpgrade, table.RestoreOptions{})
+		_, readErr := legacySlugs.LoadRecord(t.Context(), f.instances[0].DB, "production")
+		requireNoError(t, errors.Join(restoreErr, readErr))
 		f.publishConfig(http.StatusConflict, "production")
 		f.expectStatus(http.StatusOK, f.globex, "GET /v1/orgs/globex/slugs/production", "")
 		f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/slugs/duplicate", "")
