@@ -2,9 +2,11 @@ package table
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -33,6 +35,9 @@ func (s *runState) checkIndexFunction(added indexEntry) error {
 	// Reads of the transaction would make it conflict with every writer of the sample, so they only confirm a difference.
 	session := newCurrentSession(s.Engine)
 	keys, entries, err := selectSample(s.Context, session, added)
+	if errors.Is(err, ledger.ErrCorrupt) {
+		return nil // The write itself may need no damaged node. The next one tries again.
+	}
 	if err == nil {
 		keys, err = index.selectChangedRecords(s.Context, session.GetEntries, keys, entries)
 	}
@@ -62,6 +67,14 @@ func (x *boundIndex) selectChangedRecords(
 		readKeys = append(append(readKeys, key, key+manifestSuffix), listEntryKeys(sampledEntries[key])...)
 	}
 	versions, err := getEntries(ctx, readKeys...)
+	if errors.Is(err, ledger.ErrCorrupt) { // A damaged record says nothing about the function, and must not stop the writes of others.
+		for index := 0; index < len(keys) && len(keys) > 1; index++ {
+			if changed, err := x.selectChangedRecords(ctx, getEntries, keys[index:index+1], sampledEntries); err != nil || len(changed) > 0 {
+				return changed, err
+			}
+		}
+		return nil, nil
+	}
 	if err != nil {
 		return nil, err
 	}

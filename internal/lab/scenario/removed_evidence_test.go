@@ -7,7 +7,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -53,11 +52,7 @@ func TestTruncatedValueIsCorruptAfterErasureOfAnotherKey(t *testing.T) {
 		c.operator.commitValues("large=" + strings.Repeat("v", 8<<10))
 		c.operator.commitValues("other=1")
 		requireNoError(c.t, c.operator.EraseKey(ctx, "other"))
-		for name, body := range c.readAllObjects() {
-			if len(body) > kindOffset && codec.Kind(body[kindOffset]) == codec.KindValue {
-				c.overwriteObject(name, nil)
-			}
-		}
+		c.truncateLargeValues()
 		reader := c.openInstance()
 		_, err := admin.BackUpDatabase(ctx, reader.DB, memstore.NewStore(), admin.BackupOptions{})
 		requireErrorIs(c.t, err, ledger.ErrCorrupt)
