@@ -145,7 +145,8 @@ func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 			return entry, fmt.Errorf("%w: the key contains %q, which is reserved for the idempotency records of an export", ledger.ErrInvalidArgument, keyrange.RecordMarker)
 		}
 		maxKeySize += len(keyrange.RecordMarker)
-	} else if line.Legacy && namespace == NamespaceUser {
+	}
+	if line.Legacy && namespace == NamespaceUser {
 		entry.Flags = tree.FlagLegacyInsert
 	}
 	id, idErr := hex.DecodeString(line.TransactionID)

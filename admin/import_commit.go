@@ -121,7 +121,7 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 	progress, offset := newProgressCounter(j.options.OnProgress, unit, j.recordCount), int64(0)
 	return windowBatcher.VisitBatches(ctx, readInput, func(ctx context.Context, window []tree.Entry) error {
 		for _, records := range divideWindow(window) {
-			if err := visit(ctx, batch{slices.DeleteFunc(slices.Clone(records), isBulkLoadOnly), offset, offset + int64(len(records))}); err != nil {
+			if err := visit(ctx, batch{convertForExistingDatabase(records), offset, offset + int64(len(records))}); err != nil {
 				return err
 			}
 			offset += int64(len(records))
@@ -131,10 +131,16 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 	})
 }
 
-// isBulkLoadOnly reports whether an existing database must not get record. A refusal concerns calls to another
-// database, and must not replace the record of a commit in this one. A deleted legacy value must delete nothing.
-func isBulkLoadOnly(record tree.Entry) bool {
-	return txn.IsRefusal(record) || bulk.IsDeletedLegacyValue(record)
+// convertForExistingDatabase returns what an existing database gets of records. A refusal concerns calls to
+// another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
+func convertForExistingDatabase(records []tree.Entry) []tree.Entry {
+	records = slices.DeleteFunc(slices.Clone(records), txn.IsRefusal)
+	for index, record := range records {
+		if bulk.IsDeletedLegacyValue(record) {
+			records[index] = tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert}
+		}
+	}
+	return records
 }
 
 // runWithRetries repeats an idempotent operation after a transient error.

@@ -141,7 +141,7 @@ func (e *Engine) runOperation(ctx context.Context, name string, getGroupName fun
 		defer e.activity.EndCall(call.reported)
 		err := e.endCall(call, e.explainClosing(e.runAdmitted(callContext, name, getGroupName, run)))
 		e.meetObligations(ctx, obligations)
-		e.startPeriodicWork(name, err)
+		e.startPeriodicWork(err)
 		if errors.Is(err, failure.ErrRetryable) {
 			_ = background.SleepFor(ctx, overload.MinRefusalTime-time.Since(startedAt)) // err is the better explanation.
 		}

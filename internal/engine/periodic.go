@@ -20,7 +20,7 @@ func (e *Engine) notifyCallObserver() {
 }
 
 // startPeriodicWork follows a bounded call that has returned err.
-func (e *Engine) startPeriodicWork(_ string, err error) {
+func (e *Engine) startPeriodicWork(err error) {
 	if !errors.Is(err, failure.ErrRetryable) {
 		e.sweeps.NoticeCall()
 	}

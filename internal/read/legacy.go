@@ -38,6 +38,12 @@ func (imports LegacyImports) MayBeRecord(entry tree.Entry) bool {
 		(entry.Flags&tree.FlagLegacyInsert != 0 || entry.Flags&tree.FlagLegacyPut != 0 && imports[entry.Transaction])
 }
 
+// GetDeletedLegacyKey returns the hidden key with which an import into an existing database records that key had a value
+// of format 1. No call uses it, because its idempotency key would be empty.
+func GetDeletedLegacyKey(key string) string {
+	return strings.TrimSuffix(key, keyrange.RecordMarker) + keyrange.RecordMarker
+}
+
 // FindLegacyRecord returns the newest version of key that is not a tombstone, and whether that may be a record.
 // A range deletion or a retention cannot tell a record of format 1 from an ordinary key, so a deleted one still counts.
 func (r Reader) FindLegacyRecord(ctx context.Context, key string, freshness partition.Freshness) (newest tree.Entry, isRecord bool, err error) {

@@ -42,6 +42,11 @@ func (c *call) loadLegacyRecord(ctx context.Context) (entry tree.Entry, isRecord
 	if entry.Flags&tree.FlagLegacyPut != 0 {
 		c.idempotency.ordinaryDigest = sha256.Sum256([]byte(entry.Value))
 	}
+	if err != nil || isRecord || !c.partitions.Directory.Format.MayHaveLegacyValues() {
+		return entry, isRecord, err
+	}
+	entry, isRecord, err = c.reader.FindLegacyRecord(ctx, read.GetDeletedLegacyKey(c.idempotency.LegacyKey), c.freshness)
+	entry.Key = c.idempotency.LegacyKey
 	return entry, isRecord, err
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
@@ -13,7 +14,8 @@ func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.Idempotency
 	if key.LegacyKey == "" {
 		return r.EraseKeys(ctx, keys...)
 	}
-	deletion, err := r.BeginDeletion(ctx, newKeySet([]string{key.RecordKey, key.LegacyKey}))
+	keys = append(keys, read.GetDeletedLegacyKey(key.LegacyKey))
+	deletion, err := r.BeginDeletion(ctx, newKeySet(append([]string{key.LegacyKey}, keys...)))
 	if err != nil {
 		return err
 	}

@@ -139,18 +139,18 @@ func TestRestoreWithoutHistoryKeepsDeletedLegacyRecord(t *testing.T) {
 
 func TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
-		bug := knownbug.ExpectFailure(c.t, "first-release-call-commits-twice")
 		c.operator.commitTransaction(deleteRange("b", "c"))
 		live := newCluster(c.t, memstore.NewStore())
 		live.operator.commitValues("b/imported=later")
 		_, err := admin.ImportRecords(c.t.Context(), live.store, strings.NewReader(c.exportRecords(false)), admin.ImportOptions{SkipTables: true, Overwrite: true})
 		requireNoError(c.t, err)
 		live.requireValues("b/imported=later", "b/flushed="+absent)
-		commit, err := live.operator.RunTransaction(c.t.Context(), addCharge("flushed"), withRecord("b/", "flushed")...)
-		if err != nil {
-			requireErrorIs(c.t, err, ledger.ErrIdempotencyKeyReused)
-		} else if !commit.IsReplay {
-			bug.Errorf("the repetition committed, expected a replay or a refusal")
+		requireEqual(c.t, "entries", live.operator.scanDatabase(), "a/buffered=buffered a/charges=6 a/x=1 b/imported=later c/intent=intent")
+		export := live.exportRecords(false)
+		for _, database := range []*cluster{live, c.restoreExport(export, true), c.restoreExport(export, false)} {
+			database.requireNoSecondCommit("b/", "flushed")
+			requireNoError(c.t, database.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "flushed")...))
+			database.operator.requireUnusedKey(withRecord("b/", "flushed")...)
 		}
 	})
 }
