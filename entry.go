@@ -17,7 +17,7 @@ const (
 	MaxKeySize = 1024
 	// MaxValueSize (1 MiB) is the most bytes in a value.
 	MaxValueSize = 1 << 20
-	// MaxMergeSize (4 KiB) is the most bytes in the value, operand and result of a merge.
+	// MaxMergeSize (4 KiB) is the most bytes in the operand of a merge. A larger stored value or result gives ErrConditionFailed.
 	MaxMergeSize = 4 << 10
 	// MaxTransactionKeys is the most keys that one transaction writes.
 	MaxTransactionKeys = 4096

@@ -68,7 +68,7 @@ func (tx *ReadTx) GetEntry(key string) (Entry, error) { return tx.getSource().ge
 // GetEntries reads keys in parallel and returns one Entry for each.
 func (tx *ReadTx) GetEntries(keys ...string) ([]Entry, error) { return tx.getSource().getEntries(keys) }
 
-// GetRange returns the first query.Limit entries of query or, if that is 0, all of them.
+// GetRange returns the first query.Limit entries of query or, if that is 0, all of them, or ErrTooLarge above MaxPageSize.
 func (tx *ReadTx) GetRange(query Query) ([]Entry, error) { return tx.getSource().getRange(query) }
 
 // IsTimestampSnapshot reports whether the transaction reads at a timestamp, as it does only with AsOf.

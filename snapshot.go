@@ -68,7 +68,7 @@ func (s *Snapshot) GetEntries(keys ...string) (entries []Entry, err error) {
 	return entries, err
 }
 
-// GetRange returns the first query.Limit entries of query or, if that is 0, all of them.
+// GetRange returns the first query.Limit entries of query or, if that is 0, all of them, or ErrTooLarge above MaxPageSize.
 func (s *Snapshot) GetRange(query Query) ([]Entry, error) {
 	return s.db.GetRange(s.ctx, query, AsOf(s.timestamp))
 }

@@ -111,7 +111,7 @@ func (tx *Tx) GetEntry(key string) (Entry, error) { return tx.getSource().getEnt
 // GetEntries reads keys in parallel and returns one Entry for each.
 func (tx *Tx) GetEntries(keys ...string) ([]Entry, error) { return tx.getSource().getEntries(keys) }
 
-// GetRange returns the first query.Limit entries of query or, if that is 0, all of them. The
+// GetRange returns the first query.Limit entries of query or, if that is 0, all of them, or ErrTooLarge above MaxPageSize. The
 // transaction conflicts with any write in the keys that the result covers, including absent ones.
 func (tx *Tx) GetRange(query Query) ([]Entry, error) { return tx.getSource().getRange(query) }
 
