@@ -10,5 +10,6 @@
 The tests in virtual time do, so that they keep their small batches. `ledger chaos` keeps its small caches, and its checker no longer excuses a split transaction.
 
 **Test.** Without the fix, `TestSmallCacheNeitherSlowsFeedNorSplitsTransactions` needs up to 98 s of virtual time for 1,000 changes. It now needs less than 3 s.
+`ledger chaos --fleet mixed --duration 2m` with seeds 43, 82 and 88 now ends without a violation, after 180 to 196 s in all on a busy machine (one run each).
 
 **Cost.** A small cache no longer reduces the memory of a feed.

@@ -47,10 +47,10 @@ faults of progress, all since fixed:
 | A wall clock that stepped back made a feed fail on its own checkpoint | About 1 of 2,000 |
 | A cursor of many separate ranges made a feed loop without I/O | Some runs of seed 1 |
 
-## Open: feeds after two minutes of chaos
+## Feeds after two minutes of chaos
 
 At `65bda63`, `ledger chaos --fleet mixed --duration 2m` had five progress violations in one run: after the faults had ended, each of five `follow_feed`
 operations timed out after 30 s. No answer was wrong. The default duration passed on the same build. Two earlier runs of 2 minutes, with seed 43,
 were stopped about 105 s into the same final phase. Other tests used the machine during parts of all these runs.
 
-The cause is not known, nor whether earlier commits have it. First compare with `c8ae5f1`, and count the partitions that the final feed has to read.
+The slow seeds drew a small cache, [which made the batches tiny](bug-feed-slow-with-small-cache.md).

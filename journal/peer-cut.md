@@ -64,4 +64,4 @@ before the cut, and 65% during it. The other had 18 processes and a lag of 400 m
 
 - S3 gives a prefix that has been idle about 3,500 PUTs per second, and adds capacity gradually. A sudden cut of a large fleet there would be throttled at first.
 - A transaction that reads a range downloads the head, as it does with a working network.
-- Node fetches have no bound on their bytes in flight. The calls that cause them are bounded, and keep the nodes longer than the GETs do.
+- Node fetches had no bound on their bytes in flight, until [a later fix](bug-node-fetches-unbounded.md).
