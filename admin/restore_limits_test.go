@@ -11,6 +11,7 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
@@ -48,9 +49,12 @@ type heapSamplingStore struct {
 
 func (s *heapSamplingStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	if isSampled, _ := path.Match("records/*/?????0-*", name); isSampled {
+		// Between two advances of virtual time only samplers run, so no garbage of other goroutines counts.
+		time.Sleep(time.Microsecond)
 		s.mutex.Lock()
 		s.maxHeapSize = max(s.maxHeapSize, readMemoryStats().HeapAlloc)
 		s.mutex.Unlock()
+		time.Sleep(time.Nanosecond)
 	}
 	return s.Store.GetObject(ctx, name, cachedETag)
 }

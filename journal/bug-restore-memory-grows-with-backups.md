@@ -8,6 +8,6 @@
 
 **Fix.** It reads eight increments at a time, and keeps the result so far in a temporary file.
 
-**Tests.** In `TestMemoryOfRestoreDoesNotGrowWithBackupCount`, with 120 backups of 1 MiB, the live heap grows by 73 MiB, and by 288 MiB without the fix.
+**Tests.** In `TestMemoryOfRestoreDoesNotGrowWithBackupCount`, with 120 backups of 1 MiB, the live heap grows by 18 MiB, and by 262 MiB without the fix.
 
 **Cost.** A part is written to a temporary file and read again once for every eight increments.
