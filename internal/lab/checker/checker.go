@@ -119,6 +119,7 @@ func CheckHistory(operations []*Operation, minCommitCount int) Report {
 	}
 	c.checkTimestampOrder()
 	c.checkRepetitions()
+	c.checkFinalFailures()
 	c.checkAppendTimestamps()
 	c.checkChangeNotifications()
 	c.checkSnapshotHandles()
@@ -160,7 +161,7 @@ func (c *checker) checkStatuses() {
 
 // IsAnswer reports whether the call ran to its end, so that a retry is pointless.
 func (s Status) IsAnswer() bool {
-	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError, StatusKeyReused}, s)
+	return slices.Contains([]Status{StatusOK, StatusClosureError, StatusConditionFailed, StatusDuplicate, StatusSchemaError, StatusKeyReused, StatusEarlierCallFailed}, s)
 }
 
 // loadFinalHistories reports whether every written key has a well-formed final history.

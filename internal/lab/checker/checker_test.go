@@ -53,6 +53,12 @@ func (b *historyBuilder) addRepeatedCommit(retryDigest string) (first, retry *Op
 	return first, retry
 }
 
+// addKeyedCall adds a call with the idempotency key "key" that does not commit.
+func (b *historyBuilder) addKeyedCall(start, end time.Duration, status Status, isFailureFinal bool) {
+	call := b.addOperation(KindTransaction, start, end)
+	call.Request.IdempotencyKey, call.Request.IsFailureFinal, call.Response.Status = "key", isFailureFinal, status
+}
+
 // applyRequest adds the versions of request without evaluating its conditions.
 func (b *historyBuilder) applyRequest(request *Request, timestamp uint64) Commit {
 	commit := Commit{Timestamp: timestamp, TransactionID: fmt.Sprintf("%d-%d", request.ID, timestamp), Result: FormatResult(request.ID)}
@@ -266,6 +272,31 @@ var historyCases = []struct {
 		first, retry := b.addCommit(2, chooseValue[time.Duration](isFaulty, 3, 6), 20, putKey("x")), b.addOperation(KindTransaction, 4, 5)
 		first.Request.IdempotencyKey, retry.Request.IdempotencyKey = "key", "key"
 		first.Response, retry.Response = Response{Status: StatusUnknown}, Response{Status: StatusClosureError}
+	}},
+	{"later call commits after a final failure", RuleExactlyOnce, "a final failure and a commit", func(b *historyBuilder, isFaulty bool) {
+		b.addKeyedCall(2, 3, StatusClosureError, isFaulty)
+		b.addCommit(4, 5, 20, putKey("x")).Request.IdempotencyKey = "key"
+	}},
+	{"committed key is reported as used up", RuleExactlyOnce, "a final failure and a commit", func(b *historyBuilder, isFaulty bool) {
+		b.addCommit(2, 3, 20, putKey("x")).Request.IdempotencyKey = chooseValue(isFaulty, "key", "other")
+		b.addKeyedCall(4, 5, StatusLost, true)
+		b.addKeyedCall(6, 7, StatusEarlierCallFailed, true)
+	}},
+	{"two final failures", RuleExactlyOnce, "is used up, but", func(b *historyBuilder, isFaulty bool) {
+		b.addKeyedCall(2, 4, StatusClosureError, true)
+		b.addKeyedCall(3, 5, StatusClosureError, isFaulty)
+	}},
+	{"call misses a final failure", RuleExactlyOnce, "is used up, but", func(b *historyBuilder, isFaulty bool) {
+		b.addKeyedCall(2, 3, StatusClosureError, true)
+		b.addKeyedCall(4, 5, chooseValue(isFaulty, StatusClosureError, StatusEarlierCallFailed), false)
+	}},
+	{"reusable key is used up", RuleExactlyOnce, "no earlier call", func(b *historyBuilder, isFaulty bool) {
+		b.addKeyedCall(2, 3, StatusClosureError, !isFaulty)
+		b.addKeyedCall(4, 5, StatusEarlierCallFailed, true)
+	}},
+	{"key is used up before its failure", RuleExactlyOnce, "no earlier call", func(b *historyBuilder, isFaulty bool) {
+		b.addKeyedCall(2, 4, StatusEarlierCallFailed, true)
+		b.addKeyedCall(chooseValue[time.Duration](isFaulty, 5, 3), 6, StatusRefused, true)
 	}},
 	{"another request is replayed", RuleExactlyOnce, "replayed a commit with digest", func(b *historyBuilder, isFaulty bool) {
 		first, retry := b.addRepeatedCommit(chooseValue(isFaulty, "other", "digest"))

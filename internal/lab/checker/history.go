@@ -88,6 +88,8 @@ type Request struct {
 	IdempotencyKey    string `json:",omitzero"`
 	IdempotencyPrefix string `json:",omitzero"`
 	Digest            string `json:",omitzero"`
+	// IsFailureFinal selects the library's default for IdempotencyKey instead of WithReusableKey.
+	IsFailureFinal bool `json:",omitzero"`
 
 	AsOf         uint64        `json:",omitzero"`
 	MaxStaleness time.Duration `json:",omitzero"`
@@ -227,6 +229,8 @@ const (
 	StatusSchemaError Status = "schema_error"
 	// StatusKeyReused means that the idempotency key has committed with another digest.
 	StatusKeyReused Status = "key_reused"
+	// StatusEarlierCallFailed means that a final failure has used up the idempotency key.
+	StatusEarlierCallFailed Status = "earlier_call_failed"
 	// StatusRefused is a retryable error, a timeout or the panic of ExitPanic.
 	// A refused transaction is never applied.
 	StatusRefused Status = "refused"

@@ -20,7 +20,11 @@ var (
 )
 
 func withRecord(prefix, key string, others ...ledger.TransactionOption) []ledger.TransactionOption {
-	return append(others, ledger.WithIdempotencyPrefix(prefix), ledger.WithIdempotencyKey(key), ledger.WithReusableKey())
+	return append(others, ledger.WithIdempotencyPrefix(prefix), ledger.WithIdempotencyKey(key))
+}
+
+func withReusableRecord(prefix, key string, others ...ledger.TransactionOption) []ledger.TransactionOption {
+	return append(withRecord(prefix, key, others...), ledger.WithReusableKey())
 }
 
 func addCharge(result string) closure {
@@ -152,7 +156,7 @@ func TestFailedRepetitionRejectsLateFlip(t *testing.T) {
 		for _, prefix := range []string{"", "a/", "b/"} {
 			runInBothPlacements(t, threePartitions, func(c *cluster) {
 				c.operator.commitValues("a/taken=1")
-				options := withRecord(prefix, "key")
+				options := withReusableRecord(prefix, "key")
 				_, flip := c.leaveInDoubt(false, joinClosures(addCharge("late"), putValues("a/other=1")), options...)
 				// The earlier clock gives the repetition priority over the first call's intents.
 				c.openInstance(withClockOffset(-time.Minute)).requireFailure(expected, repetition, options...)
@@ -168,7 +172,7 @@ func TestFailedRepetitionRejectsLateOutbox(t *testing.T) {
 	// With an earlier refusal, the late Commit is conditional on that and not on an absent record.
 	for _, hasEarlierRefusal := range []bool{false, true} {
 		runScenario(t, threePartitions, func(c *cluster) {
-			options := withRecord("a/", "key")
+			options := withReusableRecord("a/", "key")
 			if hasEarlierRefusal {
 				c.operator.requireFailure(errDeclined, declineCharge, options...)
 			}
@@ -205,7 +209,7 @@ func TestFailedRepetitionRejectsLateOutbox(t *testing.T) {
 func TestFailedRepetitionRejectsCallPausedInClosure(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Minute, 0, time.Minute} {
 		runInBothPlacements(t, threePartitions, func(c *cluster) {
-			options := withRecord("b/", "key")
+			options := withReusableRecord("b/", "key")
 			pause := interleaveStep(func() { c.openInstance(withClockOffset(offset)).requireFailure(errDeclined, declineCharge, options...) })
 			c.openInstance().requireFailure(ledger.ErrRetryable, joinClosures(pause, addCharge("late")), options...)
 			c.requireValues("a/charges=" + absent)
@@ -230,7 +234,7 @@ func (c *cluster) pauseBeforeFirstRequest(run closure, options []ledger.Transact
 func TestFailedRepetitionRejectsCallPausedBeforeFirstRequest(t *testing.T) {
 	for _, offset := range []time.Duration{-time.Hour, -time.Second, 0, time.Second, time.Hour} {
 		runScenario(t, threePartitions, func(c *cluster) {
-			options := withRecord("a/", "key")
+			options := withReusableRecord("a/", "key")
 			resumeCall := c.pauseBeforeFirstRequest(addCharge("late"), options)
 			c.openInstance(withClockOffset(offset)).requireFailure(errDeclined, declineCharge, options...)
 			requireErrorIs(c.t, resumeCall(), ledger.ErrRetryable)
@@ -243,7 +247,7 @@ func TestFailedRepetitionRejectsCallPausedBeforeFirstRequest(t *testing.T) {
 // The first call has run for longer than the charge, and its refusal replaces that of the last call.
 func TestRefusalOfSlowCallKeepsLaterFailureFinal(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		options := withRecord("a/", "key")
+		options := withReusableRecord("a/", "key")
 		var resumeCharge func() error
 		pause := interleaveStep(func() {
 			time.Sleep(10 * time.Second)
@@ -258,7 +262,7 @@ func TestRefusalOfSlowCallKeepsLaterFailureFinal(t *testing.T) {
 
 func TestSlowProcessesCommitAfterFailureInFastOne(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		options, processes := withRecord("a/", "key"), c.openInstances(2)
+		options, processes := withReusableRecord("a/", "key"), c.openInstances(2)
 		c.operator.requireFailure(errDeclined, declineCharge, options...)
 		for _, process := range processes {
 			process.DelayReplies(scenario.MatchAll, 8*scenario.RoundTrip)
@@ -269,21 +273,23 @@ func TestSlowProcessesCommitAfterFailureInFastOne(t *testing.T) {
 }
 
 func TestFailureWithoutStoredRefusalIsRetryable(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		writer := c.openInstance()
-		writer.SuspendRequests(matchPut)
-		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
-		defer cancel()
-		_, err := writer.RunTransaction(ctx, declineCharge, withRecord("a/", "key")...)
-		if !errors.Is(err, ledger.ErrRetryable) || errors.Is(err, errDeclined) || errors.Is(err, ledger.ErrUnknownOutcome) {
-			c.t.Fatalf("err=%v, expected only ErrRetryable", err)
-		}
-	})
+	for _, options := range [][]ledger.TransactionOption{withRecord("a/", "key"), withReusableRecord("a/", "key")} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			writer := c.openInstance()
+			writer.SuspendRequests(matchPut)
+			ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+			defer cancel()
+			_, err := writer.RunTransaction(ctx, declineCharge, options...)
+			if !errors.Is(err, ledger.ErrRetryable) || errors.Is(err, errDeclined) || errors.Is(err, ledger.ErrUnknownOutcome) {
+				c.t.Fatalf("err=%v, expected only ErrRetryable", err)
+			}
+		})
+	}
 }
 
 func TestConcurrentFailuresLeaveIdempotencyKeyUnused(t *testing.T) {
 	runInBothPlacements(t, threePartitions, func(c *cluster) {
-		options := withRecord("b/", "key")
+		options := withReusableRecord("b/", "key")
 		for _, started := range startOnEach(c.openInstances(8), declineCharge, options...) {
 			_, err := started.waitForResult()
 			requireErrorIs(c.t, err, errDeclined)
@@ -298,7 +304,7 @@ func TestRequestDigestDetectsReusedKey(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		first, second := ledger.WithRequestDigest([]byte("first")), ledger.WithRequestDigest([]byte("second"))
 		for key, result := range map[string]string{"empty": "", "large": strings.Repeat("r", 8<<10), "marker": keyrange.RecordMarker} {
-			c.operator.requireFailure(errDeclined, declineCharge, withRecord("a/", key, second)...)
+			c.operator.requireFailure(errDeclined, declineCharge, withReusableRecord("a/", key, second)...)
 			c.operator.commitTransaction(addCharge(result), withRecord("a/", key, first)...)
 			c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge(""), withRecord("a/", key, second)...)
 			c.operator.requireFailure(ledger.ErrIdempotencyKeyReused, declineCharge, withRecord("a/", key, second)...)

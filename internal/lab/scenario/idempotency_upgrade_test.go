@@ -128,7 +128,7 @@ func TestIdempotencyRecordsOfBothFormatsSurviveExportAndImport(t *testing.T) {
 func TestImportedRefusalDoesNotReplaceIdempotencyRecord(t *testing.T) {
 	for _, prefix := range []string{"", "b/"} {
 		runScenario(t, nil, func(c *cluster) {
-			options := withRecord(prefix, "key")
+			options := withReusableRecord(prefix, "key")
 			c.operator.requireFailure(errDeclined, declineCharge, options...)
 			export := c.exportRecords(false)
 			c.operator.requireUnusedKey(options...)

@@ -79,8 +79,8 @@ func TestIsolatedCallerCommitsWithoutHeadsOrNodes(t *testing.T) {
 		requireEqual(f.t, "intentCount", f.countIntents(), 0)
 
 		f.caller.requireReplay("b/new", publish("b/new"), withRecord("a/requests/", "first")...)
-		f.caller.requireFailure(ledger.ErrKeyExists, publish("b/taken"), withRecord("a/requests/", "second")...)
-		f.caller.commitTransaction(publish("b/other"), withRecord("a/requests/", "second")...)
+		f.caller.requireFailure(ledger.ErrKeyExists, publish("b/taken"), withReusableRecord("a/requests/", "second")...)
+		f.caller.commitTransaction(publish("b/other"), withReusableRecord("a/requests/", "second")...)
 		f.caller.requireFailure(ledger.ErrKeyExists, insertValue("a/flushed", "2"))
 		f.caller.commitTransaction(rewriteCounters("b/taken"))
 		f.requireNoDownloadByCaller()

@@ -27,6 +27,7 @@ func TestIdempotentCallToReplicatedHeadSendsNoGet(t *testing.T) {
 		earlierCount := countGets()
 		f.caller.commitTransaction(joinClosures(addCharge("first"), insertValue("b-free", "first")), options...)
 		f.caller.requireFailure(ledger.ErrKeyExists, joinClosures(addCharge("second"), insertValue("b-taken", "second")), withRecord("a/", "other")...)
+		f.caller.requireFailure(ledger.ErrKeyExists, joinClosures(addCharge("second"), insertValue("b-taken", "second")), withReusableRecord("a/", "reusable")...)
 		requireEqual(f.t, "GETs of the record's head", countGets()-earlierCount, 0)
 		f.caller.requireReplay("first", joinClosures(addCharge("third"), insertValue("b-free", "third")), options...)
 	})
@@ -44,6 +45,7 @@ func TestFailedInsertReplaysCommitThatReplicaHasNotSeen(t *testing.T) {
 func TestCallWithoutFirstReadCommitsOverEarlierRefusal(t *testing.T) {
 	for _, closureTime := range []time.Duration{0, 3 * time.Second} {
 		runWithReplicatedRecord(t, func(f *replicaFleet, options []ledger.TransactionOption) {
+			options = append(options, ledger.WithReusableKey())
 			f.upper.requireFailure(errDeclined, declineCharge, options...)
 			f.caller.commitTransaction(joinClosures(interleaveStep(func() { time.Sleep(closureTime) }), addCharge("first")), options...)
 			f.requireValues("a/charges=1")
@@ -54,6 +56,7 @@ func TestCallWithoutFirstReadCommitsOverEarlierRefusal(t *testing.T) {
 func TestFailedRepetitionRejectsCallWithoutFirstRead(t *testing.T) {
 	for _, killsOwner := range []bool{false, true} {
 		runWithReplicatedRecord(t, func(f *replicaFleet, options []ledger.TransactionOption) {
+			options = append(options, ledger.WithReusableKey())
 			pause := interleaveStep(func() {
 				f.upper.requireFailure(errDeclined, declineCharge, options...)
 				if time.Sleep(time.Second); killsOwner {

@@ -76,7 +76,7 @@ var requiredCounters = map[uint64][]string{
 	1000: {
 		"transaction/closure_error", "transaction/duplicate", "transaction/schema_error", "wait_for_change/ok",
 		"build_index/ok", "drop_index/ok", "verify_indexes/ok", checker.CounterJoinedFeed,
-		checker.CounterUnacknowledgedCommit, checker.CounterReplay, checker.CounterFinalFailure, "transaction/key_reused",
+		checker.CounterUnacknowledgedCommit, checker.CounterReplay, checker.CounterFinalFailure, "transaction/key_reused", "transaction/earlier_call_failed",
 		"library/combining:moved", "library/combining:early", "library/attempts:chained", "library/attempts:unlocked_read",
 		"library/attempts:repaired", "library/attempts:waiting", "library/intents:pushed", "library/retries:split", "fault/kill_after_absorb",
 	},

@@ -59,6 +59,8 @@ func ExecuteRequest(ctx context.Context, store objectstore.Store, db *ledger.DB,
 		response.Status = checker.StatusSchemaError
 	case errors.Is(err, ledger.ErrIdempotencyKeyReused):
 		response.Status = checker.StatusKeyReused
+	case errors.Is(err, ledger.ErrEarlierCallFailed):
+		response.Status = checker.StatusEarlierCallFailed
 	case request.IsFutureRead && errors.Is(err, ledger.ErrInvalidArgument):
 		response.Status = checker.StatusRefused
 	case errors.Is(err, errClosure):
@@ -177,7 +179,10 @@ func (e *execution) readEntries(ctx context.Context, step *checker.Step, options
 func (e *execution) runTransaction(ctx context.Context) (err error) {
 	var options []ledger.TransactionOption
 	if e.request.IdempotencyKey != "" {
-		options = append(options, ledger.WithIdempotencyKey(e.request.IdempotencyKey), ledger.WithReusableKey())
+		options = append(options, ledger.WithIdempotencyKey(e.request.IdempotencyKey))
+		if !e.request.IsFailureFinal {
+			options = append(options, ledger.WithReusableKey())
+		}
 	}
 	if e.request.IdempotencyPrefix != "" {
 		options = append(options, ledger.WithIdempotencyPrefix(e.request.IdempotencyPrefix))

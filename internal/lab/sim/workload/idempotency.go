@@ -10,6 +10,7 @@ import (
 func (g *generator) addIdempotencyKey(request *checker.Request) {
 	r := g.random
 	request.IdempotencyKey = "request-" + strconv.Itoa(g.requestID)
+	request.IsFailureFinal = g.requestID%2 == 0
 	// Range reads pass the records under the last two prefixes, and the partition of the hottest register has the last.
 	request.IdempotencyPrefix = DrawElement(r, "", g.name+"a/", g.name+"z/", g.prefix+"b/", g.registers[0]+"/")
 	request.Digest = DrawElement(r, "", "first")
@@ -39,6 +40,8 @@ func (g *generator) generateRepetition() checker.Request {
 	case variant == 6 && prefix != "":
 		step := checker.Step{Action: DrawElement(r, checker.ActionPut, checker.ActionInsert, checker.ActionDelete), Key: prefix + key}
 		return checker.Request{Kind: checker.KindTransaction, Steps: []checker.Step{step}}
+	case variant == 7:
+		request.IsFailureFinal = !request.IsFailureFinal
 	}
 	return request
 }
