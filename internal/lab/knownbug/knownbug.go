@@ -2,9 +2,9 @@
 //
 // The test runs, and asserts the right result through the value that [ExpectFailure] returns:
 //
-//	bug := knownbug.ExpectFailure(t, "slow-closure") // journal/bug-slow-closure.md
+//	expectation := knownbug.ExpectFailure(t, "slow-closure") // journal/bug-slow-closure.md
 //	if _, err := db.RunTransaction(ctx, closure); errors.Is(err, ledger.ErrRetryable) {
-//		bug.Errorf("RunTransaction: %v, expected a commit", err)
+//		expectation.Errorf("RunTransaction: %v, expected a commit", err)
 //	} else if err != nil {
 //		t.Fatal(err) // Another fault, which fails the test.
 //	}
