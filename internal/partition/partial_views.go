@@ -134,7 +134,9 @@ func (m *Manager) loadView(ctx context.Context, start string, needed demand) (*V
 			!m.shouldConfirmBesideNodes(ctx, cached, needed) {
 			return cached, nil
 		}
-		if view, err := m.loadOwnerPartialView(ctx, start, needed); !errors.Is(err, peer.ErrNoOwner) {
+		if view, err := m.loadOwnerPartialView(ctx, start, needed); errors.Is(err, peer.ErrViewTooLarge) {
+			break
+		} else if !errors.Is(err, peer.ErrNoOwner) {
 			return view, err
 		}
 		m.Telemetry.CountEvent(telemetry.OwnerBypassed)

@@ -20,4 +20,8 @@ const (
 	MaxMissedWriteCount = 4
 	// MaxPartialViewCount is the count of entries up to which a peer's bytes cost less than GETs of whole nodes.
 	MaxPartialViewCount = 256
+	// MaxSentIntentSize bounds the bytes of large intents in the reply to a read.
+	MaxSentIntentSize = 256 << 10
+	// MaxPinnedViewCount is the count of partial views of one head after which a closure loads that whole head.
+	MaxPinnedViewCount = 16
 )

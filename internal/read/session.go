@@ -202,13 +202,25 @@ func (s *Session) loadPin(ctx context.Context, extent head.Extent, freshness par
 }
 
 func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness partition.Freshness) (*partition.View, error) {
-	if s.needsWholeHeads.Load() {
+	if s.needsWholeHeads.Load() || s.countPins(extent) >= policy.MaxPinnedViewCount {
 		extent.Count = 0
 	}
 	if s.snapshot != nil {
 		return s.loadSnapshotView(ctx, extent, freshness)
 	}
 	return s.reader.loadExtent(ctx, extent, freshness)
+}
+
+// countPins counts the usable pins of the head that owns the first key of extent. Beside a large intent, each may serve only one key.
+func (s *Session) countPins(extent head.Extent) (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, p := range s.pins {
+		if !p.isRetired && partition.GetFirstPosition(extent).IsIn(p.view.Keys) {
+			count++
+		}
+	}
+	return count
 }
 
 // loadExtent returns a view of the head that owns the first key of extent. Count 0 means all entries.

@@ -68,6 +68,9 @@ func (s barrierServer) servePlacement(ctx context.Context, d *codec.Decoder, e *
 	if !b.DelaysCommits && len(b.Keys) > 0 {
 		extent.Keys = b.Keys.GetSpan()
 	}
+	if isViewTooLarge(view.Contents, &extent) {
+		return nil
+	}
 	return s.encodeView(ctx, e, view, &extent)
 }
 
@@ -92,7 +95,7 @@ func (s barrierServer) serveRelease(ctx context.Context, d *codec.Decoder, e *co
 	s.Mesh.RecordRead(HashHead(start), HashHead(start))
 	freshness := s.host.RequireFresh()
 	view, err := s.barriers.ReleaseBarriers(ctx, start, id, func() (*delivery.View, error) { return s.host.LoadStoredView(markRead(ctx), start, freshness) })
-	if err != nil {
+	if err != nil || isViewTooLarge(view.Contents, &head.Extent{}) {
 		return err
 	}
 	return s.encodeView(ctx, e, view, &head.Extent{})

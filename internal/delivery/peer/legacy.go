@@ -51,8 +51,10 @@ func (s *Service) serveSubtree(ctx context.Context, d *codec.Decoder, e *codec.E
 		return err
 	}
 	f, err := s.readSubtree(markRead(ctx), root, options)
-	tree.PutFragment(e, f)
-	return err
+	if err != nil {
+		return err
+	}
+	return s.putFragmentReply(ctx, e, f)
 }
 
 // serveHead answers a member that knows no slices.
@@ -62,7 +64,7 @@ func (s *Service) serveHead(ctx context.Context, d *codec.Decoder, e *codec.Enco
 		return err
 	}
 	view, err := s.loadOwnedView(ctx, &query)
-	if err != nil {
+	if err != nil || isViewTooLarge(&view.Contents, &query.extent) {
 		return err
 	}
 	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)

@@ -130,7 +130,9 @@ func (s *Service) encodeChangedKeys(ctx context.Context, e *codec.Encoder, id gr
 		s.recordNotification(id, view, keys[0])
 		ctx, cancel := context.WithTimeout(ctx, s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)))
 		defer cancel()
-		if e.PutBool(true); s.encodePartialView(ctx, e, view, newBatchExtent(keys), fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
+		extent := newBatchExtent(keys)
+		if e.PutBool(true); !isViewTooLarge(&view.Contents, extent) &&
+			s.encodePartialView(ctx, e, view, extent, fragmentLimits{bounds: id.bounds}) == nil && len(e.Bytes) <= maxViewSize {
 			return
 		}
 		e.Bytes = e.Bytes[:size]

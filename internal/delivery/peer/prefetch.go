@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/overload"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
@@ -100,10 +101,7 @@ func (s *Service) applyNodeChanges(changes nodeChanges) {
 	}
 }
 
-// maxPreparedSize bounds the bytes that a read keeps while it waits for the store.
-const maxPreparedSize = 32 << 10
-
-// preparedFragments is what encodeFragments appends for one extent of a revision. It may be the zero value.
+// preparedFragments is what putFragments appends for one extent of a revision, if that is a small reply. It may be the zero value.
 type preparedFragments struct {
 	revision *servedRevision
 	encoded  []byte
@@ -114,10 +112,12 @@ func (s *Service) prefetchExtent(ctx context.Context, cached *servedView, extent
 	if age := time.Since(cached.requestedAt); age >= policy.MaxReplicaViewAge && age.Seconds()*cached.Load.GetRate() >= policy.MaxMissedWriteCount {
 		return preparedFragments{}
 	}
-	e := codec.Encoder{Bytes: make([]byte, 0, 384)}
-	if s.encodeFragments(ctx, &e, cached.servedRevision, extent, limits) != nil || len(e.Bytes) > maxPreparedSize {
+	fragments, err := s.readFragments(ctx, cached.servedRevision, extent, limits)
+	if err != nil || fragments.getSize() > overload.MaxSmallReplySize {
 		return preparedFragments{}
 	}
+	e := codec.Encoder{Bytes: make([]byte, 0, 384)}
+	putFragments(&e, fragments)
 	return preparedFragments{cached.servedRevision, e.Bytes}
 }
 

@@ -139,7 +139,9 @@ func (s *Service) serveOwnerRead(ctx context.Context, d *codec.Decoder, e *codec
 	if query.suitsReplica() {
 		s.recordLoad(&view.Slice, query.getLoad())
 	}
-	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
+	if s.sliceMaps.putLaterMap(e, query.start, knownVersion); isViewTooLarge(&view.Contents, &query.extent) {
+		return nil
+	}
 	return s.encodeOwnedView(markRead(ctx), e, view, &query.extent)
 }
 

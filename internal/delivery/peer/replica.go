@@ -98,7 +98,7 @@ func (s *Service) serveReplicaRead(ctx context.Context, d *codec.Decoder, e *cod
 	}
 	s.sliceMaps.putLaterMap(e, query.start, knownVersion)
 	canAnswer := view.CanAnswer(&query.extent)
-	if e.PutBool(canAnswer); !canAnswer {
+	if e.PutBool(canAnswer); !canAnswer || isViewTooLarge(&view.Contents, &query.extent) {
 		return nil
 	}
 	if !prepared.isValidFor(view.servedRevision, &query.extent) {

@@ -83,6 +83,9 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	if f.extent != nil && result.Code == head.CodeBlocked {
 		f.extent.Attempt = result.Blocker.Attempt
 	}
+	if f.extent != nil {
+		f.extent.Request = f.request
+	}
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)
 	return s.encodeView(ctx, e, result.View, f.extent)

@@ -83,7 +83,26 @@ func (s *Service) encodeFragment(ctx context.Context, e *codec.Encoder, served *
 	if f == nil {
 		return failure.ErrNotInPartialView
 	}
-	tree.PutFragment(e, f)
+	if err != nil {
+		return err
+	}
+	return s.putFragmentReply(ctx, e, f)
+}
+
+func getFragmentsSize(fragments ...*tree.Fragment) (size int) {
+	for _, f := range fragments {
+		for _, layer := range f.Layers {
+			size += head.GetEntriesSize(layer)
+		}
+	}
+	return size
+}
+
+func (s *Service) putFragmentReply(ctx context.Context, e *codec.Encoder, f *tree.Fragment) error {
+	err := s.Overload.ReserveReply(ctx, getFragmentsSize(f))
+	if err == nil {
+		tree.PutFragment(e, f)
+	}
 	return err
 }
 

@@ -3,6 +3,7 @@ package peer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -12,11 +13,20 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // maxEntryCount bounds the counts that a message asks for.
 const maxEntryCount = 1 << 20
+
+// ErrViewTooLarge means that the caller has to load the head from the store, where all its reads share one GET.
+var ErrViewTooLarge = fmt.Errorf("%w: the partial view has more than %d bytes of large intents", ErrNoOwner, policy.MaxSentIntentSize)
+
+// isViewTooLarge reports whether the reply to a read of extent in h ends before its view. An earlier release takes that for ErrNoOwner.
+func isViewTooLarge(h *head.Contents, extent *head.Extent) bool {
+	return h.GetLargeIntentSize(extent) > policy.MaxSentIntentSize
+}
 
 func putExtent(e *codec.Encoder, extent *head.Extent) {
 	e.PutRange(extent.Keys)
@@ -61,8 +71,16 @@ func (s *Service) encodeOwnedView(ctx context.Context, e *codec.Encoder, view *s
 }
 
 func (s *Service) encodePartialView(ctx context.Context, e *codec.Encoder, view *servedView, extent *head.Extent, limits fragmentLimits) error {
+	fragments, err := s.readFragments(ctx, view.servedRevision, extent, limits)
+	if err == nil {
+		err = s.Overload.ReserveReply(ctx, fragments.getSize())
+	}
+	if err != nil {
+		return err
+	}
 	s.encodeViewHeader(e, view, extent)
-	return s.encodeFragments(ctx, e, view.servedRevision, extent, limits)
+	putFragments(e, fragments)
+	return nil
 }
 
 // encodeViewHeader appends the part of a partial view that precedes its fragments.
@@ -89,8 +107,19 @@ func (s *Service) listFinalStatuses(view *servedView, intents []head.Intent) (st
 	return statuses
 }
 
-// encodeFragments appends the first entries of extent in both trees.
-func (s *Service) encodeFragments(ctx context.Context, e *codec.Encoder, served *servedRevision, extent *head.Extent, limits fragmentLimits) error {
+// viewFragments is the first entries of an extent in both trees.
+type viewFragments struct{ live, history []*tree.Fragment }
+
+func (f viewFragments) getSize() int {
+	return getFragmentsSize(f.live...) + getFragmentsSize(f.history...)
+}
+
+func putFragments(e *codec.Encoder, fragments viewFragments) {
+	codec.PutList(e, fragments.live, tree.PutFragment)
+	codec.PutList(e, fragments.history, tree.PutFragment)
+}
+
+func (s *Service) readFragments(ctx context.Context, served *servedRevision, extent *head.Extent, limits fragmentLimits) (viewFragments, error) {
 	scans, liveCount := listScans(served.Keys, extent)
 	fragments := make([]*tree.Fragment, len(scans))
 	err := background.RunParallel(ctx, len(scans), func(ctx context.Context, index int) (err error) {
@@ -101,13 +130,8 @@ func (s *Service) encodeFragments(ctx context.Context, e *codec.Encoder, served 
 		fragments[index], err = s.readFragment(ctx, served, section, scans[index], limits)
 		return err
 	})
-	if err != nil {
-		return err
-	}
 	isOmitted := func(f *tree.Fragment) bool { return f == nil }
-	codec.PutList(e, slices.DeleteFunc(fragments[:liveCount], isOmitted), tree.PutFragment)
-	codec.PutList(e, slices.DeleteFunc(fragments[liveCount:], isOmitted), tree.PutFragment)
-	return nil
+	return viewFragments{slices.DeleteFunc(fragments[:liveCount], isOmitted), slices.DeleteFunc(fragments[liveCount:], isOmitted)}, err
 }
 
 // listScans returns the scans of extent in a head that owns ownedKeys. The first liveCount are of the live tree, and the rest of the history.
@@ -136,6 +160,9 @@ func (s *Service) decodeView(d *codec.Decoder, start string, sentAt time.Time) (
 
 // decodeSourcedView is decodeView for the reply of source.
 func (s *Service) decodeSourcedView(d *codec.Decoder, start string, sentAt time.Time, source replica) (*delivery.View, error) {
+	if d.GetRemainingSize() == 0 {
+		return nil, ErrViewTooLarge
+	}
 	view := &delivery.View{MemorySize: d.GetRemainingSize(), RequestedAt: sentAt.Add(-time.Duration(d.GetInt()))}
 	var statuses []head.Status
 	if d.GetBool() {

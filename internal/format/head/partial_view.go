@@ -25,6 +25,9 @@ type Extent struct {
 	BatchKeys KeyList
 	// HasReadLocks adds the intents that only lock Keys for reading. They block only writers, and a key can have thousands.
 	HasReadLocks bool
+	// Request, if set, is the request that the view answers. It is not sent. A Commit or Prewrite
+	// whose Span is Keys selects only its own keys of a large intent.
+	Request *Request
 }
 
 // GetSpan returns the smallest range with e.Keys and e.BatchKeys.
@@ -73,7 +76,7 @@ func NewExtent(keys keyrange.Range) Extent {
 // statuses of its own intents. It has Links unless it owns all keys of its Extent.
 type PartialView struct {
 	Contents
-	// IntentKeys is a range in which no omitted intent writes.
+	// IntentKeys is a range without omitted writes. A large intent may lack its writes and locks outside the Extent.
 	IntentKeys keyrange.Range
 	// Attempt is that of the Extent.
 	Attempt Attempt
@@ -134,10 +137,13 @@ func (s *Slice) MakePartialView(extent *Extent) *PartialView {
 	}
 	span := extent.GetSpan()
 	for index := range h.Intents {
-		if in := &h.Intents[index]; in.ID == extent.Attempt.ID || in.touchesRange(span, extent.HasReadLocks || span == keyrange.Range{}) {
-			part.Intents = append(part.Intents, *in)
-		} else {
+		switch in := &h.Intents[index]; {
+		case !extent.selectsIntent(in, span):
 			part.omitIntent(in, span)
+		case in.isLarge():
+			part.Intents = append(part.Intents, part.trimIntent(*in, extent.getSelectedKeys()))
+		default:
+			part.Intents = append(part.Intents, *in)
 		}
 	}
 	switch {
@@ -157,10 +163,17 @@ func (s *Slice) MakePartialView(extent *Extent) *PartialView {
 	return &part
 }
 
+// selectsIntent reports whether a partial view for e, which has span, has in.
+func (e *Extent) selectsIntent(in *Intent, span keyrange.Range) bool {
+	return in.ID == e.Attempt.ID || in.touchesRange(span, e.HasReadLocks || span == keyrange.Range{})
+}
+
+func (w *TentativeWrite) touchesRange(keys keyrange.Range) bool {
+	return w.overlapsRange(keys, 0) || w.IsAppend && keys.OverlapsRange(keyrange.ForPrefix(w.getRoutingKey()))
+}
+
 func (in *Intent) touchesRange(keys keyrange.Range, countsReadLocks bool) bool {
-	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool {
-		return w.overlapsRange(keys, 0) || w.IsAppend && keys.OverlapsRange(keyrange.ForPrefix(w.getRoutingKey()))
-	}) ||
+	return slices.ContainsFunc(in.Writes, func(w TentativeWrite) bool { return w.touchesRange(keys) }) ||
 		slices.ContainsFunc(in.Locks, func(lock Lock) bool {
 			return (countsReadLocks || lock.IsExclusive || lock.IsAdvisory) && lock.Keys.OverlapsRange(keys)
 		})
@@ -169,15 +182,20 @@ func (in *Intent) touchesRange(keys keyrange.Range, countsReadLocks bool) bool {
 // omitIntent shrinks IntentKeys, which contains keys, to exclude the writes of in.
 func (v *PartialView) omitIntent(in *Intent, keys keyrange.Range) {
 	for index := range in.Writes {
-		switch write := &in.Writes[index]; {
-		case write.getRoutingKey() > keys.Start:
-			v.IntentKeys = v.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
-		case write.End != "":
-			v.IntentKeys.Start = max(v.IntentKeys.Start, write.End)
-		case write.IsAppend:
-			v.IntentKeys.Start = max(v.IntentKeys.Start, getAppendRange(write.Key, 0).End)
-		case write.Key >= v.IntentKeys.Start:
-			v.IntentKeys.Start = keyrange.ForKey(write.Key).End
-		}
+		v.omitWrite(&in.Writes[index], keys)
+	}
+}
+
+// omitWrite is omitIntent for one write that does not touch keys.
+func (v *PartialView) omitWrite(write *TentativeWrite, keys keyrange.Range) {
+	switch {
+	case write.getRoutingKey() > keys.Start:
+		v.IntentKeys = v.IntentKeys.IntersectRange(keyrange.Range{End: write.getRoutingKey()})
+	case write.End != "":
+		v.IntentKeys.Start = max(v.IntentKeys.Start, write.End)
+	case write.IsAppend:
+		v.IntentKeys.Start = max(v.IntentKeys.Start, getAppendRange(write.Key, 0).End)
+	case write.Key >= v.IntentKeys.Start:
+		v.IntentKeys.Start = keyrange.ForKey(write.Key).End
 	}
 }

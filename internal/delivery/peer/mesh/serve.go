@@ -62,6 +62,8 @@ func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encode
 	switch {
 	case err != nil:
 	case request.kind == kindCall:
+		ctx, releaseReply := m.Overload.TrackReply(ctx)
+		defer releaseReply()
 		if reply = m.serveCall(ctx, request); reply.isUnhandled {
 			return nil
 		}
