@@ -28,6 +28,8 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/nuvola-fleet/ledger/internal/base/storehint"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -40,6 +42,7 @@ type Store struct {
 	syncDirectory func(path string) error
 	renameFile    func(oldPath, newPath string) error
 	cleanupOnce   sync.Once
+	putSlots      *semaphore.Weighted
 }
 
 var _ objectstore.Store = (*Store)(nil)
@@ -57,7 +60,7 @@ func OpenStore(directory string) (*Store, error) {
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("open file store: %w", err)
 	}
-	return &Store{root: root, syncDirectory: syncDirectory, renameFile: os.Rename}, nil
+	return &Store{root: root, syncDirectory: syncDirectory, renameFile: os.Rename, putSlots: semaphore.NewWeighted(maxActivePutCount)}, nil
 }
 
 // GetObject implements objectstore.Store.

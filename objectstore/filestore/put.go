@@ -23,6 +23,8 @@ const (
 	// a dead process. If its writer is only paused, it writes the file again.
 	maxTemporaryFileAge = time.Hour
 	lockPollInterval    = time.Millisecond
+	// A PUT in a system call takes a thread, and the runtime ends a process that has 10,000.
+	maxActivePutCount = 128
 	// The umask restricts both modes.
 	fileMode      = 0o666
 	directoryMode = 0o777
@@ -36,6 +38,10 @@ func (s *Store) PutObject(ctx context.Context, name string, body []byte, expecte
 	if err != nil {
 		return objectstore.NoETag, err
 	}
+	if err := s.putSlots.Acquire(ctx, 1); err != nil {
+		return objectstore.NoETag, translateError("PUT", path, err)
+	}
+	defer s.putSlots.Release(1)
 	for err = errTemporaryFileRemoved; errors.Is(err, errTemporaryFileRemoved); {
 		if err = ctx.Err(); err == nil {
 			err = s.writeObject(ctx, name, path, body, expectedETag)
