@@ -20,7 +20,7 @@ and they did not. With 850 callers that read 500 KB each from one owner, its sam
 Its peak was 224 to 343 MiB before, and 271 MiB in one run after. The new budget only bounds the worst case. That overloaded owner refused 8 to 63 calls of another tenant in every variant, on a busy machine.
 
 **Test.** `TestReadOfOneKeyDoesNotReceiveLargeIntent`, `TestRangeReadsBesideLargeIntentShareGets`, `TestWritersDoNotReceiveLargeIntent` and `TestOwnerBoundsBytesOfLargeReplies`.
-With real processes, no call failed after the fix, and the largest member had 185 MiB.
+With real processes, no call failed in two runs after the fix, and the largest member had 185 and 225 MiB.
 
 **Cost.** While a large intent lasts, each of a closure's first 16 keys in it takes a round trip, and each instance that reads a range over it downloads the head.
 A caller of the previous release takes that round trip for every key, and its downloads count against the budget for reads without an owner.
