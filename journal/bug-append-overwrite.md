@@ -25,3 +25,6 @@ transactions' events, which `TestPendingAppendIsPushedPastFlushedAppend` showed.
 `EraseKey`, and then a new value with `EraseHistory`, were expected to repair a damaged key. Both leave stubs with the wrong timestamps, so the runbook erases the key as a range.
 
 **Cost.** A write of a key that is still a tentative append looks up its status first. The Resolve of an append reads nodes if later commits beside its key have been flushed.
+
+An independent model-run test of that fix found that a read of one key still preferred the intent to an earlier release's later version, so an increment lost that write.
+Such a read now takes the newest version of the key's history. `TestReadPrefersLaterVersionToIntentOfAppend` failed before.

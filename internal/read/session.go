@@ -429,6 +429,15 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 		return tree.Entry{}, err
 	}
 	entry, err := s.reader.findVisibleVersion(ctx, p.view, key, committed, s.snapshot)
+	if err == nil && len(committed) > 0 && mayBeSupersededAppend(p.view, &entry) {
+		err = s.visitHistory(ctx, p, HistoryScan{Key: key, Reverse: true}, func(version tree.Entry) bool {
+			isVisible := s.snapshot == nil || s.snapshot.includesVersion(&version)
+			if isVisible {
+				entry = version
+			}
+			return !isVisible
+		})
+	}
 	if err == nil {
 		err = s.checkKeyFloor(p, keys, &entry)
 	}
@@ -439,6 +448,13 @@ func (s *Session) readKey(ctx context.Context, p *pin, key string) (tree.Entry, 
 		s.recordReadFrom(p, keys, getValidFrom(&entry))
 	}
 	return entry, err
+}
+
+// mayBeSupersededAppend reports whether view may have a later version than entry, which is from an intent.
+// An earlier release writes an appended key without resolving that intent first.
+func mayBeSupersededAppend(view *partition.View, entry *tree.Entry) bool {
+	_, timestamp, isAppend := head.ParseAppendKey(entry.Key)
+	return isAppend && timestamp == entry.Timestamp && timestamp < view.MaxCommitTimestamp
 }
 
 // findVisibleVersion returns the newest version of key in snapshot, among view's and committed.

@@ -83,3 +83,22 @@ func TestOperatorRepairsAppendThatReplacedLaterVersion(t *testing.T) {
 		}
 	}
 }
+
+func TestReadPrefersLaterVersionToIntentOfAppend(t *testing.T) {
+	for _, values := range [][]string{{"2"}, {absent}, {absent, "3"}} {
+		for _, isFlushed := range []bool{false, true} {
+			t.Run(fmt.Sprintf("values=%v isFlushed=%v", values, isFlushed), func(t *testing.T) {
+				runScenario(t, threePartitions, func(c *cluster) {
+					key, status := c.overwriteTentativeAppend(values...)
+					if isFlushed {
+						c.flushHead("c")
+					}
+					c.requireValues(key + "=" + values[len(values)-1])
+					value, err := formatValue(c.operator.GetValue(c.t.Context(), key, ledger.AsOf(ledger.Timestamp(status.Timestamp))))
+					requireNoError(c.t, err)
+					requireEqual(c.t, "value after the append", value, "1")
+				})
+			})
+		}
+	}
+}
