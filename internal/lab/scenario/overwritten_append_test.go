@@ -94,7 +94,7 @@ func TestReadPrefersLaterVersionToIntentOfAppend(t *testing.T) {
 						c.flushHead("c")
 					}
 					c.requireValues(key + "=" + values[len(values)-1])
-					value, err := formatValue(c.operator.GetValue(c.t.Context(), key, ledger.AsOf(ledger.Timestamp(status.Timestamp))))
+					value, err := formatValue(c.openInstance().GetValue(c.t.Context(), key, ledger.AsOf(ledger.Timestamp(status.Timestamp))))
 					requireNoError(c.t, err)
 					requireEqual(c.t, "value after the append", value, "1")
 				})
