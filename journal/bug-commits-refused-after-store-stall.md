@@ -14,3 +14,13 @@ Dropping all of them was rejected: an instance that sends one request at a time 
 
 **Cost.** If the store becomes more than four times slower at once, an instance loses one round of samples. A store that answers slowly for a while,
 without a silence, still raises the estimate of a quiet instance for up to 10 s longer.
+
+## A second cause
+
+Repeated model-run executions of the test failed 3 of 32 times, always 2.05 s after the stall of 15 s. The error named a store latency above 2 s,
+which was a wrong lead: a trace showed a median of 50 ms.
+
+The owner's queue held 16 expired requests until its delayed PUT returned, so it refused a commit about 50 ms after the stall. The caller's throttle then sent no commit
+with under 2 s left. With timeouts of 1 s that is every commit, so no reply could show the recovery, and the state lasted until it expired after 2 s.
+The throttle now forgets a unit after 1 s without a call, like every other sign of overload. `TestThrottleAcceptsShortTimeoutsOnceRefusalHasExpired` fails without that,
+and the unchanged scenario passed 163 of 163 runs. The cost is that such a caller sends commits to a refusing owner every second instead of every two.

@@ -56,7 +56,16 @@ func (t *Throttle) IsTooLate(target ThrottleTarget, deadline time.Time) bool {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return !t.targets[target].isExpired() || !t.targets[ThrottleTarget{target.Unit, PriorityNewCommit}].isExpired()
+	return t.isRefusingLocked(target) || t.isRefusingLocked(ThrottleTarget{target.Unit, PriorityNewCommit})
+}
+
+// isRefusingLocked forgets target once no call has been sent for signalMemory. While
+// IsTooLate refuses every call, no reply can show that the unit has recovered.
+func (t *Throttle) isRefusingLocked(target ThrottleTarget) bool {
+	if time.Since(t.targets[target].sentAt) > signalMemory {
+		delete(t.targets, target)
+	}
+	return !t.targets[target].isExpired()
 }
 
 // RecordReply counts a call that was served or refused. Maintenance and commits in doubt are never throttled.
