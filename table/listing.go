@@ -187,6 +187,9 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 				return err
 			}
 			versions, err := r.loadVersions(ctx, e, listed.Snapshot, listed.Entries)
+			if cursor == "" && r.options.AsOf == nil && errors.Is(err, ledger.ErrHistoryUnavailable) {
+				return read.ErrErasedDuringRead
+			}
 			if err != nil {
 				return err
 			}

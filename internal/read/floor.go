@@ -31,10 +31,13 @@ func (s *Session) checkHistoryFloor(p *pin, keys keyrange.Range, filter head.Flo
 	return checkTimestampIsAvailable(p, keys, filter, s.snapshot.StableTimestamp)
 }
 
+// errBelowFloor is the ErrHistoryUnavailable that a read at a later timestamp avoids.
+var errBelowFloor = fmt.Errorf("%w", failure.ErrHistoryUnavailable)
+
 func checkTimestampIsAvailable(p *pin, keys keyrange.Range, filter head.FloorFilter, timestamp uint64) error {
 	if floor := p.view.HistoryFloors.GetMinTimestamp(keys, filter); timestamp < floor {
 		return fmt.Errorf("%w: timestamp %d is below %d (%s), where the history of the keys starts",
-			failure.ErrHistoryUnavailable, timestamp, floor, time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339Nano))
+			errBelowFloor, timestamp, floor, time.UnixMicro(int64(floor)).UTC().Format(time.RFC3339Nano))
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -12,6 +13,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 )
+
+// ErrErasedDuringRead is the ErrRetryable of a read of the present that an erasure has overtaken.
+var ErrErasedDuringRead = fmt.Errorf("%w: a value was replaced and erased during the read", failure.ErrRetryable)
 
 // Page is one page of a snapshot. Cursor is empty on the last page.
 type Page struct {
@@ -45,6 +49,9 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 		return Page{}, err
 	}
 	entries, err := options.getPage(ctx, s, scan)
+	if options.AsOf == nil && (errors.Is(err, ErrVersionErased) || errors.Is(err, errBelowFloor)) {
+		err = ErrErasedDuringRead
+	}
 	if err != nil || len(entries) <= pageSize {
 		return Page{Entries: entries, Snapshot: s.snapshot}, err
 	}
