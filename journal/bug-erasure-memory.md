@@ -18,7 +18,7 @@ at once, and each step of those holds up to 128 leaves of both trees.
 Each is one run on a bulk-loaded file store, from `GODEBUG=gctrace=1`. I expected a gain at a million members, and there is none.
 The limit matters only for indexes with many partitions, which I did not measure.
 
-**What remains.** For records without manifests, as the first release wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
-Only the timeout of that step limits those.
+**Records of the first release.** For records without manifests, as the first release wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
+The [fix for restores](bug-restore-parent-memory.md) limits those to 64 MiB for each index (`TestEntryScanFindsEveryEntryInBoundedMemory`).
 
 **Cost.** An erasure that fills the steps of more than 16 heads takes proportionally longer.
