@@ -14,6 +14,7 @@ import (
 // still upload a copy that no read returns. Scheduled sweeps and a full admin.CollectGarbage remove that.
 //
 // It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
+// It returns ErrConcurrentWrite if it cannot tell whether a value is one of those.
 //
 // It blocks no other call and takes a few seconds. ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.

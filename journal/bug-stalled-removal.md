@@ -12,7 +12,7 @@ any `EraseHistory`, took a new timestamp for its purge, and destroyed the histor
 Each transaction reads a pending key among those that it deletes, so its commit proves that nobody has finished that work. The purge ends at the last
 deletion of a pending key, whoever committed it. Nothing new is stored, so the repetition may also be another kind of removal, or run in an earlier release.
 
-Three cases are ambiguous, and get `ErrRetryable`:
+Three cases are ambiguous, and get `ErrConcurrentWrite`:
 
 | Case | Why |
 | --- | --- |
@@ -20,8 +20,8 @@ Three cases are ambiguous, and get `ErrRetryable`:
 | Retention has trimmed the versions after the start | The deletion, if any, is not visible any more |
 | The first read took over 500 ms, and the only values are later than the call by the instance's clock | They may follow a repetition, or precede the call on a clock that is ahead |
 
-**What no fix can cover.** A process that stalls before it calls the library cannot be told from one that was started later. Neither can a call
-whose first read stalls while its own clock is ahead of the later commit.
+**What no fix can cover.** An application that stalls before it calls the library cannot be told from one that was started later.
+A [second fix](bug-command-stalls-in-open.md) covers the command line, and [two cases](bug-ambiguous-removal-start.md) remain open.
 
 **Rejected designs.**
 

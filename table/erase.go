@@ -100,19 +100,25 @@ func (c *UntypedCollection) requireLog() error {
 
 // DeleteParent deletes the records, index entries, events and counters of parent. Their histories stay, and so
 // do its idempotency records. It may take several transactions, each of which leaves the indexes exact. A value that is
-// written after this call or its repetition has deleted that key stays. After any error, or a crash, call it again on any instance.
+// written after this call or its repetition has deleted that key stays. After a crash, or any error
+// but ledger.ErrConcurrentWrite, call it again on any instance.
 func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {
 		return err
 	}
 	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error {
-		startTimestamp := r.deletion.GetTimestamp()
-		if err := r.deleteRecords(ctx, r.parent.getIdempotencyKeys()); err != nil || r.isClaimRevoked.Load() {
-			return err
-		}
-		return r.revokeClaim(ctx, startTimestamp) // An import may not have written its first record yet.
+		return r.deleteRange(ctx, r.parent.getIdempotencyKeys())
 	})
+}
+
+// deleteRange is deleteRecords that supersedes the imports and restores of r.parent even if that has no record.
+func (r *recordRange) deleteRange(ctx context.Context, excluded ...keyrange.Range) error {
+	startTimestamp := r.deletion.GetTimestamp()
+	if err := r.deleteRecords(ctx, excluded...); err != nil || r.parent == nil || r.isClaimRevoked.Load() {
+		return err
+	}
+	return r.revokeClaim(ctx, startTimestamp)
 }
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as
@@ -127,7 +133,7 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 
 func (r *recordRange) eraseRange(ctx context.Context) error {
 	return r.runRemoval(ctx, engine.OperationErase, func(ctx context.Context) error {
-		if err := r.deleteRecords(ctx); err != nil {
+		if err := r.deleteRange(ctx); err != nil {
 			return err
 		}
 		if err := r.eraseCheckpoints(ctx); err != nil {

@@ -5,13 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -90,15 +88,14 @@ func (r *recordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
 	return nil
 }
 
-// runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. No store request of the call may precede it.
+// runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. It has the precondition of RecordStart.
 func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) error) error {
-	calledAt, callTimestamp, maxDuration := time.Now(), r.engine.GetRunner().GetTimestamp(), r.engine.GetReader().Store.GetDelay(policy.RemovalStartTimeout)
+	start := r.RecordStart(ctx)
 	claim, err := r.newParentClaim(ctx)
 	if err != nil {
 		return err
 	}
-	// A first read that has stalled may already show the repetition. Only the clock can tell.
-	if time.Since(calledAt) > maxDuration && claim.initialTimestamp > callTimestamp {
+	if claim.initialTimestamp > start.LimitTimestamp(ctx, claim.initialTimestamp) {
 		return errSuperseded
 	}
 	if err = run(claim); errors.Is(err, errOutdatedCheck) {

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
@@ -112,7 +113,8 @@ func (r *recordRange) eraseCheckpoints(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return r.EraseKeys(ctx, slices.Compact(keys)...)
+	// These checkpoints may be later than the start time in ctx.
+	return r.EraseKeys(removal.WithStartTime(ctx, time.Now()), slices.Compact(keys)...)
 }
 
 // erasureKey is read by each transaction of a restore, which so cannot commit a value that it has read before the end of its erasure.

@@ -2,14 +2,17 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -19,7 +22,7 @@ holds the values, and cannot be undone. Other instances keep running. If it is i
 // erasure is what one command destroys.
 type erasure struct {
 	describe func() (string, error)
-	erase    func() error
+	erase    func(context.Context) error
 }
 
 func addConfirmationFlag(command *cobra.Command) {
@@ -31,6 +34,7 @@ func addKeepCurrentFlag(command *cobra.Command, keepsCurrent *bool) {
 }
 
 // requireConfirmation prints the result of describe and asks, unless --yes is given. participle names the action in the error.
+// It replaces the context of command with one whose start time is later by the wait for the answer.
 func requireConfirmation(command *cobra.Command, participle string, describe func() (string, error)) error {
 	if isConfirmed, _ := command.Flags().GetBool("yes"); isConfirmed {
 		return nil
@@ -40,10 +44,12 @@ func requireConfirmation(command *cobra.Command, participle string, describe fun
 		return err
 	}
 	command.PrintErrf("%s Type \"yes\" to continue: ", description)
+	askedAt := time.Now()
 	answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // Any other answer, or none, declines.
 	if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
 		return fmt.Errorf("nothing was %s; answer yes, or pass --yes", participle)
 	}
+	command.SetContext(removal.WithStartTime(command.Context(), removal.GetStartTime(command.Context()).Add(time.Since(askedAt))))
 	return nil
 }
 
@@ -55,7 +61,7 @@ func (e erasure) confirmAndErase(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if err := e.erase(); errors.Is(err, ledger.ErrVersionedBucket) {
+	if err := e.erase(command.Context()); errors.Is(err, ledger.ErrVersionedBucket) {
 		return err
 	} else if err != nil {
 		return fmt.Errorf("the erasure is incomplete: %w", err)
@@ -133,13 +139,15 @@ func newEraseCommand() *cobra.Command {
 				if idempotencyKey != "" {
 					return erasure{func() (string, error) {
 						return "the result of the call with idempotency key " + formatBytes(idempotencyKey) + ", which commits again if it is repeated", nil
-					}, func() error { return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey(idempotencyKey)) }}.confirmAndErase(command)
+					}, func(ctx context.Context) error {
+						return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey(idempotencyKey))
+					}}.confirmAndErase(command)
 				}
 				if len(operands) == 0 {
 					return erasure{func() (string, error) {
 						count, err := countMatches(db.ScanEntries(ctx, ledger.Query{Prefix: keys.Prefix, Start: keys.Start, End: keys.End}), entryExists)
 						return formatCount(count, "current value") + ", and all earlier values and idempotency records in the range", err
-					}, func() error { return db.EraseRange(ctx, keys) }}.confirmAndErase(command)
+					}, func(ctx context.Context) error { return db.EraseRange(ctx, keys) }}.confirmAndErase(command)
 				}
 				key, erase := operands[0], db.EraseKey
 				if keepsCurrent {
@@ -148,7 +156,7 @@ func newEraseCommand() *cobra.Command {
 				return erasure{func() (string, error) {
 					values, err := describeValues(db.ScanHistory(ctx, key, ledger.HistoryQuery{}), entryExists, keepsCurrent)
 					return values + " of " + formatBytes(key), err
-				}, func() error { return erase(ctx, key) }}.confirmAndErase(command)
+				}, func(ctx context.Context) error { return erase(ctx, key) }}.confirmAndErase(command)
 			}, ledger.WithoutCreate())
 		},
 	}
@@ -187,7 +195,7 @@ func newTableEraseCommand() *cobra.Command {
 		return erasure{func() (string, error) {
 			values, err := describeValues(collection.ScanHistory(ctx, db, key, ledger.HistoryQuery{}), recordExists, keepsCurrent)
 			return fmt.Sprintf("%s of %s in %s, with their index entries", values, formatKey(key), collection.Info.Name), err
-		}, func() error { return erase(ctx, db, key) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error { return erase(ctx, db, key) }}.confirmAndErase(command)
 	})
 	command.Flag("json").Hidden = true
 	command.Flags().StringArrayVar(&positions, "position", nil, "erase only the event with this `POSITION`, which scan --json prints; repeatable")
@@ -208,7 +216,7 @@ func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollec
 	if len(selected) > 0 {
 		return erasure{func() (string, error) {
 			return formatCount(len(selected), "event") + " of " + log.Info.Name, nil
-		}, func() error { return log.EraseEvents(ctx, db, selected...) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error { return log.EraseEvents(ctx, db, selected...) }}.confirmAndErase(command)
 	}
 	stream, err := parseKey(elements, log.Info.KeyTypes)
 	if err != nil {
@@ -217,5 +225,5 @@ func eraseEvents(command *cobra.Command, db *ledger.DB, log *table.UntypedCollec
 	return erasure{func() (string, error) {
 		count, err := countMatches(log.ScanRecords(ctx, db, table.Query{Prefix: stream}), recordExists)
 		return fmt.Sprintf("the stream %s of %s, which has %s", formatKey(stream), log.Info.Name, formatCount(count, "event")), err
-	}, func() error { return log.EraseStream(ctx, db, stream) }}.confirmAndErase(command)
+	}, func(ctx context.Context) error { return log.EraseStream(ctx, db, stream) }}.confirmAndErase(command)
 }

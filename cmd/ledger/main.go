@@ -12,8 +12,11 @@ import (
 	"os/signal"
 	"runtime/debug"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
+
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 )
 
 func main() {
@@ -68,9 +71,13 @@ func newRootCommand() *cobra.Command {
 
 // executeCommand runs root, prints its error and returns the exit status.
 func executeCommand(ctx context.Context, root *cobra.Command) int {
-	hasStarted := false
+	hasStarted, startedAt := false, time.Now()
 	root.InitDefaultCompletionCmd()
-	instrumentCommands(root, func() { hasStarted = true })
+	instrumentCommands(root, func(command *cobra.Command) {
+		if hasStarted = true; command.GroupID == dataGroupID { // Others, such as audit, make many independent calls.
+			command.SetContext(removal.WithStartTime(command.Context(), startedAt))
+		}
+	})
 
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {

@@ -79,7 +79,7 @@ func newTableEraseParentCommand() *cobra.Command {
 		return erasure{func() (string, error) {
 			counts, err := parent.describeRecords(command.Context())
 			return fmt.Sprintf("everything of %v, with all history, including %s", parent, counts), err
-		}, func() error { return parent.group.EraseParent(command.Context(), parent.db, parent.key) }}.confirmAndErase(command)
+		}, func(ctx context.Context) error { return parent.group.EraseParent(ctx, parent.db, parent.key) }}.confirmAndErase(command)
 	})
 	addConfirmationFlag(command)
 	return command

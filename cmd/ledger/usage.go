@@ -32,7 +32,7 @@ func isUsageError(err error) bool {
 
 // instrumentCommands makes command and its descendants call onStart before
 // their RunE, and makes each command group reject an unknown subcommand.
-func instrumentCommands(command *cobra.Command, onStart func()) {
+func instrumentCommands(command *cobra.Command, onStart func(*cobra.Command)) {
 	if !command.Runnable() && command.HasSubCommands() {
 		command.Args = cobra.ArbitraryArgs
 		command.SuggestionsMinimumDistance = 2
@@ -40,7 +40,7 @@ func instrumentCommands(command *cobra.Command, onStart func()) {
 	}
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
-			onStart()
+			onStart(command)
 			return run(command, arguments)
 		}
 	}

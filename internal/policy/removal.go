@@ -4,8 +4,9 @@ import "time"
 
 // Erasure and retention.
 const (
-	// A removal whose first read of its heads takes longer than RemovalStartTimeout takes the time of its call as its start.
-	RemovalStartTimeout = Timeout(500 * time.Millisecond)
+	// A removal whose first read of its heads ends later than RemovalStartTimeout after its call takes the time of that as its start.
+	// It does not scale with the round trip, because a stall raises that measurement and does not slow a repetition elsewhere.
+	RemovalStartTimeout = 500 * time.Millisecond
 
 	PurgePollInterval = 50 * time.Millisecond
 	// After PurgeTakeoverDelay without a step, a waiter writes the head, which takes over an expired claim.

@@ -103,6 +103,14 @@ func (c *Client) WaitForStoreTime(ctx context.Context, timestamp uint64) error {
 	return background.SleepFor(ctx, lead+lead/clockDriftDivisor)
 }
 
+// PrepareComparison narrows the bounds of the store's time if they contain instant. A wall
+// clock that is ahead by less than their width could otherwise put instant in the past.
+func (c *Client) PrepareComparison(ctx context.Context, names Names, instant time.Time) {
+	if reading := c.readClocks(); instant.After(reading.bounds.Earliest) && instant.Before(reading.bounds.Latest) {
+		c.narrowTimeBounds(ctx, names)
+	}
+}
+
 func (c *Client) needsNarrowing(reading clockReading) bool {
 	return reading.followsStoreClock() && reading.getWidth() > 2*c.GetRoundTrip()
 }

@@ -3,11 +3,9 @@ package removal
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -17,12 +15,9 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 )
-
-var errConcurrentWrite = fmt.Errorf("%w: the keys were written after the removal began, and another call would remove those values too", failure.ErrRetryable)
 
 // Deletion is the transactions with which one call deletes keys. It is safe for concurrent use.
 //
@@ -40,10 +35,9 @@ type Deletion struct {
 	finishedKeys keyrange.Set
 }
 
-// BeginDeletion fixes the start of a call that removes keys. No other store request of that call may precede it.
+// BeginDeletion fixes the start of a call that removes keys. It has the precondition of RecordStart.
 func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set) (*Deletion, error) {
-	d, calledAt, callTimestamp := &Deletion{remover: r}, time.Now(), r.engine.GetRunner().GetTimestamp()
-	maxDuration := r.partitions.Store.GetDelay(policy.RemovalStartTimeout)
+	d, start := &Deletion{remover: r}, r.RecordStart(ctx)
 	err := r.runStep(ctx, func(ctx context.Context) error {
 		return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 			timestamp, err := r.engine.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
@@ -54,14 +48,11 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set) (*Deletio
 	if err != nil {
 		return nil, err
 	}
-	d.startTimestamp, d.observedTimestamp = d.GetTimestamp(), d.GetTimestamp()
-	if time.Since(calledAt) > maxDuration {
-		d.startTimestamp = min(d.startTimestamp, callTimestamp)
-	}
+	d.startTimestamp, d.observedTimestamp = start.LimitTimestamp(ctx, d.GetTimestamp()), d.GetTimestamp()
 	return d, r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) })
 }
 
-// CheckRetainedKeys is for the keys that the call does not delete. It returns ErrRetryable if one of their
+// CheckRetainedKeys is for the keys that the call does not delete. It returns ErrConcurrentWrite if one of their
 // values may either precede the call or follow its repetition.
 func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) error {
 	if d.startTimestamp == d.observedTimestamp {
@@ -70,7 +61,7 @@ func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) err
 	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (refusal error) {
 		_, _, err := d.remover.getRemnantReader().ScanVersionsAfter(read.WithoutValues(ctx), keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
 			if !version.IsTombstone() && version.Timestamp > d.startTimestamp {
-				refusal = errConcurrentWrite
+				refusal = failure.ErrConcurrentWrite
 			}
 			return refusal == nil
 		})
@@ -183,7 +174,7 @@ func (d *Deletion) findPendingKey(ctx context.Context, keys keyrange.Set) (keyra
 	case search.pendingKey != "":
 		return keyrange.Set{keyrange.ForKey(strings.Clone(search.pendingKey))}, nil
 	case search.hasAmbiguousValue():
-		return nil, errConcurrentWrite
+		return nil, failure.ErrConcurrentWrite
 	}
 	d.endTimestamp.RaiseValue(search.maxDeletionTimestamp)
 	return nil, d.CheckRetainedKeys(ctx, keys)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/delivery/outbox"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -180,8 +181,14 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 		return err
 	}
 	purges := slices.Concat(stages...)
-	// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
-	if err := r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests); err != nil {
+	err := r.partitions.VisitHeads(ctx, getAllRanges(purges), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+		if view.IsReadOnly() {
+			return nil, failure.ErrReadOnly
+		}
+		// No earlier Prewrite can apply after ForgetRequests, so settleCommits finds all their intents.
+		return r.resolver.ForgetRequests(ctx, view, part)
+	})
+	if err != nil {
 		return err
 	}
 	if err := r.settleCommits(ctx, purges); err != nil {

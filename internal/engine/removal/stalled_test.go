@@ -127,7 +127,7 @@ func stallAtEachRequest(t *testing.T, call removalCall, duration time.Duration, 
 			d.putKeyAndMember("latest")
 			time.Sleep(duration)
 			// Only a call that has not read its heads yet cannot tell that the values are later.
-			if err := resume(); err != nil && (!errors.Is(err, ledger.ErrRetryable) || replyCount > 1) {
+			if err := resume(); err != nil && (!errors.Is(err, ledger.ErrConcurrentWrite) || replyCount > 1) {
 				t.Fatalf("replyCount=%d: err=%v, expected nil", replyCount, err)
 			}
 			d.requireLastVersions("latest", "later")
@@ -177,7 +177,7 @@ func TestErasureRefusesRangeWhoseValuesHaveMoved(t *testing.T) {
 				tx.PutValue("user/ada/contact", []byte("secret@test"))
 			})
 		})
-		d.requireError(keyRemovals["EraseRange"](t.Context(), eraser), ledger.ErrRetryable)
+		d.requireError(keyRemovals["EraseRange"](t.Context(), eraser), ledger.ErrConcurrentWrite)
 		d.requireError(keyRemovals["EraseRange"](t.Context(), eraser), nil)
 		d.requireSecretCount(0)
 	})
@@ -190,7 +190,7 @@ func TestErasureRefusesKeyWhoseHistoryIsTrimmedDuringIt(t *testing.T) {
 			d.putValue(stalledKey, "secret@test")
 			time.Sleep(5 * time.Second)
 			d.applyRetention("user/", ledger.Retention{HistoryAge: time.Second})
-		}).EraseKey(t.Context(), stalledKey), ledger.ErrRetryable)
+		}).EraseKey(t.Context(), stalledKey), ledger.ErrConcurrentWrite)
 	})
 }
 

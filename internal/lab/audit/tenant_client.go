@@ -102,7 +102,7 @@ func callTenantMethod(ctx context.Context, db *ledger.DB, request *Request, resp
 	default:
 		err = tenants.DeleteParent(ctx, db, tenant)
 	}
-	if errors.Is(err, table.ErrParentChanged) {
+	if errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite) {
 		return errors.Join(err, ledger.ErrRetryable) // A round repeats only the call that is meant to take effect.
 	}
 	return err

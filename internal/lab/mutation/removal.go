@@ -146,7 +146,7 @@ var removalMutations = []Mutation{
 		{"internal/delivery/outbox/scrub.go", `stored.owner == earlier.owner && posted.serial <= earlier.lastSerial`, `false`},
 	}},
 	{"erasure-keeps-statuses", scenarios, "TestErasureRemovesKeyFromStatusOfIdleHead", []Edit{
-		{"internal/engine/removal/erase.go", `r.partitions.VisitHeads(ctx, getAllRanges(purges), r.resolver.ForgetRequests)`, `ctx.Err()`},
+		{"internal/engine/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
 		{"table/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},

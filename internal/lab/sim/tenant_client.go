@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -47,6 +48,8 @@ type tenantClient struct {
 	values       map[int][]string
 	erasedValues []string
 	hasFailed    bool
+	// unfinishedCallCount counts the calls that are running, or have failed and may have left a request in flight.
+	unfinishedCallCount atomic.Int64
 	// resumeCall is set while a call is stalled.
 	resumeCall func()
 }
@@ -130,11 +133,17 @@ func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.D
 	}
 	_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
 	c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
+	mayBeRefused := c.unfinishedCallCount.Add(1) > 1 || c.faults.maxClockOffset > 0 || c.storeClockOffset != 0
 	if err = call(p.lifetime, p.db); err == nil {
+		c.unfinishedCallCount.Add(-1)
 		c.countEvent(name)
 	}
 	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
-	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || errors.Is(err, table.ErrParentChanged), err
+	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || mayBeRefused && isSuperseded(err), err
+}
+
+func isSuperseded(err error) bool {
+	return errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite)
 }
 
 func (c *tenantClient) drawSecret(number int) string {

@@ -43,7 +43,7 @@ func (c *tenantClient) startStalledCall(name string, call func(context.Context, 
 		mayRepeat, err := c.tryCall(name, func(ctx context.Context, db *ledger.DB) error {
 			return call(context.WithValue(ctx, callStallKey{}, stall), db)
 		})
-		if err != nil && !mayRepeat && !errors.As(err, new(*table.UniquenessError)) {
+		if err != nil && !mayRepeat && !isSuperseded(err) && !errors.As(err, new(*table.UniquenessError)) {
 			c.addViolation("stalled %s: %v", name, err)
 		}
 	}()

@@ -1,0 +1,173 @@
+package removal_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// startWithClockAhead starts call on an instance that is cut off from the store, and whose clock is ahead by offset.
+func (d *database) startWithClockAhead(offset time.Duration, call func(*ledger.DB) error) (resume func() error) {
+	stalled, result := d.openInstance(), make(chan error, 1)
+	stalled.SetClockOffset(offset)
+	stalled.DisconnectStore()
+	go func() { result <- call(stalled.DB) }()
+	time.Sleep(time.Second)
+	return func() error {
+		stalled.ReconnectStore()
+		return <-result
+	}
+}
+
+// stallCallsWithClockAhead calls reportLoss for each kind of call that destroys a commit after its repetition.
+func (d *database) stallCallsWithClockAhead(offset time.Duration, reportLoss func(format string, arguments ...any)) {
+	ctx, target := d.t.Context(), d.putMember(stalledMember, member{Email: "target"})
+	export := d.exportParent("acme", table.ExportOptions{})
+	for _, test := range []struct {
+		name    string
+		refusal error
+		call    func(*ledger.DB) error
+	}{
+		{"RestoreParent", table.ErrParentChanged, func(db *ledger.DB) error {
+			_, err := orgs.RestoreParent(ctx, db, "acme", target.Timestamp, table.RestoreOptions{})
+			return err
+		}},
+		{"ImportParent", table.ErrParentChanged, func(db *ledger.DB) error {
+			_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+			return err
+		}},
+		{"DeleteParent", ledger.ErrConcurrentWrite, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") }},
+	} {
+		d.putMember(stalledMember, member{Email: "earlier"})
+		resume := d.startWithClockAhead(offset, test.call)
+		d.requireError(test.call(d.db), nil)
+		d.putMember(stalledMember, member{Email: "later"})
+		callErr := resume()
+		record, err := members.LoadRecord(ctx, d.db, stalledMember)
+		if !errors.Is(err, ledger.ErrNotFound) {
+			d.requireError(err, nil)
+		}
+		if record.Value.Email == "later" {
+			d.requireError(callErr, test.refusal)
+		} else {
+			reportLoss("%s: email=%q err=%v, expected the later commit", test.name, record.Value.Email, callErr)
+		}
+		offset *= 2 // The heads may have taken the time of that instance.
+	}
+}
+
+func TestStalledFirstReadOnFastClockKeepsLaterCommit(t *testing.T) {
+	for _, offset := range []time.Duration{1900 * time.Millisecond, time.Minute} {
+		runInDatabase(t, func(t *testing.T, d *database) { d.stallCallsWithClockAhead(offset, t.Errorf) })
+	}
+}
+
+func TestStalledFirstReadKeepsLaterCommitWithoutStoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &database{Database: ledgertest.NewDatabase(t), t: t}
+		d.db = d.openInstance().DB
+		d.stallCallsWithClockAhead(time.Minute, knownbug.ExpectFailure(t, "ambiguous-removal-start").Errorf)
+	})
+}
+
+func TestDeletionKeepsCommitAfterRepetitionWithinStartTimeout(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug, result := knownbug.ExpectFailure(t, "ambiguous-removal-start"), make(chan error, 1)
+		d.db = d.OpenInstance().DB // It has no latency.
+		d.putMember(stalledMember, member{Email: "earlier"})
+		stalled, connection := d.openScriptedInstance()
+		rule := connection.SuspendRequests(scenario.MatchAll)
+		go func() { result <- orgs.DeleteParent(t.Context(), stalled, "acme") }()
+		<-rule.GetMatched()
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.putMember(stalledMember, member{Email: "later"})
+		rule.ReleaseRequests()
+		deletionErr := <-result
+		if _, err := members.LoadRecord(t.Context(), d.db, stalledMember); errors.Is(err, ledger.ErrNotFound) {
+			bug.Errorf("err=%v deletionErr=%v, expected the later record", err, deletionErr)
+		} else {
+			d.requireError(err, nil)
+		}
+	})
+}
+
+// The repetition finds nothing to change.
+func TestRepetitionWithoutChangesSupersedesStalledRestore(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		target := d.putMember(stalledMember, member{Email: "target"})
+		restoreParent := func(db *ledger.DB) error {
+			_, err := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})
+			return err
+		}
+		resume := d.startWithClockAhead(0, restoreParent)
+		d.requireError(restoreParent(d.db), nil)
+		d.putKeyAndMember("later")
+		err := resume()
+		d.requireLastVersions("later")
+		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
+func TestErasureOfEmptyParentSupersedesImportDuringItsCheck(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, source *database) {
+		source.putMember(lastProfileKey, member{Email: lastOldEmail})
+		d := source.createOtherDatabase()
+		d.putMember(memberKey{"globex", 1}, member{Email: "other"})
+		_, err := d.importParent("acme", source.exportParent("acme", table.ExportOptions{}), table.ImportOptions{
+			Tables: declareMembersWithInterruptedCheck(func() { d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil) }),
+		})
+		d.requireIntact(1)
+		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
+func TestReadOnlyDatabaseRefusesErasureOfDeletedValues(t *testing.T) {
+	for _, calls := range []map[string]removalCall{keyRemovals, recordRemovals} {
+		for name, call := range calls {
+			t.Run(name, func(t *testing.T) {
+				runInDatabase(t, func(t *testing.T, d *database) {
+					d.putKeyAndMember("earlier")
+					d.commitWrites(func(tx *ledger.Tx) {
+						tx.DeleteValue(stalledKey)
+						members.DeleteRecord(tx, stalledMember)
+					})
+					d.requireError(admin.SetReadOnly(t.Context(), d.openInstance().DB, true), nil)
+					d.requireError(call(t.Context(), d.db), ledger.ErrReadOnly)
+					d.requireLastVersions("", "earlier")
+				})
+			})
+		}
+	}
+}
+
+func TestStalledDeletionOnSlowInstanceKeepsLaterCommit(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putKeyAndMember("earlier")
+		slow, result := d.OpenInstance(), make(chan error, 1)
+		slow.SetProfile(faultstore.Profile{MinLatency: time.Second, MaxLatency: time.Second})
+		for range 100 { // The instance measures its round trip.
+			_, err := members.LoadRecord(t.Context(), slow.DB, stalledMember)
+			d.requireError(err, nil)
+		}
+		slow.DisconnectStore()
+		go func() { result <- orgs.DeleteParent(t.Context(), slow.DB, "acme") }()
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.putKeyAndMember("later")
+		slow.ReconnectStore()
+		err := <-result
+		d.requireLastVersions("later")
+		if !errors.Is(err, ledger.ErrConcurrentWrite) || errors.Is(err, ledger.ErrRetryable) {
+			t.Errorf("err=%v, expected ErrConcurrentWrite and not ErrRetryable", err)
+		}
+	})
+}
