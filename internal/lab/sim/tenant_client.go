@@ -163,11 +163,13 @@ func (c *tenantClient) writeMembers() {
 			next[number] = tenantMember{old.Email, next[number].Team}
 		}
 	}
+	hasSharedEmail := false
 	if email, number := fmt.Sprint("shared", r.IntN(sharedEmailCount)), r.IntN(tenantMemberCount); r.DrawBool(0.4) {
 		maps.DeleteFunc(next, func(_ int, member tenantMember) bool { return member.Email == email })
-		next[number] = tenantMember{email, c.drawSecret(number)}
+		next[number], hasSharedEmail = tenantMember{email, c.drawSecret(number)}, true
 	}
 	var commit ledger.Commit
+	var mayHaveFailed, isKeyUsedUp bool
 	key := ledger.WithIdempotencyKey(fmt.Sprint(r.Uint64()))
 	isApplied := c.repeatCall("write", func(ctx context.Context, db *ledger.DB) (err error) {
 		commit, err = db.RunTransaction(ctx, func(tx *ledger.Tx) error {
@@ -181,9 +183,15 @@ func (c *tenantClient) writeMembers() {
 			tenantSessions.PutRecord(tx, c.name, token)
 			return nil
 		}, key)
+		// An earlier call may have stored its UniquenessError as a final failure, and lost the reply. checkState shows that nothing was applied.
+		if isKeyUsedUp = mayHaveFailed && errors.Is(err, ledger.ErrEarlierCallFailed); isKeyUsedUp {
+			c.countEvent("earlier_call_failed")
+			return nil
+		}
+		mayHaveFailed = hasSharedEmail
 		return err
 	})
-	if isApplied {
+	if isApplied && !isKeyUsedUp {
 		c.members, c.sessionToken, c.sessionTimestamp = next, token, commit.Timestamp
 		c.snapshots = append(c.snapshots, tenantSnapshot{commit.Timestamp, maps.Clone(next), map[int]bool{}})
 	}
