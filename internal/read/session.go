@@ -4,7 +4,6 @@ package read
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -119,7 +118,7 @@ func (s *Session) GetFailure() error {
 
 func (s *Session) recordFailure(err error) error {
 	if s.snapshot == nil && errors.Is(err, ErrVersionErased) {
-		err = fmt.Errorf("%w: a value was replaced and erased during the read", failure.ErrRetryable)
+		err = ErrErasedDuringRead
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
