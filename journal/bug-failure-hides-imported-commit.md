@@ -12,3 +12,6 @@
 **Tests.** `TestImportedIdempotencyRecordReplacesRefusal` has both kinds of refusal and both directions. It and `TestCommitOutranksFinalFailureInImportOfParent` failed before the fix.
 
 **Cost.** An import with `Overwrite` reads the keys of its final refusals.
+
+A second independent model-run test found that the expiry of the failure's record, in an increment, still deleted the record of the commit. An import into an existing
+database now ignores the expiry of a record, and the removal of a final failure. `TestImportedExpiryOfFailureKeepsRecordOfCommit` failed before.
