@@ -31,7 +31,7 @@ var parentMutations = []Mutation{
 	{"filtered-deletion-ignores-new-index", removalTests, "TestPausedDeletionOfParentCoversNewIndex", []Edit{
 		{"table/parent_delete.go", `readCatalog(run.Context, run.Transaction)`, `readCatalog(run.Context, newCurrentSession(r.engine))`},
 	}},
-	{"restore-passes-erasure", removalTests, "TestPausedRestoreWritesNoErasedValue", []Edit{
+	{"restore-passes-erasure", removalTests, "TestRestoreWritesNoValueErasedDuringItsClosure", []Edit{
 		{"table/parent_restore.go", `run.Context, erasureKey)`, `run.Context)`},
 	}},
 	{"restore-ignores-history-gap", removalTests, "TestRestoreKeepsHistoryUniquenessAndErasures", []Edit{
