@@ -161,7 +161,7 @@ func (r snapshotRead) loadVersions(ctx context.Context, e *engine.Engine, snapsh
 
 // ListPage returns one page of query. An empty cursor opens a snapshot, which
 // takes requests to every partition of the query. A Page.Cursor continues that
-// snapshot, on any instance and at any later time. The query must be the same,
+// snapshot, on any instance, until a removal destroys its history. The query must be the same,
 // except for Limit.
 //
 // The first ListPage of an index also takes requests to every partition of the table. From
