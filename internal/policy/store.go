@@ -67,7 +67,9 @@ func EstimateWriteTime(roundTrip, pacingInterval time.Duration, isCombined, isOv
 
 // IsStall reports whether silence, a time with requests and without a reply, is too long for a store with slowRoundTrip.
 func IsStall(silence, slowRoundTrip time.Duration) bool {
-	return silence > MaxMedianRatio*max(slowRoundTrip, ReferenceRoundTrip)
+	// A shorter silence may be the first round trip of a store that has become slow, whose samples the estimate needs.
+	const minSilence = time.Second
+	return silence > max(MaxMedianRatio*slowRoundTrip, minSilence)
 }
 
 // GetMaxLag returns the scheduling delay from which an instance refuses work. In peer mode it first gives
