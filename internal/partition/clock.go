@@ -100,6 +100,16 @@ func (m *Manager) AcceptTimestamp(timestamp uint64) {
 	}
 }
 
+// WaitForOracleFloor returns once a wall clock has reached floor, unless that is more than MaxClockLead ahead. No commit above
+// floor may be visible earlier: a release that ignores the oracle could read it, and then commit below floor in another head.
+func (m *Manager) WaitForOracleFloor(ctx context.Context, floor uint64) error {
+	maxWallTime := m.GetMaxWallMicros()
+	if floor <= maxWallTime || floor > m.Settings.GetWallMicros()+MaxClockLead {
+		return nil
+	}
+	return background.SleepFor(ctx, time.Duration(min(floor-maxWallTime, MaxClockLead))*time.Microsecond)
+}
+
 // WaitUntilReached keeps a read from moving the timestamps of later commits into the future.
 func (m *Manager) WaitUntilReached(ctx context.Context, timestamp uint64) error {
 	wallTime := m.Settings.GetWallMicros()

@@ -96,11 +96,11 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 		minTimestamp = max(minTimestamp, r.Settings.GetWallMicros()+lead)
 	}
 	if err == nil {
-		timestamp, err = r.Partitions.Oracle.EndRound(ctx, round, minTimestamp)
+		timestamp, err = r.endOracleRound(ctx, round, minTimestamp)
 	}
 	if err != nil {
 		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-			_, _ = r.Partitions.Oracle.EndRound(ctx, round, 0) // After a failure the round expires.
+			_ = r.Partitions.Oracle.EndRound(ctx, round) // After a failure the round expires.
 		})
 		return 0, err
 	}
@@ -109,6 +109,21 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 		err = errChanged
 	}
 	return timestamp, err
+}
+
+// endOracleRound returns the timestamp of the snapshot. It stores no floor in the future, for which writers would wait.
+func (r Reader) endOracleRound(ctx context.Context, round oracle.Round, minTimestamp uint64) (uint64, error) {
+	if err := r.Partitions.WaitForOracleFloor(ctx, minTimestamp); err != nil {
+		return 0, err
+	}
+	timestamp, err := r.Partitions.Oracle.SelectTimestamp(ctx, round, minTimestamp)
+	if err != nil {
+		return 0, err
+	}
+	if err := r.Partitions.WaitForOracleFloor(ctx, timestamp); err != nil {
+		return 0, err
+	}
+	return timestamp, r.Partitions.Oracle.EndRound(ctx, round)
 }
 
 // commitScan is what one pass has found in the heads of some keys.

@@ -12,7 +12,7 @@ import (
 // maxOracleLoadCount is the count of snapshots that may fence one call before it stops declaring the fence.
 const maxOracleLoadCount = 2
 
-// oracleUse is a call's part in the protocol of package oracle. It only narrows the timestamps that a Commit accepts.
+// oracleUse is a call's part in the protocol of package oracle. It only delays a Commit, and narrows the timestamps that it accepts.
 type oracleUse struct {
 	// isBounded means that the Commits stay within bounds, and that no request declares the
 	// fence. It is never reset, because the call may have intents that no fence has checked.
@@ -35,7 +35,7 @@ func (a *attempt) consultOracle(ctx context.Context) (err error) {
 	}
 	a.oracleVersion = version
 	a.raiseMinTimestamp(floor + 1)
-	return nil
+	return a.partitions.WaitForOracleFloor(ctx, floor)
 }
 
 // listFences returns the fences that a request with writes declares.
@@ -70,5 +70,5 @@ func (a *attempt) applyOracleBounds(ctx context.Context, commit *head.Request) (
 		}
 	}
 	commit.MinTimestamp, commit.MaxTimestamp = max(commit.MinTimestamp, use.bounds.Floor+1), min(commit.MaxTimestamp, use.bounds.Ceiling)
-	return nil
+	return a.partitions.WaitForOracleFloor(ctx, use.bounds.Floor)
 }

@@ -65,6 +65,9 @@ var clockMutations = []Mutation{
 	{"oracle-floor-is-ignored", scenarios, "TestCommitsAfterOracleRoundAreAboveSnapshot", []Edit{
 		{"internal/txn/oracle.go", `a.raiseMinTimestamp(floor + 1)`, `_ = floor`},
 	}},
+	{"oracle-floor-is-not-awaited", scenarios, "TestCommitAboveSnapshotIsInvisibleBeforeItsWallTime", []Edit{
+		{"internal/txn/oracle.go", `WaitForOracleFloor(ctx, use.bounds.Floor)`, `WaitForOracleFloor(ctx, 0)`},
+	}},
 	{"oracle-fence-is-not-declared", scenarios, "TestFrequentSnapshotsStarveNoWriter", []Edit{
 		{"internal/txn/oracle.go", `if a.call.oracle.isBounded {`, `if true {`},
 	}},

@@ -1,8 +1,9 @@
 // Package oracle implements the timestamp oracle: one object through which a snapshot of many busy heads gets a
 // timestamp that separates the commits before one instant from those after it, at any clock offset.
 //
-// A snapshot begins a round, raises head.NewOracleFence to the round's version in its heads, and ends the round.
-// That last PUT is the instant. It sets the floor and the ceiling to the snapshot's timestamp. Every commit does one of these:
+// A snapshot begins a round, raises head.NewOracleFence to the round's version in its heads, and takes the ceiling as its timestamp.
+// The PUT that sets the floor to that ceiling is the instant. It is the reader's, or that of the next writer that raises the
+// ceiling. Every commit does one of these:
 //
 //   - It declares the fence of a version up to which all rounds have ended, and stays above their floor. That takes no request.
 //   - It stays within the floor and the ceiling that it has read during its call. Any writer may raise the ceiling.
@@ -40,7 +41,7 @@ type Bounds struct{ Floor, Ceiling uint64 }
 type Round struct {
 	Version uint64
 	id      uint64
-	// expiry is the ceiling above which the round counts as abandoned.
+	// expiry is the ceiling above which the round has ended. Before SelectTimestamp, it then counts as abandoned.
 	expiry uint64
 }
 
@@ -55,9 +56,13 @@ func (s *state) findRound(id uint64) (index int) {
 	return slices.IndexFunc(s.rounds, func(round Round) bool { return round.id == id })
 }
 
+// raiseCeiling ends the rounds that expire below ceiling at the previous one.
 func (s *state) raiseCeiling(ceiling uint64) {
+	roundCount := len(s.rounds)
+	if s.rounds = slices.DeleteFunc(s.rounds, func(round Round) bool { return round.expiry < ceiling }); len(s.rounds) < roundCount {
+		s.Floor = s.Ceiling
+	}
 	s.Ceiling = max(s.Ceiling, ceiling)
-	s.rounds = slices.DeleteFunc(s.rounds, func(round Round) bool { return round.expiry < s.Ceiling })
 }
 
 // NewOracle returns the Oracle of the database that has names.
@@ -102,7 +107,7 @@ func (o *Oracle) updateState(ctx context.Context, edit func(*state)) (stored sta
 func (o *Oracle) LoadBounds(ctx context.Context, required, target uint64) (Bounds, error) {
 	stored, err := o.updateState(ctx, func(s *state) {
 		if required > 0 && s.Ceiling < max(required, s.Floor+1) {
-			s.raiseCeiling(max(target, s.Floor+MinWidth))
+			s.raiseCeiling(max(target, s.Ceiling+MinWidth))
 		}
 	})
 	return stored.Bounds, err
@@ -128,18 +133,27 @@ func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time
 	return stored.rounds[stored.findRound(id)], nil
 }
 
-// EndRound returns the timestamp of the snapshot, which is at least minTimestamp.
-func (o *Oracle) EndRound(ctx context.Context, round Round, minTimestamp uint64) (uint64, error) {
+// SelectTimestamp returns the timestamp of the snapshot, which is at least minTimestamp. Any higher ceiling then ends round.
+func (o *Oracle) SelectTimestamp(ctx context.Context, round Round, minTimestamp uint64) (uint64, error) {
 	index := -1
 	stored, err := o.updateState(ctx, func(s *state) {
 		if index = s.findRound(round.id); index >= 0 {
-			s.rounds = slices.Delete(s.rounds, index, index+1)
+			s.rounds[index].expiry = max(s.Ceiling, minTimestamp)
 			s.raiseCeiling(minTimestamp)
-			s.Floor = s.Ceiling
 		}
 	})
 	if err == nil && index < 0 {
 		return 0, ErrRoundLost
 	}
-	return stored.Floor, err
+	return stored.Ceiling, err
+}
+
+// EndRound sets the floor to the ceiling, unless round has already ended.
+func (o *Oracle) EndRound(ctx context.Context, round Round) error {
+	_, err := o.updateState(ctx, func(s *state) {
+		if index := s.findRound(round.id); index >= 0 {
+			s.rounds, s.Floor = slices.Delete(s.rounds, index, index+1), s.Ceiling
+		}
+	})
+	return err
 }
