@@ -6,6 +6,7 @@
 resumes and replaces that commit, in two cases. An erasure shares the code.
 
 1. Its clock is ahead of that commit, and the store reports no time by which to correct it. S3 and directories do report it.
+   The store's time does not help if the writer's clock is slow, by up to 2 s, and so dates the commit before the call. That follows from the code, and was not run.
 2. The repetition, the write and the first read all end within 500 ms of the call.
 
 **Cause.** The call has stored nothing yet, and its first read shows the same state as that of a call which began after the write. Only time tells the two apart.

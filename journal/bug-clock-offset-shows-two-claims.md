@@ -31,25 +31,21 @@ Wrong guesses in the design:
 The result is ordered with all commits. It is not always the set of commits that had flipped at the instant: one that was in progress can flip later below
 the timestamp. Excluding that would make all later commits wait for it.
 
-## `AsOf` and ordered feeds, by the store's clock
+The first version [failed beside the previous release](bug-mixed-fleet-snapshot.md).
 
-These read at every timestamp, so they need [a common clock](bug-timestamp-order-without-common-clock.md). A commit's timestamp is now above the upper
-bound of the store's time at the start of its call, and is acknowledged once the lower bound has passed it.
+## `AsOf` and ordered feeds
 
-- Replacing the wall clock with the store's would break the order of correct instances on a store that is 2 s off: some would follow it, and some not. A commit therefore satisfies both clocks.
-- With that alone, 13 of 600 simulation seeds failed: a call with a timeout of 250 ms never outlasted its instance's offset. Such a call now follows only the store's clock.
-- After a day without requests, drift had widened the bounds until they contained a clock that was 3 s slow. Their narrowing then looked like a step of the store's clock. Wide bounds no longer count as an agreement.
+These read at every timestamp, so they need a common clock. That [remains open](bug-timestamp-order-without-common-clock.md): a commit wait on the store's clock was built and undone.
 
 ## Tests
 
 `TestPresentHasOneClaimAtAnyClockOffset`, `TestWideListingHasOneClaimAtAnyClockOffset` and `TestTenantExportHasOneClaimAtAnyClockOffset` run on a store that
-reports no time, and fail without the oracle. `TestStoreTimeOrdersFeedsAndAsOf` failed at all seven offsets. The other tests of those files script single steps.
-The history checker requires an instant for each `OpenSnapshot` and wide listing. The simulation opens snapshots beside its clients, and requires timestamp order across
-instances that are up to 0.9 s from a store that reports its time.
+reports no time, and fail without the oracle. The other tests of those files script single steps.
+The history checker requires an instant for each `OpenSnapshot` and wide listing. The simulation opens snapshots beside its clients.
 
 ## Cost
 
-Virtual time, 50 ms per request, one run each. `TestBackupOfBusyDatabaseFinishesAndStallsNoWriter -args -busy-partitions=30000`, with 20 writers of two random partitions:
+Virtual time, 50 ms per request, one run each, on the first version. `TestBackupOfBusyDatabaseFinishesAndStallsNoWriter -args -busy-partitions=30000`, with 20 writers of two random partitions:
 
 | Beside | Duration | Commits: p50 / p99 / max in ms |
 | --- | --- | --- |
@@ -59,14 +55,3 @@ Virtual time, 50 ms per request, one run each. `TestBackupOfBusyDatabaseFinishes
 
 With 600 partitions the slowest commit took 1.5 s: after a round, timestamps continue above the ceiling, and commits wait for that time. During a round each commit sends one GET
 of the oracle. That was not measured at 6,000 commits per second.
-
-`TestWrongWallClockDelaysOnlyItsOwnCommits`, where two instances write one key in turn. Every commit took 250 ms before.
-
-| Offset of one instance | Its first commit | Its slowest after ten | The other's slowest after ten |
-| --- | --- | --- | --- |
-| None | 460 ms | 256 ms | 250 ms |
-| +200 ms / -200 ms | 435 / 775 ms | 388 / 407 ms | 250 ms |
-| +1.8 s / -1.8 s | 1,985 / 2,925 ms | 1,994 / 2,007 ms | 254 / 250 ms |
-
-A `Date` header has whole seconds, so the first commit of any process waits for up to one second more: 360 to 1,161 ms in these runs with a correct clock.
-Servers whose clocks contradict each other widen the bounds again. Amazon S3 was not measured.

@@ -7,8 +7,8 @@ import (
 )
 
 // SetClockOffset steps the instance's wall clock to the real time plus offset.
-// Timeouts are not affected. After Database.EnableStoreTime, the instance waits out
-// a small offset and corrects a large one, as it does on Amazon S3.
+// Timeouts are not affected. After Database.EnableStoreTime, the instance corrects
+// a large offset as it does on Amazon S3.
 func (i *Instance) SetClockOffset(offset time.Duration) { i.clockOffset.Store(int64(offset)) }
 
 func (i *Instance) getWallTime() time.Time {

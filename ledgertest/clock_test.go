@@ -20,7 +20,7 @@ func TestSetClockOffsetShiftsCommitTimestamps(t *testing.T) {
 }
 
 func TestStoreTimeCorrectsWrongWallClock(t *testing.T) {
-	for offset, expectedLead := range map[time.Duration]time.Duration{50000 * time.Hour: 0, time.Minute: 0, -time.Minute: 0, time.Second: 0} {
+	for offset, expectedLead := range map[time.Duration]time.Duration{50000 * time.Hour: 0, time.Minute: 0, -time.Minute: 0, time.Second: time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			database := ledgertest.NewDatabase(t)
 			database.EnableStoreTime()

@@ -78,10 +78,7 @@ type clockArbiter struct {
 // selectSource returns the clock to use. storedTime is the highest wall time that the instance has seen in a head.
 func (a *clockArbiter) selectSource(sample clockSample, storedTime time.Time) (source clockSource, isDecided bool) {
 	if !sample.hasDisagreement() {
-		// Wide bounds can contain a wrong wall time, and their narrowing would look like a step of the store's clock.
-		if sample.getWidth() <= clockTolerance {
-			a.lastAgreement, a.verdict = sample, sourceUndecided
-		}
+		a.lastAgreement, a.verdict = sample, sourceUndecided
 		return sourceWall, true
 	}
 	if a.verdict == sourceUndecided || (sample.getWallOffset()-a.verdictOffset).Abs() > clockTolerance {

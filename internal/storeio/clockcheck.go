@@ -12,27 +12,14 @@ import (
 // clockCheckInterval is the time between the background checks of an instance whose clocks disagree.
 const clockCheckInterval = time.Minute
 
-// PrepareCommitClock must precede each transaction. It returns the lowest timestamp of that, or 0 if the store reports no time.
+// PrepareCommitClock must precede each transaction. While the wall clock and the store's clock agree, it does nothing.
+// Otherwise it looks for a third source, and stores what other instances and retention need to know.
 // readHeads fetches current heads, which report their wall times to ObserveStoredWallMicros.
-func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads func(context.Context) error) (minTimestamp uint64, err error) {
-	startUptime := c.GetUptime()
-	if err := c.refreshTimeBounds(ctx, names); err != nil {
-		return 0, err
-	}
-	if err := c.resolveDisagreement(ctx, names, readHeads); err != nil {
-		return 0, err
-	}
-	return c.selectMinTimestamp(ctx, names, startUptime)
-}
-
-// resolveDisagreement does nothing while the wall clock and the store's clock agree. Otherwise
-// it looks for a third source, and stores what other instances and retention need to know.
-func (c *Client) resolveDisagreement(ctx context.Context, names Names, readHeads func(context.Context) error) error {
+func (c *Client) PrepareCommitClock(ctx context.Context, names Names, readHeads func(context.Context) error) error {
 	first := c.readClocks()
 	if !first.hasDisagreement() {
 		return nil
 	}
-	c.startNarrowing(first, names)
 	if c.startClockCheck(names, readHeads); !first.isDecided {
 		select {
 		case <-c.wallClock.firstSearchDone:
@@ -43,11 +30,15 @@ func (c *Client) resolveDisagreement(ctx context.Context, names Names, readHeads
 	if err := c.exchangeClockReports(ctx, names); err != nil {
 		return err
 	}
-	reading := c.readClocks()
-	if earlier, _ := reading.sortSources(); !reading.isDecided || !reading.hasDisagreement() || reading.source != earlier {
+	if err := c.storeClockLag(ctx, names); err != nil {
+		return err
+	}
+	if c.readClocks().source != sourceStore {
 		return nil
 	}
-	return c.storeClockLag(ctx, names, reading.clockSample)
+	// A timestamp is the lower bound of the store's time. An acknowledged commit can be as late as the upper bound.
+	uncertainty := min(first.bounds.Latest.Sub(first.bounds.Earliest), clockTolerance)
+	return background.SleepFor(ctx, first.uptime+uncertainty-c.GetUptime())
 }
 
 // PrepareReadClock is the part of PrepareCommitClock that neither writes nor waits.
@@ -85,7 +76,23 @@ func (c *Client) startClockCheck(names Names, readHeads func(context.Context) er
 		if due == 0 {
 			close(c.wallClock.firstSearchDone)
 		}
+		c.narrowTimeBounds(ctx, names)
 	})
+}
+
+// narrowTimeBounds shortens the wait of an instance that uses the store's time. A reply reports whole
+// seconds, so a request that arrives when the middle of the bounds is at a whole second halves them.
+func (c *Client) narrowTimeBounds(ctx context.Context, names Names) {
+	const maxRequestCount = 8
+	for range maxRequestCount {
+		reading := c.readClocks()
+		width := reading.bounds.Latest.Sub(reading.bounds.Earliest)
+		arrival := reading.bounds.Earliest.Add((width + c.GetRoundTrip()) / 2)
+		if reading.source != sourceStore || width <= 2*c.GetRoundTrip() || background.SleepFor(ctx, time.Second-time.Duration(arrival.Nanosecond())) != nil {
+			return
+		}
+		_, _ = c.loadClockVotes(ctx, names) // Only the time of the reply matters.
+	}
 }
 
 // searchStoredTimes lets the arbiter decide for the later clock if a head has passed the earlier one.

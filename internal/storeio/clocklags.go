@@ -15,14 +15,18 @@ func (c *Client) getClockLagsObject(names Names) ListObject[clockReport] {
 	return object
 }
 
-// storeClockLag makes a stored report of sample's offset cover the next half of clockReportLifetime.
-func (c *Client) storeClockLag(ctx context.Context, names Names, sample clockSample) error {
-	coversSample := func(report clockReport) bool { return report.outlastsSample(sample) }
-	if stored := c.wallClock.storedLags.Load(); stored != nil && slices.ContainsFunc(*stored, coversSample) {
+// storeClockLag makes a stored report cover the next half of clockReportLifetime, if the verdict is for the earlier clock.
+func (c *Client) storeClockLag(ctx context.Context, names Names) error {
+	reading := c.readClocks()
+	if earlier, _ := reading.sortSources(); !reading.isDecided || !reading.hasDisagreement() || reading.source != earlier {
+		return nil
+	}
+	coversReading := func(report clockReport) bool { return report.outlastsSample(reading.clockSample) }
+	if stored := c.wallClock.storedLags.Load(); stored != nil && slices.ContainsFunc(*stored, coversReading) {
 		return nil
 	}
 	stored, err := c.getClockLagsObject(names).UpdateItems(ctx, func(reports []clockReport) []clockReport {
-		return ClockReports{reports: reports}.addReport(clockReading{clockSample: sample}, c.getClockID())
+		return ClockReports{reports: reports}.addReport(clockReading{clockSample: reading.clockSample}, c.getClockID())
 	})
 	if err == nil {
 		c.wallClock.storedLags.Store(&stored)

@@ -18,8 +18,6 @@ type wallClock struct {
 	// firstSearchDone is closed after the first search for the readings of other clocks.
 	firstSearchDone chan struct{}
 	nextCheckUptime atomic.Int64
-	isNarrowing     atomic.Bool
-	hasLoggedDelay  atomic.Bool
 	// storedLags is the last result of storeClockLag, or nil.
 	storedLags atomic.Pointer[[]clockReport]
 
@@ -36,14 +34,15 @@ type clockReading struct {
 	clockSample
 	source    clockSource
 	isDecided bool
-	// hasStoreTime is false if the bounds only repeat the wall time.
-	hasStoreTime bool
 }
 
 // installClockCorrection makes Settings.GetWallTime return the time of the clock that the arbiter selects.
 func (c *Client) installClockCorrection() {
 	c.wallClock.getLocalTime, c.wallClock.firstSearchDone = c.Settings.GetWallTime, make(chan struct{})
-	c.Settings.GetWallTime = func() time.Time { return c.readClocks().getCorrectedTime() }
+	c.Settings.GetWallTime = func() time.Time {
+		reading := c.readClocks()
+		return reading.getTime(reading.source)
+	}
 }
 
 // sampleClocks uses the wall time as the bounds of a store that reports no time.
@@ -58,7 +57,7 @@ func (c *Client) sampleClocks() (sample clockSample, hasStoreTime bool) {
 func (c *Client) readClocks() clockReading {
 	sample, hasStoreTime := c.sampleClocks()
 	if !hasStoreTime {
-		return clockReading{sample, sourceWall, true, false}
+		return clockReading{sample, sourceWall, true}
 	}
 	if sample.hasDisagreement() {
 		sample, _ = c.sampleClocks() // The process may have been paused between two of the clocks.
@@ -74,7 +73,7 @@ func (c *Client) readClocks() clockReading {
 	if needsWarning {
 		c.Settings.Logger.Warn("the wall clock differs from the store's time", "offset", sample.getWallOffset(), "uses_store_time", source == sourceStore)
 	}
-	return clockReading{sample, source, isDecided, true}
+	return clockReading{sample, source, isDecided}
 }
 
 // ObserveStoredWallMicros records the MaxWallTime of a head.

@@ -82,7 +82,7 @@ func (c *call) newAttempt() *attempt {
 	expiry := min(c.store.GetDelay(policy.Timeout(max(c.expiry, c.getMinExpiry()))), max(policy.MaxIntentExpiry, c.Settings.IntentExpiry))
 	a := &attempt{dependencies: c.dependencies, call: c, owner: head.Owner{Priority: c.priority, Expiry: uint64(expiry.Microseconds())}}
 	a.conditionFreshness = c.freshness
-	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), max(c.maxAcknowledged.GetValue()+1, c.minTimestamp)
+	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
 	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
 		c.setTicket(&a.owner.ID)
 	}

@@ -10,8 +10,8 @@ import (
 // maxClockSampleCount bounds the heads in which an instance looks for the readings of other clocks.
 const maxClockSampleCount = 256
 
-// prepareStore checks the store's clock and configuration before a transaction, and returns its lowest timestamp.
-func (r *Runner) prepareStore(ctx context.Context) (minTimestamp uint64, err error) {
+// prepareStore checks the store's clock and configuration before a transaction.
+func (r *Runner) prepareStore(ctx context.Context) error {
 	r.store.LogBucketExpiration()
 	return r.store.PrepareCommitClock(ctx, r.partitions.Directory.Names, r.sampleHeads)
 }

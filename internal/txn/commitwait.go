@@ -9,17 +9,16 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition"
 )
 
-// Three rules give a commit a higher timestamp than every commit that was acknowledged before it began:
+// Two rules give a commit a higher timestamp than every commit that was acknowledged before it began:
 //
 //   - Within an instance, its timestamp is above dependencies.maxAcknowledged.
 //   - Across instances, its timestamp is at or above its own wall clock, and no commit is
 //     acknowledged before a wall clock has passed its timestamp (commit wait).
-//   - The same holds for the store's clock, so wall clocks need not agree. See storeio/storeorder.go.
 
 // waitToAcknowledge must return nil before a commit at timestamp is reported to a caller.
 //
 // It waits for as long as timestamp is ahead of maxWallTime, the highest known reading of any
-// wall clock, so another instance's fast clock delays no commit. If that reading precedes the
+// wall clock, so a wall clock that is ahead delays no commit. If that reading precedes the
 // PUT that committed, the duration of the PUT remains as a margin for the offsets between clocks.
 func (d *dependencies) waitToAcknowledge(ctx context.Context, timestamp, maxWallTime uint64) error {
 	wallTime := d.Settings.GetWallMicros()
@@ -29,9 +28,6 @@ func (d *dependencies) waitToAcknowledge(ctx context.Context, timestamp, maxWall
 		if err := background.SleepFor(ctx, time.Duration(lead+1)*time.Microsecond); err != nil {
 			return err
 		}
-	}
-	if err := d.store.WaitForStoreTime(ctx, timestamp); err != nil {
-		return err
 	}
 	d.maxAcknowledged.RaiseValue(timestamp)
 	return nil

@@ -74,8 +74,6 @@ type call struct {
 	startedAt   time.Time
 	priority    uint64
 	expiry      time.Duration
-	// minTimestamp is the result of storeio.Client.PrepareCommitClock.
-	minTimestamp uint64
 	// freshness accepts the heads that were read during the call.
 	freshness partition.Freshness
 	fences    []head.Fence
@@ -118,12 +116,10 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 		r.Telemetry.CountEvent(telemetry.CommitOverloaded)
 		return Commit{}, fmt.Errorf("%w: more than %d transactions are running in this instance", failure.ErrRetryable, maxRunningCount)
 	}
-	minTimestamp, err := r.prepareStore(ctx)
-	if err != nil {
+	if err := r.prepareStore(ctx); err != nil {
 		return Commit{}, classifyError(err)
 	}
 	c := r.newCall(idempotency)
-	c.minTimestamp = minTimestamp
 	if idempotency != nil {
 		idempotency.hasFailed = false
 		// A further call of the closure must not see the heads that made this one fail.

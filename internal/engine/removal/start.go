@@ -43,9 +43,9 @@ func (s Start) LimitTimestamp(ctx context.Context, observedTimestamp uint64) uin
 		return observedTimestamp
 	}
 	partitions := s.remover.partitions
-	partitions.Store.PrepareComparison(ctx, partitions.Directory.Names, time.UnixMicro(int64(observedTimestamp)).Add(s.getElapsedTime()))
+	wallTime := partitions.Store.LoadCappedWallTime(ctx, partitions.Directory.Names, time.UnixMicro(int64(observedTimestamp)).Add(s.getElapsedTime()))
 	// The replies may have corrected the wall time since RecordStart.
-	startMicros := min(uint64(max(partitions.Settings.GetWallTime().Add(-s.getElapsedTime()).UnixMicro(), 1)), s.wallMicros)
+	startMicros := min(uint64(max(wallTime.Add(-s.getElapsedTime()).UnixMicro(), 1)), s.wallMicros)
 	return min(observedTimestamp, s.timestamp-(s.wallMicros-startMicros))
 }
 

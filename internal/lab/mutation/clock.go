@@ -30,7 +30,7 @@ var clockMutations = []Mutation{
 		{"internal/partition/clock.go", `keyrange.Set{{}}`, `nil`},
 	}},
 	{"clock-ignores-store-time", "ledgertest", "TestStoreTimeCorrectsWrongWallClock", []Edit{
-		{"internal/storeio/wallclock.go", `c.readClocks().getCorrectedTime()`, `c.readClocks().wallTime`},
+		{"internal/storeio/wallclock.go", `return reading.getTime(reading.source)`, `return reading.wallTime`},
 	}},
 	{"clock-ignores-step", scenarios, "TestStepOfEitherClockShiftsNoTimestamp", []Edit{
 		{"internal/storeio/clockarbiter.go", `case hasWallStep == hasStoreStep:`, `case true || hasStoreStep:`},
@@ -42,16 +42,13 @@ var clockMutations = []Mutation{
 		{"internal/storeio/clockreports.go", `report.clockID != clockID`, `true`},
 	}},
 	{"clock-skips-uncertainty-wait", scenarios, "TestCommitAtStoreTimeFollowsAcknowledgedCommit", []Edit{
-		{"internal/storeio/storeorder.go", `latestStart.After(minTime)`, `false`},
+		{"internal/storeio/clockcheck.go", `first.uptime+uncertainty-`, `0*uncertainty-`},
 	}},
 	{"clock-reports-do-not-delay-retention", scenarios, "TestUndecidedClockExpiresNothingEarly", []Edit{
 		{"internal/storeio/clockreports.go", `return slices.MinFunc(cutoffs, time.Time.Compare)`, `return cutoffs[0]`},
 	}},
 	{"clock-verdict-permits-early-expiry", scenarios, "TestWrongVerdictForEarlierClockExpiresNothingEarly", []Edit{
-		{"internal/storeio/clockcheck.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
-	}},
-	{"clock-skips-store-wait", scenarios, "TestAcknowledgementFollowsLowerBoundOfStoreTime", []Edit{
-		{"internal/txn/commitwait.go", `WaitForStoreTime(ctx, timestamp)`, `WaitForStoreTime(ctx, 0)`},
+		{"internal/storeio/clocklags.go", `reading.source != earlier {`, `reading.source != earlier || true {`},
 	}},
 	{"present-skips-oracle", scenarios, "TestPresentHasOneClaimAtAnyClockOffset", []Edit{
 		{"internal/read/present.go", `if last > timestamp {`, `if last > timestamp && false {`},

@@ -3,7 +3,6 @@ package scenario_test
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"testing"
 	"time"
 
@@ -44,58 +43,32 @@ func (c *cluster) countMaxClaims(first, second *instance) (feedCount, asOfCount 
 	return feedCount, asOfCount
 }
 
-func TestStoreTimeOrdersFeedsAndAsOf(t *testing.T) {
-	for _, offset := range []time.Duration{-3 * time.Second, -1800 * time.Millisecond, -200 * time.Millisecond, 200 * time.Millisecond, 1800 * time.Millisecond, 3 * time.Second, time.Hour} {
-		t.Run(offset.String(), func(t *testing.T) {
+func TestFeedsAndAsOfHaveOneClaimAtClockOffset(t *testing.T) {
+	for name, openWriter := range map[string]func(*cluster, time.Duration) *instance{
+		"with store time":    (*cluster).openDatedInstance,
+		"without store time": func(c *cluster, offset time.Duration) *instance { return c.openInstance(withClockOffset(offset)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			bug := knownbug.ExpectFailure(t, "timestamp-order-without-common-clock")
 			runScenario(t, threePartitions, func(c *cluster) {
-				first, second := c.openDatedInstance(offset), c.openDatedInstance(0)
-				for range 2 {
-					feedCount, asOfCount := c.countMaxClaims(first, second)
-					requireEqual(c.t, "claims in the ordered feed", feedCount, 1)
-					requireEqual(c.t, "claims AsOf a commit", asOfCount, 1)
-					time.Sleep(24 * time.Hour) // Drift widens the bounds of the store's time.
+				if feedCount, asOfCount := c.countMaxClaims(openWriter(c, 150*time.Millisecond), openWriter(c, 0)); max(feedCount, asOfCount) > 1 {
+					bug.Errorf("the ordered feed has %d claims and AsOf has %d, expected 1", feedCount, asOfCount)
 				}
 			})
 		})
 	}
 }
 
-func TestFeedsAndAsOfHaveOneClaimWithoutStoreTime(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "timestamp-order-without-common-clock")
+// A Date header has whole seconds, so the bounds of the store's time are 1 s wide at first.
+func TestFirstCommitDoesNotWaitForStoreTime(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		if feedCount, asOfCount := c.countMaxClaims(c.openInstance(withClockOffset(150*time.Millisecond)), c.openInstance()); max(feedCount, asOfCount) > 1 {
-			bug.Errorf("the ordered feed has %d claims and AsOf has %d, expected 1", feedCount, asOfCount)
+		for range 10 {
+			writer := c.openDatedInstance(0)
+			ctx, cancel := context.WithTimeout(c.t.Context(), 10*scenario.RoundTrip)
+			_, err := writer.RunTransaction(ctx, putValues("a=1"))
+			cancel()
+			requireNoError(c.t, err)
 		}
-	})
-}
-
-func TestWrongWallClockDelaysOnlyItsOwnCommits(t *testing.T) {
-	for _, offset := range []time.Duration{-1800 * time.Millisecond, -200 * time.Millisecond, 0, 200 * time.Millisecond, 1800 * time.Millisecond} {
-		runScenario(t, threePartitions, func(c *cluster) {
-			writers := []*instance{c.openDatedInstance(offset), c.openDatedInstance(0)}
-			latencies := make([][]time.Duration, len(writers))
-			for step := range 40 {
-				startedAt := time.Now()
-				writers[step%2].commitValues("a=1")
-				latencies[step%2] = append(latencies[step%2], time.Since(startedAt).Round(time.Millisecond))
-			}
-			// Without any wait, a commit on the other writer's revision takes five round trips.
-			const warmUpCount, maxLatency = 10, 6 * scenario.RoundTrip
-			for index, limit := range []time.Duration{offset.Abs() + maxLatency, maxLatency} {
-				latency := slices.Max(latencies[index][warmUpCount:])
-				if t.Logf("offset=%v writer=%d first=%v max=%v", offset, index, latencies[index][0], latency); latency > limit {
-					t.Errorf("offset=%v: a commit of writer %d took %v, expected at most %v", offset, index, latency, limit)
-				}
-			}
-		})
-	}
-}
-
-// The wall clock is at the upper bound of the store's time, and so 500 ms ahead.
-func TestAcknowledgementFollowsLowerBoundOfStoreTime(t *testing.T) {
-	runScenario(t, threePartitions, func(c *cluster) {
-		fast := c.openClockedInstance(1, clockOffsets{wall: time.Second / 2, store: time.Second / 2, uncertainty: time.Second})
-		c.operator.requireLaterCommitAbove(fast.commitValues("c=1"))
 	})
 }
 
@@ -110,17 +83,13 @@ func TestWrongStoreClockKeepsOrderOfWallClocks(t *testing.T) {
 	}
 }
 
-func TestCallsShorterThanClockOffsetCommitInStoreOrder(t *testing.T) {
-	for _, offset := range []time.Duration{-1500 * time.Millisecond, 1500 * time.Millisecond} {
-		runScenario(t, threePartitions, func(c *cluster) {
-			writer, other := c.openClockedInstance(1, clockOffsets{wall: offset}), c.openClockedInstance(2, clockOffsets{})
-			earlier := other.commitValues("b=1")
-			ctx, cancel := context.WithTimeout(c.t.Context(), 10*scenario.RoundTrip)
-			defer cancel()
-			commit, err := writer.RunTransaction(ctx, putValues("c=1"))
-			requireNoError(c.t, err)
-			requireEqual(c.t, "the timestamp is above that of the earlier commit", commit.Timestamp > earlier.Timestamp, true)
-			other.requireLaterCommitAbove(commit)
-		})
-	}
+func TestAsOfWallTimeHasShortCallBesideWrongStoreClock(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		writer := c.openClockedInstance(1, clockOffsets{store: time.Second})
+		ctx, cancel := context.WithTimeout(c.t.Context(), time.Second)
+		defer cancel()
+		_, err := writer.RunTransaction(ctx, putValues("c=1"))
+		requireNoError(c.t, err)
+		c.operator.requireSnapshotAt(ledger.Timestamp(time.Now().UnixMicro()), "c=1")
+	})
 }

@@ -45,9 +45,6 @@ type faultProfile struct {
 
 const maxLatency = 80 * time.Millisecond
 
-// toleratedClockOffset is an offset that commits wait out, because it is too small for a disagreement with the store's clock.
-const toleratedClockOffset = 900 * time.Millisecond
-
 func drawFaultProfile(r workload.Random) faultProfile {
 	scale := workload.DrawElement(r, 0.1, 0.3, 1, 1)
 	return faultProfile{
@@ -81,9 +78,6 @@ func drawFaultProfile(r workload.Random) faultProfile {
 
 // adjustToProfile adds the faults that the race of profile needs.
 func (f *faultProfile) adjustToProfile(profile *workload.Profile) {
-	if f.reportsTime && f.maxClockOffset > 0 {
-		f.maxClockOffset = max(f.maxClockOffset, toleratedClockOffset)
-	}
 	switch {
 	case profile.NeedsRemerges:
 		f.remergeRate = 0.7

@@ -201,8 +201,6 @@ func (s *simulation) ExecuteRequest(instanceIndex int, request *checker.Request)
 	response.ClockID, response.StartDelay = 1+p.number, startDelay
 	if s.faults.maxClockOffset == 0 {
 		response.ClockID, response.WallTime = 1, uint64(time.Now().UnixMicro())
-	} else if s.faults.reportsTime && s.faults.maxClockOffset <= toleratedClockOffset {
-		response.ClockID = 1 // That of the store.
 	}
 	s.traceEvent("%v ends request %d: %s %s", p, request.ID, response.Status, response.Error)
 	return response
