@@ -9,9 +9,12 @@ import (
 // with such a verdict stores a report before it commits, by which ClockReports.AdjustCutoff delays retention.
 // These reports have their own object, because they are no votes for a wall clock.
 
+// GetClockLagsName returns the name of the object with these reports.
+func (n Names) GetClockLagsName() string { return n.prefix + "clock-lags" }
+
 func (c *Client) getClockLagsObject(names Names) ListObject[clockReport] {
 	object := c.getClockReportsObject(names)
-	object.Name = names.prefix + "clock-lags"
+	object.Name = names.GetClockLagsName()
 	return object
 }
 
