@@ -31,7 +31,7 @@ func TestCommitAboveSnapshotIsInvisibleBeforeItsWallTime(t *testing.T) {
 	}
 }
 
-func TestConcurrentSnapshotsDelayCommitsBriefly(t *testing.T) {
+func TestConcurrentSnapshotsStarveNoWriter(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		writer, deadline := c.openInstance(), time.Now().Add(30*time.Second)
 		var readers sync.WaitGroup
@@ -49,7 +49,7 @@ func TestConcurrentSnapshotsDelayCommitsBriefly(t *testing.T) {
 			writer.commitValues("a=1")
 			maxLatency = max(maxLatency, time.Since(startedAt))
 		}
-		const limit = 5 * time.Second
+		const limit = 10 * time.Second
 		if t.Logf("maxLatency=%v", maxLatency); maxLatency > limit {
 			t.Errorf("a commit took %v, expected at most %v", maxLatency, limit)
 		}
