@@ -26,7 +26,8 @@ type FeedOptions struct {
 	// As with AsOf, an After or Until more than 2 s in the future gives ErrInvalidArgument.
 	Until Timestamp
 	// IsOrdered delivers no change above the checkpoint, so all changes come in timestamp order. A transaction
-	// is in one batch, unless its changes exceed 8 MiB. Each batch takes a PUT in each idle partition.
+	// is in one batch, unless its changes exceed 8 MiB, or the database was loaded with over 20 MiB at its timestamp.
+	// Each batch takes a PUT in each idle partition.
 	IsOrdered bool
 	// CheckpointInterval, if set, is the time between the checkpoints that take a PUT in each idle partition,
 	// even while nothing changes. By default a feed that is not ordered waits 0.5 s per idle partition after a change.

@@ -20,6 +20,8 @@ const (
 	batchCacheRatio = 12
 	// maxValueLoadCount bounds the external values that a feed loads at once. A reference does not have the size of its value.
 	maxValueLoadCount = 32
+	// loadTimeMargin, in microseconds, covers the successive timestamps that a direct load gives to the versions of one key.
+	loadTimeMargin = 1000
 )
 
 // commitID identifies a transaction. The versions of a direct load may share one ID across timestamps.
@@ -41,8 +43,22 @@ func (f *follower) getBufferSize() int { return 4 * f.getBatchSize() }
 // That is two batches, and a margin for the entryOverhead of the most keys that a transaction can write.
 func (f *follower) getLargeTransactionSize() int { return 2*f.getBatchSize() + f.getBatchSize()/4 }
 
+// getLargeTimestampSize returns the memory size above which the small transactions at one timestamp of a direct load may span batches.
+func (f *follower) getLargeTimestampSize() int { return f.getBufferSize() + f.getBatchSize() }
+
+// markLargeTimestamp lets all changes at timestamp span batches if a direct load stored them, and reports whether it did.
+// A load can put a whole database at one timestamp. Commits share one only if they are concurrent, so they stay whole.
+func (f *follower) markLargeTimestamp(timestamp uint64) (bool, error) {
+	loadTime, err := f.findLoadTime()
+	if err != nil || timestamp > loadTime+loadTimeMargin {
+		return false, err
+	}
+	f.largeTimestamp = timestamp
+	return true, nil
+}
+
 func (f *follower) maySpanBatches(change *tree.Entry) bool {
-	return !f.options.IsOrdered || f.largeCommits[getCommitID(change)]
+	return !f.options.IsOrdered || change.Timestamp == f.largeTimestamp || f.largeCommits[getCommitID(change)]
 }
 
 // sortForDelivery sorts by timestamp. Within one, the changes that may span batches come first, so that the others are
@@ -91,7 +107,7 @@ func (f *follower) deliverBatches(ctx context.Context, changes []tree.Entry, nex
 
 // loadBatch returns how many of changes fill the next batch, and loads their values. It keeps changes in delivery order.
 func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count int, err error) {
-	for size, transactionSize := 0, 0; count < len(changes); count++ {
+	for size, transactionSize, timestampSize := 0, 0, 0; count < len(changes); count++ {
 		change := &changes[count]
 		if count > 0 {
 			previous := &changes[count-1]
@@ -100,6 +116,9 @@ func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count i
 			}
 			if getCommitID(previous) != getCommitID(change) {
 				transactionSize = 0
+			}
+			if previous.Timestamp != change.Timestamp {
+				timestampSize = 0
 			}
 		}
 		if change.Flags&tree.FlagExternal != 0 {
@@ -112,6 +131,14 @@ func (f *follower) loadBatch(ctx context.Context, changes []tree.Entry) (count i
 			f.largeCommits[getCommitID(change)] = true
 			f.sortForDelivery(changes)
 			return f.loadBatch(ctx, changes)
+		}
+		if timestampSize += getMemorySize(change); timestampSize > f.getLargeTimestampSize() && !f.maySpanBatches(change) {
+			if isMarked, err := f.markLargeTimestamp(change.Timestamp); err != nil {
+				return 0, err
+			} else if isMarked {
+				f.sortForDelivery(changes)
+				return f.loadBatch(ctx, changes)
+			}
 		}
 	}
 	return count, nil

@@ -143,6 +143,17 @@ func (f *follower) deliverLargeTransactions(ctx context.Context) error {
 			f.largeCommits[id] = true
 		}
 	}
+	retainedSize := 0
+	for id, size := range sizes {
+		if !f.largeCommits[id] {
+			retainedSize += size
+		}
+	}
+	if retainedSize > f.getLargeTimestampSize() {
+		if _, err := f.markLargeTimestamp(f.buffered[0].Timestamp); err != nil {
+			return err
+		}
+	}
 	changes := f.takeChanges()
 	count := sort.Search(len(changes), func(index int) bool { return !f.maySpanBatches(&changes[index]) })
 	if f.bufferChanges(changes[count:], head.MaxTimestamp); count == 0 {

@@ -32,6 +32,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -106,6 +107,10 @@ type follower struct {
 	retainedSize int
 	// largeCommits has the transactions above the checkpoint that exceed getLargeTransactionSize.
 	largeCommits map[commitID]bool
+	// largeTimestamp is the last timestamp of a direct load whose small transactions have exceeded getLargeTimestampSize.
+	largeTimestamp uint64
+	// findLoadTime is bulk.FindLoadTime for this database. Only its first call sends requests.
+	findLoadTime func() (uint64, error)
 	// gaps has those that delivered has not passed. Each batch repeats them, because its changes may precede the missing ones.
 	gaps []Gap
 	// span is the distance from a ceiling that has been reached to the next.
@@ -138,6 +143,7 @@ func FollowChanges[Timestamp ~uint64](ctx context.Context, reader read.Reader, s
 			s.cancelSubscription()
 		}
 	}()
+	f.findLoadTime = sync.OnceValues(func() (uint64, error) { return bulk.FindLoadTime(ctx, reader.Store, f.id.database) })
 	err := f.startFeed(ctx)
 	for err == nil && f.delivered.getMinTimestamp() < until {
 		err = f.runRound(ctx)

@@ -22,6 +22,20 @@ func RegisterLoad(ctx context.Context, client *storeio.Client, id storeio.Databa
 	return record.loadTime, err
 }
 
+// FindLoadTime returns the wall time at which the load that created the database id began, or 0 if no load created it.
+func FindLoadTime(ctx context.Context, client *storeio.Client, id storeio.DatabaseID) (uint64, error) {
+	records, err := client.ListObjects(ctx, RecordPrefix)
+	if err != nil {
+		return 0, err
+	}
+	for _, info := range records {
+		if record, err := readRecord(ctx, client, info.Name); err != nil || record.databaseID == id {
+			return record.loadTime, err
+		}
+	}
+	return 0, nil
+}
+
 // ReclaimAbandonedLoads overwrites the objects of every load but the one that created the database
 // currentID. The descriptor never names another ID, so those loads can no longer complete.
 func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) error {

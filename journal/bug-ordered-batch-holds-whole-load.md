@@ -1,0 +1,23 @@
+# An ordered feed held a whole direct load in memory
+
+**Status.** Partly fixed.
+
+**Found by** an independent model-run test of the fix that keeps small transactions whole. No release has the fault.
+
+**Symptom.** The versions of a `LoadPlan` had a transaction ID each and no timestamp. An ordered feed delivered the load of 202 MiB as one batch, and its process reached 657 MiB.
+
+**Cause.** The feed retained all small transactions of one timestamp, and a load has one timestamp. A cursor has only keys and timestamps,
+so it cannot stand between transactions whose keys alternate without growing with the load.
+
+**Fix.** When small transactions exceed 20 MiB at one timestamp, the feed reads the record of the load, import or restore that created the database.
+If the timestamp is at most 1 ms after that record's time, its changes span batches in key order.
+A limit for every timestamp was rejected, because three concurrent commits of 7 MiB can share one and must stay whole.
+
+**Still open.** The feed takes loaded versions with later timestamps for commits. That concerns explicit timestamps after the start of the load,
+and a `LoadPlan` of the second release, which gave each partition its own time. No record says which is the last loaded timestamp.
+`TestOrderedFeedDividesLoadAfterLoadTime` is the expected failure.
+
+**Test.** `TestOrderedFeedDividesLoadWithTransactionIDs`.
+
+**Cost.** At such a timestamp, loaded or restored versions with one transaction ID can be in several batches, as in the second release.
+A feed that meets one lists and reads the load records once.
