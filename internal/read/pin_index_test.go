@@ -54,3 +54,18 @@ func TestFindPinEqualsLinearSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestCountPinsExaminesNoOtherHead(t *testing.T) {
+	const headCount = 100
+	s := &Session{}
+	for index := range headCount {
+		first, second := addTestPin(s, index, index+1), addTestPin(s, index, index+1)
+		addTestPin(s, index, index+1).isRetired = true
+		for _, reverse := range []bool{false, true} {
+			if count := s.countPins(head.Extent{Keys: first.view.Keys, Reverse: reverse}); count != 2 {
+				t.Fatalf("countPins returned %d for head %d with reverse=%t, expected 2", count, index, reverse)
+			}
+		}
+		first.view, second.view = nil, nil // A later search that examines them panics.
+	}
+}

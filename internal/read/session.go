@@ -214,8 +214,9 @@ func (s *Session) loadView(ctx context.Context, extent head.Extent, freshness pa
 func (s *Session) countPins(extent head.Extent) (count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, p := range s.pins {
-		if !p.isRetired && partition.GetFirstPosition(extent).IsIn(p.view.Keys) {
+	position := partition.GetFirstPosition(extent)
+	for _, p := range s.pinIndex.findCandidates(position) {
+		if !p.isRetired && position.IsIn(p.view.Keys) {
 			count++
 		}
 	}
