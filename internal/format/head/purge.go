@@ -92,6 +92,11 @@ func (h *Head) recordCompaction(c *Compaction) {
 		}
 		h.Purges = slices.Concat(h.Purges[:number-1], h.Purges[number:], unfinished) // The purges take turns.
 		h.HistoryFloors = h.HistoryFloors.AddFloors(c.Floor).limitFloors()
+		if c.Floor.Removal == RemovalTrimmed {
+			for _, purge := range h.Purges { // A pending erasure no longer finds the trimmed versions.
+				h.HistoryFloors = h.HistoryFloors.markTrimmedAsErased(purge)
+			}
+		}
 		h.MaxPurgedTimestamp = max(h.MaxPurgedTimestamp, c.MaxPurgedTimestamp)
 	}
 }
