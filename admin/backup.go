@@ -92,6 +92,11 @@ func (j *backupJob) loadPlan(ctx context.Context) error {
 }
 
 func (j *backupJob) runPasses(ctx context.Context) error {
+	// A pass that began before this call cannot be its last: an erasure since then may have committed nothing.
+	startedPassCount, err := j.countResults(ctx, passStartPrefix)
+	if err != nil {
+		return err
+	}
 	lastCommit, err := j.engine.GetReader().FindLastCommit(ctx, keyrange.Set{{Start: keyrange.ErasureNamespace}})
 	if err != nil {
 		return err
@@ -114,7 +119,7 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 		}
 		passIndex++
 		j.report = BackupReport{ledger.Timestamp(start.Header.Timestamp), j.report.RecordCount + end.RecordCount}
-		return !end.Continues && start.Header.Timestamp >= lastCommit, nil
+		return !end.Continues && passIndex > startedPassCount && start.Header.Timestamp >= lastCommit, nil
 	})
 }
 
@@ -148,7 +153,7 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 	err := runPass(ctx, j.engine, header, func(pass *exportPass) error {
 		pass.isContinuation = isContinuation
 		return tasks.finishTasks(ctx, j.options.OnProgress, "parts saved", func(ctx context.Context, index int) (exportedPart, error) {
-			return j.exportPart(ctx, *pass, passIndex, index)
+			return j.exportPart(ctx, pass, passIndex, index)
 		})
 	})
 	if err != nil {
@@ -163,23 +168,18 @@ func (j *backupJob) exportParts(ctx context.Context, passIndex int, header expor
 	})
 }
 
-func (j *backupJob) exportPart(ctx context.Context, pass exportPass, passIndex, partIndex int) (part exportedPart, err error) {
-	if passIndex > 0 {
-		previous, err := j.getPartTasks(j.plan, passIndex-1).loadResult(ctx, partIndex)
-		if err != nil {
+// exportPart starts again after a removal among the versions of a key. The second
+// release may write the next pass, and would not replace the truncated history.
+func (j *backupJob) exportPart(ctx context.Context, pass *exportPass, passIndex, partIndex int) (part exportedPart, err error) {
+	for range maxPassCount {
+		var incompleteKeys []string
+		part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", partIndex, passIndex), func(output io.Writer) (err error) {
+			part.Trailer, incompleteKeys, err = pass.writeExport(ctx, j.plan.getKeys(partIndex, partIndex+1), output)
+			return err
+		})
+		if err != nil || len(incompleteKeys) == 0 {
 			return part, err
 		}
-		for _, key := range previous.IncompleteKeys {
-			pass.repeatedKeys = append(pass.repeatedKeys, string(key))
-		}
 	}
-	var incompleteKeys []string
-	part.Stream, err = transfer.WriteStream(ctx, j.client, fmt.Sprintf("records/%06d/%06d-", partIndex, passIndex), func(output io.Writer) (err error) {
-		part.Trailer, incompleteKeys, err = pass.writeExport(ctx, j.plan.getKeys(partIndex, partIndex+1), output)
-		return err
-	})
-	for _, key := range incompleteKeys {
-		part.IncompleteKeys = append(part.IncompleteKeys, []byte(key))
-	}
-	return part, err
+	return exportedPart{}, errTooManyPasses
 }

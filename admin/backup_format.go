@@ -29,8 +29,6 @@ type passStart struct {
 type exportedPart struct {
 	Stream  transfer.Stream  `json:"stream"`
 	Trailer transfer.Trailer `json:"trailer"`
-	// IncompleteKeys are those that the next pass must replace.
-	IncompleteKeys [][]byte `json:"incomplete_keys_base64,omitempty"`
 }
 
 func (b backupStore) getPlanTask() typedTasks[backupPlan] {
@@ -38,27 +36,34 @@ func (b backupStore) getPlanTask() typedTasks[backupPlan] {
 }
 
 func (b backupStore) getStartTask(passIndex int) typedTasks[passStart] {
-	return newTasks[passStart](b.client, 1, fmt.Sprintf("starts/%06d/", passIndex))
+	return newTasks[passStart](b.client, 1, fmt.Sprintf("%s%06d/", passStartPrefix, passIndex))
 }
 
 func (b backupStore) getPartTasks(plan backupPlan, passIndex int) typedTasks[exportedPart] {
 	return newTasks[exportedPart](b.client, len(plan.Parts), fmt.Sprintf("parts/%06d/", passIndex))
 }
 
-const passEndPrefix = "ends/"
+const (
+	passStartPrefix = "starts/"
+	passEndPrefix   = "ends/"
+)
 
 // getEndTask returns the task whose result sums up the trailers of a complete pass.
 func (b backupStore) getEndTask(passIndex int) typedTasks[transfer.Trailer] {
 	return newTasks[transfer.Trailer](b.client, 1, fmt.Sprintf("%s%06d/", passEndPrefix, passIndex))
 }
 
-func (b backupStore) countCompletePasses(ctx context.Context) (passCount int, err error) {
-	err = b.client.VisitObjects(ctx, passEndPrefix, func(object objectstore.ObjectInfo) {
+func (b backupStore) countCompletePasses(ctx context.Context) (int, error) {
+	return b.countResults(ctx, passEndPrefix)
+}
+
+func (b backupStore) countResults(ctx context.Context, prefix string) (resultCount int, err error) {
+	err = b.client.VisitObjects(ctx, prefix, func(object objectstore.ObjectInfo) {
 		if strings.Contains(object.Name, "/results/") {
-			passCount++
+			resultCount++
 		}
 	})
-	return passCount, err
+	return resultCount, err
 }
 
 // typedTasks are tasks whose results are stored as JSON.

@@ -6,7 +6,7 @@
 
 **Cause.** The scan cannot take back versions that it has written, so it failed rather than leave a hole.
 
-**Fix.** The scan reports the key as incomplete. That overtakes the pass, and the next one replaces the key. A backup stores such keys in the result of the part, so any process can continue.
+**Fix.** The scan reports the key as incomplete. That overtakes the pass, and the next one replaces the key. A backup [exports the part again](bug-older-process-revives-key.md) instead.
 The same applies if a key comes under a gap after an increment has skipped some of its versions. An export with `AsOf` has no next pass, and still fails.
 
 **Tests.** `TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup` fails without the fix. `TestExportReplacesKeyIfRetentionRemovesItsNextVersions` covers retention.

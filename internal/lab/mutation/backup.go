@@ -2,7 +2,7 @@ package mutation
 
 // backupMutations break export, import and history floors.
 var backupMutations = []Mutation{
-	{"resumed-backup-omits-later-commits", "admin", "TestBackupAndRestoreResumeAfterAnyPut", []Edit{
+	{"resumed-backup-omits-later-commits", "admin", "TestBackupHasCommitThatPrecedesDelayedPassStart", []Edit{
 		{"admin/backup.go", `Timestamp >= lastCommit`, `Timestamp >= lastCommit*0`},
 	}},
 	{"restore-ends-with-overtaken-pass", "admin", "TestResumedBackupPassesErasure", []Edit{
