@@ -16,7 +16,8 @@ import (
 // It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
 // It returns ErrConcurrentWrite if it cannot tell whether a value is one of those.
 //
-// It blocks no other call and takes a few seconds. ErrVersionedBucket means that it is complete, except
+// It blocks no other call and takes a few seconds, unless a backup that erasures keep overtaking delays it.
+// ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
 func (db *DB) EraseKey(ctx context.Context, key string) error {
 	return db.eraseKey(ctx, key, removal.Remover.EraseKeys)

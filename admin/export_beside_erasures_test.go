@@ -60,17 +60,19 @@ func TestErasureWaitsOnlyForALaterPassOfALiveInstance(t *testing.T) {
 		{policy.MaxUndelayedPassCount, true, policy.ErasureDelayDuration},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			store, start := memstore.NewStore(), time.Now()
+			store := memstore.NewStore()
 			db, exporter := openDatabase(t, store), openDatabase(t, store)
 			mustPutValue(t, db, "key", []byte("secret"))
 			var export sync.WaitGroup
 			defer export.Wait()
 			export.Go(func() {
-				_, _ = removal.NewRemover(engine.UnwrapHandle(exporter)).RepeatPass(t.Context(), test.passIndex, test.passIndex+1, func() (bool, error) {
+				_, _ = removal.NewRemover(engine.UnwrapHandle(exporter)).RepeatPass(t.Context(), 0, test.passIndex+1, func() (bool, error) {
 					time.Sleep(passDuration)
-					return true, nil
+					return false, nil
 				})
 			})
+			time.Sleep(time.Duration(test.passIndex) * passDuration)
+			start := time.Now()
 			if time.Sleep(time.Second); test.isKilled {
 				killInstance(exporter)
 			}

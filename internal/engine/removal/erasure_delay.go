@@ -3,6 +3,7 @@ package removal
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -11,18 +12,23 @@ import (
 // RepeatPass calls runPass for the passes in [firstPassIndex, maxPassCount) until one is complete.
 // If erasures keep removing what a long pass needs, none would ever be.
 // After policy.MaxUndelayedPassCount passes, new erasures therefore wait before they remove versions.
+// A pass renews that delay for twice the duration of all earlier ones, so a stalled pass does not block erasures, and a slow one is repeated with more time.
 func (r Remover) RepeatPass(ctx context.Context, firstPassIndex, maxPassCount int, runPass func() (bool, error)) (isComplete bool, err error) {
+	start := time.Now()
 	for passIndex := firstPassIndex; passIndex < maxPassCount && !isComplete && err == nil; passIndex++ {
-		if passIndex == policy.MaxUndelayedPassCount {
-			defer r.delayErasures(ctx).Release(ctx)
-		}
-		isComplete, err = runPass()
+		isComplete, err = func() (bool, error) {
+			if passIndex >= policy.MaxUndelayedPassCount {
+				renewalDeadline := time.Now().Add(max(policy.ErasureDelayDuration, 2*time.Since(start)))
+				defer r.delayErasures(ctx, renewalDeadline).Release(ctx)
+			}
+			return runPass()
+		}()
 	}
 	return isComplete, err
 }
 
 // delayErasures only logs its failures: they cost a further pass, or delay erasures for up to policy.ErasureDelayDuration.
-func (r Remover) delayErasures(ctx context.Context) *Protection {
+func (r Remover) delayErasures(ctx context.Context, renewalDeadline time.Time) *Protection {
 	id, released := r.registry.NewProtectionID(), make(chan struct{})
 	storeDelay := func() {
 		r.partitions.Telemetry.ReportFailure(ctx, "delay erasures", r.runStep(ctx, func(ctx context.Context) error { return r.registry.DelayErasures(ctx, id) }))
@@ -30,7 +36,7 @@ func (r Remover) delayErasures(ctx context.Context) *Protection {
 	storeDelay()
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
-		for background.SleepUnless(ctx, policy.ErasureDelayRenewalInterval, released) == nil && !background.IsClosed(released) {
+		for background.SleepUnless(ctx, policy.ErasureDelayRenewalInterval, released) == nil && !background.IsClosed(released) && time.Now().Before(renewalDeadline) {
 			storeDelay()
 		}
 	})
