@@ -49,7 +49,7 @@ func TestConcurrentSnapshotsStarveNoWriter(t *testing.T) {
 			writer.commitValues("a=1")
 			maxLatency = max(maxLatency, time.Since(startedAt))
 		}
-		const limit = 10 * time.Second
+		const limit = 5 * time.Second
 		if t.Logf("maxLatency=%v", maxLatency); maxLatency > limit {
 			t.Errorf("a commit took %v, expected at most %v", maxLatency, limit)
 		}
