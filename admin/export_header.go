@@ -1,11 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"math"
 	"path"
+	"slices"
 	"strconv"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -48,8 +51,14 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 		Version: exportVersion, Timestamp: uint64(options.AsOf), History: options.History, Since: uint64(options.Since),
 		Prefix: []byte(options.Prefix), DatabaseID: getDatabaseID(partitions),
 	}
+	if header.Since != 0 {
+		if header.Predecessors, err = listExports(ctx, partitions, header.Since, cmp.Or(header.Timestamp, math.MaxUint64)); err != nil {
+			return header, err
+		}
+	}
 	if options.AsOf == 0 {
-		minTimestamp := max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.
+		// As the Since of the next export, 0 would mean a full one. A predecessor can be above the last commit.
+		minTimestamp := slices.Max(append([]uint64{header.Since, 1}, header.Predecessors...))
 		keys := keyrange.NewSet(keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys())
 		if header.Timestamp, err = e.GetReader().SelectPresent(ctx, keys, minTimestamp); err != nil {
 			return header, err
@@ -63,11 +72,6 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 		digest := sha256.Sum256(partitions.Directory.Names.ID[:])
 		header.DatabaseID = hex.EncodeToString(digest[:len(storeio.DatabaseID{})])
 		return header, nil
-	}
-	if header.Since != 0 {
-		if header.Predecessors, err = listExports(ctx, partitions, header.Since, header.Timestamp); err != nil {
-			return header, err
-		}
 	}
 	return header, partitions.Store.CreateObject(ctx, fmt.Sprintf("%s%020d", partitions.Directory.Names.GetExportPrefix(), header.Timestamp), nil)
 }
