@@ -44,7 +44,7 @@ type ExportReport struct {
 }
 
 // ExportRecords writes one consistent state of db to output as JSON Lines, in key
-// order and bounded memory, without blocking writers. It includes tables, indexes
+// order and bounded memory, while writers continue. It includes tables, indexes
 // and idempotency records, so [ImportRecords] restores the whole database from it.
 //
 // Retention policies wait for the export. An erasure does not: if it removes a value of the snapshot,

@@ -35,7 +35,7 @@ type ExportReport struct {
 }
 
 // ExportParent writes one snapshot of the records, events, counters and idempotency records of parent to output, as JSON
-// Lines with readable keys. It blocks no writer. It collects the lines in a temporary file, so that it can start again if an
+// Lines with readable keys. Writers continue meanwhile. It collects the lines in a temporary file, so that it can start again if an
 // erasure removes a value of the snapshot. After an error the output lacks its last line, and ImportParent refuses it.
 func (g *Group[P]) ExportParent(ctx context.Context, db *ledger.DB, parent P, output io.Writer, options ExportOptions) (report ExportReport, err error) {
 	r, err := g.newParentRange(db, parent)

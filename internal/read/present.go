@@ -29,7 +29,7 @@ const (
 
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
 // commit in keys at or below it has begun before that instant, and each one above it flips afterwards. A higher timestamp
-// lacks that property. The clocks of the heads have reached the result. It retains no head, and blocks no writer.
+// lacks that property. The clocks of the heads have reached the result. It retains no head.
 func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimestamp uint64) (uint64, error) {
 	startedAt := time.Now()
 	first, err := r.scanCommits(ctx, keys, nil)

@@ -171,3 +171,20 @@ func TestStalledDeletionOnSlowInstanceKeepsLaterCommit(t *testing.T) {
 		}
 	})
 }
+
+// The clocks of both instances agree, and the store's is behind them.
+func TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		const offset = 1500 * time.Millisecond
+		bug, writer := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), d.openInstance()
+		writer.SetClockOffset(offset)
+		d.db = writer.DB
+		d.putMember(stalledMember, member{Email: "earlier"})
+		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })()
+		if errors.Is(err, ledger.ErrConcurrentWrite) {
+			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
+		} else {
+			d.requireError(err, nil)
+		}
+	})
+}
