@@ -95,7 +95,10 @@ func (s *removalRun) readFinalState(reader *process) {
 
 // collectAndVerify collects what processes uploaded after an erasure and just before they were killed, and verifies the database.
 func (s *simulation) collectAndVerify(ctx context.Context, reader *process) {
-	if s.counters[counterFaultPrefix+"kill"]+s.counters[counterFaultPrefix+"late_request"]+s.counters[counterFaultPrefix+"pause"] > 0 {
+	s.mutex.Lock()
+	hasInterruptedCall := s.counters[counterFaultPrefix+"kill"]+s.counters[counterFaultPrefix+"late_request"]+s.counters[counterFaultPrefix+"pause"] > 0
+	s.mutex.Unlock()
+	if hasInterruptedCall {
 		_, err := admin.CollectGarbage(ctx, reader.db, admin.GCOptions{Full: true})
 		s.reportError("garbage collection", err)
 	}
