@@ -69,9 +69,10 @@ func requireOneClaim(t *testing.T, separators []string, listClaims func(reader *
 	for _, offset := range []time.Duration{300 * time.Millisecond, 1800 * time.Millisecond, -time.Hour, time.Hour} {
 		t.Run(offset.String(), func(t *testing.T) {
 			runInBothPlacements(t, separators, func(c *cluster) {
-				reader := c.openInstance()
+				// Combining, which is on by default, lets the slow reader's PUTs through a busy head.
+				reader := c.openInstance(withCombining)
 				reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 4*scenario.RoundTrip)
-				defer startPassingClaim(c.openInstance(withClockOffset(offset)), c.openInstance())()
+				defer startPassingClaim(c.openInstance(withClockOffset(offset), withCombining), c.openInstance(withCombining))()
 				for phase := range 8 {
 					time.Sleep(2*time.Second + time.Duration(phase)*scenario.RoundTrip)
 					if claims := listClaims(reader); len(claims) > 1 {
