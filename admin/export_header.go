@@ -5,12 +5,14 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"math"
 	"path"
 	"slices"
 	"strconv"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -57,12 +59,21 @@ func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) 
 		}
 	}
 	if options.AsOf == 0 {
-		// As the Since of the next export, 0 would mean a full one. A predecessor can be above the last commit.
-		minTimestamp := slices.Max(append([]uint64{header.Since, 1}, header.Predecessors...))
+		minTimestamp := max(header.Since, 1) // As the Since of the next export, 0 would mean a full one.
+		// A predecessor can be above the last commit. One that is still in the future was refused.
+		for _, predecessor := range header.Predecessors {
+			if err := partitions.WaitUntilReached(ctx, predecessor); errors.Is(err, ledger.ErrInvalidArgument) {
+				break
+			} else if err != nil {
+				return header, err
+			}
+			minTimestamp = predecessor
+		}
 		keys := keyrange.NewSet(keyrange.ForPrefix(keyrange.ErasureNamespace), header.getKeys())
 		if header.Timestamp, err = e.GetReader().SelectPresent(ctx, keys, minTimestamp); err != nil {
 			return header, err
 		}
+		header.Predecessors = slices.DeleteFunc(header.Predecessors, func(predecessor uint64) bool { return predecessor > header.Timestamp })
 	}
 	if err := checkExportTimestamp(header.Timestamp); err != nil {
 		return header, err
