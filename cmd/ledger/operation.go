@@ -123,6 +123,17 @@ type operationLine struct {
 	Max            json.Number `json:"max"`
 }
 
+// CheckNullField refuses a null condition, which would otherwise make the write unconditional.
+func (*operationLine) CheckNullField(name string) error {
+	switch {
+	case strings.EqualFold(name, "expected"), strings.EqualFold(name, "expected_base64"):
+		return fmt.Errorf(`field %q is null; omit it, or use "op":"insert" to require that the key is absent`, name)
+	case strings.EqualFold(name, "min"), strings.EqualFold(name, "max"):
+		return fmt.Errorf("field %q is null; give an integer, or omit it for no bound", name)
+	}
+	return nil
+}
+
 func (l *operationLine) parseOperation() (operation, error) {
 	parsed := newOperation(operationKind(strings.ReplaceAll(strings.ToLower(strings.TrimSpace(l.Op)), "_", "-")))
 	var keyErr, fieldErr error

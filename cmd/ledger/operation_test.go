@@ -34,6 +34,23 @@ func TestReadOperationsNamesInvalidLine(t *testing.T) {
 	}
 }
 
+func TestReadOperationsRefusesNullCondition(t *testing.T) {
+	for _, line := range []string{
+		`{"op":"put","key":"k","value":"v","expected":null}`,
+		`{"op":"put","key":"k","value":"v", "Expected" : null}`,
+		`{"op":"delete","key":"k","expected_base64":null}`,
+		`{"op":"add","key":"k","delta":-1,"min":null}`,
+		`{"op":"add","key":"k","delta":1,"max":null}`,
+	} {
+		if _, err := readOperations(strings.NewReader(line)); err == nil || !strings.Contains(err.Error(), "is null") {
+			t.Errorf("line=%s: err=%v, expected a refusal of null", line, err)
+		}
+	}
+	if _, err := readOperations(strings.NewReader(`{"op":"compare-and-set","key":"k","expected":"null","value":"\"min\":null","value_base64":null}`)); err != nil {
+		t.Errorf("line without a null condition: %v", err)
+	}
+}
+
 func TestEscapeControlCharactersKeepsOnlyLinesAndTabs(t *testing.T) {
 	const expected = "é\t\\x1b[2J\\r\\u009b\\xff\\u202e\n"
 	if escaped := escapeControlCharacters("é\t\x1b[2J\r\u009b\xff\u202e\n"); escaped != expected {

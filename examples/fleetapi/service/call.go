@@ -11,6 +11,7 @@ import (
 	"io"
 	"net/http"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode/utf8"
@@ -69,7 +70,8 @@ func validateIdentifier(name, value string) error {
 func generateID() string { return strings.ToLower(rand.Text()) }
 
 func decodeBody[T any](c *call) (content T, err error) {
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(c.body, []byte("\ufeff"))))
+	body := bytes.TrimPrefix(c.body, []byte("\ufeff"))
+	decoder := json.NewDecoder(bytes.NewReader(body))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&content); err != nil {
 		return content, newProblem(http.StatusBadRequest, "the body is not the expected JSON object: %v", err)
@@ -77,7 +79,38 @@ func decodeBody[T any](c *call) (content T, err error) {
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) || !utf8.Valid(c.body) {
 		return content, newProblem(http.StatusBadRequest, "the body must be one JSON object in UTF-8")
 	}
-	return content, nil
+	return content, validateFields(body)
+}
+
+// replacementPattern matches the JSON spellings of U+FFFD, to which encoding/json decodes an unpaired surrogate.
+var replacementPattern = regexp.MustCompile(`(?i)\\ufffd|\x{fffd}`)
+
+// validateFields refuses the fields of a JSON object that encoding/json would drop or change.
+func validateFields(object []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(object))
+	if _, err := decoder.Token(); err != nil {
+		return err
+	}
+	var names []string
+	for decoder.More() {
+		var value json.RawMessage
+		token, err := decoder.Token()
+		if err := cmp.Or(err, decoder.Decode(&value)); err != nil {
+			return err
+		}
+		var text string
+		name, _ := token.(string)
+		switch {
+		case slices.ContainsFunc(names, func(earlier string) bool { return strings.EqualFold(earlier, name) }):
+			return newProblem(http.StatusBadRequest, "field %q is given twice", name)
+		case string(value) == "null":
+			return newProblem(http.StatusBadRequest, "field %q is null", name)
+		case json.Unmarshal(value, &text) == nil && strings.Count(text, "\ufffd") > len(replacementPattern.FindAllIndex(value, -1)):
+			return newProblem(http.StatusBadRequest, "field %q has an unpaired surrogate", name)
+		}
+		names = append(names, name)
+	}
+	return nil
 }
 
 func (c *call) getPageSize() (int, error) {

@@ -99,13 +99,19 @@ func decodeLine[Line any](text []byte, line *Line) error {
 	case decoder.InputOffset() < int64(len(text)):
 		return fmt.Errorf("%w: expected one JSON object per line, found %.20q after it", failure.ErrInvalidArgument, text[decoder.InputOffset():])
 	}
-	return checkFieldsAreDistinct(text)
+	checker, _ := any(line).(NullChecker)
+	return checkFieldsAreDistinct(text, checker)
+}
+
+// NullChecker is a line that can refuse a null field, which encoding/json decodes like an absent one.
+type NullChecker interface {
+	CheckNullField(name string) error
 }
 
 // checkFieldsAreDistinct refuses a valid JSON object that has a field twice, in any
 // letter case, because encoding/json would keep only the last value. It scans the
-// bytes, because json.Decoder.Token doubles the time of an import.
-func checkFieldsAreDistinct(object []byte) error {
+// bytes, because json.Decoder.Token doubles the time of an import. It passes null fields to checker, unless that is nil.
+func checkFieldsAreDistinct(object []byte, checker NullChecker) error {
 	names := make([]string, 0, 8)
 	var lastString []byte
 	for index, depth := 0, 0; index < len(object); index++ {
@@ -129,6 +135,11 @@ func checkFieldsAreDistinct(object []byte) error {
 				return fmt.Errorf("%w: field %q is given twice", failure.ErrInvalidArgument, name)
 			}
 			names = append(names, name)
+			if checker != nil && bytes.HasPrefix(bytes.TrimSpace(object[index+1:]), []byte("null")) {
+				if err := checker.CheckNullField(name); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return nil
