@@ -37,7 +37,8 @@ func runWithDatabase(command *cobra.Command, run func(db *ledger.DB) error, opti
 		return err
 	}
 	defer func() {
-		ctx, cancel := context.WithTimeout(command.Context(), closeTimeout)
+		// After a signal too, background work releases protected timestamps and delays of erasures.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(command.Context()), closeTimeout)
 		defer cancel()
 		_ = db.Close(ctx) // Unfinished background work does not change the outcome of run.
 	}()
