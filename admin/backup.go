@@ -106,20 +106,27 @@ func (j *backupJob) runPasses(ctx context.Context) error {
 		return err
 	}
 	var end transfer.Trailer
+	// hasFoundErasures means that a pass has begun during this call, and has searched for erasures that the log lacks.
+	hasFoundErasures := false
 	return repeatPass(ctx, j.engine, 0, func() (bool, error) {
-		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) { return j.startPass(ctx, passIndex) })
+		start, err := j.getStartTask(passIndex).agreeOnResult(ctx, func(ctx context.Context) (passStart, error) {
+			start, err := j.startPass(ctx, passIndex)
+			start.IsContinuation = j.plan.History && end.Continues && hasFoundErasures
+			return start, err
+		})
 		if err != nil {
 			return false, err
 		}
 		if err := j.requireExportAt(ctx, start.Header.Timestamp); err != nil {
 			return false, err
 		}
-		if end, err = j.exportParts(ctx, passIndex, start.Header, end.Continues); err != nil {
+		if end, err = j.exportParts(ctx, passIndex, start.Header, start.IsContinuation); err != nil {
 			return false, err
 		}
+		hasFoundErasures = hasFoundErasures || passIndex >= startedPassCount && !start.IsContinuation
 		passIndex++
 		j.report = BackupReport{ledger.Timestamp(start.Header.Timestamp), j.report.RecordCount + end.RecordCount}
-		return !end.Continues && passIndex > startedPassCount && start.Header.Timestamp >= lastCommit, nil
+		return !end.Continues && hasFoundErasures && start.Header.Timestamp >= lastCommit, nil
 	})
 }
 

@@ -23,6 +23,8 @@ type backupStore struct{ client *storeio.Client }
 type passStart struct {
 	Header     exportHeader      `json:"header"`
 	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
+	// IsContinuation is exportPass.isContinuation. A call that joins such a pass may need another.
+	IsContinuation bool `json:"is_continuation,omitempty"`
 }
 
 // exportedPart is the export of one part in one pass.
