@@ -17,6 +17,8 @@ A limit for every timestamp was rejected, because three concurrent commits of 7 
 and a `LoadPlan` of the second release, which gave each partition its own time. No record says which is the last loaded timestamp.
 `TestOrderedFeedDividesLoadAfterLoadTime` is the expected failure.
 
+**Rejected.** Recognizing a loaded version by its revision 0. The history tree stores 0 for every version, so a load that has been overwritten looks like commits.
+
 **Test.** `TestOrderedFeedDividesLoadWithTransactionIDs`.
 
 **Cost.** At such a timestamp, loaded or restored versions with one transaction ID can be in several batches, as in the second release.

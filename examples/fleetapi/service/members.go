@@ -39,6 +39,9 @@ func (s *Service) createMember(c *call) (response, error) {
 	key := memberKey{c.org, generateID()}
 	event := auditEvent{Action: "create_member", Member: key.ID}
 	return commitWrite(s, c, http.StatusCreated, memberResponse{memberKey: key, member: value}, event, func(tx *ledger.Tx) error {
+		if err := requireNoEmailVariant(tx, value.Email); err != nil {
+			return err
+		}
 		members.InsertRecord(tx, key, value) // The commit fails if membersByEmail has the email.
 		return nil
 	})
@@ -52,7 +55,11 @@ func (s *Service) updateMember(c *call) (response, error) {
 	key := memberKey{c.org, c.PathValue("member")}
 	event := auditEvent{Action: "update_member", Member: key.ID}
 	return commitWrite(s, c, http.StatusOK, memberResponse{memberKey: key, member: value}, event, func(tx *ledger.Tx) error {
-		if _, err := members.GetRecord(tx, key); err != nil {
+		current, err := members.GetRecord(tx, key)
+		if err == nil && foldEmail(current.Value.Email) != foldEmail(value.Email) {
+			err = requireNoEmailVariant(tx, value.Email)
+		}
+		if err != nil {
 			return err
 		}
 		members.PutRecord(tx, key, value)
@@ -89,6 +96,9 @@ func (s *Service) findMember(c *call) (response, error) {
 		record, err := membersByFoldedEmail.GetRecord(tx, foldEmail(email))
 		if errors.Is(err, table.ErrIndexNotReady) {
 			record, err = membersByEmail.GetRecord(tx, normalizeEmail(email))
+			if errors.Is(err, ledger.ErrNotFound) {
+				record, err = findEmailVariant(tx, "", foldEmail(email))
+			}
 		}
 		found = memberResponse{memberKey: record.Key, member: record.Value}
 		if err != nil || channel == "" {
