@@ -16,7 +16,8 @@ import (
 // It deletes key once. If another call deletes key first, such as its repetition, the values that follow that deletion stay.
 // It returns ErrConcurrentWrite if it cannot tell whether a value is one of those.
 //
-// It blocks no other call and takes a few seconds, unless a backup that erasures keep overtaking delays it.
+// It blocks no other call. It takes at least a few seconds, and can take minutes: it rewrites the history of key, and
+// waits for a backup or export that erasures keep overtaking, or for a minute after such a process was killed.
 // ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
 func (db *DB) EraseKey(ctx context.Context, key string) error {
