@@ -61,6 +61,7 @@ func runPass(ctx context.Context, e *engine.Engine, header exportHeader, run fun
 type removals struct {
 	read.VersionScanReport
 	erasedKeys  []exportErasedKey
+	trimmed     []trimmedValues
 	isOvertaken bool
 }
 
@@ -68,7 +69,7 @@ func mergeRemovals(parts []removals) (merged removals) {
 	var floors []head.HistoryFloor
 	for _, part := range parts {
 		floors, merged.Gaps = append(floors, part.Floors...), append(merged.Gaps, part.Gaps...)
-		merged.erasedKeys = append(merged.erasedKeys, part.erasedKeys...)
+		merged.erasedKeys, merged.trimmed = append(merged.erasedKeys, part.erasedKeys...), append(merged.trimmed, part.trimmed...)
 		merged.IncompleteKeys, merged.isOvertaken = append(merged.IncompleteKeys, part.IncompleteKeys...), merged.isOvertaken || part.isOvertaken
 	}
 	merged.Floors = merged.Floors.AddFloors(floors...)
@@ -109,6 +110,9 @@ func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
 		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && isErasure(floor)) {
 			lines = append(lines, exportLine{Floor: encodeFloor(floor)})
 		}
+	}
+	for _, values := range found.trimmed {
+		lines = append(lines, exportLine{Floor: encodeFloor(values.floor), Timestamp: values.maxTimestamp})
 	}
 	for _, gap := range found.Gaps {
 		lines = append(lines, exportLine{Replaced: encodeFloor(gap)})

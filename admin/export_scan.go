@@ -26,6 +26,8 @@ type partitionScan struct {
 	encoder   *transfer.Encoder[exportLine]
 	found     removals
 	encodeErr error
+	// repeatedFloors select further keys that an increment replaces.
+	repeatedFloors []head.HistoryFloor
 }
 
 func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, encoder *transfer.Encoder[exportLine]) (removals, error) {
@@ -35,21 +37,28 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 	if !p.header.History && p.header.Since == 0 && !needsDeletedValues {
 		scan = s.scanValues
 	}
+	if p.header.History && p.header.Since != 0 && !p.isContinuation {
+		if err := s.findUnloggedErasures(ctx, keys); err != nil {
+			return removals{}, err
+		}
+	}
 	err := scan(ctx, keys)
 	if err == nil && s.found.isOvertaken && p.isFinal {
 		err = fmt.Errorf("%w: an erasure, a drop or a retention policy has removed a part of the state at timestamp %d", ledger.ErrHistoryUnavailable, p.header.Timestamp)
 	}
-	if err == nil && p.header.History && p.header.Since != 0 && !p.isContinuation && s.found.HasPurgedValues {
-		err = s.findEarlierStubs(ctx, keys)
-	}
 	return s.found, cmp.Or(s.encodeErr, err)
 }
 
-// findEarlierStubs finds the erased versions that the exports before an increment may have. The second release
+// findUnloggedErasures finds the erased versions that the exports before an increment may have. The second release
 // writes no erasure log, and nothing shows whether it has run. The log alone keeps a continuation short.
-func (s *partitionScan) findEarlierStubs(ctx context.Context, keys keyrange.Range) error {
+func (s *partitionScan) findUnloggedErasures(ctx context.Context, keys keyrange.Range) error {
+	// An erasure returns ReclaimDelay after its purge at the earliest.
+	segments, err := s.reader.Partitions.LoadRange(ctx, keys, partition.Freshness{MaxAge: s.reader.Partitions.Settings.ReclaimDelay / 2})
+	if err != nil || !slices.ContainsFunc(segments, func(segment partition.Segment) bool { return segment.View.MaxPurgedTimestamp != 0 }) {
+		return err
+	}
 	newestStubs := map[string]tree.Entry{}
-	err := s.reader.VisitEndedVersions(ctx, keys, func(view *partition.View) uint64 { return min(view.MaxPurgedTimestamp, s.header.Since) }, func(version tree.Entry) {
+	err = s.reader.VisitEndedVersions(ctx, keys, func(view *partition.View) uint64 { return min(view.MaxPurgedTimestamp, s.header.Since) }, func(version tree.Entry) {
 		// A trimmed idempotency record of format 1 has a further flag.
 		if version.Flags == head.FlagErased && version.Timestamp > newestStubs[version.Key].Timestamp {
 			key := strings.Clone(version.Key)
@@ -57,6 +66,10 @@ func (s *partitionScan) findEarlierStubs(ctx context.Context, keys keyrange.Rang
 		}
 	})
 	if err != nil {
+		return err
+	}
+	// This follows the search for stubs, because a trim may remove one at any time.
+	if s.repeatedFloors, err = s.findEarlierTrims(ctx, keys); err != nil {
 		return err
 	}
 	stubKeys := slices.Sorted(maps.Keys(newestStubs))
@@ -140,7 +153,8 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 	reader := s.reader
 	reader.IgnoresFloors = !s.isFinal
 	report, err := reader.RunVersionScan(ctx, read.VersionScan{
-		Keys: keys, After: s.header.Since, Timestamp: s.header.Timestamp, RepeatedKeys: s.repeatedKeys, RepeatsJoinedErasures: s.header.History,
+		Keys: keys, After: s.header.Since, Timestamp: s.header.Timestamp,
+		RepeatedKeys: s.repeatedKeys, RepeatedFloors: s.repeatedFloors, RepeatsJoinedErasures: s.header.History,
 	}, addVersion)
 	addVersion(tree.Entry{})
 	isOvertaken := len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp

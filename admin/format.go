@@ -24,7 +24,8 @@ const exportVersion = 3
 type exportLine struct {
 	Header  *exportHeader     `json:"ledger_export,omitempty"`
 	Trailer *transfer.Trailer `json:"ledger_export_end,omitempty"`
-	Floor   *exportFloor      `json:"ledger_history_floor,omitempty"`
+	// Floor with a Timestamp beside it is a trimmedValues. Earlier releases ignore that Timestamp.
+	Floor *exportFloor `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
 	// ErasedKey names values that the exports before an incremental one may still have.

@@ -131,7 +131,11 @@ func (c *exportChain) mergeIncrements(ctx context.Context, visit func(tree.Entry
 	for _, next := range c.increments {
 		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
 	}
-	bounds, err := c.readChain(ctx, filter.addVersion)
+	trims := newTrimFilter(c.increments, filter.addVersion)
+	bounds, err := c.readChain(ctx, trims.addVersion)
+	if err == nil {
+		err = trims.addVersion(tree.Entry{})
+	}
 	if err != nil {
 		return historyBounds{}, err
 	}

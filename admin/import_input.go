@@ -26,6 +26,7 @@ type historyBounds struct {
 	onlyHeader *exportHeader
 	replaced   []head.HistoryFloor
 	erasedKeys []exportErasedKey
+	trimmed    []trimmedValues
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.
 	continues bool
 	lineCount int64
@@ -85,7 +86,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		p.header = nil
 		return nil
 	case line.Floor != nil:
-		return p.parseFloor(line.Floor)
+		return p.parseFloor(line)
 	case line.Replaced != nil:
 		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
 		return nil
@@ -122,10 +123,13 @@ func checkExportTimestamp(timestamp uint64) error {
 	return nil
 }
 
-func (p *inputParser) parseFloor(line *exportFloor) error {
-	floor := decodeFloor(line)
+func (p *inputParser) parseFloor(line *exportLine) error {
+	floor := decodeFloor(line.Floor)
 	if floor.Keys.IsEmpty() || floor.Timestamp > p.header.Timestamp {
 		return fmt.Errorf("%w: the history floor has no keys, or is above the export's timestamp %d", ledger.ErrInvalidArgument, p.header.Timestamp)
+	}
+	if line.Timestamp != 0 {
+		p.bounds.trimmed = append(p.bounds.trimmed, trimmedValues{floor, line.Timestamp})
 	}
 	p.addFloor(floor)
 	return nil

@@ -9,7 +9,7 @@
 **Fix.** An increment with history also searches the history tree of each head that has purged a value, and lists the stubs as erased keys. The passes that continue an overtaken one rely on the log, so that they stay short.
 The runbook repeats the erasures of that period anyway.
 
-[One case is open](bug-second-release-trimmed-erasure.md).
+[A stub that retention has trimmed needed another fix](bug-second-release-trimmed-erasure.md).
 
 **Tests.** `TestBackupPassesOnErasureThatIsNotLogged` fails without the fix.
 

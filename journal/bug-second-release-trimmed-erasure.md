@@ -1,15 +1,21 @@
-# An erasure of the second release is not passed on once retention has trimmed it
+# An erasure of the second release was not passed on once retention had trimmed it
 
-**Open.** It is what remains of [the unlogged erasures](bug-second-release-erasure-returns.md), and was found while fixing those.
+**Found** while fixing [the unlogged erasures](bug-second-release-erasure-returns.md).
 
-**Symptom.** A backup with history has a value. Before the next backup at that URL, an instance of the second release erases the value, and a retention policy trims its version, in either order.
-A restore then lists the value in the key's history, until its first retention pass.
+**Symptom.** A backup with history had a value. Before the next backup at that URL, an instance of the second release erased the value, and a retention policy trimmed its version, in either order.
+A restore then listed the value in the key's history.
 
-**Cause.** That release writes no erasure log, and the trim leaves no stub. The source has the same versions and floors as without the erasure, so no increment can report it.
+**Cause.** That release writes no erasure log, and the trim leaves no stub. The source has the same versions and floors as without the erasure, and increments did not pass trims on.
 
-**Why it is open.** The only fix is to drop every version below a trimmed floor in every restore. That floor also covers versions that the source keeps, such as deleted idempotency records
-of format 1 and replaced values younger than `MaxAge`. All backups would lose those, so it was not built.
+**Fix.** They now do. For each partition and trimmed floor, an increment with history states that the source has no value that was written by the head's `MaxPurgedTimestamp` and had ended at the floor.
+A restore drops those values and their deletions. The export checks the statement with a scan. Where it is false, the increment replaces the floor's keys in that partition instead.
 
-**Avoid it** by starting a new backup URL once no instance of the second release runs.
+The statement is a floor line with a `timestamp` beside it. The third release refuses unknown fields, but its parser ignores that one.
 
-**Test.** `TestBackupPassesOnUnloggedErasureWhoseStubWasTrimmed` is an expected failure.
+**Rejected.** Dropping every version below a trimmed floor loses those that the source keeps, such as replaced values younger than `MaxAge`.
+Replacing the keys of every trimmed floor would copy all retained data into each increment.
+
+**Cost.** An increment with history reads the nodes with versions up to each trimmed floor, without external values. It repeats a policy's keys in a partition during an unfinished trim,
+while that has trimmed idempotency records of format 1, and under `MaxAge` alone for up to that age after an erasure in it.
+
+**Tests.** `TestBackupPassesOnUnloggedErasureWhoseStubWasTrimmed` was the expected failure. `TestRestoreDropsOnlyVersionsThatSourceHasTrimmed` compares restores with their source in both cases.

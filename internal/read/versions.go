@@ -33,6 +33,8 @@ type VersionScan struct {
 	After, Timestamp uint64
 	// RepeatedKeys are the IncompleteKeys of the scan that ended at After.
 	RepeatedKeys []string
+	// RepeatedFloors are gaps at any timestamp.
+	RepeatedFloors []head.HistoryFloor
 	// RepeatsJoinedErasures adds the keys of joined erasure floors at any timestamp. Such a
 	// floor says neither which keys have lost their versions, nor whether that happened after After.
 	RepeatsJoinedErasures bool
@@ -44,14 +46,13 @@ type VersionScanReport struct {
 	Gaps   []head.HistoryFloor
 	// IncompleteKeys came under a floor after some of their versions had been passed or skipped. Any of their versions may be missing.
 	IncompleteKeys []string
-	// HasPurgedValues reports that one of the heads has ever removed a value.
-	HasPurgedValues bool
 }
 
 // RunVersionScan is the general form of ScanVersionsAfter.
 func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func(tree.Entry) bool) (_ VersionScanReport, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
 	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsJoinedErasures: scan.RepeatsJoinedErasures}
+	walk.pendingGaps = walk.pendingGaps.AddFloors(scan.RepeatedFloors...)
 	for _, key := range scan.RepeatedKeys {
 		walk.pendingGaps = walk.pendingGaps.AddFloors(head.HistoryFloor{Keys: keyrange.ForKey(key), Timestamp: scan.After})
 	}
@@ -63,7 +64,7 @@ func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func
 		walk.session.includesRecords = true
 		err = walk.session.usePinAt(ctx, walk.getExtent, func(p *pin) error { return buffer.finishPin(walk.visitVersions(ctx, p)) })
 	}
-	return VersionScanReport{walk.floors, walk.allGaps, slices.Compact(walk.incompleteKeys), walk.hasPurgedValues}, values.finishStream(ctx, err)
+	return VersionScanReport{walk.floors, walk.allGaps, slices.Compact(walk.incompleteKeys)}, values.finishStream(ctx, err)
 }
 
 // keyBuffer holds back the versions of the key that a versionWalk has reached, up to scanBatchSize of them. If the
@@ -122,7 +123,6 @@ type versionWalk struct {
 	pendingGaps           head.HistoryFloors
 	repeatsJoinedErasures bool
 	incompleteKeys        []string
-	hasPurgedValues       bool
 }
 
 func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
@@ -196,7 +196,6 @@ func (w *versionWalk) visitVersions(ctx context.Context, p *pin) error {
 	defer sources.closeScanners()
 	sources.addEntries(slices.DeleteFunc(committed, func(entry tree.Entry) bool { return !keys.ContainsKey(entry.Key) }))
 	w.floors = w.floors.AddFloors(p.view.HistoryFloors.SelectFloors(keys)...)
-	w.hasPurgedValues = w.hasPurgedValues || p.view.MaxPurgedTimestamp != 0
 	if err := w.visitKeys(sources.streams); err != nil || w.isDone {
 		return err
 	}
