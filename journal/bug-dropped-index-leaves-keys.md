@@ -1,12 +1,18 @@
-# DropIndex leaves entry keys in stored objects
+# DropIndex left entry keys in stored objects
 
-**Open.** Found by a model-run comparison of the promises with the code.
+**Found by** a model-run comparison of the promises with the code.
 
-**How it shows.** After `DropIndex`, stored objects still have keys of its entries, which contain index values. No read returns them.
+**How it showed.** After `DropIndex`, stored objects still had keys of its entries, which contain index values. No read returned them.
 
-**Cause.** The drop trims the entries. It keeps the commit records, whose keys can be those of entries, and leaves the replaced nodes to garbage collection.
+**Cause.** The drop trimmed the entries. It kept the commit records, whose keys can be those of entries, and left the replaced nodes to garbage collection.
 
-**Why it is open.** Erasing them is one call, but writers of the table keep running during the drop. One with an unknown outcome would get `ErrHistoryUnavailable` from `ResolveToken`.
-The gain is small too, because the records and their manifests keep the same values. `FinishDrops`, `DropTable` and every erasure of a record do destroy the keys.
+**Fix.** It erases them, as `FinishDrops`, `DropTable` and every erasure of a record already did. The separate trim is gone.
+The records and their manifests are not part of the index, and keep their values.
 
-**Test.** `TestDroppedIndexLeavesNoKey` is an expected failure. It also checks that `FinishDrops` leaves none.
+**Wrong guess.** That seemed to be one call. But the erasure waited for the lease of a stalled reader, whose intent in another head named index keys, and
+`TestReaderOfDroppedIndexDoesNotCommit` failed. The drop now aborts such readers.
+
+**Cost.** A drop takes the seconds of an erasure, reads every head twice, and waits for a backup that delays erasures. A writer of the table
+with an unknown outcome can get `ErrHistoryUnavailable` from `ResolveToken`, if its commit record had the key of an entry.
+
+**Test.** `TestDroppedIndexLeavesNoKey` was the expected failure.

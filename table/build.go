@@ -112,7 +112,8 @@ func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next 
 // it only removes the entries that earlier drops have left. Remove the declaration only afterwards. After
 // any error, or a crash, call it again on any instance.
 //
-// It removes all versions of the entries, with a few requests for each node that holds them.
+// It erases all versions and keys of the entries, with a few requests for each node that holds them. As after
+// any erasure, ledger.DB.ResolveToken can then give ledger.ErrHistoryUnavailable for an earlier write to the index.
 func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
 	return runDropIndex(ctx, db, t.declaration, name)
 }
@@ -141,7 +142,7 @@ func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name 
 	}
 	dropped := c.Tables[d.name].findIndex(name)
 	if dropped == nil || dropped.State != IndexDropping {
-		return reclaimDroppedIndexes(ctx, e, c)
+		return removeDroppedIndexes(ctx, e, c)
 	}
 	return finishIndexDrop(ctx, e, c, d, dropped)
 }
@@ -169,7 +170,7 @@ func finishIndexDrop(ctx context.Context, e *engine.Engine, c *catalog, d *table
 	if err != nil {
 		return err
 	}
-	return reclaimDroppedIndexes(ctx, e, c)
+	return removeDroppedIndexes(ctx, e, c)
 }
 
 // closeIndex fences the entries under prefix. It returns the highest timestamp at

@@ -67,9 +67,6 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 	if err != nil {
 		return err
 	}
-	if err := reclaimDroppedIndexes(ctx, e, c); err != nil {
-		return err
-	}
 	return eraseDroppedIndexes(ctx, e, c)
 }
 
@@ -160,15 +157,16 @@ func (t *boundTable) removeRecords(ctx context.Context, e *engine.Engine, checkC
 	if err := remover.RunTransaction(ctx, check); err != nil {
 		return err
 	}
-	purge := t.newDropPurge(timestamp)
-	purge.MaxStatusTimestamp = timestamp // A commit record has the key of a record.
-	return remover.EraseVersions(ctx, []head.Purge{purge})
+	return remover.EraseVersions(ctx, []head.Purge{t.newDropPurge(timestamp)})
 }
 
-// newDropPurge keeps the commit records, so that every token stays valid.
+// newDropPurge removes the commit records too, because each has the key of a record.
 func (l layout) newDropPurge(timestamp uint64) head.Purge {
 	keys := l.getAllKeys()
-	return head.Purge{Ranges: keyrange.Set{keys}, Scope: keys, Pattern: l.getPattern(), Removal: head.RemovalTrimmed, MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
+	return head.Purge{
+		Ranges: keyrange.Set{keys}, Scope: keys, Pattern: l.getPattern(), Removal: head.RemovalTrimmed,
+		MaxTimestamp: timestamp, MaxEndTimestamp: timestamp, MaxStatusTimestamp: timestamp,
+	}
 }
 
 // deleteFromParents deletes the range of a grouped table in each parent.
@@ -218,23 +216,14 @@ func (c *catalog) listDroppedIndexes(excluded []uint64) (ids []uint64) {
 	return ids
 }
 
-// reclaimDroppedIndexes removes the entries of the dropped indexes that may still have some.
-func reclaimDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
-	return removeDroppedIndexes(ctx, e, c, func(c *catalog) *[]uint64 { return &c.ReclaimedIndexIDs }, func(index layout, timestamp uint64) error {
-		return removal.NewRemover(e).TrimVersions(ctx, index.newDropPurge(timestamp))
-	})
-}
-
-// eraseDroppedIndexes also removes every other copy of their keys. Manifests may not list their entries.
+// eraseDroppedIndexes is removeDroppedIndexes for the erasure of records, whose manifests may not list those entries.
 // It first finishes each DropTable that has begun, because that deletes the records and manifests before the entries.
 func eraseDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
 	c, err := finishTableDrops(ctx, e, c)
 	if err != nil {
 		return err
 	}
-	return removeDroppedIndexes(ctx, e, c, func(c *catalog) *[]uint64 { return &c.ErasedIndexIDs }, func(index layout, timestamp uint64) error {
-		return removal.NewRemover(e).EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys())})
-	})
+	return removeDroppedIndexes(ctx, e, c)
 }
 
 // resetFinishedIndexes returns a catalog in which those of finishedIDs that have entries count as neither reclaimed
@@ -260,14 +249,13 @@ func resetFinishedIndexes(ctx context.Context, e *engine.Engine, c *catalog, fin
 	})
 }
 
-// removeDroppedIndexes deletes the entries of each dropped index that is not in the catalog's list getFinished,
-// calls removeVersions with a timestamp after that, and adds the index to the list.
-func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog, getFinished func(*catalog) *[]uint64, removeVersions func(layout, uint64) error) error {
-	c, err := resetFinishedIndexes(ctx, e, c, *getFinished(c))
+// removeDroppedIndexes erases the entries of each dropped index that is not in ErasedIndexIDs, with every copy of their keys.
+func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
+	c, err := resetFinishedIndexes(ctx, e, c, c.ErasedIndexIDs)
 	if err != nil {
 		return err
 	}
-	ids, remover := c.listDroppedIndexes(*getFinished(c)), removal.NewRemover(e)
+	ids, remover := c.listDroppedIndexes(c.ErasedIndexIDs), removal.NewRemover(e)
 	if len(ids) == 0 {
 		return nil
 	}
@@ -285,18 +273,34 @@ func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog, get
 		if err := remover.DeleteRange(ctx, index.getAllKeys(), nil); err != nil {
 			return err
 		}
+		if err := abortUnlockedReaders(ctx, e, index.getAllKeys()); err != nil {
+			return err
+		}
 		timestamp, err := remover.GetTimestamp(ctx, index.getAllKeys())
 		if err == nil {
-			err = removeVersions(index, timestamp)
+			err = remover.EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys())})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
-		finished := getFinished(current)
-		*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
+		for _, finished := range []*[]uint64{&current.ReclaimedIndexIDs, &current.ErasedIndexIDs} {
+			*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
+		}
 		return true, nil
 	})
 	return err
+}
+
+// abortUnlockedReaders aborts the attempts whose intents, in any head, have a read of keys. The erasure would wait for their leases.
+func abortUnlockedReaders(ctx context.Context, e *engine.Engine, keys keyrange.Range) error {
+	return e.GetResolver().Partitions.VisitHeads(ctx, keyrange.Set{{}}, func(ctx context.Context, view *partition.View, _ keyrange.Set) (*partition.View, error) {
+		return view, background.RunParallel(ctx, len(view.Intents), func(ctx context.Context, index int) (err error) {
+			if in := &view.Intents[index]; slices.ContainsFunc(in.UnlockedReads, func(read head.Read) bool { return keys.OverlapsRange(read.Keys) }) {
+				_, _, err = e.GetResolver().AbortAttempt(ctx, in.Attempt)
+			}
+			return err
+		})
+	})
 }

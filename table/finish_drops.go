@@ -18,10 +18,7 @@ func FinishDrops(ctx context.Context, db *ledger.DB) error {
 			err = finishIndexDrops(ctx, e, c)
 		}
 		if err == nil {
-			c, err = finishTableDrops(ctx, e, c)
-		}
-		if err == nil {
-			err = reclaimDroppedIndexes(ctx, e, c)
+			c, err = loadCatalog(ctx, e)
 		}
 		if err != nil {
 			return err

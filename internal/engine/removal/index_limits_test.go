@@ -22,7 +22,6 @@ func TestDroppedIndexLeavesNoKey(t *testing.T) {
 	accounts := table.NewTable[int, int]("accounts")
 	table.NewUniqueIndex(accounts, "alias", func(_, number int) string { return fmt.Sprintf("secret%d@test", number) })
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "dropped-index-leaves-keys")
 		listObjectNames := func() []string {
 			report, err := remnants.SearchStore(t.Context(), d.GetStore(), regexp.MustCompile(regexp.QuoteMeta(head.IndexEntryPrefix)+`(?s).{1,4}secret`))
 			d.requireError(err, nil)
@@ -33,7 +32,7 @@ func TestDroppedIndexLeavesNoKey(t *testing.T) {
 		}
 		d.requireError(accounts.DropIndex(t.Context(), d.db, "alias"), nil)
 		if found := listObjectNames(); len(found) > 0 {
-			bug.Errorf("objects=%v, expected none with an entry key", found)
+			t.Errorf("objects=%v, expected none with an entry key", found)
 		}
 		d.requireError(table.FinishDrops(t.Context(), d.db), nil)
 		if found := listObjectNames(); len(found) > 0 {
