@@ -46,6 +46,7 @@ func (db *DB) runErasure(ctx context.Context, erase func(context.Context) error)
 // EraseRange is EraseKey for all of keys and the idempotency records among them. It destroys the keys too,
 // so their histories start with RemovalGap, and every read of the range at an earlier timestamp gives
 // ErrHistoryUnavailable. The deletion is atomic up to 64 partitions. It reads the head of every partition of the database.
+// The bounds of keys stay, and so does the prefix of a key at which a partition was split, because that names an object.
 func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
 	internalKeys, err := keys.importRange()
 	if err != nil {

@@ -21,3 +21,7 @@ An erasure of a record raises a floor over each whole index. An earlier listing 
 
 No exact fix exists. A lookup of the erased value must be refused, because "not found" would be a wrong answer. If the lookups of all other values
 succeeded, the refusal would identify the erased value, so the store would still hold it. A range that includes the erased data has no complete answer at all.
+
+**Tried.** Unique values can get the 11-bit fingerprint that other index values have, with one condition less in `SetEntryFingerprint`. The expected failure then passes, and no other removal or scenario test fails.
+It was discarded. Colliding values are still refused, and with a list of 100 candidate addresses the fingerprint would single out the erased one about 95% of the time.
+That trades a part of the erasure for availability, whereas the refusal is never a wrong answer.
