@@ -26,16 +26,23 @@ type partitionScan struct {
 	encoder   *transfer.Encoder[exportLine]
 	found     removals
 	encodeErr error
+	expiries  expiryFilter
 	// repeatedFloors select further keys that an increment replaces.
 	repeatedFloors []head.HistoryFloor
 }
 
 func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, encoder *transfer.Encoder[exportLine]) (removals, error) {
-	s := &partitionScan{exportPass: p, encoder: encoder}
+	s := &partitionScan{exportPass: p, encoder: encoder, expiries: expiryFilter{keys.Start}}
 	scan := s.scanVersions
 	needsDeletedValues := p.reader.Partitions.Directory.Format.MayHaveLegacyValues() && keys.OverlapsRange(keyrange.ForPrefix(keyrange.UserNamespace))
 	if !p.header.History && p.header.Since == 0 && !needsDeletedValues {
-		scan = s.scanValues
+		hasExpiry, err := checkAppendsHaveExpired(ctx, p.reader.Partitions, keys)
+		if err != nil {
+			return removals{}, err
+		}
+		if !hasExpiry {
+			scan = s.scanValues
+		}
 	}
 	if p.header.History && p.header.Since != 0 && !p.isContinuation {
 		if err := s.findUnloggedErasures(ctx, keys); err != nil {
@@ -99,6 +106,7 @@ func (s *partitionScan) encodeVersion(version tree.Entry) {
 	if s.encodeErr == nil {
 		line := encodeRecord(version)
 		line.Legacy = s.legacyImports.MayBeRecord(version)
+		line.RequiresNewerRelease = s.marksDeletedLegacyValues && bulk.IsDeletedLegacyValue(version)
 		s.encodeErr = s.encoder.EncodeRecord(line)
 	}
 }
@@ -141,7 +149,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 		}
 		if isCurrent := next.Key != last.Key; last.Key != "" && (isCurrent || s.header.History) {
 			s.found.isOvertaken = s.found.isOvertaken || isCurrent && last.Flags&head.FlagErased != 0
-			if s.header.History || !last.IsTombstone() {
+			if s.header.History || s.expiries.addVersion(last) || !last.IsTombstone() {
 				s.encodeVersion(last)
 			} else {
 				s.encodeDeletedKey(lastValue, last)

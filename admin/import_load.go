@@ -24,8 +24,9 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 		}
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry
+		var expiries expiryFilter
 		return j.rereadInput(ctx, func(entry tree.Entry) error {
-			if j.isRemovedKey(entry) {
+			if !expiries.addVersion(entry) && j.isRemovedKey(entry) {
 				return nil
 			}
 			if entry.Key != previous.Key {

@@ -71,10 +71,11 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 	writer := partition.NewPartWriter(ctx, j.plan.getKeys(partIndex, partIndex+1))
 	defer writer.Close()
 	var bounds historyBounds
+	expiries := expiryFilter{string(j.plan.Parts[partIndex].Start)}
 	chain, err := j.openChain(ctx, partIndex)
 	if err == nil {
 		bounds, err = chain.mergeIncrements(ctx, func(version tree.Entry) error {
-			if chain.isRemovedKey(version) {
+			if !expiries.addVersion(version) && chain.isRemovedKey(version) {
 				return nil
 			}
 			part.RecordCount++

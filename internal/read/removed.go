@@ -177,7 +177,7 @@ func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, keys keyrange.
 	}
 	hasMissed := slices.ContainsFunc(committed, func(version tree.Entry) bool { return isMissed(version) && strings.HasPrefix(version.Key, prefix+"@") })
 	if !hasMissed && timestamp <= p.view.MaxExpiredTimestamp {
-		if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalTrimmed) {
+		if timestamp < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalNone) {
 			keys.End = p.view.Keys.End // Trimming keeps only the last expiry of prefix, which may be beyond keys.
 		}
 		keys = keys.IntersectRange(keyrange.Range{End: head.GetAppendKey(prefix, p.view.MaxExpiredTimestamp+1, tree.TransactionID{}, 0)})
