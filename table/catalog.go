@@ -245,7 +245,7 @@ func updateCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (b
 		return err
 	})
 	if err != nil {
-		return nil, engine.HideUnknownOutcome(err)
+		return nil, err
 	}
 	c.timestamp = max(c.timestamp, commit.Timestamp)
 	cacheCatalog(e, c)
@@ -263,13 +263,14 @@ func registerTable(ctx context.Context, e *engine.Engine, d *tableDeclaration) (
 	if c := cache.newest.Load(); c != nil && c.Tables[d.name] != nil {
 		return c, nil
 	}
-	return updateCatalog(ctx, e, func(c *catalog) (bool, error) {
+	c, err := updateCatalog(ctx, e, func(c *catalog) (bool, error) {
 		if c.Tables[d.name] != nil {
 			return false, nil
 		}
 		c.addTable(d)
 		return true, nil
 	})
+	return c, engine.HideUnknownOutcome(err) // The caller has not sent its own writes.
 }
 
 // loadTableCatalog returns a catalog that has d and was current during the call.

@@ -1,0 +1,18 @@
+# A schema change that had committed was called "not applied"
+
+**Found by** a model-run review of [the removal that deleted twice](bug-removal-deletes-twice.md).
+
+**Symptom.** The reply to the first commit of `DropTable`, `DropIndex` or `BuildIndex` was lost, and the context ended. The call returned "not applied, safe to retry", although the drop or build had begun.
+
+**Cause.** `updateCatalog` turned every unknown outcome into `ErrRetryable`, before `RunStep` could resolve its token.
+
+**Fix.** It returns the unknown outcome. The step resolves it, or the call returns `ErrUnknownOutcome`.
+
+**Rejected.** Changing the steps inside another operation too: the registration of a table, the build of an empty table's index, and versioning. The application's own writes
+have not been sent then, and the token would resolve to a commit that it would take for its own.
+
+**What remains.** A drop or build that times out between two steps returns `ErrRetryable`, although its earlier steps stay applied. Repeating the call is right in both cases.
+
+**Tests.** `TestSchemaChangeReportsUnknownOutcome` fails without the fix. `TestUnknownOutcomeOfRegistrationIsRetryable` guards the exception.
+
+**Cost.** One GET, and at most one PUT, after an unknown outcome.
