@@ -1,7 +1,6 @@
 package storeio
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"time"
@@ -53,8 +52,8 @@ type exchange struct {
 	unrejectedPutCount int
 	// rejection is the first objectstore.ErrRejected. No hedge or retry follows it.
 	rejection error
-	// damagedBody is the last body with a damaged envelope.
-	damagedBody []byte
+	// damagedReplies has the bodies with a damaged envelope.
+	damagedReplies DamagedReplies
 }
 
 func (c *Client) startExchange(ctx context.Context, name string, hedgeDelay time.Duration) *exchange {
@@ -153,13 +152,11 @@ func isDefinite(err error) bool {
 		errors.Is(err, objectstore.ErrPreconditionFailed)
 }
 
-// checkBody returns a transient error for a damaged envelope, unless the previous one
-// had the same bytes. Only then is the damage in the store, and not in the transmission.
+// checkBody returns a transient error for a damaged envelope, unless an earlier one had the same bytes.
 func (x *exchange) checkBody(body []byte) error {
-	if !codec.IsDamagedEnvelope(body) || bytes.Equal(body, x.damagedBody) {
+	if !codec.IsDamagedEnvelope(body) || x.damagedReplies.AddBody(body) {
 		return nil
 	}
-	x.damagedBody = body
 	return errors.New("the body of the reply fails its checksum")
 }
 

@@ -3,12 +3,15 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
 	"github.com/klauspost/compress/gzip"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
@@ -87,9 +90,13 @@ func (r *streamReader) Read(buffer []byte) (int, error) {
 	return r.segment.Read(buffer)
 }
 
+// errDamagedInTransit is no ErrRetryable, because the earlier segments may have been applied.
+var errDamagedInTransit = errors.New("the reply was damaged in transit")
+
 // loadSegment reports corruption only if two replies have the same damaged body. One may have been damaged in transit.
 func (r *streamReader) loadSegment(name string) error {
-	var damagedBody []byte
+	const maxReplyCount = 10
+	var damaged storeio.DamagedReplies
 	for {
 		object, err := r.client.GetRequiredObject(r.ctx, name)
 		if err != nil {
@@ -103,9 +110,14 @@ func (r *streamReader) loadSegment(name string) error {
 		if err == nil {
 			return nil
 		}
-		if bytes.Equal(object.Body, damagedBody) {
+		if damaged.AddBody(object.Body) {
 			return &failure.ObjectError{Name: name, Err: fmt.Errorf("%w: %s", failure.ErrCorrupt, err.Error())}
 		}
-		damagedBody = object.Body
+		if len(damaged) == maxReplyCount {
+			return &failure.ObjectError{Name: name, Err: fmt.Errorf("%w %d times: %s", errDamagedInTransit, maxReplyCount, err.Error())}
+		}
+		if err := background.SleepFor(r.ctx, policy.GetStoreBackoff(len(damaged), false)); err != nil {
+			return err
+		}
 	}
 }

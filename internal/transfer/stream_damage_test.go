@@ -51,3 +51,41 @@ func TestSegmentIsCorruptOnlyIfTwoRepliesAgree(t *testing.T) {
 		})
 	}
 }
+
+// varyingStore replies with variantCount different damaged bodies in turn. It rejects request 100.
+type varyingStore struct {
+	objectstore.Store
+	variantCount int64
+	replyCount   atomic.Int64
+}
+
+func (s *varyingStore) GetObject(_ context.Context, name string, _ objectstore.ETag) (objectstore.Object, error) {
+	count := s.replyCount.Add(1)
+	if count >= 100 {
+		return objectstore.Object{}, objectstore.ErrRejected
+	}
+	return objectstore.Object{Body: append([]byte(name), byte(count%s.variantCount)), ETag: `"1"`}, nil
+}
+
+func TestVaryingDamageEndsRead(t *testing.T) {
+	for _, test := range []struct {
+		prefix       string
+		variantCount int64
+		expected     error
+	}{
+		{"stream/", 2, failure.ErrCorrupt},
+		{"stream/", 100, errDamagedInTransit},
+		{"LG/", 2, failure.ErrCorrupt}, // The body has the magic of an envelope, so the client itself repeats the GET.
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			client, err := storeio.NewClient(&varyingStore{Store: memstore.NewStore(), variantCount: test.variantCount}, config.NewConfig())
+			if err != nil {
+				t.Fatal(err)
+			}
+			_, readErr := io.ReadAll(Stream{Prefix: test.prefix, SegmentCount: 1}.NewReader(t.Context(), client))
+			if err := errors.Join(readErr, client.Close(t.Context())); !errors.Is(err, test.expected) {
+				t.Errorf("prefix=%q variantCount=%d: error=%v, expected %v", test.prefix, test.variantCount, err, test.expected)
+			}
+		})
+	}
+}
