@@ -52,6 +52,8 @@ func TestSuccessStatusOfAnotherServerIsTransient(t *testing.T) {
 	}{
 		{operationPut, http.StatusOK, "<html>Maintenance</html>"},
 		{operationPut, http.StatusAccepted, ""},
+		{operationGet, http.StatusOK, "<html>Maintenance</html>"},
+		{operationList, http.StatusOK, "<html>Maintenance</html>"},
 		{operationGet, http.StatusNoContent, ""},
 		{operationGet, http.StatusPartialContent, "part"},
 	} {
