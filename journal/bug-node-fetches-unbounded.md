@@ -12,7 +12,7 @@ although the few upper nodes of a coarse tree can have four times that. Hedges a
 
 **Tests.** `TestNodeFetchesInFlightAreBoundedInBytes` and `TestScansShareReadAheadBudget` fail without the fix.
 
-**Cost.** Beside scans that hold the whole budget, a scan reads about 1 MiB per round trip. While 96 MiB of GETs are stalled, the reads of all uncached nodes wait.
+**Cost.** Beside scans that hold the whole budget, a scan reads about 1 MiB per round trip. While 96 MiB of GETs are stalled, the reads of all uncached nodes wait, [for 2 s](bug-stalled-fetches-block-reads.md).
 
 **Rejected.** A bound on the GETs alone leaves the loaded leaves in the scans' windows, and lets scans delay all other reads.
 The first test at first passed without the fix in some runs, because its calls received the head at different times.

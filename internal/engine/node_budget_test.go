@@ -24,9 +24,17 @@ type meteredStore struct {
 
 	totalSize, inFlightSize atomic.Int64
 	maxInFlightSize         atomicmax.Uint64
+	// isStalling withholds the replies to the GETs whose context has stalledGetsKey.
+	isStalling atomic.Bool
 }
 
+type stalledGetsKey struct{}
+
 func (s *meteredStore) GetObject(ctx context.Context, name string, eTag objectstore.ETag) (objectstore.Object, error) {
+	if ctx.Value(stalledGetsKey{}) != nil && s.isStalling.Load() {
+		<-ctx.Done()
+		return objectstore.Object{}, ctx.Err()
+	}
 	object, err := s.Store.GetObject(ctx, name, eTag)
 	size := int64(len(object.Body))
 	s.totalSize.Add(size)
@@ -113,31 +121,54 @@ func TestScansShareReadAheadBudget(t *testing.T) {
 	})
 }
 
+// startReadBurst reads every leaf of the first count ranges at burstAt.
+func startReadBurst(ctx context.Context, t *testing.T, db *ledger.DB, count int, burstAt time.Time) *sync.WaitGroup {
+	t.Helper()
+	var calls sync.WaitGroup
+	for rangeIndex := range count {
+		var keys []string
+		for index := 0; index < rangeKeyCount; index += 8 { // One per leaf.
+			keys = append(keys, formatRangeKey(rangeIndex, index))
+		}
+		calls.Go(func() {
+			if err := db.RunReadTransaction(ctx, func(tx *ledger.ReadTx) error {
+				if _, err := tx.GetEntry(keys[0]); err != nil {
+					return err
+				}
+				time.Sleep(time.Until(burstAt)) // The calls receive the head at different times.
+				_, err := tx.GetEntries(keys...)
+				return err
+			}); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return &calls
+}
+
 func TestNodeFetchesInFlightAreBoundedInBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		db, store := openMeteredInstance(t)
-		var calls sync.WaitGroup
-		burstAt := time.Now().Add(time.Second)
-		for rangeIndex := range rangeCount {
-			var keys []string
-			for index := 0; index < rangeKeyCount; index += 8 { // One per leaf.
-				keys = append(keys, formatRangeKey(rangeIndex, index))
-			}
-			calls.Go(func() {
-				if err := db.RunReadTransaction(t.Context(), func(tx *ledger.ReadTx) error {
-					if _, err := tx.GetEntry(keys[0]); err != nil {
-						return err
-					}
-					time.Sleep(time.Until(burstAt)) // The calls receive the head at different times.
-					_, err := tx.GetEntries(keys...)
-					return err
-				}); err != nil {
-					t.Error(err)
-				}
-			})
-		}
+		calls := startReadBurst(t.Context(), t, db, rangeCount, time.Now().Add(time.Second))
 		if calls.Wait(); store.maxInFlightSize.GetValue()>>20 > 96 {
 			t.Errorf("%d MiB of GETs were in flight, expected at most 96", store.maxInFlightSize.GetValue()>>20)
 		}
+	})
+}
+
+func TestStalledNodeFetchesDoNotBlockOtherReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, store := openMeteredInstance(t)
+		calls := startReadBurst(context.WithValue(t.Context(), stalledGetsKey{}, true), t, db, rangeCount-1, time.Now().Add(time.Second))
+		time.Sleep(900 * time.Millisecond)
+		store.isStalling.Store(true)
+		time.Sleep(200 * time.Millisecond)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		defer cancel()
+		if _, err := db.GetValue(ctx, formatRangeKey(rangeCount-1, rangeKeyCount/2)); err != nil {
+			t.Errorf("read of a node that the store serves: %v", err)
+		}
+		store.isStalling.Store(false)
+		calls.Wait()
 	})
 }

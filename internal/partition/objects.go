@@ -5,6 +5,8 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -17,6 +19,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/cache"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
@@ -27,6 +30,8 @@ const (
 	maxReadAheadSize = 48 << 20
 	// maxFetchSize bounds the bytes of the nodes whose GETs are in flight. Read-ahead leaves half of it to other reads.
 	maxFetchSize = 2 * maxReadAheadSize
+	// fetchBudgetTimeout is the age from which a fetch does not count towards maxFetchSize, so that stalled GETs do not block all others.
+	fetchBudgetTimeout = policy.Timeout(2 * time.Second)
 )
 
 // Objects reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
@@ -91,7 +96,9 @@ func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, 
 	if err := o.fetchBudget.Acquire(ctx, size); err != nil {
 		return nil, err
 	}
-	defer o.fetchBudget.Release(size)
+	release := sync.OnceFunc(func() { o.fetchBudget.Release(size) })
+	defer release()
+	defer time.AfterFunc(o.client.GetDelay(fetchBudgetTimeout), release).Stop()
 	o.client.Telemetry.CountEvent(telemetry.CacheNodeMiss)
 	name := o.names.GetObjectName(id)
 	object, err := o.client.GetRequiredObject(ctx, name)
