@@ -6,11 +6,13 @@
 
 **Cause.** The codec's round trip check compared normalized messages on purpose. The manual did not list that exception.
 
-**Fix.** The codec and the merge of unknown fields no longer escape characters for HTML, so every compact message keeps its bytes. The check now compares
-bytes. Package json always removes whitespace, and encodes nil and `null` alike, so those two get an `ErrInvalidArgument` that names the field and the remedy.
+**Fix.** The codec and the merge of unknown fields no longer escape characters for HTML, so every compact message keeps its bytes.
+Package json always removes whitespace, and encodes nil and `null` alike. Those two differences remain, and the manual lists them.
 
-**Test.** `TestRawMessageReadsBackAsWrittenOrIsRefused`. `TestJSONCodecAcceptsValuesThatRoundTrip` had required that the two changed values are accepted.
+**Failed attempt.** Refusing such messages [broke working programs](bug-raw-message-refused.md), and was undone.
 
-**Cost.** A program that stores indented or nil messages must compact them or add `omitempty`. Stored records read as before.
+**Test.** `TestRawMessageIsStoredInCompactForm`.
+
+**Cost.** None. Stored records read as before.
 
 **Rejected.** Decoding `null` as nil would accept more programs, but change what existing records read as.

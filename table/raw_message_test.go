@@ -5,12 +5,14 @@ import (
 	"testing"
 )
 
-func TestRawMessageReadsBackAsWrittenOrIsRefused(t *testing.T) {
+func TestRawMessageIsStoredInCompactForm(t *testing.T) {
 	type rule struct {
 		Body json.RawMessage `json:",omitempty"`
 	}
-	checkRefused(t, json.RawMessage(nil))
-	checkRefused(t, json.RawMessage(`{"alert": 1}`))
+	checkRefused(t, json.RawMessage(`{"alert":`))
+	checkPutOver(t, "nil", `{}`, struct{ Body json.RawMessage }{}, `{"Body":null}`)
+	checkPutOver(t, "whitespace", `{}`, rule{json.RawMessage(" {\"b\": \"x > y\",\n\"a\": 1.50}\n")}, `{"Body":{"b":"x > y","a":1.50}}`)
+	checkRefused(t, struct{ body json.RawMessage }{json.RawMessage(`1`)})
 	checkAccepted(t, rule{})
 	checkAccepted(t, json.RawMessage(`null`))
 	written := rule{json.RawMessage(`["cpu > 90","\u003e"]`)}
