@@ -116,7 +116,9 @@ func (d deployment) interruptAfter(delay time.Duration, change func(context.Cont
 	defer cancel()
 	defer time.AfterFunc(delay, instance.DisconnectStore).Stop()
 	err := change(ctx, instance.DB)
-	if err != nil {
+	if errors.Is(err, ledger.ErrUnknownOutcome) && !errors.Is(err, ledger.ErrRetryable) {
+		requireError(d.t, err, context.DeadlineExceeded) // The store was lost during a commit.
+	} else if err != nil {
 		requireError(d.t, err, ledger.ErrRetryable)
 	}
 	return err == nil
