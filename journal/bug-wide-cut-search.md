@@ -13,3 +13,5 @@ or postpone candidates: a cut is accepted by the same full check as before. The 
 **Test.** `TestSearchForWideCutDoesNotCheckAllHeadsForEachCandidate` compares allocations, since the search takes no virtual time. The two commits multiplied them by 88, and now by 3.
 
 **Remaining cost.** One full check is still quadratic. Over 4,000 partitions the read had not finished after 40 s. A listing or `OpenSnapshot` is linear at that width.
+
+Continuous commits in two partitions each add to that. On a busy machine, with three cores for the reader and the writers together, a `GetRange` over 400 partitions took 6 s beside 20 writers and 14 s beside 100, in one run each.
