@@ -1,11 +1,16 @@
-# A removal is refused as concurrent if the store's clock is behind
+# A slow removal is refused as concurrent
 
-**Open.** There was no time for a fix. It is a cost of 9d90aad, which stays because the bug that it fixed lost commits.
+**Fixed** for a store whose clock is behind, and **open** for one that reports no time.
 
-**Found by** an independent model-run test of that commit.
+**Found by** an independent model-run test of 9d90aad.
 
-**Symptom.** The store's `Date` was 0.8 to 1.5 s behind, and requests took 120 ms. A tenant command that followed an acknowledged write got `ErrConcurrentWrite` or `ErrParentChanged`. Nothing is lost.
+**Symptom.** The store's `Date` was 0.8 to 1.5 s behind, and requests took 120 ms. A tenant command that followed an acknowledged write got `ErrConcurrentWrite` or `ErrParentChanged`. Nothing was lost.
 
-**Cause.** After a slow start, the call dates its start by the lower of its own clock and the store's. That precedes the timestamp of the write.
+**Cause.** After a slow start, the call dated its start by the lower of its own clock and the store's. That preceded the timestamp of the write.
 
-**Test.** `TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock` is an expected failure.
+**Fix.** The lower time applies only if a deletion or claim follows it, and no older value remains. A successful call waits until the store's clock is within 500 ms of its commits, so the next call does not take it for a repetition.
+
+**Tests.** `TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock`, `TestConsecutiveSlowCallsSucceedBesideSlowStoreClock` and `TestSlowDeletionFollowsReplacedRecordBesideSlowStoreClock` failed before the fix.
+
+**What remains.** A deletion and a write within the lag of the store's clock [look like a repetition](bug-ambiguous-removal-start.md). Without a store time, those of any age do.
+That refusal is new, and replaces a lost commit. `TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime` is an expected failure.

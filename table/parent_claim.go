@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -41,6 +42,10 @@ func (p *parentScope) getUndoKey() string { return p.prefix + undoTag }
 //   - It acquires the claim only if nobody else has since its first read. It never regains a claim that it has lost.
 type parentClaim struct {
 	*recordRange
+	// start is set by runWithClaim.
+	start removal.Start
+	// startTimestamp covers the commits in the parent that precede the operation, and checkedTimestamp those that its last check has read.
+	startTimestamp, checkedTimestamp uint64
 	// initialTimestamp is that of the newest version of the claim key at the start of the operation.
 	initialTimestamp uint64
 	wasAcquired      bool
@@ -95,11 +100,19 @@ func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) e
 	if err != nil {
 		return err
 	}
-	if claim.initialTimestamp > start.LimitTimestamp(ctx, claim.initialTimestamp) {
+	bounds, err := start.LoadBounds(ctx, claim.initialTimestamp)
+	if err != nil {
+		return err
+	}
+	if claim.initialTimestamp > bounds.Min {
 		return errSuperseded
 	}
+	claim.start = start
 	if err = run(claim); errors.Is(err, errOutdatedCheck) {
-		return run(claim)
+		err = run(claim)
+	}
+	if err == nil && claim.wasAcquired {
+		start.WaitForStoreClock(ctx)
 	}
 	return err
 }
@@ -152,6 +165,9 @@ func (c *parentClaim) invalidateAttempts(ctx context.Context, key string) error 
 func (c *parentClaim) acquireClaim(ctx context.Context, checkedTimestamp uint64) error {
 	if c.wasAcquired {
 		return nil
+	}
+	if err := c.start.WaitForEarlierCalls(ctx); err != nil {
+		return err
 	}
 	if err := c.invalidateAttempts(ctx, c.parent.getClaimKey()); err != nil {
 		return err

@@ -72,12 +72,13 @@ type parentImport struct {
 	overwrites bool
 	current    *parentSnapshot
 	writer     *parentWriter
+	selected   keyrange.Set
 	// inputDigest is that of the first complete pass over input, or 0.
 	inputDigest uint64
 }
 
 func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []Declaration) (report ChangeReport, err error) {
-	timestamp, err := claim.getCurrentTimestamp(ctx)
+	timestamp, err := claim.loadCheckTimestamp(ctx)
 	if err != nil {
 		return report, err
 	}
@@ -89,6 +90,9 @@ func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, ta
 	j.writer.resolveConflict = j.refuseConflict
 	if _, err = j.writer.checkChanges(ctx, j.visitChanges); errors.Is(err, ledger.ErrKeyExists) {
 		return report, fmt.Errorf("%w; nothing was changed", err)
+	}
+	if err == nil {
+		err = j.checkRepetition(ctx, timestamp)
 	}
 	if err == nil {
 		err = claim.acquireClaim(ctx, timestamp)
@@ -121,11 +125,10 @@ func (j *parentImport) readInput(parser *parentParser) error {
 
 // visitChanges is a changeSource.
 func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord) error) error {
-	var keys keyrange.Set
 	var stored tree.Entry // Its key is empty at the end.
 	var scanErr error
 	hadValues := false
-	pullStored, stop := iter.Pull(func(yield func(tree.Entry) bool) { scanErr = j.scanStoredValues(ctx, keys, yield) })
+	pullStored, stop := iter.Pull(func(yield func(tree.Entry) bool) { scanErr = j.scanStoredValues(ctx, j.selected, yield) })
 	defer stop()
 	loadStored := func() error {
 		stored, _ = pullStored()
@@ -154,7 +157,7 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		if err := j.checkHeader(header); err != nil {
 			return err
 		}
-		keys = j.current.parent.selectKeys(header.Excluded, nil, true)
+		j.selected = j.current.parent.selectKeys(header.Excluded, nil, true)
 		err := loadStored()
 		hadValues = stored.Key != ""
 		return err

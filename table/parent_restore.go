@@ -59,7 +59,7 @@ type parentRestore struct {
 }
 
 func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timestamp uint64, options RestoreOptions) (report ChangeReport, err error) {
-	if j.currentTimestamp, err = j.claim.getCurrentTimestamp(ctx); err != nil {
+	if j.currentTimestamp, err = j.claim.loadCheckTimestamp(ctx); err != nil {
 		return report, err
 	}
 	if j.parentSnapshot, err = j.claim.openParentSnapshot(ctx, timestamp); err != nil {
@@ -79,6 +79,9 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	j.declared = writer.declared
 	if checked, err := writer.checkChanges(ctx, j.visitChanges); err != nil || options.DryRun {
 		return checked, err
+	}
+	if err := j.checkRepetition(ctx, j.currentTimestamp); err != nil {
+		return report, err
 	}
 	if err := j.claim.acquireClaim(ctx, j.currentTimestamp); err != nil {
 		return report, err

@@ -335,11 +335,15 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 	if err != nil {
 		return err
 	}
+	isRecreated, err := w.claim.findRecreatedKeys(state.Context, batch)
+	if err != nil {
+		return err
+	}
 	for position, change := range batch {
 		if hasSameValue(&change.Entry, &stored[position]) {
 			continue
 		}
-		if getValueTimestamp(&stored[position]) != change.replacedTimestamp {
+		if getValueTimestamp(&stored[position]) != change.replacedTimestamp || isRecreated[change.Key] {
 			isWritten, err := w.resolveConflict(&change.Entry, &stored[position])
 			if err != nil {
 				return err

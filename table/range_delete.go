@@ -70,11 +70,18 @@ func runScanningOperation(ctx context.Context, e *engine.Engine, name string, ru
 func (r *recordRange) runRemoval(ctx context.Context, name string, run func(context.Context) error) error {
 	return runScanningOperation(ctx, r.engine, name, func(ctx context.Context) (err error) {
 		if r.deletion == nil {
-			if r.deletion, err = r.BeginDeletion(ctx, keyrange.Set{r.keys}); err != nil {
+			var retainedKeys []keyrange.Range
+			if r.parent != nil {
+				retainedKeys = append(retainedKeys, r.parent.getIdempotencyKeys())
+			}
+			if r.deletion, err = r.BeginDeletion(ctx, keyrange.Set{r.keys}, retainedKeys...); err != nil {
 				return err
 			}
 		}
-		return run(ctx)
+		if err := run(ctx); err != nil {
+			return err
+		}
+		return r.deletion.FinishCall(ctx)
 	})
 }
 

@@ -7,24 +7,22 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 )
 
-// maxProbeCount bounds the requests of one probeStoreTime, and probeDivisor is their count per width of the bounds.
+// maxProbeCount bounds the requests of one ProbeStoreTime, and probeDivisor is their count per width of the bounds.
 const maxProbeCount, probeDivisor = 32, 8
 
-// LoadCappedWallTime returns the wall time, capped at the upper bound of the store's time unless the arbiter selects the clock.
-// It first narrows bounds that contain instant: a wall clock that is ahead by less than their width could put instant in the past.
-func (c *Client) LoadCappedWallTime(ctx context.Context, names Names, instant time.Time) time.Time {
-	if bounds := c.readClocks().bounds; instant.After(bounds.Earliest) && instant.Before(bounds.Latest) {
-		c.probeStoreTime(ctx, names)
-	}
+// GetClockSkew returns how far Settings.GetWallTime may be ahead of the store's clock, and behind it. Either is negative if the
+// bounds exclude that direction. Both are 0 if the store reports no time, or if the arbiter selects the wall clock against it.
+func (c *Client) GetClockSkew() (maxLead, maxLag time.Duration) {
 	reading := c.readClocks()
-	if !reading.hasDisagreement() && reading.getWallOffset() > 0 {
-		return reading.bounds.Latest
+	if reading.hasDisagreement() && reading.source == sourceWall {
+		return 0, 0
 	}
-	return reading.getTime(reading.source)
+	now := reading.getTime(reading.source)
+	return now.Sub(reading.bounds.Earliest), reading.bounds.Latest.Sub(now)
 }
 
-// probeStoreTime narrows the bounds to two round trips. A reply reports whole seconds, so it tells something only while the bounds contain one.
-func (c *Client) probeStoreTime(ctx context.Context, names Names) {
+// ProbeStoreTime narrows the bounds to two round trips. A reply reports whole seconds, so it tells something only while the bounds contain one.
+func (c *Client) ProbeStoreTime(ctx context.Context, names Names) {
 	for range maxProbeCount {
 		reading := c.readClocks()
 		width := reading.bounds.Latest.Sub(reading.bounds.Earliest)

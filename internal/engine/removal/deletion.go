@@ -26,6 +26,8 @@ import (
 // has deleted them, so a process that resumes after a pause cannot delete what was written afterwards.
 type Deletion struct {
 	remover Remover
+	start   Start
+	keys    keyrange.Set
 	// observedTimestamp covers every commit that was acknowledged before the call. If the read of it has stalled, it may
 	// cover those after a repetition too, and startTimestamp is then the time of the call. Otherwise both are equal.
 	startTimestamp, observedTimestamp uint64
@@ -36,8 +38,12 @@ type Deletion struct {
 }
 
 // BeginDeletion fixes the start of a call that removes keys. It has the precondition of RecordStart.
-func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set) (*Deletion, error) {
-	d, start := &Deletion{remover: r}, r.RecordStart(ctx)
+// The call must not report success before FinishCall. retainedKeys are those of keys that a repetition may leave.
+func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedKeys ...keyrange.Range) (*Deletion, error) {
+	d := &Deletion{remover: r, start: r.RecordStart(ctx), keys: keys}
+	if len(keys) == 0 {
+		return d, nil
+	}
 	err := r.runStep(ctx, func(ctx context.Context) error {
 		return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 			timestamp, err := r.engine.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
@@ -48,8 +54,54 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set) (*Deletio
 	if err != nil {
 		return nil, err
 	}
-	d.startTimestamp, d.observedTimestamp = start.LimitTimestamp(ctx, d.GetTimestamp()), d.GetTimestamp()
-	return d, r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) })
+	d.observedTimestamp = d.GetTimestamp()
+	bounds, err := d.start.LoadBounds(ctx, d.observedTimestamp)
+	if err != nil {
+		return nil, err
+	}
+	if err := r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) }); err != nil {
+		return nil, err
+	}
+	if d.startTimestamp, err = d.selectStartTimestamp(ctx, bounds, keys.SubtractSet(keyrange.NewSet(retainedKeys...))); err != nil {
+		return nil, err
+	}
+	return d, d.start.WaitForEarlierCalls(ctx)
+}
+
+// selectStartTimestamp returns bounds.Min if a repetition may have deleted keys since then, and otherwise bounds.Max.
+func (d *Deletion) selectStartTimestamp(ctx context.Context, bounds StartBounds, keys keyrange.Set) (uint64, error) {
+	if bounds.Min == bounds.Max {
+		return bounds.Max, nil
+	}
+	timestamp, search := bounds.Max, &pendingSearch{reader: d.remover.getRemnantReader(), startTimestamp: bounds.Min, timestamp: d.observedTimestamp}
+	for _, part := range keys {
+		if err := search.scanValues(ctx, part); err != nil || search.pendingKey != "" {
+			return bounds.Max, err
+		}
+		_, gaps, err := search.reader.ScanVersionsAfter(read.WithoutValues(ctx), part, bounds.Min, d.observedTimestamp, func(version tree.Entry) bool {
+			if version.IsTombstone() && version.Timestamp > bounds.Min {
+				timestamp = bounds.Min
+			}
+			return timestamp > bounds.Min
+		})
+		if err != nil {
+			return 0, err
+		}
+		if len(gaps) > 0 {
+			timestamp = bounds.Min
+		}
+	}
+	return timestamp, nil
+}
+
+// FinishCall keeps the commits that follow the call above the start of every earlier call, even if their writer's clock is behind.
+func (d *Deletion) FinishCall(ctx context.Context) error {
+	timestamp := d.remover.engine.GetRunner().GetTimestamp()
+	if err := d.remover.runStep(ctx, func(ctx context.Context) error { return d.remover.advanceClocks(ctx, d.keys, timestamp) }); err != nil {
+		return err
+	}
+	d.start.WaitForStoreClock(ctx)
+	return nil
 }
 
 // CheckRetainedKeys is for the keys that the call does not delete. It returns ErrConcurrentWrite if one of their

@@ -151,7 +151,14 @@ func (d *Deletion) eraseHistories(ctx context.Context, keys []string) error {
 	if len(keys) == 0 {
 		return nil
 	}
-	return d.remover.EraseVersions(ctx, []head.Purge{NewStubPurge(d.GetTimestamp(), keys...)})
+	return d.purgeAndFinishCall(ctx, NewStubPurge(d.GetTimestamp(), keys...))
+}
+
+func (d *Deletion) purgeAndFinishCall(ctx context.Context, purge head.Purge) error {
+	if err := d.remover.EraseVersions(ctx, []head.Purge{purge}); err != nil {
+		return err
+	}
+	return d.FinishCall(ctx)
 }
 
 // EraseRange deletes keys, and erases them with all their values.
@@ -169,7 +176,7 @@ func (r Remover) EraseRange(ctx context.Context, keys keyrange.Range) error {
 	if err != nil {
 		return err
 	}
-	return r.EraseVersions(ctx, []head.Purge{NewKeyPurge(deletion.GetTimestamp(), keys, keys)})
+	return deletion.purgeAndFinishCall(ctx, NewKeyPurge(deletion.GetTimestamp(), keys, keys))
 }
 
 // EraseVersions returns when no stored object has a version that the purges select, and no

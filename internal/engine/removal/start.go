@@ -4,7 +4,9 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 type startTimeKey struct{}
@@ -23,7 +25,10 @@ func GetStartTime(ctx context.Context) time.Time {
 	return time.Now()
 }
 
-// Start is the instant at which a call began.
+// Start is the instant at which a call began. The call stores nothing before its first read, so only time shows whether that
+// read has followed a repetition. Every call therefore commits only after WaitForEarlierCalls, which gives two invariants:
+//   - A first read that ends within policy.RemovalStartTimeout precedes all commits of a repetition, at any clock offset.
+//   - Otherwise, those commits are above StartBounds.Min.
 type Start struct {
 	remover   Remover
 	startedAt time.Time
@@ -36,17 +41,69 @@ func (r Remover) RecordStart(ctx context.Context) Start {
 	return Start{r, GetStartTime(ctx), r.engine.GetRunner().GetTimestamp(), r.partitions.Settings.GetWallMicros()}
 }
 
-// LimitTimestamp returns observedTimestamp, which is from the first read of the call, unless that read may have followed
-// a repetition. Only a clock can then tell which commits precede the call, and the result is at most the timestamp of s.
-func (s Start) LimitTimestamp(ctx context.Context, observedTimestamp uint64) uint64 {
+// StartBounds has the timestamp up to which commits precede a call.
+type StartBounds struct {
+	// Min holds even if the instance's clock is ahead. It applies if another removal may have committed above it, and otherwise Max does.
+	Min, Max uint64
+}
+
+// LoadBounds returns bounds up to observedTimestamp, which is from the first read of the call. It must directly follow that read.
+func (s Start) LoadBounds(ctx context.Context, observedTimestamp uint64) (StartBounds, error) {
+	if s.getElapsedTime() <= policy.RemovalStartTimeout {
+		return StartBounds{observedTimestamp, observedTimestamp}, nil
+	}
+	store, names := s.remover.partitions.Store, s.remover.partitions.Directory.Names
+	minTime, maxTimestamp := s.estimateStart(observedTimestamp)
+	if _, hasStoreTime := store.GetConfirmedTime(); !hasStoreTime {
+		return StartBounds{min(1, maxTimestamp), maxTimestamp}, nil
+	}
+	if convertToTimestamp(minTime, maxTimestamp) < maxTimestamp {
+		store.ProbeStoreTime(ctx, names)
+	}
+	var reports storeio.ClockReports
+	err := s.remover.runStep(ctx, func(ctx context.Context) (err error) {
+		reports, err = store.LoadClockReports(ctx, names)
+		return err
+	})
+	minTime, maxTimestamp = s.estimateStart(observedTimestamp)
+	return StartBounds{convertToTimestamp(reports.AdjustCutoff(minTime), maxTimestamp), maxTimestamp}, err
+}
+
+// LimitTimestamp returns StartBounds.Max for a later read, without a request.
+func (s Start) LimitTimestamp(observedTimestamp uint64) uint64 {
 	if s.getElapsedTime() <= policy.RemovalStartTimeout {
 		return observedTimestamp
 	}
-	partitions := s.remover.partitions
-	wallTime := partitions.Store.LoadCappedWallTime(ctx, partitions.Directory.Names, time.UnixMicro(int64(observedTimestamp)).Add(s.getElapsedTime()))
-	// The replies may have corrected the wall time since RecordStart.
-	startMicros := min(uint64(max(wallTime.Add(-s.getElapsedTime()).UnixMicro(), 1)), s.wallMicros)
-	return min(observedTimestamp, s.timestamp-(s.wallMicros-startMicros))
+	_, maxTimestamp := s.estimateStart(observedTimestamp)
+	return maxTimestamp
+}
+
+// estimateStart subtracts the elapsed time from the current readings, because replies may have corrected the clock since RecordStart.
+func (s Start) estimateStart(observedTimestamp uint64) (minTime time.Time, maxTimestamp uint64) {
+	wallTime := s.remover.partitions.Settings.GetWallTime().Add(-s.getElapsedTime())
+	return wallTime.Add(-s.getExcessLead()), min(observedTimestamp, s.timestamp-(s.wallMicros-convertToTimestamp(wallTime, s.wallMicros)))
+}
+
+func convertToTimestamp(instant time.Time, maxTimestamp uint64) uint64 {
+	return min(uint64(max(instant.UnixMicro(), 1)), maxTimestamp)
+}
+
+// getExcessLead returns the part of the clock's possible lead over the store's that WaitForEarlierCalls does not cover.
+func (s Start) getExcessLead() time.Duration {
+	maxLead, _ := s.remover.partitions.Store.GetClockSkew()
+	return max(maxLead-policy.RemovalStartTimeout, 0)
+}
+
+// WaitForEarlierCalls must precede the first commit of the call. It returns when the instance's
+// clock is more than policy.RemovalStartTimeout past both its own time and the store's time at s.
+func (s Start) WaitForEarlierCalls(ctx context.Context) error {
+	_, maxLag := s.remover.partitions.Store.GetClockSkew()
+	return background.SleepFor(ctx, policy.RemovalStartTimeout+time.Millisecond+min(max(maxLag, 0), policy.MaxRemovalSkewDelay)-time.Since(s.startedAt))
+}
+
+// WaitForStoreClock ends a successful call. It returns when the call's commits are at most the StartBounds.Min of a later one.
+func (s Start) WaitForStoreClock(ctx context.Context) {
+	_ = background.SleepFor(ctx, min(s.getExcessLead(), policy.MaxRemovalSkewDelay)) // A shorter wait risks only a refusal of that call.
 }
 
 // getElapsedTime also uses the wall clock, because the monotonic clock stops while the machine is suspended.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -29,8 +28,8 @@ func (d *database) startWithClockAhead(offset time.Duration, call func(*ledger.D
 	}
 }
 
-// stallCallsWithClockAhead calls reportLoss for each kind of call that destroys a commit after its repetition.
-func (d *database) stallCallsWithClockAhead(offset time.Duration, reportLoss func(format string, arguments ...any)) {
+// stallCallsWithClockAhead fails for each kind of call that destroys a commit after its repetition.
+func (d *database) stallCallsWithClockAhead(offset time.Duration) {
 	ctx, target := d.t.Context(), d.putMember(stalledMember, member{Email: "target"})
 	export := d.exportParent("acme", table.ExportOptions{})
 	for _, test := range []struct {
@@ -60,7 +59,7 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration, reportLoss fun
 		if record.Value.Email == "later" {
 			d.requireError(callErr, test.refusal)
 		} else {
-			reportLoss("%s: email=%q err=%v, expected the later commit", test.name, record.Value.Email, callErr)
+			d.t.Errorf("%s: email=%q err=%v, expected the later commit", test.name, record.Value.Email, callErr)
 		}
 		offset *= 2 // The heads may have taken the time of that instance.
 	}
@@ -68,7 +67,7 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration, reportLoss fun
 
 func TestStalledFirstReadOnFastClockKeepsLaterCommit(t *testing.T) {
 	for _, offset := range []time.Duration{1900 * time.Millisecond, time.Minute} {
-		runInDatabase(t, func(t *testing.T, d *database) { d.stallCallsWithClockAhead(offset, t.Errorf) })
+		runInDatabase(t, func(_ *testing.T, d *database) { d.stallCallsWithClockAhead(offset) })
 	}
 }
 
@@ -76,13 +75,13 @@ func TestStalledFirstReadKeepsLaterCommitWithoutStoreTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := &database{Database: ledgertest.NewDatabase(t), t: t}
 		d.db = d.openInstance().DB
-		d.stallCallsWithClockAhead(time.Minute, knownbug.ExpectFailure(t, "ambiguous-removal-start").Errorf)
+		d.stallCallsWithClockAhead(time.Minute)
 	})
 }
 
 func TestDeletionKeepsCommitAfterRepetitionWithinStartTimeout(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug, result := knownbug.ExpectFailure(t, "ambiguous-removal-start"), make(chan error, 1)
+		result := make(chan error, 1)
 		d.db = d.OpenInstance().DB // It has no latency.
 		d.putMember(stalledMember, member{Email: "earlier"})
 		stalled, connection := d.openScriptedInstance()
@@ -94,7 +93,7 @@ func TestDeletionKeepsCommitAfterRepetitionWithinStartTimeout(t *testing.T) {
 		rule.ReleaseRequests()
 		deletionErr := <-result
 		if _, err := members.LoadRecord(t.Context(), d.db, stalledMember); errors.Is(err, ledger.ErrNotFound) {
-			bug.Errorf("err=%v deletionErr=%v, expected the later record", err, deletionErr)
+			t.Errorf("err=%v deletionErr=%v, expected the later record", err, deletionErr)
 		} else {
 			d.requireError(err, nil)
 		}
@@ -176,15 +175,12 @@ func TestStalledDeletionOnSlowInstanceKeepsLaterCommit(t *testing.T) {
 func TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		const offset = 1500 * time.Millisecond
-		bug, writer := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), d.openInstance()
+		writer := d.openInstance()
 		writer.SetClockOffset(offset)
 		d.db = writer.DB
 		d.putMember(stalledMember, member{Email: "earlier"})
 		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })()
-		if errors.Is(err, ledger.ErrConcurrentWrite) {
-			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
-		} else {
-			d.requireError(err, nil)
-		}
+		d.requireError(err, nil)
+		d.requireIntact(0)
 	})
 }

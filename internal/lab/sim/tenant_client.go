@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/lab/checker"
 	"github.com/nuvola-fleet/ledger/internal/lab/sim/workload"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -134,11 +135,14 @@ func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.D
 	_ = tenantSessions.DeclareRetention(p.db, ledger.Retention{MaxAge: sessionMaxAge}) // It fails if the process has the policy, or its store reports no time.
 	c.traceEvent("%v begins %s of tenant %s", p, name, c.name)
 	mayBeRefused := c.unfinishedCallCount.Add(1) > 1 || c.faults.maxClockOffset > 0 || c.storeClockOffset != 0
+	startedAt := time.Now()
 	if err = call(p.lifetime, p.db); err == nil {
 		c.unfinishedCallCount.Add(-1)
 		c.countEvent(name)
 	}
 	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
+	// Without the store's time, a slow call cannot tell an earlier removal from its repetition.
+	mayBeRefused = mayBeRefused || !c.faults.reportsTime && time.Since(startedAt) > policy.RemovalStartTimeout
 	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || mayBeRefused && isSuperseded(err), err
 }
 

@@ -1,0 +1,154 @@
+package removal_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// runForEachRemoval passes script each kind of removal, a tenant import and a tenant restore, of a database with earlier values.
+func runForEachRemoval(t *testing.T, script func(d *database, call removalCall)) {
+	t.Helper()
+	calls := map[string]removalCall{}
+	var target ledger.Timestamp
+	var export string
+	maps.Copy(calls, keyRemovals)
+	maps.Copy(calls, recordRemovals)
+	calls["RestoreParent"] = func(ctx context.Context, db *ledger.DB) error {
+		_, err := orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{})
+		return err
+	}
+	calls["ImportParent"] = func(ctx context.Context, db *ledger.DB) error {
+		_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+		return err
+	}
+	for name, call := range calls {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(_ *testing.T, d *database) {
+				target = d.putMember(stalledMember, member{Email: "target"}).Timestamp
+				export = d.exportParent("acme", table.ExportOptions{})
+				d.putKeyAndMember("earlier")
+				time.Sleep(time.Hour)
+				script(d, call)
+			})
+		})
+	}
+}
+
+func (d *database) openInstanceWithClockOffset(offset time.Duration) *ledger.DB {
+	instance := d.openInstance()
+	instance.SetClockOffset(offset)
+	return instance.DB
+}
+
+// requireLaterVersionsAfter checks the result of a stalled call whose repetition the values "later" and "latest" have followed.
+func (d *database) requireLaterVersionsAfter(err error) {
+	d.t.Helper()
+	if !errors.Is(err, ledger.ErrConcurrentWrite) && !errors.Is(err, table.ErrParentChanged) {
+		d.requireError(err, nil)
+	}
+	d.requireLastVersions("latest", "later")
+}
+
+func TestStalledFirstReadKeepsLaterCommitsAtAnyClockOffsets(t *testing.T) {
+	offsets := []time.Duration{-1900 * time.Millisecond, 0, 1900 * time.Millisecond}
+	for _, stalledOffset := range offsets {
+		for _, repetitionOffset := range offsets {
+			for _, writerOffset := range offsets[:2] {
+				t.Run(fmt.Sprint(stalledOffset, repetitionOffset, writerOffset), func(t *testing.T) {
+					t.Parallel()
+					runForEachRemoval(t, func(d *database, call removalCall) {
+						ctx, stalled := d.t.Context(), d.openInstanceWithClockOffset(stalledOffset)
+						stalledContext := removal.WithStartTime(ctx, time.Now())
+						d.requireError(call(ctx, d.openInstanceWithClockOffset(repetitionOffset)), nil)
+						d.db = d.openInstanceWithClockOffset(writerOffset)
+						d.putKeyAndMember("later")
+						d.putKeyAndMember("latest")
+						time.Sleep(time.Second)
+						d.requireLaterVersionsAfter(call(stalledContext, stalled))
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestFirstReadDirectlyAfterRepetitionKeepsLaterCommits(t *testing.T) {
+	runForEachRemoval(t, func(d *database, call removalCall) {
+		d.db = d.OpenInstance().DB // It has no latency.
+		stalledContext := removal.WithStartTime(d.t.Context(), time.Now())
+		d.requireError(call(d.t.Context(), d.db), nil)
+		d.putKeyAndMember("later")
+		d.putKeyAndMember("latest")
+		d.requireLaterVersionsAfter(call(stalledContext, d.OpenInstance().DB))
+	})
+}
+
+// The clocks of all instances agree, and the store's is behind them. Each call follows a write, and the second also follows the first.
+func TestConsecutiveSlowCallsSucceedBesideSlowStoreClock(t *testing.T) {
+	const offset = 1500 * time.Millisecond
+	runForEachRemoval(t, func(d *database, call removalCall) {
+		d.db = d.openInstanceWithClockOffset(offset)
+		for range 2 {
+			d.putKeyAndMember("earlier")
+			d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return call(d.t.Context(), db) })(), nil)
+		}
+	})
+}
+
+func TestSlowDeletionFollowsReplacedRecordBesideSlowStoreClock(t *testing.T) {
+	const offset = 1500 * time.Millisecond
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putProfiles("old")
+		time.Sleep(time.Hour)
+		d.db = d.openInstanceWithClockOffset(offset)
+		d.commitWrites(func(tx *ledger.Tx) {
+			members.DeleteRecord(tx, lastProfileKey)
+			for index := range 200 {
+				members.PutRecord(tx, memberKey{"acme", 1000 + index}, member{Email: fmt.Sprint("new", index)})
+			}
+		})
+		d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })(), nil)
+		d.requireIntact(0)
+	}, withSmallBatches)
+}
+
+// The repetition leaves the idempotency record, which is older than the stalled call.
+func TestStalledDeletionOfParentWithIdempotencyRecordKeepsLaterCommit(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.inviteMember("acme", 1, "ada@test")
+		time.Sleep(time.Hour)
+		stalledContext := removal.WithStartTime(t.Context(), time.Now())
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.putKeyAndMember("later")
+		d.putKeyAndMember("latest")
+		d.requireLaterVersionsAfter(orgs.DeleteParent(stalledContext, d.openInstanceWithClockOffset(1900*time.Millisecond), "acme"))
+	})
+}
+
+func TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bug, d := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), &database{Database: ledgertest.NewDatabase(t), t: t}
+		d.db = d.openInstance().DB
+		deleteParent := func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") }
+		d.requireError(deleteParent(d.db), nil)
+		d.putMember(stalledMember, member{Email: "earlier"})
+		time.Sleep(time.Hour)
+		if err := d.startWithClockAhead(0, deleteParent)(); errors.Is(err, ledger.ErrConcurrentWrite) {
+			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
+		} else {
+			d.requireError(err, nil)
+		}
+	})
+}
