@@ -1,6 +1,6 @@
 # Late uploads hold erased data
 
-**Found by** an independent model-run test of the known issues, on real processes. The mailbox part is fixed. The late upload itself is open.
+**Found by** an independent model-run test of the known issues, on real processes. Late nodes are prevented. Other late requests are only removed afterwards, which is open.
 
 **How it showed.** In a peer cut, a member was paused while it waited for the replies to its commits. Their values were erased, and the member then posted its calls
 again. A mailbox kept them after `gc --full`, which promises to find late uploads.
@@ -17,11 +17,23 @@ aborted statuses and rejections that name an index entry or a key of an erased r
 **Cost.** `gc --full` takes 2 to 3 s longer and one more GET per head. A round of scheduled sweeps reads every head twice.
 An instance that only reads sends one more GET in 5 minutes. With read-only credentials, it logs a failure while a sweep is due.
 
-## Why a late upload is not prevented
+## Late nodes
 
-A process that holds a value may be paused just before the PUT of a new object. The only condition of that PUT is that its own name is unused, and the name is random,
-so no write of the erasure can make it fail. Writers would have to record each name in a head first, so that the erasure can occupy it. That takes a new
-storage format and one more PUT for each flush and large value, and was not built. A check of the clock before the PUT does not help, because the pause may follow the check.
+**Cause.** A flush, split or merge that had copied a value could be paused before the PUT of a new node. The only condition of that PUT was that its random name was unused, so no erasure could make it fail.
+
+**Fix.** The edit stores a placeholder under each new name, confirms that the trees that it copied are current, and then replaces the placeholders by their ETags. A purge before the confirmation
+ends the edit. After a later purge, the erasure's sweep lists the placeholders and overwrites them, so the late PUT fails. A placeholder is a valid node that no tree references, and earlier releases sweep it as such.
+
+**Wrong guess.** This had been thought to need a new storage format, with the names in a head. Large values need nothing: the object of a committed one exists, so a late copy of its PUT fails.
+
+**Cost.** One more small PUT for each node with a new name. Each such edit takes one more GET of its heads, and two more round trips. The effect on the full load has not been measured.
+
+**Test.** `TestPausedEditStoresNoErasedValue` failed before the fix.
+
+## What is open
+
+- A process of an earlier release reserves no name, and no other process can make its PUT fail. `TestStoreHasNoValueAfterItsErasure` is an expected failure.
+- A paused caller can post a committed call to an outbox or mailbox again. `TestFullGarbageCollectionRemovesLateMailboxCall` marks that as an expected failure.
+  A late intent can name an erased key, and an import that created no database can store a late node. Reservations for these were not built: the first two would add round trips to commits.
 
 A process that survives removes its own upload. For one that dies, the sweeps after 15 minutes and a day do so, and `gc --full` at any later time.
-`TestStoreHasNoValueAfterItsErasure` is the expected failure.

@@ -161,18 +161,18 @@ func (m *Manager) installEdit(ctx context.Context, view *View, kind head.Request
 func (m *Manager) installReusingEdit(ctx context.Context, view *View, kind head.RequestKind, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare) (*View, error) {
 	ids, err := m.storeNodes(ctx, view, edit, editor, spares)
 	if err != nil {
-		return nil, err
+		return nil, m.ignoreOutdatedEdit(err)
 	}
 	return m.submitEdit(ctx, view, kind, edit, ids)
 }
 
-// storeNodes stores the editor's nodes, returns their IDs and completes edit.
-func (m *Manager) storeNodes(ctx context.Context, view *View, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare) ([]tree.ObjectID, error) {
+// storeNodes stores the editor's nodes, returns their IDs and completes edit. copied has the other active heads whose entries they hold.
+func (m *Manager) storeNodes(ctx context.Context, view *View, edit *head.Edit, editor *tree.Editor, spares map[tree.Slot]spare, copied ...*View) ([]tree.ObjectID, error) {
 	nodes := editor.GetNewNodes()
 	edit.Replaced = append(edit.Replaced, editor.GetReplacedNodes()...)
 	err := background.RunParallel(ctx, 2, func(ctx context.Context, index int) (err error) {
 		if index == 0 {
-			return m.Objects.putNodes(ctx, nodes, spares)
+			return m.putReservedNodes(ctx, append([]*View{view}, copied...), nodes, spares)
 		}
 		edit.Reclaimed, err = m.reclaimOldGarbage(ctx, view, spares)
 		return err

@@ -114,7 +114,7 @@ func (m *Manager) MergeBusyHead(ctx context.Context, lower, upper *View, deadlin
 	}
 	prepared, err := m.prepareMerge(ctx, lower, upper)
 	if err != nil {
-		return err
+		return m.ignoreOutdatedEdit(err)
 	}
 	isCurrent, err := m.hasCurrentTrees(ctx, lower, upper)
 	if isCurrent && time.Now().Before(deadline) {
@@ -245,7 +245,7 @@ func (m *Manager) absorbFrozenNeighbor(ctx context.Context, view *View) error {
 func (m *Manager) absorbHead(ctx context.Context, lower, frozen *View) error {
 	prepared, err := m.prepareMerge(ctx, lower, frozen)
 	if err != nil {
-		return err
+		return m.ignoreOutdatedEdit(err)
 	}
 	return m.installMerge(ctx, prepared, frozen)
 }
@@ -264,7 +264,11 @@ func (m *Manager) prepareMerge(ctx context.Context, lower, upper *View) (*prepar
 	if err := edit.FlushEntries(ctx, editor, shape, joined, plan); err != nil {
 		return nil, err
 	}
-	nodeIDs, err := m.storeNodes(ctx, lower, edit, editor, nil)
+	var copied []*View
+	if upper.IsActive() { // An erasure in a frozen head first has lower absorb it.
+		copied = append(copied, upper)
+	}
+	nodeIDs, err := m.storeNodes(ctx, lower, edit, editor, nil, copied...)
 	return &preparedMerge{lower, upper, edit, nodeIDs}, err
 }
 

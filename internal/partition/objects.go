@@ -146,7 +146,7 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 		if len(body) > o.client.Settings.NodeBufferSize {
 			ctx = storeio.WithLateHedges(ctx)
 		}
-		eTag, err := o.putNode(ctx, node, body, spares[node.ID.ReusedSlot].eTag)
+		eTag, err := o.putNode(ctx, node, body, spares[node.ID.GetSlot()].eTag)
 		if err == nil {
 			o.client.Telemetry.CountEvent(telemetry.MaintenanceNodeWritten)
 			o.storeNode(node, eTag)
@@ -158,9 +158,9 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, spareETag objectstore.ETag) (objectstore.ETag, error) {
 	name := o.names.GetObjectName(node.ID)
 	if !node.ID.IsReusing() {
-		eTag, err := o.client.PutIdempotently(ctx, name, body, objectstore.NoETag)
+		eTag, err := o.client.PutIdempotently(ctx, name, body, spareETag)
 		if errors.Is(err, objectstore.ErrPreconditionFailed) {
-			err = nil // Only another copy of this PUT can have created the object.
+			err = nil // Another copy of this PUT has applied, or a sweep has found that no edit can install the node.
 		}
 		return eTag, err
 	}

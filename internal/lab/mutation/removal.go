@@ -118,7 +118,7 @@ var removalMutations = []Mutation{
 	{"erasure-skips-lower-neighbors", scenarios, "TestErasureFindsNodesOfAbandonedAbsorb", []Edit{
 		{"internal/partition/sweep/ranges.go", `append(copiedStarts, start)`, `copiedStarts`},
 	}},
-	{"late-flush-keeps-its-nodes", scenarios, "TestFlushThatResumesAfterErasureLeavesNothing", []Edit{
+	{"late-flush-keeps-its-nodes", scenarios, "TestFlushWithUnknownOutcomeReclaimsItsNodes", []Edit{
 		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
 	}},
 	{"merge-freezes-with-stale-nodes", scenarios, "TestMergeReclaimsErasedValuesBeforeFreeze", []Edit{

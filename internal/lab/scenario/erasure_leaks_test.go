@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -26,7 +27,11 @@ func (c *cluster) killFlusherOfSecret() *scenario.Rule {
 	flusher.commitValues("a=secret")
 	view, suspended := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(matchObjectPut)
 	ctx, cancel := context.WithCancel(c.t.Context())
-	go func() { _ = flusher.flushView(view) }() // It never finishes.
+	manager := flusher.getResolver().Partitions
+	node := &tree.Node{ID: manager.Objects.NewID(view, view.Revision), Entries: view.Live}
+	go func() { // Earlier releases store a node without a reservation. The call never finishes.
+		_ = manager.Store.CreateObject(c.t.Context(), manager.Directory.Names.GetObjectName(node.ID), tree.EncodeNode(node))
+	}()
 	c.waitForMatch(suspended)
 	suspended.StopMatching()
 	flusher.FailRequests(scenario.MatchAll, objectstore.ErrRejected)

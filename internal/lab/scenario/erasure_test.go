@@ -172,7 +172,8 @@ func TestFlushThatResumesAfterErasureLeavesNothing(t *testing.T) {
 		c.waitForMatch(suspended)
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
 		suspended.ReleaseRequests()
-		c.requireErasure(func() error { return waitForChannel(c.t, "flush", flushed) })
+		requireNoError(c.t, waitForChannel(c.t, "flush", flushed))
+		c.requireNoSecret()
 		requireEqual(c.t, "history", flusher.formatRemovals("a"), "erased,")
 	})
 }

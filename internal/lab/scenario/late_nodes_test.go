@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // The merger copies the value before the purge, and its PUTs take effect after the sweep. It is killed if it sends a Freeze.
@@ -22,14 +24,13 @@ func TestMergeReclaimsErasedValuesBeforeFreeze(t *testing.T) {
 				c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), key) })
 				freeze := merger.SuspendReplies(c.matchHead(scenario.MethodPut, "b"))
 				nodePuts.ReleaseRequests()
-				c.requireErasure(func() (err error) {
-					select {
-					case err = <-merged:
-					case <-freeze.GetMatched():
-					}
-					merger.killProcess()
-					return err
-				})
+				select {
+				case err := <-merged:
+					requireNoError(c.t, err)
+				case <-freeze.GetMatched():
+				}
+				merger.killProcess()
+				c.requireNoSecret()
 			})
 		})
 	}
@@ -73,15 +74,76 @@ func TestCancelledEditReclaimsErasedValues(t *testing.T) {
 					suspended = headRequests
 					c.waitForMatch(suspended)
 				}
-				c.requireErasure(func() error {
-					cancel()
-					requireErrorIs(c.t, waitForChannel(c.t, "edit", result), context.Canceled)
-					suspended.ReleaseRequests()
-					time.Sleep(time.Minute)
-					return nil
-				})
+				c.requireNoSecret()
+				cancel()
+				requireErrorIs(c.t, waitForChannel(c.t, "edit", result), context.Canceled)
+				suspended.ReleaseRequests()
+				time.Sleep(time.Minute)
+				c.requireNoSecret()
+				c.requireReclaimed(editor.GetRequests(matchObjectPut))
 				c.requireIntact()
 			})
 		})
 	}
+}
+
+// matchReservedPut selects the PUT that replaces a placeholder with its node.
+func matchReservedPut(request scenario.Request) bool {
+	return matchObjectPut(request) && request.ETag != objectstore.NoETag && len(request.Body) > 0
+}
+
+// The editor cannot write markers, so any node that it stores stays.
+func TestPausedEditStoresNoErasedValue(t *testing.T) {
+	for stepName, matchStep := range map[string]func(scenario.Request) bool{"reservation": matchObjectPut, "node": matchReservedPut} {
+		for _, editName := range []string{"flush", "merge"} {
+			t.Run(editName+" before its "+stepName, func(t *testing.T) {
+				runScenario(t, []string{"b"}, func(c *cluster) {
+					c.operator.commitValues("b=secret")
+					editor, result := c.openInstance(), make(chan error, 1)
+					manager, lower, upper := editor.getResolver().Partitions, editor.loadView(makeInternalKey("a")), editor.loadView(makeInternalKey("b"))
+					editor.FailRequests(func(request scenario.Request) bool { return matchObjectPut(request) && len(request.Body) == 0 }, objectstore.ErrRejected)
+					suspended := editor.SuspendRequests(matchStep)
+					go func() {
+						if editName == "merge" {
+							result <- manager.MergeBusyHead(c.t.Context(), lower, upper, time.Now().Add(time.Hour))
+						} else {
+							result <- editor.flushView(upper)
+						}
+					}()
+					c.waitForMatch(suspended)
+					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
+					suspended.ReleaseRequests()
+					requireNoError(c.t, waitForChannel(c.t, "edit", result))
+					c.requireNoSecret()
+					c.requireIntact()
+				})
+			})
+		}
+	}
+}
+
+// requireReclaimed fails unless the object of each of puts holds the marker.
+func (c *cluster) requireReclaimed(puts []scenario.Request) {
+	c.t.Helper()
+	for _, put := range puts {
+		object, err := c.store.GetObject(c.t.Context(), put.Name, objectstore.NoETag)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "size of "+put.Name, len(object.Body), 0)
+	}
+}
+
+func TestFlushWithUnknownOutcomeReclaimsItsNodes(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		flusher, flushed := c.openInstance(), make(chan error, 1)
+		flusher.commitValues("a=1")
+		view, suspended := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(matchReservedPut)
+		go func() { flushed <- flusher.flushView(view) }()
+		c.waitForMatch(suspended)
+		c.flushHead("a")
+		_, err := c.operator.getResolver().ForgetRequests(c.t.Context(), c.operator.loadView(makeInternalKey("a")), keyrange.Set{keyrange.ForKey(makeInternalKey("a"))})
+		requireNoError(c.t, err)
+		suspended.ReleaseRequests()
+		requireNoError(c.t, waitForChannel(c.t, "flush", flushed))
+		c.requireReclaimed(flusher.GetRequests(matchObjectPut))
+	})
 }

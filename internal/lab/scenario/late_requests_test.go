@@ -85,6 +85,9 @@ func TestFullGarbageCollectionRemovesLateMailboxCall(t *testing.T) {
 		requireNoError(f.t, err)
 		posting.ETag = slot.ETag
 		requireNoError(f.t, f.caller.ReplayRequest(posting))
+		if bug, found := knownbug.ExpectFailure(f.t, "late-upload"), f.searchStore().ObjectNames; len(found) > 0 {
+			bug.Errorf("objects=%v, expected none with a secret", found)
+		}
 		f.requireErasure(func() error {
 			f.collectGarbage()
 			return nil
@@ -92,6 +95,7 @@ func TestFullGarbageCollectionRemovesLateMailboxCall(t *testing.T) {
 	})
 }
 
+// A process of an earlier release reserves no name.
 func TestStoreHasNoValueAfterItsErasure(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		bug, upload := knownbug.ExpectFailure(c.t, "late-upload"), c.killFlusherOfSecret()

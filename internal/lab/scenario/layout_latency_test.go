@@ -122,7 +122,7 @@ func TestSlowPutOfLargeNodeIsNotHedged(t *testing.T) {
 		flusher.commitValues("a=1")
 		flusher.DelayReplies(matchObjectPut, 3*scenario.RoundTrip)
 		requireNoError(c.t, flusher.flushView(flusher.loadView(makeInternalKey("a"))))
-		requireEqual(c.t, "node PUT count", len(flusher.GetRequests(matchObjectPut)), 1)
+		requireEqual(c.t, "node PUT count", len(flusher.GetRequests(matchReservedPut)), 1)
 	})
 }
 

@@ -66,8 +66,10 @@ func TestStalledCreateFailsAfterObjectIsReclaimed(t *testing.T) {
 		c.flushHead("a")
 		c.waitForReclaim()
 		c.operator.requireEvent("maintenance:reclaimed")
-		requireEqual(c.t, "stalledCount", len(stalled), 1)
-		requireErrorIs(c.t, c.operator.ReplayRequest(stalled[0]), objectstore.ErrPreconditionFailed)
+		requireEqual(c.t, "stalledCount", len(stalled), 2) // The reservation and the node.
+		for _, request := range stalled {
+			requireErrorIs(c.t, c.operator.ReplayRequest(request), objectstore.ErrPreconditionFailed)
+		}
 		c.requireHistory("a", "1", "2")
 	})
 }
