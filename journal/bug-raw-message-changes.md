@@ -1,5 +1,7 @@
 # A json.RawMessage read back with other bytes
 
+**Fixed for compact messages. Open for whitespace and nil.**
+
 **Found by** an independent model-run test of the tables.
 
 **How it showed.** `{"alert": "cpu > 90"}` read back as `{"alert":"cpu \u003e 90"}`, and nil as `null`. That breaks a digest, a signature or a test for nil.
@@ -11,7 +13,7 @@ Package json always removes whitespace, and encodes nil and `null` alike. Those 
 
 **Failed attempt.** Refusing such messages [broke working programs](bug-raw-message-refused.md), and was undone.
 
-**Test.** `TestRawMessageIsStoredInCompactForm`.
+**Tests.** `TestRawMessageIsStoredInCompactForm`. `TestRawMessageReadsBackAsWritten` is an expected failure.
 
 **Cost.** None. Stored records read as before.
 

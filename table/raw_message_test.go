@@ -3,6 +3,9 @@ package table_test
 import (
 	"encoding/json"
 	"testing"
+
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/table"
 )
 
 func TestRawMessageIsStoredInCompactForm(t *testing.T) {
@@ -18,4 +21,13 @@ func TestRawMessageIsStoredInCompactForm(t *testing.T) {
 	written := rule{json.RawMessage(`["cpu > 90","\u003e"]`)}
 	checkPutOver(t, "escapes", `{}`, written, `{"Body":["cpu > 90","\u003e"]}`)
 	checkPutOver(t, "escapes beside an unknown field", `{"x":"<"}`, written, `{"Body":["cpu > 90","\u003e"],"x":"<"}`)
+}
+
+func TestRawMessageReadsBackAsWritten(t *testing.T) {
+	bug, codec := knownbug.ExpectFailure(t, "raw-message-changes"), table.JSONCodec[json.RawMessage]{}
+	for _, written := range []json.RawMessage{nil, json.RawMessage(`{"alert": 1}`)} {
+		if decoded := requireResult(codec.DecodeValue(requireResult(codec.EncodeValue(written))(t)))(t); string(decoded) != string(written) {
+			bug.Errorf("decoded=%q, expected %q", decoded, written)
+		}
+	}
 }

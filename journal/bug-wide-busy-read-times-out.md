@@ -1,0 +1,13 @@
+# A read of hundreds of busy partitions times out
+
+**Open.** A model-run review found this remainder of [the wide cut search](bug-wide-cut-search.md).
+
+**How it shows.** 20 writers commit continuously, each to two random partitions of 800, on a store with random latencies. A `GetRange` over all of them got `ErrRetryable` after 30 s in three of three runs.
+The reader and the writers shared three cores of a busy machine. Over 400 partitions it took 6 s, and over 200 it took 4 s.
+
+**Cause.** The search for a cut is bound by CPU time. It spent 16 s in `findSample` and 9 s in `addSample`, which both examine the samples of all heads.
+
+**Failed attempt.** An index of the samples by key, like that of the pins. The read still timed out in three of three runs, so the index was dropped.
+`addCandidate`, `addPredecessors` and `checkVersions` are linear too.
+
+**Test.** `TestCutExaminesNoSampleOfAnotherHead` is an expected failure. It shows only the largest cause, because the timeout itself depends on the machine's speed.
