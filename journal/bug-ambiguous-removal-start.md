@@ -13,7 +13,8 @@
 | The store reports no time | A slow call takes a deletion or claim of any age for its repetition | `TestStalledFirstReadKeepsLaterCommitWithoutStoreTime` |
 | fa7faaa takes no claim | An import or restore stops if its check finds that another call has made one of its changes, and a different commit has followed. It creates no key that has had a value since that check | `TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition`, `TestResumedParentOperationKeepsDeletionAfterUnclaimedRepetition` |
 
-The last two tests model fa7faaa with ordinary transactions.
+The last two tests model fa7faaa with ordinary transactions. The first version of that check took the writes and the undo of a failed call for a repetition,
+so `TestRepetitionWritesWhatWasUndoneDuringItsCheck` failed in some runs. It now ignores the versions before an undo.
 
 **Cost.** Every call takes at least 500 ms, plus the possible offset of its clock from the store's. A removal takes one more PUT per head. A transaction of an import or restore
 that creates keys scans their new versions. A writer that happens to make one of its changes can cause `ErrParentChanged`. Some slow calls are [refused needlessly](bug-slow-store-clock-refuses-removal.md).

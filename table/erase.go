@@ -6,10 +6,12 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -40,9 +42,13 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 		if err != nil {
 			return err
 		}
-		return r.eraseVersions(ctx, func(timestamp uint64) head.Purge {
+		err = r.eraseVersions(ctx, func(timestamp uint64) head.Purge {
 			return removal.NewStubPurge(timestamp, internalKey, internalKey+manifestSuffix)
 		})
+		if err != nil || !includesCurrent {
+			return err
+		}
+		return r.requireNoCopy(ctx, r.deletion.GetTimestamp(), r.erasedValues.containsValue)
 	})
 }
 
@@ -61,7 +67,12 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 		if err := removal.NewRemover(e).EraseKeys(ctx, keys...); err != nil {
 			return err
 		}
-		return finishErasure(ctx, removal.NewRemover(e))
+		if err := finishErasure(ctx, removal.NewRemover(e)); err != nil {
+			return err
+		}
+		return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
+			return newRecordRange(e, keyrange.ForKey(keys[index])).requireNoCopy(ctx, 0, read.HasValue)
+		})
 	})
 }
 
@@ -115,10 +126,14 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 // deleteRange is deleteRecords that supersedes the imports and restores of r.parent even if that has no record.
 func (r *recordRange) deleteRange(ctx context.Context, excluded ...keyrange.Range) error {
 	startTimestamp := r.deletion.GetTimestamp()
-	if err := r.deleteRecords(ctx, excluded...); err != nil || r.parent == nil || r.isClaimRevoked.Load() {
+	err := r.deleteRecords(ctx, excluded...)
+	if err == nil && r.parent != nil && r.revocationTimestamp.Load() == 0 {
+		err = r.revokeClaim(ctx, startTimestamp)
+	}
+	if err != nil {
 		return err
 	}
-	return r.revokeClaim(ctx, startTimestamp)
+	return r.requireNoSupersededValue(ctx, keyrange.Set{r.keys}.SubtractSet(keyrange.NewSet(excluded...)), startTimestamp)
 }
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as
@@ -139,6 +154,9 @@ func (r *recordRange) eraseRange(ctx context.Context) error {
 		if err := r.eraseCheckpoints(ctx); err != nil {
 			return err
 		}
-		return r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) })
+		if err := r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) }); err != nil {
+			return err
+		}
+		return r.requireNoCopy(ctx, r.deletion.GetTimestamp(), r.erasedValues.containsValue)
 	})
 }

@@ -70,13 +70,13 @@ func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Se
 	writesClaim := false
 	err := r.deletion.DeleteRanges(ctx, keys, func(run *engine.Run, keys keyrange.Set) error {
 		err := deleteKeys(run, keys)
-		if writesClaim = r.parent != nil && !r.isClaimRevoked.Load(); writesClaim {
+		if writesClaim = r.parent != nil && r.revocationTimestamp.Load() == 0; writesClaim {
 			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: r.parent.getClaimKey()})
 		}
 		return err
 	})
 	if err == nil && writesClaim {
-		r.isClaimRevoked.Store(true)
+		r.revocationTimestamp.CompareAndSwap(0, r.deletion.GetTimestamp())
 	}
 	return err
 }
@@ -87,10 +87,18 @@ func (r *recordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
 	if err != nil || claim.initialTimestamp > timestamp {
 		return err
 	}
-	if err := claim.invalidateAttempts(ctx, r.parent.getClaimKey()); !errors.Is(err, errSuperseded) {
+	if err := claim.invalidateAttempts(ctx, r.parent.getClaimKey()); errors.Is(err, errSuperseded) {
+		return nil
+	} else if err != nil {
 		return err
 	}
-	return nil
+	return runStep(ctx, r.engine, func(ctx context.Context) error {
+		newest, err := claim.loadNewestVersion(ctx)
+		if claim.isOwnVersion(&newest) {
+			r.revocationTimestamp.Store(newest.Timestamp)
+		}
+		return err
+	})
 }
 
 // runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. It has the precondition of RecordStart.

@@ -33,6 +33,14 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 	if timestamp <= after {
 		return nil
 	}
+	// The changes before an undo are those of a call that has failed.
+	_, _, err := c.engine.GetReader().ScanVersionsAfter(ctx, keyrange.ForKey(c.parent.getUndoKey()), after, timestamp, func(version tree.Entry) bool {
+		after = max(after, version.Timestamp)
+		return true
+	})
+	if err != nil {
+		return err
+	}
 	var target tree.Entry
 	// mismatchTimestamp is that of the last visited version, or 0 if that equals target.
 	var mismatchTimestamp, maxMismatchTimestamp uint64

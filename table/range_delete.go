@@ -39,8 +39,10 @@ type recordRange struct {
 	deletion *removal.Deletion
 	// hasStartedBatches means that some of keys may have been deleted, and written again.
 	hasStartedBatches bool
-	// isClaimRevoked means that a transaction of deletion has written the claim key of parent.
-	isClaimRevoked atomic.Bool
+	// revocationTimestamp is at or above the first write of the claim key of parent by this removal, or 0 without one.
+	revocationTimestamp atomic.Uint64
+	// erasedValues has the values that eraseVersions has found, without manifests.
+	erasedValues valueDigests
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 
@@ -50,7 +52,7 @@ type recordRange struct {
 }
 
 func newRecordRange(e *engine.Engine, keys keyrange.Range) *recordRange {
-	return &recordRange{Remover: removal.NewRemover(e), engine: e, keys: keys, scanned: map[uint64]*entryScan{}, scanLock: semaphore.NewWeighted(1)}
+	return &recordRange{Remover: removal.NewRemover(e), engine: e, keys: keys, erasedValues: valueDigests{}, scanned: map[uint64]*entryScan{}, scanLock: semaphore.NewWeighted(1)}
 }
 
 // runScanningOperation calls run, which opens its own snapshots, and again if a removal has overtaken one of them.

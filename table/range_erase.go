@@ -156,6 +156,9 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 
 func (c *entryCollector) addRecordVersion(version tree.Entry) error {
 	table, err := c.finder.findTable(version.Key)
+	if version.Timestamp <= c.timestamp && (table == nil || !table.isManifestKey(version.Key)) {
+		c.erasedValues.addValue(&version)
+	}
 	switch {
 	case errors.Is(err, errUnknownTable):
 		return nil // It has been dropped, with its indexes.
