@@ -23,12 +23,17 @@ type Group struct {
 	taskCount  int
 	drained    chan struct{} // Closed when taskCount reaches 0 during Close.
 	goroutines sync.WaitGroup
+	// lateCount counts the running goroutines that started after cancel. They cannot join goroutines during its Wait.
+	lateCount int
+	lateEnded sync.Cond
 }
 
 // NewGroup returns an empty Group.
 func NewGroup() *Group {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Group{ctx: ctx, cancel: cancel, draining: make(chan struct{}), drained: make(chan struct{})}
+	group := &Group{ctx: ctx, cancel: cancel, draining: make(chan struct{}), drained: make(chan struct{})}
+	group.lateEnded.L = &group.mutex
+	return group
 }
 
 // GetContext returns the context that ends when Close has finished draining.
@@ -53,7 +58,12 @@ func (g *Group) StartGoroutine(work func(ctx context.Context)) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.ctx.Err() != nil {
-		go work(g.ctx)
+		g.lateCount++
+		go func() {
+			defer g.lateEnded.Broadcast()
+			defer g.updateState(func() { g.lateCount-- })
+			work(g.ctx)
+		}()
 		return
 	}
 	g.goroutines.Go(func() { work(g.ctx) })
@@ -118,6 +128,11 @@ func (g *Group) Close(ctx context.Context) (err error) {
 	}
 	g.updateState(g.cancel)
 	g.goroutines.Wait()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for g.lateCount > 0 {
+		g.lateEnded.Wait()
+	}
 	return err
 }
 
