@@ -176,7 +176,7 @@ func (e *Engine) RunUnboundedOperation(ctx context.Context, name string, run fun
 		if err := e.prepareMaintenance(ctx, name); err != nil {
 			return err
 		}
-		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || name != OperationErase {
+		if err := e.resolver.Tasks.RunUntilClosed(ctx, run); err != nil || !isErasure(name) {
 			return err
 		}
 		return e.resolver.Tasks.RunUntilClosed(ctx, e.resolver.Store.FinishErasure)

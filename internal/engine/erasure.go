@@ -9,6 +9,11 @@ import (
 // OperationErase is the name of every call that promises that no stored object holds the erased values.
 const OperationErase = "erase"
 
+// isErasure reports whether the operation called name destroys stored values or keys.
+func isErasure(name string) bool {
+	return name == OperationErase || name == "drop_table" || name == "drop_index"
+}
+
 // GetSweepScheduler returns the instance's share in repeating the sweeps of erasures.
 func (e *Engine) GetSweepScheduler() *sweep.Scheduler { return e.sweeps }
 
