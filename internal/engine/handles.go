@@ -53,8 +53,8 @@ func (r *Run) finishRun(err error) error {
 	return r.Extension.FinishRun(err)
 }
 
-// repeatCall calls call until its last run's Extension asks for no rerun. call
-// passes the Run of each of its runs to start.
+// repeatCall calls call until its last run's Extension asks for no rerun, and no erasure has overtaken a read.
+// call passes the Run of each of its runs to start.
 func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func(options read.Options, start func(*Run)) error) error {
 	for {
 		var last *Run
@@ -62,10 +62,13 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 		err := call(options, func(run *Run) {
 			run.Context, run.Engine, run.Options, run.StartSequence, last = ctx, e, options, sequence, run
 		})
-		if err == nil || last == nil || last.Extension == nil || errors.As(err, new(*txn.UnknownOutcomeError)) {
+		if err == nil || last == nil || errors.As(err, new(*txn.UnknownOutcomeError)) {
 			return err
 		}
-		if err = last.Extension.ExplainFailure(err); !errors.Is(err, ErrRerun) {
+		if last.Extension != nil {
+			err = last.Extension.ExplainFailure(err)
+		}
+		if isOvertaken := errors.Is(err, read.ErrErasedDuringRead) && ctx.Err() == nil; !isOvertaken && !errors.Is(err, ErrRerun) {
 			return err
 		}
 		options.MaxStaleness, options.Freshness = 0, partition.Freshness{}
