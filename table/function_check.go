@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -17,7 +18,17 @@ import (
 const functionSampleCount = 16
 
 // checkedFunctions has a functionID for each function that has agreed with a sample on this instance.
-type checkedFunctions struct{ ids sync.Map }
+type checkedFunctions struct {
+	ids sync.Map
+	// samples lets concurrent transactions share one sample.
+	samples background.SharedCalls[functionID, sampleResult]
+}
+
+// sampleResult has the keys of the sampled records that seem to contradict a function, and the sampled entries by record key.
+type sampleResult struct {
+	keys    []string
+	entries map[string][]indexEntry
+}
 
 type functionID struct {
 	declaration *indexDeclaration
@@ -28,22 +39,27 @@ type functionID struct {
 // It fails if the function contradicts a sample of the stored records. After one success, an instance reads no further sample.
 func (s *runState) checkIndexFunction(added indexEntry) error {
 	index := added.index
-	checked, id := &engine.GetExtensionState[checkedFunctions](s.Engine).ids, functionID{index.indexDeclaration, index.stored.ID}
+	functions := engine.GetExtensionState[checkedFunctions](s.Engine)
+	checked, id := &functions.ids, functionID{index.indexDeclaration, index.stored.ID}
 	if _, isChecked := checked.Load(id); isChecked || index.table.hasCopiedValues {
 		return nil
 	}
 	// Reads of the transaction would make it conflict with every writer of the sample, so they only confirm a difference.
-	session := newCurrentSession(s.Engine)
-	keys, entries, err := selectSample(s.Context, session, added)
+	sample, err := functions.samples.ShareCall(s.Context, id, func() (sampleResult, error) {
+		session := newCurrentSession(s.Engine)
+		keys, entries, err := selectSample(s.Context, session, added)
+		if err == nil {
+			keys, err = index.selectChangedRecords(s.Context, session.GetEntries, keys, entries)
+		}
+		return sampleResult{keys, entries}, err
+	})
 	if errors.Is(err, ledger.ErrCorrupt) {
 		return nil // The write itself may need no damaged node. The next one tries again.
 	}
-	if err == nil {
-		keys, err = index.selectChangedRecords(s.Context, session.GetEntries, keys, entries)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		keys, err = index.selectChangedRecords(s.Context, s.Transaction.GetStoredEntries, keys, entries)
-	}
+	keys, err := index.selectChangedRecords(s.Context, s.Transaction.GetStoredEntries, sample.keys, sample.entries)
 	if err != nil {
 		return err
 	}
