@@ -12,27 +12,37 @@ import (
 
 // bindReadableIndex returns d if it is complete at asOf or, if that is nil, now.
 func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaration, asOf *read.Snapshot) (*boundIndex, error) {
-	if cached := getCatalogCache(e).newest.Load(); cached == nil || cached.Tables[d.table.name] == nil {
-		c, err := loadCatalog(ctx, e)
-		if err == nil && c.Tables[d.table.name] == nil {
-			if err = c.checkIndexHistory(ctx, e, d, asOf); err == nil {
-				_, err = registerTable(ctx, e, d.table)
-			}
-		}
-		if errors.Is(err, ledger.ErrReadOnly) {
-			return c.bindStoredIndex(d, &storedIndex{Definition: d.getDefinition(), State: IndexReady, Versioning: versioningOn})
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return bindToCatalog(ctx, e, d.table, func(c *catalog) (*boundIndex, error) {
+	bindIndex := func(c *catalog) (*boundIndex, error) {
 		index, err := c.bindCompleteIndex(d, asOf)
 		if err == nil && index.stored.ReadyTimestamp == 0 {
 			err = c.checkIndexHistory(ctx, e, d, asOf)
 		}
 		return index, err
-	})
+	}
+	// As in bindToCatalog, only a success of the cached catalog counts.
+	if cached := getCatalogCache(e).newest.Load(); cached != nil {
+		if index, err := bindIndex(cached); err == nil {
+			return index, nil
+		}
+	}
+	c, err := loadCatalog(ctx, e)
+	if err != nil {
+		return nil, err
+	}
+	if c.Tables[d.table.name] != nil {
+		return bindIndex(c)
+	}
+	if err := c.checkIndexHistory(ctx, e, d, asOf); err != nil {
+		return nil, err
+	}
+	registered, err := registerTable(ctx, e, d.table)
+	if errors.Is(err, ledger.ErrReadOnly) {
+		return c.bindStoredIndex(d, &storedIndex{Definition: d.getDefinition(), State: IndexReady, Versioning: versioningOn})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return bindIndex(registered)
 }
 
 // isUnregistered reports whether x belongs to a table that a read-only database lacks. No entry has its ID, and no fence tells of its registration.
