@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
@@ -156,10 +157,19 @@ func (s *runState) writeEntries() error {
 	if err != nil || len(added)+len(removed) == 0 {
 		return err
 	}
+	if err := s.checkEntryCounts(removed); err != nil {
+		return err
+	}
+	// A backfill or an earlier release can give a record more entries than maxRecordEntryCount. It must remain
+	// writable and removable on its own, so its old entries do not count toward the transaction's keys.
+	writeOldEntry := s.Transaction.AddWrite
+	if len(s.changes) == 1 && len(removed) > maxRecordEntryCount/2 {
+		writeOldEntry = s.Transaction.AddAuxiliaryWrite
+	}
 	oldOwners := make(map[string]string, len(removed))
 	for _, entry := range removed {
 		if _, isKept := s.addedEntries[entry.key]; !isKept {
-			s.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.key})
+			writeOldEntry(head.Write{Operation: head.OperationDelete, Key: entry.key})
 		}
 		oldOwners[entry.key] = entry.recordKey
 	}
@@ -175,7 +185,34 @@ func (s *runState) writeEntries() error {
 			}
 			operation = head.OperationInsert
 		}
-		s.Transaction.AddWrite(head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()})
+		if write := (head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()}); wasOwned {
+			writeOldEntry(write)
+		} else {
+			s.Transaction.AddWrite(write)
+		}
+	}
+	return nil
+}
+
+// maxRecordEntryCount is the most index entries that one transaction can insert with their record.
+const maxRecordEntryCount = ledger.MaxTransactionKeys - 1
+
+// checkEntryCounts refuses a write that raises the entry count of a record to more than maxRecordEntryCount.
+func (s *runState) checkEntryCounts(oldEntries []indexEntry) error {
+	for _, change := range s.changes {
+		if len(change.finalEntries) <= maxRecordEntryCount {
+			continue
+		}
+		oldCount := 0
+		for _, entry := range oldEntries {
+			if entry.index.table.makeKey(entry.recordKey) == change.final.Key {
+				oldCount++
+			}
+		}
+		if len(change.finalEntries) > oldCount {
+			return fmt.Errorf("%w: record %v of table %q would have %d index entries, the limit is %d",
+				ledger.ErrTooLarge, change.table.describeKey(change.final.Key), change.table.name, len(change.finalEntries), maxRecordEntryCount)
+		}
 	}
 	return nil
 }
