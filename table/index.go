@@ -92,7 +92,8 @@ func NewIndex[I, K, V any](table *Table[K, V], name string, getValue func(K, V) 
 	return newIndex(table, &indexDeclaration{name: name}, wrapValue(getValue), options)
 }
 
-// NewMultivaluedIndex is NewIndex with any count of values per record. A listing has a record once for each distinct value.
+// NewMultivaluedIndex is NewIndex with several values per record, up to 4,095 in all its indexes.
+// A listing has a record once for each distinct value.
 func NewMultivaluedIndex[I, K, V any](table *Table[K, V], name string, getValues func(K, V) []I, options ...IndexOption) *Index[I, K, V] {
 	return newIndex(table, &indexDeclaration{name: name, isMultivalued: true}, getValues, options)
 }
