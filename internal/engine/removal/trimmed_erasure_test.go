@@ -2,6 +2,7 @@ package removal_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
@@ -28,5 +30,29 @@ func TestIncrementCarriesErasureOfTrimmedVersions(t *testing.T) {
 		_, err = admin.ImportRecords(ctx, restored.GetStore(), bytes.NewReader(full.Bytes()), admin.ImportOptions{Increments: []io.ReadSeeker{bytes.NewReader(increment.Bytes())}})
 		d.requireError(err, nil)
 		restored.requireSecretCount(0)
+		// A continuation has no trimmed floors, and the third release's import ignores them. Both need the erasure's floor.
+		if !hasErasureFloor(t, increment.Bytes()) {
+			t.Errorf("the increment has no floor of an erasure with a timestamp:\n%s", &increment)
+		}
 	})
+}
+
+func hasErasureFloor(t *testing.T, export []byte) bool {
+	t.Helper()
+	for text := range bytes.Lines(export) {
+		var line struct {
+			Floor struct {
+				Removal   head.Removal `json:"removal"`
+				Start     []byte       `json:"start_base64"`
+				Timestamp uint64       `json:"timestamp"`
+			} `json:"ledger_history_floor"`
+		}
+		if err := json.Unmarshal(text, &line); err != nil {
+			t.Fatal(err)
+		}
+		if line.Floor.Removal == head.RemovalErased && line.Floor.Timestamp != 0 && bytes.Contains(line.Floor.Start, []byte("acme")) {
+			return true
+		}
+	}
+	return false
 }

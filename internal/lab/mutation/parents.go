@@ -12,7 +12,10 @@ var parentMutations = []Mutation{
 	}},
 	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", ignoreLaterClaim},
 	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreLaterClaim},
-	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreLaterClaim},
+	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", []Edit{
+		// The audit's repetitions change records, so the check for a repetition without a claim would stop the call too.
+		ignoreLaterClaim[0], {"table/parent_repetition.go", `max(maxMismatchTimestamp, mismatchTimestamp) > minMatchTimestamp`, `false && max(maxMismatchTimestamp, mismatchTimestamp) > minMatchTimestamp`},
+	}},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
 		{"table/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
 	}},

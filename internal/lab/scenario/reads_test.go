@@ -216,4 +216,18 @@ func TestOnlyFirstOfTwoConcurrentFlushesIsInstalled(t *testing.T) {
 		c.requireValues("a=1", "b=1")
 		c.requireIntact()
 	})
+	// The loser has stored its nodes while the tree was current, so only the head can reject it.
+	runScenario(t, nil, func(c *cluster) {
+		flusher, flushed := c.openInstance(), make(chan error, 1)
+		c.operator.commitValues("a=1")
+		planned, headPuts := flusher.loadView(makeInternalKey("a")), flusher.SuspendRequests(c.matchHead(scenario.MethodPut, "a"))
+		go func() { flushed <- flusher.flushView(planned) }()
+		c.waitForMatch(headPuts)
+		c.operator.commitValues("b=1")
+		c.flushHead("a")
+		headPuts.ReleaseRequests()
+		requireNoError(c.t, waitForChannel(c.t, "flush", flushed))
+		c.requireValues("a=1", "b=1")
+		c.requireIntact()
+	})
 }
