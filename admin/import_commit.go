@@ -131,11 +131,11 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 	})
 }
 
-// convertForExistingDatabase returns what an existing database gets of records. A refusal, or the expiry of an
+// convertForExistingDatabase returns what an existing database gets of records. A refusal, or any removal of an
 // idempotency record, concerns calls to another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
 func convertForExistingDatabase(records []tree.Entry) []tree.Entry {
 	records = slices.DeleteFunc(slices.Clone(records), func(record tree.Entry) bool {
-		return txn.IsRefusal(record) || record.Flags&head.FlagExpired != 0 && txn.IsRecordKey(record.Key)
+		return txn.IsRefusal(record) || record.IsTombstone() && txn.IsRecordKey(record.Key) && !bulk.IsDeletedLegacyValue(record)
 	})
 	for index, record := range records {
 		if bulk.IsDeletedLegacyValue(record) {

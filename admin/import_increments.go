@@ -16,7 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // exportChain is an input and the increments that apply to it.
@@ -274,14 +273,8 @@ func (m *incrementMerger) addEarlierRecord(earlier tree.Entry) error {
 		return nil
 	case !isReplaced:
 		return m.visit(earlier)
-	case isFirstVersion && !isFinalFailure(earlier):
+	case isFirstVersion:
 		return m.visit(tree.Entry{Key: earlier.Key, Flags: tree.FlagTombstone})
 	}
 	return nil
-}
-
-// isFinalFailure reports whether version is the record of a call that has used up its key. It has no result to erase,
-// and its removal must not delete the record of a commit in an existing database.
-func isFinalFailure(version tree.Entry) bool {
-	return txn.IsRecordKey(version.Key) && txn.IsFailureValue(version.Value) && !txn.IsRefusal(version)
 }

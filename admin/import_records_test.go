@@ -86,3 +86,56 @@ func TestImportedExpiryOfFailureKeepsRecordOfCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestImportedRemovalKeepsRecordOfCommit(t *testing.T) {
+	key := ledger.WithIdempotencyKey("key")
+	for _, outcome := range []string{"commit", "final", "reusable"} {
+		for _, removal := range []string{"retention", "erasure"} {
+			for _, hasHistory := range []bool{false, true} {
+				t.Run(fmt.Sprintf("%s/%s/history=%t", outcome, removal, hasHistory), func(t *testing.T) {
+					synctest.Test(t, func(t *testing.T) {
+						ctx, database, store := t.Context(), ledgertest.NewDatabase(t), memstore.NewStore()
+						database.EnableStoreTime()
+						source, destination := database.OpenInstance().DB, openDatabase(t, store)
+						addValue := func(tx *ledger.Tx) error { tx.AddValue("balance", 1); return nil }
+						mustSucceed(t, getError(destination.RunTransaction(ctx, addValue, key)))
+						callOptions, closureErr := []ledger.TransactionOption{key}, ledger.ErrNotFound
+						switch outcome {
+						case "commit":
+							closureErr = nil
+						case "reusable":
+							callOptions = append(callOptions, ledger.WithReusableKey())
+						}
+						if _, err := source.RunTransaction(ctx, func(*ledger.Tx) error { return closureErr }, callOptions...); !errors.Is(err, closureErr) {
+							t.Fatalf("err=%v, expected %v", err, closureErr)
+						}
+						var base bytes.Buffer
+						report, err := admin.ExportRecords(ctx, source, &base, admin.ExportOptions{History: hasHistory})
+						mustSucceed(t, err)
+						if removal == "erasure" {
+							mustSucceed(t, source.EraseIdempotencyRecord(ctx, key))
+						} else {
+							mustSucceed(t, source.DeclareIdempotencyRetention(time.Hour))
+						}
+						options := admin.ImportOptions{Overwrite: true}
+						for passIndex := range 4 { // One pass expires the record, and a later one trims its tombstone.
+							time.Sleep(70 * time.Minute)
+							mustSucceed(t, source.ApplyRetention(ctx))
+							var increment bytes.Buffer
+							report, err = admin.ExportRecords(ctx, source, &increment, admin.ExportOptions{History: hasHistory, Since: report.Timestamp})
+							mustSucceed(t, err)
+							options.Increments = append(options.Increments, bytes.NewReader(increment.Bytes()))
+							for _, input := range options.Increments {
+								mustSucceed(t, getError(input.Seek(0, io.SeekStart)))
+							}
+							mustSucceed(t, getError(admin.ImportRecords(ctx, store, bytes.NewReader(base.Bytes()), options)))
+							if commit, err := destination.RunTransaction(ctx, addValue, key); err != nil || !commit.IsReplay {
+								t.Fatalf("passIndex=%d: IsReplay=%t err=%v, expected a replay", passIndex, commit.IsReplay, err)
+							}
+						}
+					})
+				})
+			}
+		}
+	}
+}

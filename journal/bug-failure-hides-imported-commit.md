@@ -14,4 +14,9 @@
 **Cost.** An import with `Overwrite` reads the keys of its final refusals.
 
 A second independent model-run test found that the expiry of the failure's record, in an increment, still deleted the record of the commit. An import into an existing
-database now ignores the expiry of a record, and the removal of a final failure. `TestImportedExpiryOfFailureKeepsRecordOfCommit` failed before.
+database then ignored the expiry of a record, and the removal of a final failure. `TestImportedExpiryOfFailureKeepsRecordOfCommit` failed before.
+
+That listed cases, and a third independent model-run test found two more: a trimmed refusal, and an expiry that a second increment had trimmed. Erasures had the same effect.
+An import now ignores every deletion of an idempotency record, as a tenant import does. `TestImportedRemovalKeepsRecordOfCommit` failed before.
+Passing on only erasures was rejected: a joined floor does not tell them from trims, and the erased record may be of a failure.
+The cost is that a record which the destination already has must be erased there too. An import never removed it from the history.
