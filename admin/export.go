@@ -109,7 +109,7 @@ func (j *exportJob) writePass(ctx context.Context, output io.Writer) (isOvertake
 		if pass.erasedKeys, err = listErasedKeys(ctx, j.engine, header); err != nil {
 			return err
 		}
-		pass.marksDeletedLegacyValues = !header.History && header.Since == 0 // Any other export has the deletion too.
+		pass.deletesNothing = !header.History && header.Since == 0
 		pass.isContinuation, pass.repeatedKeys = j.hasPass, j.incompleteKeys
 		trailer, incompleteKeys, err := pass.writeExport(ctx, header.getKeys(), output)
 		j.hasPass, j.incompleteKeys = true, incompleteKeys

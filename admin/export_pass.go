@@ -36,8 +36,8 @@ type exportPass struct {
 	isContinuation bool
 	// isFinal means that the caller has chosen the timestamp, so that no pass can follow.
 	isFinal bool
-	// marksDeletedLegacyValues sets exportLine.RequiresNewerRelease.
-	marksDeletedLegacyValues bool
+	// deletesNothing encodes tombstones so that no release imports them as deletions. See flagDeletesNothing.
+	deletesNothing bool
 	// observation, if set, must confirm the reads before the trailer is written.
 	observation *directory.Observation
 }

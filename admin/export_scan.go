@@ -36,7 +36,7 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 	scan := s.scanVersions
 	needsDeletedValues := p.reader.Partitions.Directory.Format.MayHaveLegacyValues() && keys.OverlapsRange(keyrange.ForPrefix(keyrange.UserNamespace))
 	if !p.header.History && p.header.Since == 0 && !needsDeletedValues {
-		hasExpiry, err := checkAppendsHaveExpired(ctx, p.reader.Partitions, keys)
+		hasExpiry, err := checkAppendsHaveExpired(ctx, p.reader.Partitions, keys, p.header.Timestamp)
 		if err != nil {
 			return removals{}, err
 		}
@@ -103,10 +103,14 @@ func (s *partitionScan) describeErasure(ctx context.Context, stub tree.Entry) (e
 }
 
 func (s *partitionScan) encodeVersion(version tree.Entry) {
-	if s.encodeErr == nil {
+	switch {
+	case s.encodeErr != nil:
+	case s.deletesNothing && version.Flags&head.FlagExpired != 0:
+		s.encodeErr = s.encoder.EncodeMetadata(encodeExpiredAppend(version))
+	default:
 		line := encodeRecord(version)
 		line.Legacy = s.legacyImports.MayBeRecord(version)
-		line.RequiresNewerRelease = s.marksDeletedLegacyValues && bulk.IsDeletedLegacyValue(version)
+		line.RequiresNewerRelease = s.deletesNothing && bulk.IsDeletedLegacyValue(version)
 		s.encodeErr = s.encoder.EncodeRecord(line)
 	}
 }
@@ -127,7 +131,7 @@ func isKeptAfterDeletion(imports read.LegacyImports, version tree.Entry) bool {
 	return !isAppend && imports.MayBeRecord(version)
 }
 
-// scanValues reads less than scanVersions, but cannot pass a removal.
+// scanValues reads less than scanVersions, but cannot pass a removal. No append in keys may have expired.
 func (s *partitionScan) scanValues(ctx context.Context, keys keyrange.Range) error {
 	lastKey := ""
 	err := s.reader.ScanEntries(ctx, read.Scan{Keys: keys, IncludesRecords: true}, read.Options{AsOf: read.NewSnapshot(s.header.Timestamp)}, func(value tree.Entry) bool {

@@ -20,6 +20,10 @@ import (
 
 const exportVersion = 3
 
+// flagDeletesNothing marks a tombstone of a full export without history, or one that derives from it. It is part of the state of a
+// new database, and must not delete a value of an existing one. It is never stored, and reuses a flag that no line has.
+const flagDeletesNothing = tree.FlagUpdated
+
 // exportLine is one line of an export: a header, a record, a history floor, replaced keys, an erased key or a trailer.
 type exportLine struct {
 	Header  *exportHeader     `json:"ledger_export,omitempty"`
@@ -27,6 +31,7 @@ type exportLine struct {
 	// Floor with a Timestamp beside it is a trimmedValues. Earlier releases ignore that Timestamp.
 	Floor *exportFloor `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
+	// With a Removal beside it, it is an expired append of a full export. See encodeExpiredAppend.
 	Replaced *exportFloor `json:"ledger_replaced_keys,omitempty"`
 	// ErasedKey names values that the exports before an incremental one may still have.
 	ErasedKey *exportErasedKey `json:"ledger_erased_key,omitempty"`
@@ -45,7 +50,7 @@ type exportLine struct {
 	Removal ledger.Removal `json:"removal,omitempty"`
 	// Legacy marks a value that may be an idempotency record of storage format 1. With Deleted, only its version is kept.
 	Legacy bool `json:"legacy,omitempty"`
-	// RequiresNewerRelease is ignored. It makes the third release refuse a line that it would import as a deletion.
+	// RequiresNewerRelease sets flagDeletesNothing. It makes the third release refuse a line that it would import as a deletion.
 	RequiresNewerRelease bool `json:"requires_newer_release,omitempty"`
 	// Time is ignored. The command line's listings print it beside Timestamp.
 	Time string `json:"time,omitempty"`

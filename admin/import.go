@@ -30,6 +30,7 @@ type ImportOptions struct {
 	// are applied once, so set a new ID to apply them again.
 	ID string
 	// Overwrite lets records replace and delete the values that the database already has.
+	// A full export without history deletes nothing, and no input deletes an idempotency record.
 	Overwrite bool
 	// SkipTables leaves out the records of package table.
 	SkipTables bool
@@ -140,7 +141,7 @@ func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error)
 			return nil
 		}
 		hashed := entry
-		hashed.Flags &^= tree.FlagLegacyInsert // An import that the first release began has the same digest.
+		hashed.Flags &^= tree.FlagLegacyInsert | flagDeletesNothing // An import that an earlier release began has the same digest.
 		tree.PutEntries(&e, []tree.Entry{hashed})
 		hash.Write(e.Bytes)
 		if e.Bytes = e.Bytes[:0]; ctx.Err() != nil {
@@ -186,6 +187,9 @@ func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error 
 	increments, err := j.checkIncrements(ctx, "the continuation of the export", section{j.base.newReader, continuation.lineCount})
 	if err != nil {
 		return err
+	}
+	if !increments[0].bounds.onlyHeader.History {
+		increments[len(increments)-1].deletesNothing = true
 	}
 	j.increments, j.hasContinuation = append(increments, j.increments...), true
 	return j.checkRecords(ctx)

@@ -135,7 +135,8 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 // idempotency record, concerns calls to another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
 func convertForExistingDatabase(records []tree.Entry) []tree.Entry {
 	records = slices.DeleteFunc(slices.Clone(records), func(record tree.Entry) bool {
-		return txn.IsRefusal(record) || record.IsTombstone() && txn.IsRecordKey(record.Key) && !bulk.IsDeletedLegacyValue(record)
+		isIgnoredDeletion := record.Flags&flagDeletesNothing != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key)
+		return txn.IsRefusal(record) || isIgnoredDeletion && !bulk.IsDeletedLegacyValue(record)
 	})
 	for index, record := range records {
 		if bulk.IsDeletedLegacyValue(record) {

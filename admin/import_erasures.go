@@ -54,7 +54,7 @@ func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
 		err = f.visit(f.pending)
 	default:
 		if f.coverDroppedVersion(); isLastVersion {
-			err = f.visit(tree.Entry{Key: f.pending.Key, Flags: tree.FlagTombstone}) // See isRemovedKey.
+			err = f.visit(newRemovedKey(f.pending))
 		}
 	}
 	if f.pending = next; isLastVersion {

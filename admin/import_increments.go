@@ -41,6 +41,8 @@ type increment struct {
 	bounds historyBounds
 	// replaced has the keys whose earlier records are obsolete.
 	replaced map[keyrange.Pattern]keyrange.Set
+	// deletesNothing means that it completes a full export without history, so that all tombstones up to it get flagDeletesNothing.
+	deletesNothing bool
 }
 
 var errIterationStopped = errors.New("the iteration was stopped")
@@ -91,6 +93,11 @@ func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
 		previous = entry
 		return visit(entry)
 	}
+}
+
+// newRemovedKey returns the deletion that replaces version and all others of its key. See isRemovedKey.
+func newRemovedKey(version tree.Entry) tree.Entry {
+	return tree.Entry{Key: version.Key, Flags: tree.FlagTombstone | version.Flags&flagDeletesNothing}
 }
 
 // isRemovedKey reports whether entry is the deletion that stands for a key that an erasure or a retention
@@ -167,10 +174,22 @@ func (c *exportChain) readChain(ctx context.Context, visit func(tree.Entry) erro
 			}
 		}
 		source = func(visit func(tree.Entry) error) (historyBounds, error) {
+			if next.deletesNothing {
+				visit = markTombstones(visit)
+			}
 			return (&incrementMerger{increment: next, visit: visit}).mergeRecords(readEarlier, c.wallTime)
 		}
 	}
 	return source(visit)
+}
+
+func markTombstones(visit func(tree.Entry) error) func(tree.Entry) error {
+	return func(entry tree.Entry) error {
+		if entry.IsTombstone() {
+			entry.Flags |= flagDeletesNothing
+		}
+		return visit(entry)
+	}
 }
 
 func (m *incrementMerger) mergeRecords(readEarlier recordSource, wallTime uint64) (historyBounds, error) {
@@ -274,7 +293,7 @@ func (m *incrementMerger) addEarlierRecord(earlier tree.Entry) error {
 	case !isReplaced:
 		return m.visit(earlier)
 	case isFirstVersion:
-		return m.visit(tree.Entry{Key: earlier.Key, Flags: tree.FlagTombstone})
+		return m.visit(newRemovedKey(earlier))
 	}
 	return nil
 }

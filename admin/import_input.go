@@ -87,13 +87,19 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		return nil
 	case line.Floor != nil:
 		return p.parseFloor(line)
+	case line.Replaced != nil && line.Removal == ledger.RemovalExpired:
+		record, err := decodeExpiredAppend(line)
+		if err != nil {
+			return err
+		}
+		return p.parseRecord(record, true)
 	case line.Replaced != nil:
 		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
 		return nil
 	case line.ErasedKey != nil:
 		return p.parseErasedKey(line.ErasedKey)
 	}
-	return p.parseRecord(line)
+	return p.parseRecord(line, line.RequiresNewerRelease)
 }
 
 func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
@@ -135,12 +141,15 @@ func (p *inputParser) parseFloor(line *exportLine) error {
 	return nil
 }
 
-func (p *inputParser) parseRecord(line *exportLine) error {
+func (p *inputParser) parseRecord(line *exportLine, deletesNothing bool) error {
 	// Version 1 does not say which keys are idempotency records.
 	line.Legacy = line.Legacy || p.header != nil && p.header.Version == 1 && !line.Deleted
 	entry, err := decodeRecord(line)
 	if err != nil {
 		return err
+	}
+	if deletesNothing && entry.IsTombstone() {
+		entry.Flags |= flagDeletesNothing
 	}
 	if p.header == nil || entry.Timestamp > p.header.Timestamp {
 		if entry.Timestamp > p.wallTime+uint64(maxFutureTime.Microseconds()) {

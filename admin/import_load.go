@@ -33,6 +33,7 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 				previous.Timestamp = 0
 			}
 			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, loadTime)
+			entry.Flags &^= flagDeletesNothing
 			previous = entry
 			progress.addCount(1)
 			return writers[slices.Index(starts, entry.Key[:1])].AddVersion(entry)

@@ -1,16 +1,30 @@
 package admin_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
+	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
+
+func appendEvent(t *testing.T, db *ledger.DB) (key string) {
+	t.Helper()
+	return commitWrites(t, db, func(tx *ledger.Tx) { tx.AppendValue("log/", nil) }).GetAppendKey("log/", 0)
+}
 
 func TestRestoreWithoutHistoryReportsExpiryAfterOverwrittenAppend(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
@@ -18,16 +32,13 @@ func TestRestoreWithoutHistoryReportsExpiryAfterOverwrittenAppend(t *testing.T) 
 		database.EnableStoreTime()
 		db := database.OpenInstance().DB
 		mustSucceed(t, db.DeclareRetention("log/", ledger.Retention{MaxAge: 4 * time.Hour}))
-		appendEvent := func() string {
-			return commitWrites(t, db, func(tx *ledger.Tx) { tx.AppendValue("log/", nil) }).GetAppendKey("log/", 0)
-		}
-		overwritten, expired := appendEvent(), []string{appendEvent(), appendEvent()}
+		overwritten, expired := appendEvent(t, db), []string{appendEvent(t, db), appendEvent(t, db)}
 		time.Sleep(3 * time.Hour)
 		mustPutValue(t, db, overwritten, []byte("processed"))
 		backUpDatabase(t, db, backup, false)
 		chain.addExport(t, db)
 		time.Sleep(3 * time.Hour)
-		current := []string{appendEvent(), appendEvent()}
+		current := []string{appendEvent(t, db), appendEvent(t, db)}
 		backUpDatabase(t, db, backup, false)
 		chain.addExport(t, db)
 		_, imported := importIntoNewStore(t, chain.files...)
@@ -47,4 +58,51 @@ func TestRestoreWithoutHistoryReportsExpiryAfterOverwrittenAppend(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestExportHasExpiryThatHeadDoesNotShowYet(t *testing.T) {
+	for _, isIntent := range []bool{false, true} {
+		t.Run(fmt.Sprint("isIntent=", isIntent), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				store := memstore.NewStore()
+				db := openDatabase(t, store)
+				overwritten, expired := appendEvent(t, db), appendEvent(t, db)
+				mustPutValue(t, db, overwritten, []byte("processed"))
+				headPutCount, placement := 0, ledger.StatusPlacement(0)
+				if isIntent {
+					placement = ledger.DedicatedStatus
+				}
+				// The intent is in the first PUT of the partition's head, and its resolution fails.
+				expirer := openDatabase(t, &interceptedStore{Store: store, beforePut: func(name string, body []byte) error {
+					if strings.Contains(name, "/heads/") && bytes.Contains(body, []byte("processed")) {
+						if headPutCount++; isIntent && headPutCount > 1 {
+							return errDisconnected
+						}
+					}
+					return nil
+				}}, ledger.WithStatusPlacement(placement), func(c *config.Config) { c.GetWallTime = func() time.Time { return time.Now().Add(-time.Minute) } })
+				expireEvent := sync.OnceFunc(func() {
+					mustSucceed(t, getError(engine.UnwrapHandle(expirer).GetRunner().RunTransaction(t.Context(), nil, func(tx *txn.Transaction) error {
+						tx.AddWrite(head.Write{Operation: head.OperationExpire, Key: keyrange.UserNamespace + expired})
+						return nil
+					})))
+					killInstance(expirer)
+				})
+				if time.Sleep(2 * time.Minute); isIntent {
+					expireEvent()
+				}
+				// Otherwise the expiry commits just before the export raises the clock of the head.
+				exporter := openDatabase(t, &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
+					if strings.Contains(name, "/heads/") {
+						expireEvent()
+					}
+					return nil
+				}})
+				export := exportDatabase(t, exporter, admin.ExportOptions{Prefix: "log/", AsOf: ledger.Timestamp(time.Now().UnixMicro())})
+				if events, err := restoreDatabase(t, export).GetRange(t.Context(), ledger.Query{Prefix: "log/", After: overwritten}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					t.Errorf("events=%v err=%v, expected ErrHistoryUnavailable after the import of:\n%s", events, err, export)
+				}
+			})
+		})
+	}
 }

@@ -97,7 +97,7 @@ func (f *trimFilter) addVersion(next tree.Entry) error {
 	f.pending, f.followsTrimmedValue = next, version.Key != "" && slices.ContainsFunc(f.active, func(values trimmedValues) bool { return values.containsVersion(version, next) })
 	switch {
 	case isDeletionOfTrimmedValue && next.Key != version.Key:
-		return f.visit(tree.Entry{Key: version.Key, Flags: tree.FlagTombstone}) // See isRemovedKey.
+		return f.visit(newRemovedKey(version))
 	case isDeletionOfTrimmedValue || f.followsTrimmedValue || version.Key == "":
 		return nil
 	}

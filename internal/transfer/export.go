@@ -130,14 +130,16 @@ type Encoder[Line any] struct {
 // EncodeRecord encodes a line that the trailer counts.
 func (e *Encoder[Line]) EncodeRecord(line *Line) error {
 	e.lines.recordCount++
+	return e.EncodeMetadata(line)
+}
+
+// EncodeMetadata encodes any other line.
+func (e *Encoder[Line]) EncodeMetadata(line *Line) error {
 	if err := e.encoder.Encode(line); err != nil || e.lines.Len() < chunkSize {
 		return err
 	}
 	return e.sendChunk()
 }
-
-// EncodeMetadata encodes any other line.
-func (e *Encoder[Line]) EncodeMetadata(line *Line) error { return e.encoder.Encode(line) }
 
 func (e *Encoder[Line]) beginChunk() {
 	e.lines = &chunk{}
