@@ -133,7 +133,7 @@ func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
 // maxOutstandingNodeSize bounds the bytes in one edit's unanswered PUTs. Most have one prefix, and so may share a server.
 const maxOutstandingNodeSize = 1 << 20
 
-// putNodes stores new nodes in parallel. spares has the slots that they reuse.
+// putNodes stores new nodes in parallel. spares has the content that each replaces.
 func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]spare) error {
 	outstanding := semaphore.NewWeighted(maxOutstandingNodeSize)
 	return background.RunParallel(ctx, len(nodes), func(ctx context.Context, index int) error {
@@ -155,20 +155,19 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 	})
 }
 
-func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, spareETag objectstore.ETag) (objectstore.ETag, error) {
-	name := o.names.GetObjectName(node.ID)
-	if !node.ID.IsReusing() {
-		eTag, err := o.client.PutIdempotently(ctx, name, body, spareETag)
-		if errors.Is(err, objectstore.ErrPreconditionFailed) {
-			err = nil // Another copy of this PUT has applied, or a sweep has found that no edit can install the node.
-		}
-		return eTag, err
+// putNode replaces the placeholder or spare that has replacedETag. A refused PUT does not show that another copy of it has applied.
+func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, replacedETag objectstore.ETag) (objectstore.ETag, error) {
+	errLost := errEditOutdated // A sweep has found that no edit can install the node.
+	if node.ID.IsReusing() {
+		errLost = errSpareLost
 	}
-	object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: name, Body: body, ExpectedETag: spareETag})
+	object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: o.names.GetObjectName(node.ID), Body: body, ExpectedETag: replacedETag})
 	if err != nil || !isOwn {
-		return objectstore.NoETag, cmp.Or(err, errSpareLost)
+		return objectstore.NoETag, cmp.Or(err, errLost)
 	}
-	o.client.Telemetry.CountEvent(telemetry.MaintenanceReused)
+	if node.ID.IsReusing() {
+		o.client.Telemetry.CountEvent(telemetry.MaintenanceReused)
+	}
 	return object.ETag, nil
 }
 

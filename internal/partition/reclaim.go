@@ -41,6 +41,7 @@ func (o *Objects) ReclaimGarbage(ctx context.Context, view *View, id tree.Object
 }
 
 // reclaimSlot puts the marker in the object of id, unless that holds another node with a base revision of at least horizon.
+// The placeholder of id counts as id.
 func (o *Objects) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uint64) (isMarked bool, size int, err error) {
 	if o.marked.Contains(id) {
 		return true, 0, nil
@@ -60,7 +61,7 @@ func (o *Objects) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uin
 		switch {
 		case errors.Is(decodeErr, failure.ErrReclaimed):
 			return true, 0, nil
-		case decodeErr != nil || node != nil && node.ID != id && node.ID.BaseRevision >= horizon:
+		case decodeErr != nil || node != nil && node.ID != id && node.ID != getPlaceholderID(id) && node.ID.BaseRevision >= horizon:
 			return false, 0, nil // An unreadable body may be that of an installed node.
 		}
 		size = len(object.Body)

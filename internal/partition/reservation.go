@@ -25,7 +25,7 @@ func (m *Manager) putReservedNodes(ctx context.Context, sources []*View, nodes [
 	reservations := make([]spare, len(created))
 	err := background.RunParallel(ctx, len(created), func(ctx context.Context, index int) error {
 		id := created[index].ID
-		object, isOwn, err := m.Store.SwapObject(ctx, storeio.Swap{Name: m.Objects.names.GetObjectName(id), Body: tree.EncodeNode(&tree.Node{ID: id, Entries: []tree.Entry{{Key: sources[0].Keys.Start + "\x00"}}})})
+		object, isOwn, err := m.Store.SwapObject(ctx, storeio.Swap{Name: m.Objects.names.GetObjectName(id), Body: encodePlaceholder(id, sources[0])})
 		if reservations[index] = (spare{id, object.ETag}); err == nil && !isOwn {
 			return errEditOutdated
 		}
@@ -43,6 +43,17 @@ func (m *Manager) putReservedNodes(ctx context.Context, sources []*View, nodes [
 		slots[reservation.id.GetSlot()] = reservation
 	}
 	return m.Objects.putNodes(ctx, nodes, slots)
+}
+
+// encodePlaceholder returns an unreferenced node in the range of view, which every release sweeps as such.
+func encodePlaceholder(id tree.ObjectID, view *View) []byte {
+	return tree.EncodeNode(&tree.Node{ID: getPlaceholderID(id), Entries: []tree.Entry{{Key: view.Keys.Start + "\x00"}}})
+}
+
+// getPlaceholderID returns another ID in the slot of id, so that no reader accepts the placeholder as that node.
+func getPlaceholderID(id tree.ObjectID) tree.ObjectID {
+	id.ReusedSlot = tree.Slot{BaseRevision: id.BaseRevision, Nonce: id.Nonce}
+	return id
 }
 
 // ignoreOutdatedEdit returns nil for errEditOutdated, as for any other edit that has lost a race.
