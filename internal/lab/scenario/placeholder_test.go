@@ -134,7 +134,9 @@ func TestPlaceholderIsNotReadAsNode(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		c.operator.commitValues("a=1")
 		c.flushHead("a")
-		for _, reservation := range c.operator.GetRequests(func(request scenario.Request) bool { return matchObjectPut(request) && request.ETag == objectstore.NoETag }) {
+		for _, reservation := range c.operator.GetRequests(func(request scenario.Request) bool {
+			return matchObjectPut(request) && request.ETag == objectstore.NoETag
+		}) {
 			c.overwriteObject(reservation.Name, reservation.Body)
 		}
 		_, err := c.openInstance().GetValue(c.t.Context(), "a")
