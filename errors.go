@@ -26,7 +26,7 @@ var (
 	ErrRetryable = failure.ErrRetryable
 	// ErrReadOnly is the ErrRetryable of a write to a database that admin.SetReadOnly has made read-only.
 	ErrReadOnly = failure.ErrReadOnly
-	// ErrConcurrentWrite means that an erasure or a tenant's deletion has stopped in order to keep values
+	// ErrConcurrentWrite means that an erasure, a drop or a tenant's deletion has stopped in order to keep values
 	// that may be later than its start. Repeat the call only if those are to be removed too.
 	ErrConcurrentWrite = failure.ErrConcurrentWrite
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.

@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -110,7 +109,7 @@ func (x *boundIndex) storeNextState(ctx context.Context, e *engine.Engine, next 
 
 // DropIndex removes the index called name, which the program need not declare. If there is none,
 // it only removes the entries that earlier drops have left. Remove the declaration only afterwards. After
-// any error, or a crash, call it again on any instance.
+// a crash, or any error but ledger.ErrConcurrentWrite, call it again on any instance.
 //
 // It erases all versions and keys of the entries, with a few requests for each node that holds them. As after
 // any erasure, ledger.DB.ResolveToken can then give ledger.ErrHistoryUnavailable for an earlier write to the index.
@@ -125,17 +124,16 @@ func runDropIndex(ctx context.Context, db *ledger.DB, d *tableDeclaration, name 
 
 // dropIndex fences the index's readers out before any writer stops maintaining it.
 func dropIndex(ctx context.Context, e *engine.Engine, d *tableDeclaration, name string) error {
-	var selectedID uint64 // A repetition of the edit must not select a later index with the same name.
-	c, err := editTable(ctx, e, d, func(_ *catalog, table *storedTable) (bool, error) {
-		stored := table.findIndex(name)
-		if stored == nil {
-			return false, nil
+	target, err := beginDrop(ctx, e, func(c *catalog) targetState { return c.getIndexState(d.name, name) })
+	if err != nil {
+		return err
+	}
+	c, err := editTable(ctx, e, d, func(c *catalog, table *storedTable) (bool, error) {
+		isActive, err := target.isActive(ctx, c)
+		if isActive {
+			table.findIndex(name).State = IndexDropping
 		}
-		if selectedID = cmp.Or(selectedID, stored.ID); stored.ID != selectedID || stored.State == IndexDropping {
-			return false, nil
-		}
-		stored.State = IndexDropping
-		return true, nil
+		return isActive, err
 	})
 	if err != nil {
 		return err

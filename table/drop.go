@@ -1,7 +1,6 @@
 package table
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -15,7 +14,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -28,7 +26,7 @@ var errDropFinished = errors.New("another call has finished the drop")
 
 // DropTable removes the table with its indexes and all their versions, and reclaims their storage. It cannot be undone.
 // While it runs, writes to the table give ErrSchemaMismatch. Afterwards, one creates the table anew. After
-// any error, or a crash, call it again on any instance.
+// a crash, or any error but ledger.ErrConcurrentWrite, call it again on any instance.
 func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "drop_table", func(ctx context.Context) error {
@@ -46,20 +44,16 @@ func editCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog) (boo
 }
 
 func dropTable(ctx context.Context, e *engine.Engine, name string) error {
-	var firstTimestamp uint64
+	target, err := beginDrop(ctx, e, func(c *catalog) targetState { return c.getTableState(name) })
+	if err != nil {
+		return err
+	}
 	c, err := editCatalog(ctx, e, func(c *catalog) (bool, error) {
-		stored := c.Tables[name]
-		if stored == nil || stored.DropVersion != 0 {
-			return false, nil
+		isActive, err := target.isActive(ctx, c)
+		if isActive {
+			c.Tables[name].DropVersion = c.Version + 1
 		}
-		// An earlier run of this edit may have committed, and another call may have finished that drop.
-		if firstTimestamp = cmp.Or(firstTimestamp, c.timestamp); c.timestamp != firstTimestamp {
-			if wasDropped, err := wasTableDroppedAfter(ctx, e, name, firstTimestamp); err != nil || wasDropped {
-				return false, err
-			}
-		}
-		stored.DropVersion = c.Version + 1
-		return true, nil
+		return isActive, err
 	})
 	if err == nil {
 		c, err = finishTableDrop(ctx, e, c, name)
@@ -68,18 +62,6 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 		return err
 	}
 	return eraseDroppedIndexes(ctx, e, c)
-}
-
-// wasTableDroppedAfter reports whether a version of the catalog above timestamp lacks the table called name.
-func wasTableDroppedAfter(ctx context.Context, e *engine.Engine, name string, timestamp uint64) (wasDropped bool, err error) {
-	err = consumeEntries(func(visit func(tree.Entry) bool) error {
-		return e.GetReader().ScanHistory(ctx, read.HistoryScan{Key: catalogKey, After: timestamp}, read.Options{}, visit)
-	}, func(version tree.Entry) (bool, error) {
-		c, err := decodeCatalog(version)
-		wasDropped = err == nil && c.Tables[name] == nil
-		return !wasDropped, err
-	})
-	return wasDropped, err
 }
 
 // finishTableDrop removes the table called name if its drop has begun in c. It returns a catalog from after that.
