@@ -11,3 +11,5 @@
 **Test.** `TestPutAcceptsRandomizedEncoding` failed before the fix.
 
 **Cost.** Two more decodings for such a value.
+
+That fix let a put [drop unknown fields](bug-put-drops-field-of-omitted-struct.md).

@@ -46,6 +46,11 @@ func TestPutKeepsUnknownFieldsOfOmittedStruct(t *testing.T) {
 		`{"Settings":{"IsMuted":true,"Limit":{"Count":0},"Optional":null,"x":1}}`)
 	checkPutOver(t, "removed slice", `{"List":[{"x":1}]}`, member{}, `{}`)
 	checkPutOver(t, "cleared array", `{"Limits":[{"Count":1,"x":1}]}`, member{}, ``)
+	type twinNames struct {
+		Lower limit `json:"limit,omitzero"`
+		Upper int   `json:"LIMIT"`
+	}
+	checkPutOver(t, "names that differ in letter case", `{"limit":{"Count":1,"x":1},"LIMIT":2}`, twinNames{}, `{"LIMIT":0,"limit":{"x":1}}`)
 	checkPutOver(t, "set array", `{"Limits":[{"x":1}]}`, member{Limits: [1]limit{{1}}}, ``)
 }
 

@@ -33,3 +33,32 @@ func TestPutAcceptsRandomizedEncoding(t *testing.T) {
 		}
 	}
 }
+
+func TestRandomizedEncodingKeepsUnknownFieldOfOmittedStruct(t *testing.T) {
+	db := ledgertest.OpenDatabase(t)
+	type account struct {
+		Token  struct{ Text sealedText }
+		Limits struct{ Agents int }  `json:",omitzero"`
+		Trial  *struct{ Agents int } `json:",omitzero"`
+	}
+	requireSuccess(t, putValue(t, db, accountTexts, `{"Token":{"Text":"n:"},"Limits":{"Agents":5,"Seats":7},"Trial":{"Agents":1,"Seats":2}}`))
+	requireSuccess(t, putValue(t, db, table.NewTable[string, account]("accounts"), account{}))
+	text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value
+	if !strings.Contains(text, `"Limits":{"Seats":7}`) || strings.Contains(text, `"Trial"`) {
+		t.Errorf("text=%s, expected only Seats in Limits, and no Trial", text)
+	}
+}
+
+func TestRandomizedEncodingKeepsUnknownFieldBesideFormerName(t *testing.T) {
+	db := ledgertest.OpenDatabase(t)
+	type account struct {
+		Token sealedText
+		Plan  renamedPlan
+	}
+	requireSuccess(t, putValue(t, db, accountTexts, `{"Token":"n:","Plan":{"Level":"free","x":1},"y":2}`))
+	requireSuccess(t, putValue(t, db, table.NewTable[string, account]("accounts"), account{Plan: renamedPlan{"paid"}}))
+	text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value
+	if !strings.Contains(text, `"Plan":{"Tier":"paid","x":1}`) || !strings.Contains(text, `"y":2`) {
+		t.Errorf("text=%s, expected x and y, and no Level", text)
+	}
+}

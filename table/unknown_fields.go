@@ -42,9 +42,12 @@ func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, 
 	case known == nil:
 		return nil, errors.New("this program cannot decode it, and it has fields that the new value lacks")
 	}
+	m := fieldMerge{
+		getKnownPart:  func(record []byte) []byte { return getKnownPart(values, record) },
+		hasEqualValue: func(first, second []byte) bool { return hasEqualValue(values, first, second) },
+	}
 	expected := getKnownPart(values, next)
-	for _, omitsReadMembers := range []bool{false, true} {
-		m := fieldMerge{func(data json.RawMessage) []byte { return getKnownPart(values, data) }, omitsReadMembers}
+	for _, m.omitsReadMembers = range []bool{false, true} {
 		if merged, err := m.mergeValues(stored, known, next); err != nil || bytes.Equal(getKnownPart(values, merged), expected) || hasEqualValue(values, merged, next) {
 			return merged, err
 		}
@@ -104,15 +107,18 @@ type jsonObject = map[string]json.RawMessage
 // fieldMerge is a three-way merge of the JSON values at one path of a record: stored is
 // the old value, known is what the program sees of it, and next is what it writes.
 type fieldMerge struct {
-	// getKnownPart returns that of a record which has nothing but value at the path.
-	getKnownPart func(value json.RawMessage) []byte
+	getKnownPart  func(record []byte) []byte
+	hasEqualValue func(first, second []byte) bool
+	// prefix and suffix enclose the value in a record which has nothing else.
+	prefix, suffix string
 	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
 	omitsReadMembers bool
 }
 
 // enterContainer returns the merge of the value between opening and closing.
 func (m fieldMerge) enterContainer(opening, closing string) fieldMerge {
-	return fieldMerge{func(value json.RawMessage) []byte { return m.getKnownPart([]byte(opening + string(value) + closing)) }, m.omitsReadMembers}
+	m.prefix, m.suffix = m.prefix+opening, closing+m.suffix
+	return m
 }
 
 func (m fieldMerge) enterMember(name string) fieldMerge {
@@ -120,15 +126,34 @@ func (m fieldMerge) enterMember(name string) fieldMerge {
 	return m.enterContainer("{"+string(quoted)+":", "}")
 }
 
-// isMemberRead reports whether adding member to object changes what the program sees. It returns false if the program cannot decode either.
+// makeRecord returns a record which has nothing but value at the path.
+func (m fieldMerge) makeRecord(value []byte) []byte {
+	return []byte(m.prefix + string(value) + m.suffix)
+}
+
+// isMemberRead reports whether adding member to object changes what the program sees.
+// It returns false if the program cannot decode either, or if two decodings of object differ.
 func (m fieldMerge) isMemberRead(object jsonObject, name string, member json.RawMessage) bool {
-	extended := jsonObject{}
-	maps.Copy(extended, object)
-	original, _ := json.Marshal(extended) // The members are valid JSON.
+	extended := maps.Clone(object)
 	extended[name] = member
+	original, _ := json.Marshal(object) // The members are valid JSON.
 	changed, _ := json.Marshal(extended)
-	original, changed = m.getKnownPart(original), m.getKnownPart(changed)
-	return original != nil && changed != nil && !bytes.Equal(original, changed)
+	original, changed = m.makeRecord(original), m.makeRecord(changed)
+	originalKnown, changedKnown := m.getKnownPart(original), m.getKnownPart(changed)
+	if originalKnown == nil || changedKnown == nil || bytes.Equal(originalKnown, changedKnown) || m.hasEqualValue(original, changed) {
+		return false
+	}
+	return bytes.Equal(originalKnown, m.getKnownPart(original)) || m.hasEqualValue(original, original)
+}
+
+// isMemberRemoved reports whether the program distinguishes a member that object omits from one with the value zero.
+// It writes the latter back, as for a pointer, or allocates the embedded pointer that contains it.
+func (m fieldMerge) isMemberRemoved(object jsonObject, name string, zero json.RawMessage) bool {
+	record := m.enterMember(name).makeRecord(zero)
+	known := m.getKnownPart(record)
+	// A member that is written in any case is another one, whose name differs in letter case.
+	isWrittenBack := hasAllMembers(known, record) && !hasAllMembers(m.getKnownPart(m.makeRecord([]byte("{}"))), record)
+	return isWrittenBack || known != nil && m.isMemberRead(object, name, zero)
 }
 
 // mergeValues returns next itself if it adds nothing.
@@ -208,7 +233,7 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 		case next[name] != nil:
 			member, err = m.enterMember(name).mergeValues(member, known[name], next[name])
 		case known[name] != nil:
-			member, err = m.mergeOmittedMember(name, member, known[name])
+			member, err = m.mergeOmittedMember(next, name, member, known[name])
 		case m.omitsReadMembers && m.isMemberRead(next, name, member):
 			continue
 		}
@@ -224,11 +249,11 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 
 // mergeOmittedMember returns what remains of a member that the program sees and does not write, or nil. Nothing remains of a
 // pointer, slice or map element that it has removed. A struct or an array is omitted if its known part is zero, and still exists.
-func (m fieldMerge) mergeOmittedMember(name string, stored, known json.RawMessage) (json.RawMessage, error) {
+func (m fieldMerge) mergeOmittedMember(next jsonObject, name string, stored, known json.RawMessage) (json.RawMessage, error) {
 	switch {
-	case known[0] == '{' && !m.isMemberRead(nil, name, []byte("{}")):
+	case known[0] == '{' && !m.isMemberRemoved(next, name, []byte("{}")):
 		return m.enterMember(name).mergeValues(stored, known, nil)
-	case known[0] == '[' && !hasAllMembers(known, stored) && !m.isMemberRead(nil, name, []byte("[null]")):
+	case known[0] == '[' && !hasAllMembers(known, stored) && !m.isMemberRemoved(next, name, []byte("[null]")):
 		return nil, errAmbiguousElement
 	}
 	return nil, nil
