@@ -1,13 +1,13 @@
-# A nil or indented json.RawMessage was refused
+# A nil or indented json.RawMessage is refused
 
 **Found by** a model-run review of [the fix for changed messages](bug-raw-message-changes.md).
 
-**Symptom.** A put of a record with an unset `json.RawMessage`, or one with a space after a colon, got `ErrInvalidArgument`. The second release accepts both, so an upgrade broke working programs.
+**Symptom.** A put of a record with an unset `json.RawMessage`, or one with a space after a colon, gets `ErrInvalidArgument`. Earlier releases accept both, so an upgrade can break a working program.
 
-**Cause.** The round trip check compared the bytes of a message.
+**Cause.** The round trip check compares the bytes of a message.
 
-**Fix.** It compares the normalized JSON again, and the manual lists that difference.
+**Failed attempt.** Commit e320a02a compared the normalized JSON again, and listed the difference in the manual. That accepted a value which reads back changed, and only weakened the promise. It was reverted.
 
-**Tests.** `TestRawMessageIsStoredInCompactForm` and `TestJSONCodecAcceptsValuesThatRoundTrip` fail without the fix.
+**Decision.** The refusal stays, as the cost of that fix: it changes nothing and names the field, whereas a changed message goes unnoticed. The changelog has the upgrade step.
 
-**Cost.** As in the second release, a message reads back without its whitespace, and nil as `null`. A digest or signature of such bytes needs `[]byte`.
+**Test.** `TestRawMessageReadsBackAsWrittenOrIsRefused` fails with that commit.

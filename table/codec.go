@@ -22,8 +22,7 @@ type JSONCodec[V any] struct{}
 
 // EncodeValue returns the JSON of value. It decodes that again, and refuses value
 // if the result differs, except in fields with the tag `json:"-"`. An empty slice or map
-// equals nil. A json.RawMessage equals its compact form, which is null for nil.
-// A type that decodes itself may define equality with a method Equal or Cmp.
+// equals nil. A type that decodes itself may define equality with a method Equal or Cmp.
 func (c JSONCodec[V]) EncodeValue(value V) (data []byte, err error) {
 	if data, err = marshalJSON(&value); err != nil {
 		return nil, err

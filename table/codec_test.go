@@ -98,7 +98,7 @@ func TestJSONCodecAcceptsValuesThatRoundTrip(t *testing.T) {
 	}
 	checkAccepted(t, document{Tags: []string{}, Labels: map[string]int{}, Derived: "a", cache: "b", unset: 0})
 	checkAccepted(t, []string{"", "\ufffd", `\ufffd`, "<\u2028\x00>"})
-	checkAccepted(t, []json.RawMessage{nil, json.RawMessage(`"\ufffd"`), json.RawMessage(` { "a": "<" } `)})
+	checkAccepted(t, []json.RawMessage{json.RawMessage(`"\ufffd"`), json.RawMessage(`{"a":"<"}`)})
 	checkAccepted(t, []time.Time{{}, time.Now(), time.Now().In(time.FixedZone("IST", 19800))})
 	checkAccepted(t, map[string]any{"number": 1.5, "list": []any{"a", true, nil}})
 	checkAccepted(t, map[int64][]byte{math.MinInt64: {0xff}})

@@ -110,6 +110,8 @@ func (c *comparison) compareTargets(original, decoded reflect.Value) *difference
 
 func (c *comparison) compareElements(original, decoded reflect.Value) *difference {
 	switch {
+	case original.Type() == reflect.TypeFor[json.RawMessage]() && !bytes.Equal(original.Bytes(), decoded.Bytes()):
+		return &difference{reason: "a json.RawMessage loses its whitespace, and nil decodes as null; apply json.Compact and tag the field omitempty, or use []byte"}
 	case original.Len() != decoded.Len():
 		return &difference{reason: fmt.Sprintf("its %d elements decode as %d", original.Len(), decoded.Len())}
 	case original.Kind() == reflect.Map:
@@ -160,12 +162,6 @@ func getField(parent reflect.Value, index int) reflect.Value {
 
 // isEquivalent reports whether a type that decodes itself regards two representations as one value, as net.IP and big.Rat do.
 func isEquivalent(original, decoded reflect.Value) bool {
-	if original.Type() == reflect.TypeFor[json.RawMessage]() {
-		// json.Marshal normalizes nil, whitespace, and the escapes for HTML that an enclosing MarshalJSON may have added.
-		originalJSON, originalErr := json.Marshal(json.RawMessage(original.Bytes()))
-		decodedJSON, decodedErr := json.Marshal(json.RawMessage(decoded.Bytes()))
-		return originalErr == nil && decodedErr == nil && bytes.Equal(originalJSON, decodedJSON)
-	}
 	receiver := makeAddressable(original).Addr()
 	if !receiver.Type().Implements(reflect.TypeFor[json.Unmarshaler]()) && !receiver.Type().Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
 		return false
