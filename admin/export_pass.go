@@ -110,7 +110,11 @@ func (p *exportPass) listRemovalLines(found removals) (lines []exportLine) {
 	for _, floor := range found.Floors {
 		// Without history, an import sets its own floor. The next pass has the floors above the timestamp.
 		if floor.Timestamp <= p.header.Timestamp && (p.header.History || p.header.Since != 0 && isErasure(floor)) {
-			lines = append(lines, exportLine{Floor: encodeFloor(floor)})
+			line := exportLine{Floor: encodeFloor(floor)}
+			if p.header.History && p.header.Since != 0 && floor.IsWideErasure() {
+				line.Removal = ledger.RemovalErased
+			}
+			lines = append(lines, line)
 		}
 	}
 	for _, values := range found.trimmed {

@@ -166,7 +166,7 @@ func (s *partitionScan) scanVersions(ctx context.Context, keys keyrange.Range) e
 	reader.IgnoresFloors = !s.isFinal
 	report, err := reader.RunVersionScan(ctx, read.VersionScan{
 		Keys: keys, After: s.header.Since, Timestamp: s.header.Timestamp,
-		RepeatedKeys: s.repeatedKeys, RepeatedFloors: s.repeatedFloors, RepeatsJoinedErasures: s.header.History,
+		RepeatedKeys: s.repeatedKeys, RepeatedFloors: s.repeatedFloors, RepeatsWideErasures: s.header.History,
 	}, addVersion)
 	addVersion(tree.Entry{})
 	isOvertaken := len(report.IncompleteKeys) > 0 || report.Floors.GetMinTimestamp(keys, head.FloorFilter{IncludesRecords: true}) > s.header.Timestamp

@@ -28,7 +28,8 @@ const flagDeletesNothing = tree.FlagUpdated
 type exportLine struct {
 	Header  *exportHeader     `json:"ledger_export,omitempty"`
 	Trailer *transfer.Trailer `json:"ledger_export_end,omitempty"`
-	// Floor with a Timestamp beside it is a trimmedValues. Earlier releases ignore that Timestamp.
+	// Floor with a Timestamp beside it is a trimmedValues. With a Removal beside it, it sets historyBounds.replacesWideErasures.
+	// Earlier releases ignore both.
 	Floor *exportFloor `json:"ledger_history_floor,omitempty"`
 	// Replaced selects keys of which an incremental export has everything, and not only the changes.
 	// With a Removal beside it, it is an expired append of a full export. See encodeExpiredAppend.

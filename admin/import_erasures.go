@@ -28,7 +28,7 @@ func selectErasures(floors head.HistoryFloors) head.HistoryFloors {
 // For the same reason it replaces the ended values of erasedKeys with stubs.
 //
 // A floor with a fingerprint covers keys that were not erased, and the filter cannot tell them
-// from the others. They lose their ended versions too, unless the last increment has replaced them.
+// from the others. If an earlier release wrote the last increment, they lose their ended versions too, unless it has replaced them.
 type erasureFilter struct {
 	visit                        func(tree.Entry) error
 	erasedKeys, sharedErasedKeys map[removal.KeyDigest]uint64

@@ -137,6 +137,9 @@ func (c *exportChain) mergeIncrements(ctx context.Context, visit func(tree.Entry
 	for _, next := range c.increments {
 		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
 	}
+	if filter.last.bounds.replacesWideErasures {
+		filter.laterFloors = slices.DeleteFunc(filter.laterFloors, head.HistoryFloor.IsWideErasure)
+	}
 	trims := newTrimFilter(c.increments, filter.addVersion)
 	bounds, err := c.readChain(ctx, trims.addVersion)
 	if err == nil {

@@ -27,6 +27,8 @@ type historyBounds struct {
 	replaced   []head.HistoryFloor
 	erasedKeys []exportErasedKey
 	trimmed    []trimmedValues
+	// replacesWideErasures means that replaced has all keys that may have lost a version under a floor with IsWideErasure.
+	replacesWideErasures bool
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.
 	continues bool
 	lineCount int64
@@ -133,6 +135,9 @@ func (p *inputParser) parseFloor(line *exportLine) error {
 	floor := decodeFloor(line.Floor)
 	if floor.Keys.IsEmpty() || floor.Timestamp > p.header.Timestamp {
 		return fmt.Errorf("%w: the history floor has no keys, or is above the export's timestamp %d", ledger.ErrInvalidArgument, p.header.Timestamp)
+	}
+	if line.Removal == ledger.RemovalErased {
+		p.bounds.replacesWideErasures = true
 	}
 	if line.Timestamp != 0 {
 		p.bounds.trimmed = append(p.bounds.trimmed, trimmedValues{floor, line.Timestamp})

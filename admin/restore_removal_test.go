@@ -13,7 +13,10 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -45,11 +48,53 @@ func TestRestoredIndexOmitsNoRecordOfAnEarlierTime(t *testing.T) {
 		chain.addExport(t, db)
 		putEmployee(t, db, ada, employee{"ada@test", "editor"})
 		mustSucceed(t, employees.EraseRecord(t.Context(), db, eve))
-		// Only the first increment has the whole index.
-		for _, expected := range []string{listAdmins(db), refusal} {
+		for range 2 {
 			chain.addExport(t, db)
-			if _, restored := importIntoNewStore(t, chain.files...); listAdmins(restored) != expected {
-				t.Errorf("fileCount=%d admins=%s, expected %s", len(chain.files), listAdmins(restored), expected)
+			if _, restored := importIntoNewStore(t, chain.files...); listAdmins(restored) != listAdmins(db) {
+				t.Errorf("fileCount=%d admins=%s, expected %s", len(chain.files), listAdmins(restored), listAdmins(db))
+			}
+		}
+		if _, restored := importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2])); listAdmins(restored) != refusal {
+			t.Errorf("admins=%s after an increment of the third release, expected %s", listAdmins(restored), refusal)
+		}
+	})
+}
+
+// convertToThirdRelease takes an increment without changes. That release writes only its floors.
+func convertToThirdRelease(increment string) string {
+	lines := slices.DeleteFunc(slices.Collect(strings.Lines(increment)), func(line string) bool {
+		return !strings.HasPrefix(line, `{"ledger_export":`) && !strings.HasPrefix(line, `{"ledger_history_floor":`)
+	})
+	return strings.ReplaceAll(strings.Join(lines, ""), `,"removal":"erased"`, "") + `{"ledger_export_end":{"record_count":0}}`
+}
+
+// The floor of an erasure spans the whole index, although only one of its partitions stores it.
+func TestRestoreKeepsEndedEntriesInAllPartitionsOfErasedIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		db, backup, chain := openDatabase(t, memstore.NewStore()), memstore.NewStore(), &exportChain{options: admin.ExportOptions{History: true}}
+		for _, version := range []string{"1", "2"} {
+			for _, name := range employeeNames {
+				putEmployee(t, db, accountKey{"acme", name}, employee{name + version + "@test", "admin"})
+			}
+		}
+		chain.addExport(t, db)
+		backUpDatabase(t, db, backup, true)
+		e, start := engine.UnwrapHandle(db), ""
+		mustSucceed(t, e.GetReader().ScanEntries(t.Context(), read.Scan{Keys: keyrange.ForPrefix(head.IndexEntryPrefix)}, read.Options{}, func(entry tree.Entry) bool {
+			start = strings.Clone(entry.Key)
+			return !strings.Contains(start, "ada2@test")
+		}))
+		manager := e.GetResolver().Partitions
+		view, err := manager.LoadHead(t.Context(), start, manager.RequireFresh())
+		mustSucceed(t, err)
+		mustSucceed(t, manager.SplitHead(t.Context(), view, []string{start}))
+		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}))
+		for range 2 {
+			chain.addExport(t, db)
+			backUpDatabase(t, db, backup, true)
+			_, imported := importIntoNewStore(t, chain.files...)
+			for _, restored := range []*ledger.DB{imported, restoreBackup(t, memstore.NewStore(), backup, restoreOptions)} {
+				requireSameState(t, restored, db, admin.ExportOptions{History: true})
 			}
 		}
 	})
@@ -84,11 +129,7 @@ func TestIncrementPassesOnErasuresWhoseFloorsAreJoined(t *testing.T) {
 		if !chain.options.History {
 			return
 		}
-		// An increment of the third release has only the floors.
-		lines := slices.DeleteFunc(slices.Collect(strings.Lines(chain.files[2])), func(line string) bool {
-			return !strings.HasPrefix(line, `{"ledger_export":`) && !strings.HasPrefix(line, `{"ledger_history_floor":`)
-		})
-		store, restored = importIntoNewStore(t, chain.files[0], chain.files[1], strings.Join(lines, "")+`{"ledger_export_end":{"record_count":0}}`)
+		store, restored = importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
 		requireNoRemnants(t, store, "secret")
 		requireSameState(t, restored, db, admin.ExportOptions{})
 	})

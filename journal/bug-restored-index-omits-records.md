@@ -14,3 +14,4 @@ erasures, expiries and drops, and then erases the restored database and searches
 **Rejected.** Logging a digest of each erased entry would be exact, but lets anybody confirm a guessed email address. Clearing the fingerprint also refused lookups that find their entry.
 
 **Cost.** A restored database can refuse index listings from before an erasure that its source answers. The records keep their histories.
+[A later fix](bug-restore-drops-index-history.md) removed that cost.

@@ -35,9 +35,9 @@ type VersionScan struct {
 	RepeatedKeys []string
 	// RepeatedFloors are gaps at any timestamp.
 	RepeatedFloors []head.HistoryFloor
-	// RepeatsJoinedErasures adds the keys of joined erasure floors at any timestamp. Such a
+	// RepeatsWideErasures adds the keys of the floors with IsWideErasure at any timestamp. Such a
 	// floor says neither which keys have lost their versions, nor whether that happened after After.
-	RepeatsJoinedErasures bool
+	RepeatsWideErasures bool
 }
 
 // VersionScanReport says what a VersionScan may lack.
@@ -51,7 +51,7 @@ type VersionScanReport struct {
 // RunVersionScan is the general form of ScanVersionsAfter.
 func (r Reader) RunVersionScan(ctx context.Context, scan VersionScan, yield func(tree.Entry) bool) (_ VersionScanReport, err error) {
 	values := &batcher{reader: r, yield: yield, isHistory: true}
-	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsJoinedErasures: scan.RepeatsJoinedErasures}
+	walk := &versionWalk{rangeWalk: rangeWalk{rest: Scan{Keys: scan.Keys}, isDone: scan.Keys.IsEmpty()}, after: scan.After, repeatsWideErasures: scan.RepeatsWideErasures}
 	walk.pendingGaps = walk.pendingGaps.AddFloors(scan.RepeatedFloors...)
 	for _, key := range scan.RepeatedKeys {
 		walk.pendingGaps = walk.pendingGaps.AddFloors(head.HistoryFloor{Keys: keyrange.ForKey(key), Timestamp: scan.After})
@@ -120,9 +120,9 @@ type versionWalk struct {
 	// gaps are those of allGaps that the current pin has.
 	gaps, allGaps []head.HistoryFloor
 	// pendingGaps apply whatever floors the next pin has.
-	pendingGaps           head.HistoryFloors
-	repeatsJoinedErasures bool
-	incompleteKeys        []string
+	pendingGaps         head.HistoryFloors
+	repeatsWideErasures bool
+	incompleteKeys      []string
 }
 
 func (w *versionWalk) skipsVersion(version *tree.Entry) bool {
@@ -138,7 +138,7 @@ func (w *versionWalk) selectWindow(view *partition.View, keys keyrange.Range) (k
 		return keys, window
 	}
 	floors := slices.DeleteFunc(view.HistoryFloors.SelectFloors(keys), func(floor head.HistoryFloor) bool {
-		isGap := floor.Timestamp > w.after || w.repeatsJoinedErasures && floor.IsJoinedErasure()
+		isGap := floor.Timestamp > w.after || w.repeatsWideErasures && floor.IsWideErasure()
 		return !isGap || !floor.OverlapsRange(keys)
 	}).AddFloors(w.pendingGaps.SelectFloors(keys)...)
 	ranges := listDeletedRanges(w.deletions, w.after)

@@ -40,6 +40,11 @@ func (f HistoryFloor) IsJoinedErasure() bool {
 	return f.Removal == RemovalTrimmed && f.getFingerprint() != 0
 }
 
+// IsWideErasure reports whether f is the floor of an erasure, and may also cover keys that have kept their versions.
+func (f HistoryFloor) IsWideErasure() bool {
+	return f.IsJoinedErasure() || f.Removal == RemovalErased && strings.HasPrefix(f.Keys.Start, IndexEntryPrefix)
+}
+
 // FillFingerprint returns the floor that applies once all keys of f have lost their ended versions, whether erased or not.
 func (f HistoryFloor) FillFingerprint() HistoryFloor {
 	if f.getFingerprint() != 0 {

@@ -1,0 +1,27 @@
+# A restore with history lacked index entries that its source still had
+
+**Found by** an independent model-run test of backups, whose restores lacked 2 to 42 versions in 2 of 3 seeds. Its harness was lost.
+
+**Symptom.** A new check compared all versions of the source with those of a restore and an import after each backup, beside erasures, drops and retention.
+In 19 of 24 seeds versions were missing, and all were ended index entries of records that had not been erased. Lookups and listings of the past then got
+`ErrHistoryUnavailable`, although the source answered them. No version of a record, an event, a raw key or an idempotency record was missing.
+
+**Cause.** The floor of an erasure spans the whole index. A later erasure of entries that ended long ago need not change it, so the restore dropped every ended entry under it that the
+last increment had not replaced. [An earlier fix](bug-restored-index-omits-records.md) had turned the wrong answers into refusals, and accepted the loss.
+
+**Fix.** Each increment with history replaces the keys of an index in the partitions that have such a floor, as it does for joined floors. It says so with a `removal` beside the floor,
+which the third release ignores. The restore then drops nothing under these floors. Without that statement it would still drop the entries of the index's other partitions.
+
+**Rejected.**
+- Trusting the replacement in an earlier increment: a later erasure of ended entries would come back. Nothing dates it, because the second release writes no erasure log.
+- Cutting each floor to its partition: an import would have to join thousands of floors.
+- Repeating only the ended entries: it reads as much, and needs a third kind of increment line. It would shrink the increments, and was not built.
+
+**Tests.** `TestRestoredIndexOmitsNoRecordOfAnEarlierTime` expected the refusal, and now expects the source's answer. It and `TestRestoreKeepsEndedEntriesInAllPartitionsOfErasedIndex`
+failed before. The check then passed 40 seeds, and found no erased value or entry in the 20 in which it searched for them.
+
+**Cost.** Every later backup or increment with history repeats an index in each partition that has ever had an erasure in it. Before, only the first one after each erasure did.
+With a last increment of an earlier release, the entries are still dropped.
+
+**A related lead** said that `--rewind` misbehaves after successive restores. `TestTenantRestoresAndRewindsAfterSuccessiveRestores` passed 40 seeds. On the command line, only a cursor from
+before the previous restore is refused, as the runbook says.
