@@ -11,6 +11,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -106,4 +107,27 @@ func TestTenantRestoresAndRewindsAfterSuccessiveRestores(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestFeedCursorOutlastsTwoRestores(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "second-restore-refuses-feed-cursor")
+	synctest.Test(t, func(t *testing.T) {
+		ctx, db := t.Context(), openDatabase(t, memstore.NewStore())
+		checkpoint := mustPutValue(t, db, "key", []byte("a")).Timestamp
+		_, cursor, err := readFeed(ctx, db, "", checkpoint)
+		mustSucceed(t, err)
+		for _, value := range []string{"b", "c"} {
+			mustPutValue(t, db, "key", []byte(value))
+			db = databaseCopiers["backup"](t, db, admin.ExportOptions{History: true})
+		}
+		until := mustPutValue(t, db, "key", []byte("d")).Timestamp
+		if changes, err := readChanges(ctx, db, ledger.FeedOptions{After: checkpoint, Until: until}); err != nil || len(changes) != 3 {
+			t.Fatalf("changes=%v err=%v, expected 3 after the checkpoint", changes, err)
+		}
+		if values, _, err := readFeed(ctx, db, cursor, until); errors.Is(err, ledger.ErrInvalidArgument) {
+			bug.Errorf("err=%v, expected the changes after the cursor", err)
+		} else if err != nil || values != "bcd" {
+			t.Errorf("values=%q err=%v, expected \"bcd\"", values, err)
+		}
+	})
 }

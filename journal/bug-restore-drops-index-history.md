@@ -22,6 +22,3 @@ failed before. The check then passed 40 seeds, and found no erased value or entr
 
 **Cost.** Every later backup or increment with history repeats an index in each partition that has ever had an erasure in it. Before, only the first one after each erasure did.
 With a last increment of an earlier release, the entries are still dropped.
-
-**A related lead** said that `--rewind` misbehaves after successive restores. `TestTenantRestoresAndRewindsAfterSuccessiveRestores` passed 40 seeds. On the command line, only a cursor from
-before the previous restore is refused, as the runbook says.
