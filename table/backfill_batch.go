@@ -193,6 +193,10 @@ func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []s
 			return nil, err
 		}
 		if position := record.manifest.findSection(b.index); position < 0 || len(record.manifest[position].values) < len(computed) {
+			if len(computed) > txn.MaxKeyCount {
+				return nil, fmt.Errorf("%w: record %v has %d values in %v, the limit is %d",
+					ledger.ErrTooLarge, b.index.table.describeKey(record.Key), len(computed), b.index.indexDeclaration, txn.MaxKeyCount)
+			}
 			entries, unindexed = append(entries, computed...), append(unindexed, record)
 		}
 	}

@@ -16,6 +16,8 @@ type recordChange struct {
 	wasInserted bool
 	// wasReplaced means that a write has discarded the old record with its unknown fields.
 	wasReplaced bool
+	// isCopy means that a tenant's import or restore writes a record that a database has had, with any count of entries.
+	isCopy bool
 	// bound and old are set after the closure. old is a tombstone if there is no old record or the commit does not depend on it.
 	bound *boundTable
 	old   storedRecord
@@ -162,7 +164,10 @@ func (s *runState) writeEntries() error {
 	}
 	// A backfill or an earlier release can give a record more entries than maxRecordEntryCount. It must remain
 	// writable and removable on its own, so its old entries do not count toward the transaction's keys.
-	writeOldEntry := s.Transaction.AddWrite
+	writeOldEntry, writeNewEntry := s.Transaction.AddWrite, s.Transaction.AddWrite
+	if len(s.changes) == 1 && s.changes[0].isCopy {
+		writeNewEntry = s.Transaction.AddAuxiliaryWrite
+	}
 	if len(s.changes) == 1 && len(removed) > maxRecordEntryCount/2 {
 		writeOldEntry = s.Transaction.AddAuxiliaryWrite
 	}
@@ -188,7 +193,7 @@ func (s *runState) writeEntries() error {
 		if write := (head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()}); wasOwned {
 			writeOldEntry(write)
 		} else {
-			s.Transaction.AddWrite(write)
+			writeNewEntry(write)
 		}
 	}
 	return nil
@@ -200,7 +205,7 @@ const maxRecordEntryCount = ledger.MaxTransactionKeys - 1
 // checkEntryCounts refuses a write that raises the entry count of a record to more than maxRecordEntryCount.
 func (s *runState) checkEntryCounts(oldEntries []indexEntry) error {
 	for _, change := range s.changes {
-		if len(change.finalEntries) <= maxRecordEntryCount {
+		if change.isCopy || len(change.finalEntries) <= maxRecordEntryCount {
 			continue
 		}
 		oldCount := 0

@@ -4,6 +4,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // entrySearch finds the entries that the old versions of a run's records own. It
@@ -38,6 +39,9 @@ func (s *runState) listOldEntries() ([]indexEntry, error) {
 	return search.owned, nil
 }
 
+// maxCandidateCount is the most candidates of one record. It leaves half of the reads to the closure. Above it, a scan finds the entries.
+const maxCandidateCount = txn.MaxReadCount / 2
+
 func (e *entrySearch) addRecord(table *boundTable, record storedRecord) error {
 	// A record that cannot be decoded or indexed must remain replaceable.
 	entries, computeErr := table.computeEntries(table.indexes, record.Entry)
@@ -50,7 +54,7 @@ func (e *entrySearch) addRecord(table *boundTable, record storedRecord) error {
 				return err
 			}
 			e.owned = index.appendEntries(e.owned, recordKey, record.manifest[position].values)
-		case computeErr == nil:
+		case computeErr == nil && len(entries) <= maxCandidateCount:
 			e.candidates = index.appendEntries(e.candidates, recordKey, computed)
 		case e.unknownKeys[index] != nil:
 			e.unknownKeys[index][recordKey] = true

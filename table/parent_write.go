@@ -357,6 +357,7 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 			state.Transaction.AddWrite(write)
 		} else {
 			state.addRecordWrite(change.table.tableDeclaration, write, true)
+			state.changesByKey[write.Key].isCopy = true
 		}
 		if change.origin.Timestamp != 0 {
 			state.Transaction.AddWrite(transfer.NewWrite(&tree.Entry{Key: change.Key + txn.OriginSuffix, Value: txn.EncodeOrigin(change.origin)}))
