@@ -18,6 +18,21 @@ at once, and each step of those holds up to 128 leaves of both trees.
 Each is one run on a bulk-loaded file store, from `GODEBUG=gctrace=1`. I expected a gain at a million members, and there is none.
 The limit matters only for indexes with many partitions, which I did not measure.
 
+**Growth with the tenant.** A later model-run review asked whether those 500 MiB still grow. With the records they do not, but they did with the partitions.
+The deletion that precedes the purges starts a step in every head of the tenant at once, each with up to 128 leaves.
+
+| Members, with two indexes | Partitions of the tenant | Peak live heap | With shared leaves |
+| --- | --- | --- | --- |
+| 1,000,000 | As loaded | 482 MiB | Not measured |
+| 4,000,000 | As loaded | 490 MiB | Not measured |
+| 1,000,000 | Split at 63 keys | 976 and 1,006 MiB | 412 MiB |
+
+Each is one run of `EraseParent` on a bulk-loaded file store. The rest is mostly the collected keys with their copies, the read-ahead of the scan, and the cache.
+
+Beyond four, the deletion steps of an instance now share the leaves of four. `TestRangeDeletionCompactsBoundedCountOfLeaves` failed before that.
+A step still reads at least three leaves and the nodes above them, about as a flush of that head does. Letting steps wait instead was rejected, because each holds the claim that its head's flushes need.
+The last row took 989 steps instead of 404, and 245 s instead of 248 on a busy machine.
+
 **Records of the first release.** For records without manifests, as the first release wrote them, a deletion keeps the tenant's entry keys from one scan of each index.
 The [fix for restores](bug-restore-parent-memory.md) limits those to 64 MiB for each index (`TestEntryScanFindsEveryEntryInBoundedMemory`).
 

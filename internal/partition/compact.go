@@ -9,6 +9,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
+// One range deletion starts a step in each of its heads. Beyond fullDeletionStepCount, the steps
+// of an instance share the leaves of that many. None waits, because it holds its head's claim.
+const fullDeletionStepCount = 4
+
 // compactHead is a flush that also does one step of the head's range deletions or purges. The
 // PUT that installs it claims the next step. A closing instance leaves that to the next writer.
 func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
@@ -27,7 +31,12 @@ func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
 		return err
 	}
 	// A step that outlasts its claim is repeated by others, with half as many leaves each time.
-	if err := step.EditTrees(ctx, editor, &piece, m.Settings.CompactionLeafCount>>(max(view.Load.ClaimCount, 1)-1)); err != nil {
+	leafCount := m.Settings.CompactionLeafCount >> (max(view.Load.ClaimCount, 1) - 1)
+	if step.Result.DeletionCount > 0 {
+		leafCount = leafCount * fullDeletionStepCount / max(int(m.deletionStepCount.Add(1)), fullDeletionStepCount)
+		defer m.deletionStepCount.Add(-1)
+	}
+	if err := step.EditTrees(ctx, editor, &piece, leafCount); err != nil {
 		return err
 	}
 	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues

@@ -5,6 +5,7 @@ package partition
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/instance"
@@ -56,6 +57,8 @@ type Manager struct {
 	// edits and sweeps have the tasks that are writing and reclaiming the objects of a head, by its start key.
 	edits  runningTasks
 	sweeps sync.Map
+	// deletionStepCount counts the running compaction steps of range deletions.
+	deletionStepCount atomic.Int64
 
 	outboxes *outbox.Service
 	reads    readSample
