@@ -12,12 +12,14 @@
 | The clock of the repetition or the writer was behind | The call also waits for its lag behind the store's clock, and ends by advancing the clocks of its heads | `TestStalledFirstReadKeepsLaterCommitsAtAnyClockOffsets` |
 | The store reports no time | A slow call takes a deletion or claim of any age for its repetition | `TestStalledFirstReadKeepsLaterCommitWithoutStoreTime` |
 | fa7faaa takes no claim | An import or restore stops if its check finds that another call has made one of its changes, and a different commit has followed. It creates no key that has had a value since that check | `TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition`, `TestResumedParentOperationKeepsDeletionAfterUnclaimedRepetition` |
+| The repetition by fa7faaa changes nothing | An import or restore stops if the parent equalled its target at its start, so that it would replace only later commits | `TestStalledParentOperationKeepsCommitAfterRepetitionWithoutChange` |
+| The stalled call undoes its first writes, on which that repetition relies | The undo first finds a change that nobody has made. Every repetition makes it, so each transaction of the undo reads that key, and stops once it is made | `TestRefusedParentOperationKeepsResultOfUnclaimedRepetition`, `TestResumedUndoKeepsResultOfUnclaimedRepetition` |
 
-The last two tests model fa7faaa with ordinary transactions. The first version of that check took the writes and the undo of a failed call for a repetition,
+The tests of the last three rows model fa7faaa with ordinary transactions. The first version of the check for its changes took the writes and the undo of a failed call for a repetition,
 so `TestRepetitionWritesWhatWasUndoneDuringItsCheck` failed in some runs. It now ignores the versions before an undo.
 
 **Cost.** Every call takes at least 500 ms, plus the possible offset of its clock from the store's. A removal takes one more PUT per head. A transaction of an import or restore
-that creates keys scans their new versions. A writer that happens to make one of its changes can cause `ErrParentChanged`. Some slow calls are [refused needlessly](bug-slow-store-clock-refuses-removal.md).
+that creates keys scans their new versions. A writer that happens to make one of its changes can cause `ErrParentChanged`. An undo reads the changes once more, up to the first that was not made. Some slow calls are [refused needlessly](bug-slow-store-clock-refuses-removal.md).
 
 **What remains.** Take two runs. In one, the repetition and the write follow the start of the call. In the other they precede it, and the clocks are offset so that all timestamps
 and readings are equal. The call must keep the value in the first run, and remove it in the second. It receives the same replies in both if:
@@ -27,7 +29,10 @@ and readings are equal. The call must keep the value in the first run, and remov
 2. The repetition deletes nothing, and no store time bounds the lead of the call's clock (`TestErasureOfAbsentRecordKeepsLaterCommitWithoutStoreTime`).
    Only a refusal of every slow call would be safe.
 
-Both tests are expected failures. An import or restore of fa7faaa that changes nothing leaves no trace either.
+Both tests are expected failures. No rule is right in both runs, so the only safe answer is a refusal in both. Its repetition gets the same replies, and is refused too.
+Clocks may differ by any amount, and fa7faaa advances no clock of a head, so no age of a write excludes case 1. A key that was ever deleted and written again could then never be erased.
+In case 2 the call sees one value and nothing else, as does the erasure of any record. On a store without a time and with slow requests, nothing could be erased.
 
-**Failed attempt.** A call that resumes after its first writes still undoes those, although a repetition by fa7faaa relies on them. Omitting the undo on the same evidence
-failed `TestParentOperationAndItsUndoKeepConcurrentCommits`, and was removed. This case has no test.
+An undo that commits between the check of a repetition by fa7faaa and that one's last write still takes back records that it has found equal. That release reads nothing that the undo could change in order to stop it.
+
+**Failed attempt.** The undo was first omitted as soon as another call had made any one of the changes. That failed `TestParentOperationAndItsUndoKeepConcurrentCommits`.

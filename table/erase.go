@@ -45,10 +45,13 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 		err = r.eraseVersions(ctx, func(timestamp uint64) head.Purge {
 			return removal.NewStubPurge(timestamp, internalKey, internalKey+manifestSuffix)
 		})
-		if err != nil || !includesCurrent {
+		if err != nil {
 			return err
 		}
-		return r.requireNoCopy(ctx, r.deletion.GetTimestamp(), r.erasedValues.containsValue)
+		if !includesCurrent {
+			return r.requireNoEarlierValue(ctx, internalKey)
+		}
+		return r.requireNoErasedValue(ctx)
 	})
 }
 
@@ -67,11 +70,11 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 		if err := removal.NewRemover(e).EraseKeys(ctx, keys...); err != nil {
 			return err
 		}
-		if err := finishErasure(ctx, removal.NewRemover(e)); err != nil {
+		if err := removal.NewRemover(e).FenceRestores(ctx); err != nil {
 			return err
 		}
 		return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) error {
-			return newRecordRange(e, keyrange.ForKey(keys[index])).requireNoCopy(ctx, 0, read.HasValue)
+			return removal.NewRemover(e).RequireNoCopy(ctx, keyrange.ForKey(keys[index]), 0, read.HasValue)
 		})
 	})
 }
@@ -157,6 +160,6 @@ func (r *recordRange) eraseRange(ctx context.Context) error {
 		if err := r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) }); err != nil {
 			return err
 		}
-		return r.requireNoCopy(ctx, r.deletion.GetTimestamp(), r.erasedValues.containsValue)
+		return r.requireNoErasedValue(ctx)
 	})
 }

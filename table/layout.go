@@ -15,7 +15,7 @@ import (
 //
 //	catalogTag                            the stored schema
 //	checkpointTag indexID databaseID      the progress of a backfill
-//	erasureTag                            rewritten by each erasure
+//	e                                     removal.ErasureKey
 //	kindTag name key                      a record outside groups
 //	groupTag group length parent kindTag name rest
 //	                                      a record in a group; parent is the first length elements of its key
@@ -24,7 +24,6 @@ import (
 const (
 	catalogTag     = "a"
 	checkpointTag  = "b"
-	erasureTag     = "e"
 	groupTag       = "g"
 	entryTag       = "x"
 	counterTag     = "c"

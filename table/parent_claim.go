@@ -181,22 +181,9 @@ func (c *parentClaim) acquireClaim(ctx context.Context, checkedTimestamp uint64)
 		return err
 	}
 	c.wasAcquired = true
-	isOutdated, err := c.hasVersionAfter(ctx, c.keys, checkedTimestamp, func(version *tree.Entry) bool { return !c.isOwnVersion(version) })
+	isOutdated, err := c.HasVersionAfter(ctx, c.keys, checkedTimestamp, func(version *tree.Entry) bool { return !c.isOwnVersion(version) })
 	if err == nil && isOutdated {
 		return errOutdatedCheck
 	}
 	return err
-}
-
-// hasVersionAfter reports whether keys have a version above timestamp for which isSelected is true.
-func (r *recordRange) hasVersionAfter(ctx context.Context, keys keyrange.Range, timestamp uint64, isSelected func(*tree.Entry) bool) (found bool, err error) {
-	currentTimestamp, err := r.GetTimestamp(ctx, keys)
-	if err != nil || currentTimestamp <= timestamp {
-		return false, err
-	}
-	_, _, err = r.engine.GetReader().ScanVersionsAfter(ctx, keys, timestamp, currentTimestamp, func(version tree.Entry) bool {
-		found = version.Timestamp > timestamp && isSelected(&version)
-		return !found
-	})
-	return found, err
 }

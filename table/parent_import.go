@@ -88,11 +88,12 @@ func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, ta
 	defer j.current.protection.Release(ctx)
 	j.writer = newParentWriter(j.current, claim, tables)
 	j.writer.resolveConflict = j.refuseConflict
-	if _, err = j.writer.checkChanges(ctx, j.visitChanges); errors.Is(err, ledger.ErrKeyExists) {
+	checked, err := j.writer.checkChanges(ctx, j.visitChanges)
+	if errors.Is(err, ledger.ErrKeyExists) {
 		return report, fmt.Errorf("%w; nothing was changed", err)
 	}
 	if err == nil {
-		err = j.checkRepetition(ctx, timestamp)
+		err = j.checkRepetition(ctx, checked, timestamp)
 	}
 	if err == nil {
 		err = claim.acquireClaim(ctx, timestamp)

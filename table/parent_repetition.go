@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,14 +9,20 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"strings"
 
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
-var errRepeated = fmt.Errorf("%w: it has made one of this call's changes, and this call would replace a commit after that", ErrParentChanged)
+var (
+	errRepeated         = fmt.Errorf("%w: it has made one of this call's changes, and this call would replace a commit after that", ErrParentChanged)
+	errOnlyLaterChanges = fmt.Errorf("%w: this call would replace only commits that have followed its start", ErrParentChanged)
+)
 
 // loadCheckTimestamp returns the timestamp of the state that a run of the operation checks. Its first call sets c.startTimestamp.
 func (c *parentClaim) loadCheckTimestamp(ctx context.Context) (uint64, error) {
@@ -28,8 +35,9 @@ func (c *parentClaim) loadCheckTimestamp(ctx context.Context) (uint64, error) {
 
 // checkUnclaimedRepetition recognizes a repetition by an earlier release, which takes no claim. It returns errRepeated if another
 // call has given one of keys its target state between after and timestamp, and a later version is current and is no target state.
+// A repetition that changes nothing leaves no version. All of changes then replace later commits, which gives errOnlyLaterChanges.
 // It calls loadTarget with ascending keys.
-func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSnapshot, keys keyrange.Set, after, timestamp uint64, loadTarget func(key string) (tree.Entry, error)) error {
+func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSnapshot, keys keyrange.Set, changes ChangeReport, after, timestamp uint64, loadTarget func(key string) (tree.Entry, error)) error {
 	if timestamp <= after {
 		return nil
 	}
@@ -44,6 +52,14 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 	var target tree.Entry
 	// mismatchTimestamp is that of the last visited version, or 0 if that equals target.
 	var mismatchTimestamp, maxMismatchTimestamp uint64
+	// mismatchCount counts the keys whose last version differs from their target. hadTargets means that all visited keys had theirs at after.
+	var mismatchCount, expiredCount int64
+	hadTargets := true
+	finishKey := func() {
+		if maxMismatchTimestamp = max(maxMismatchTimestamp, mismatchTimestamp); mismatchTimestamp != 0 {
+			mismatchCount++
+		}
+	}
 	minMatchTimestamp := uint64(head.MaxTimestamp)
 	for _, part := range keys.SubtractSet(keyrange.NewSet(s.parent.getIdempotencyKeys(), keyrange.ForKey(s.parent.getClaimKey()), keyrange.ForKey(s.parent.getUndoKey()))) {
 		err := consumeEntries(func(visit func(tree.Entry) bool) error {
@@ -51,12 +67,19 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 			return err
 		}, func(version tree.Entry) (_ bool, err error) {
 			// The check of the changes reports an unknown table.
-			if isManifest, _ := s.finder.isManifestKey(version.Key); isManifest || version.Timestamp <= after || version.Flags&head.FlagExpired != 0 || c.isOwnVersion(&version) {
+			if isManifest, _ := s.finder.isManifestKey(version.Key); isManifest || version.Timestamp <= after || c.isOwnVersion(&version) {
+				return true, nil
+			}
+			if version.Flags&head.FlagExpired != 0 {
+				expiredCount++
 				return true, nil
 			}
 			if version.Key != target.Key {
-				target, err = loadTarget(version.Key)
-				target.Key, maxMismatchTimestamp = version.Key, max(maxMismatchTimestamp, mismatchTimestamp)
+				finishKey()
+				if target, err = loadTarget(version.Key); err == nil && hadTargets {
+					hadTargets, err = c.mayHaveHadValue(ctx, version.Key, &target, after)
+				}
+				target.Key = version.Key
 			}
 			if mismatchTimestamp = version.Timestamp; hasSameValue(&version, &target) {
 				mismatchTimestamp, minMatchTimestamp = 0, min(minMatchTimestamp, version.Timestamp)
@@ -67,15 +90,27 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 			return err
 		}
 	}
-	if max(maxMismatchTimestamp, mismatchTimestamp) > minMatchTimestamp {
+	if finishKey(); maxMismatchTimestamp > minMatchTimestamp {
 		return errRepeated
+	}
+	if changeCount := changes.WrittenCount + changes.DeletedCount; hadTargets && min(changeCount, mismatchCount) > 0 && changeCount <= mismatchCount+expiredCount {
+		return errOnlyLaterChanges
 	}
 	return nil
 }
 
-func (j *parentRestore) checkRepetition(ctx context.Context, timestamp uint64) error {
+// mayHaveHadValue reports whether key had the value of target at timestamp, or has lost the version of that time.
+func (r *recordRange) mayHaveHadValue(ctx context.Context, key string, target *tree.Entry, timestamp uint64) (bool, error) {
+	entries, err := r.engine.GetReader().NewSnapshotSession(read.NewSnapshot(timestamp), nil).GetEntries(ctx, key)
+	if errors.Is(err, ledger.ErrHistoryUnavailable) {
+		return true, nil
+	}
+	return err == nil && hasSameValue(&entries[0], target), err
+}
+
+func (j *parentRestore) checkRepetition(ctx context.Context, changes ChangeReport, timestamp uint64) error {
 	asOf := j.scanOptions.AsOf
-	return j.claim.checkUnclaimedRepetition(ctx, j.parentSnapshot, j.selected, max(j.claim.startTimestamp, asOf.Timestamp), timestamp, func(key string) (tree.Entry, error) {
+	return j.claim.checkUnclaimedRepetition(ctx, j.parentSnapshot, j.selected, changes, max(j.claim.startTimestamp, asOf.Timestamp), timestamp, func(key string) (tree.Entry, error) {
 		entries, err := j.engine.GetReader().NewSnapshotSession(asOf, nil).GetEntries(ctx, key)
 		switch {
 		case errors.Is(err, read.ErrVersionErased):
@@ -88,7 +123,7 @@ func (j *parentRestore) checkRepetition(ctx context.Context, timestamp uint64) e
 }
 
 // checkRepetition must follow a pass of visitChanges, which sets j.selected.
-func (j *parentImport) checkRepetition(ctx context.Context, timestamp uint64) error {
+func (j *parentImport) checkRepetition(ctx context.Context, changes ChangeReport, timestamp uint64) error {
 	var inputErr error
 	pullRecord, stop := iter.Pull(func(yield func(tree.Entry) bool) {
 		inputErr = j.readInput(&parentParser{
@@ -105,7 +140,7 @@ func (j *parentImport) checkRepetition(ctx context.Context, timestamp uint64) er
 	})
 	defer stop()
 	record, hasMore := tree.Entry{}, true
-	return j.writer.claim.checkUnclaimedRepetition(ctx, j.current, j.selected, j.writer.claim.startTimestamp, timestamp, func(key string) (tree.Entry, error) {
+	return j.writer.claim.checkUnclaimedRepetition(ctx, j.current, j.selected, changes, j.writer.claim.startTimestamp, timestamp, func(key string) (tree.Entry, error) {
 		for hasMore && record.Key < key {
 			record, hasMore = pullRecord()
 		}
@@ -130,11 +165,66 @@ func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChan
 		return isRecreated, nil
 	}
 	span := keyrange.Range{Start: keys[0], End: keyrange.ForKey(keys[len(keys)-1]).End}
-	_, err := c.hasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
+	_, err := c.HasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
 		if _, isChanged := isRecreated[version.Key]; isChanged && !version.IsTombstone() && !c.isOwnVersion(version) {
 			isRecreated[version.Key] = true
 		}
 		return false
 	})
 	return isRecreated, err
+}
+
+// findUnmadeChange returns one of the changes of source that no call has made since their check, or errChangesMade.
+// Every repetition makes that change. One of an earlier release takes no claim, and relies on the changes that w has made.
+func (w *parentWriter) findUnmadeChange(ctx context.Context, source changeSource) (unmade tree.Entry, err error) {
+	err = w.visitBatches(ctx, 1, &ChangeReport{}, func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(change parentRecord) error {
+			if w.parent.getIdempotencyKeys().ContainsKey(change.Key) {
+				return nil
+			}
+			return visit(changeGroup{change})
+		})
+	}, func(ctx context.Context, groups []changeGroup) (err error) {
+		changes := make([]tree.Entry, len(groups))
+		for position, group := range groups {
+			changes[position] = group[0].Entry
+		}
+		if changes, err = w.claim.selectUnmadeChanges(ctx, changes...); err == nil && len(changes) > 0 {
+			unmade, err = changes[0], io.EOF
+		}
+		return err
+	})
+	if unmade.Key != "" {
+		return unmade, nil
+	}
+	return unmade, cmp.Or(err, errChangesMade)
+}
+
+// selectUnmadeChanges returns those of changes, whose keys ascend, that equal no version since the check.
+func (c *parentClaim) selectUnmadeChanges(ctx context.Context, changes ...tree.Entry) ([]tree.Entry, error) {
+	if len(changes) == 0 {
+		return nil, nil
+	}
+	isMade, span := map[string]bool{}, keyrange.Range{Start: changes[0].Key, End: keyrange.ForKey(changes[len(changes)-1].Key).End}
+	_, err := c.HasVersionAfter(ctx, span, c.checkedTimestamp, func(version *tree.Entry) bool {
+		position, found := slices.BinarySearchFunc(changes, version.Key, func(change tree.Entry, key string) int { return strings.Compare(change.Key, key) })
+		if found && hasSameValue(version, &changes[position]) {
+			isMade[changes[position].Key] = true
+		}
+		return false
+	})
+	return slices.DeleteFunc(changes, func(change tree.Entry) bool { return isMade[change.Key] }), err
+}
+
+// requireUnmadeChange keeps run from committing after change has been made.
+func (c *parentClaim) requireUnmadeChange(run *engine.Run, change tree.Entry) error {
+	// The commit validates this read, and the history shows the versions that precede it.
+	if _, err := run.Transaction.GetStoredEntries(run.Context, change.Key); err != nil {
+		return err
+	}
+	unmade, err := c.selectUnmadeChanges(run.Context, change)
+	if err == nil && len(unmade) == 0 {
+		return errChangesMade
+	}
+	return err
 }

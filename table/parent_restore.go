@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -77,10 +78,11 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	}
 	writer := j.newWriter(options.Tables, j.checkStoredValues)
 	j.declared = writer.declared
-	if checked, err := writer.checkChanges(ctx, j.visitChanges); err != nil || options.DryRun {
+	checked, err := writer.checkChanges(ctx, j.visitChanges)
+	if err != nil || options.DryRun {
 		return checked, err
 	}
-	if err := j.checkRepetition(ctx, j.currentTimestamp); err != nil {
+	if err := j.checkRepetition(ctx, checked, j.currentTimestamp); err != nil {
 		return report, err
 	}
 	if err := j.claim.acquireClaim(ctx, j.currentTimestamp); err != nil {
@@ -92,6 +94,8 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	}
 	return writer.commitOrUndoChanges(ctx, j.visitChanges, j.selected, j.currentTimestamp)
 }
+
+const erasureKey = removal.ErasureKey
 
 // newWriter returns a writer whose transactions fail if an erasure of one of their values has returned, or returns
 // before the commit. checkValues returns read.ErrVersionErased for a batch with an erased value.

@@ -6,10 +6,14 @@ import (
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 )
 
-var errIncompleteUndo = errors.New("other calls have changed or erased some of the written records")
+var (
+	errIncompleteUndo = errors.New("other calls have changed or erased some of the written records")
+	errChangesMade    = errors.New("another call has made the remaining changes, and may rely on those of this one")
+)
 
 // commitOrUndoChanges is commitChanges for checked changes of selected, which is as it was at timestamp. Another
 // commit or an erasure can still refuse a later transaction. No repetition could finish the changes then, so they are undone.
@@ -23,7 +27,7 @@ func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSou
 	case ctx.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome):
 		return ChangeReport{}, fmt.Errorf("the parent may be partly changed, so repeat the call; its last step: %w", err)
 	}
-	switch undoErr := w.undoChanges(ctx, selected, timestamp); {
+	switch undoErr := w.undoChanges(ctx, source, selected, timestamp); {
 	case errors.Is(undoErr, errSuperseded):
 		return ChangeReport{}, fmt.Errorf("%w; unless that one succeeds, the parent may be partly changed; this call had failed: %s", undoErr, err.Error())
 	case undoErr != nil:
@@ -33,9 +37,15 @@ func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSou
 }
 
 // undoChanges restores only the keys whose current version w has committed, so that the commits of other writers stay.
-func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, timestamp uint64) (err error) {
+// It stops with errChangesMade once a repetition may have finished the changes of source.
+func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, selected keyrange.Set, timestamp uint64) (err error) {
 	// This decides the attempts of w that have an unknown outcome.
 	if err := w.claim.invalidateAttempts(ctx, w.parent.getUndoKey()); err != nil {
+		return err
+	}
+	// Any other error is one of source, and has probably caused the undo.
+	unmade, err := w.findUnmadeChange(ctx, source)
+	if errors.Is(err, errChangesMade) || errors.Is(err, ledger.ErrRetryable) {
 		return err
 	}
 	job := &parentRestore{claim: w.claim, selected: selected, isUndo: true}
@@ -48,6 +58,14 @@ func (w *parentWriter) undoChanges(ctx context.Context, selected keyrange.Set, t
 	defer job.protection.Release(ctx)
 	writer := job.newWriter(w.tables, job.checkStoredValues)
 	job.declared, writer.resolveConflict = writer.declared, job.skipChange
+	if validateBatch := writer.validateBatch; unmade.Key != "" {
+		writer.validateBatch = func(run *engine.Run, batch []tableChange) error {
+			if err := w.claim.requireUnmadeChange(run, unmade); err != nil {
+				return err
+			}
+			return validateBatch(run, batch)
+		}
+	}
 	if _, err := writer.checkChanges(ctx, job.visitChanges); err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundInd
 		return view, nil
 	})
 	if err == nil && hasFloor.Load() {
-		result, err = s.hasVersionAfter(ctx, s.parent.getCollectionKeys(tableTag, index.table.name), timestamp, func(*tree.Entry) bool { return true })
+		result, err = s.HasVersionAfter(ctx, s.parent.getCollectionKeys(tableTag, index.table.name), timestamp, func(*tree.Entry) bool { return true })
 	}
 	if err != nil {
 		return false, err

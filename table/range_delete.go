@@ -43,6 +43,8 @@ type recordRange struct {
 	revocationTimestamp atomic.Uint64
 	// erasedValues has the values that eraseVersions has found, without manifests.
 	erasedValues valueDigests
+	// hasPurgedValues means that erasedValues lacks those that another erasure has purged.
+	hasPurgedValues bool
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 

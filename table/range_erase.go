@@ -9,7 +9,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -53,6 +52,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 		return err
 	}
 	collector.finishRecord()
+	r.hasPurgedValues = collector.getMinErasureTimestamp() != head.MaxTimestamp
 	indexes, err := collector.listIndexes()
 	if err != nil {
 		return err
@@ -92,7 +92,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
 		return err
 	}
-	return finishErasure(ctx, r.Remover)
+	return r.FenceRestores(ctx)
 }
 
 // eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys. An unfinished one starts again.
@@ -115,16 +115,6 @@ func (r *recordRange) eraseCheckpoints(ctx context.Context) error {
 	}
 	// These checkpoints may be later than the start time in ctx.
 	return r.EraseKeys(removal.WithStartTime(ctx, time.Now()), slices.Compact(keys)...)
-}
-
-// erasureKey is read by each transaction of a restore, which so cannot commit a value that it has read before the end of its erasure.
-const erasureKey = keyrange.TableNamespace + erasureTag
-
-func finishErasure(ctx context.Context, remover removal.Remover) error {
-	return remover.RunTransaction(ctx, func(run *engine.Run) error {
-		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: erasureKey})
-		return nil
-	})
 }
 
 // visitValues passes the versions in keys that have a value to visit. It reads up to the
@@ -152,6 +142,17 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 		}
 		return true, visit(version)
 	})
+}
+
+// getMinErasureTimestamp returns the timestamp of the oldest stub or erasure floor that c has visited, or head.MaxTimestamp.
+func (c *entryCollector) getMinErasureTimestamp() uint64 {
+	timestamp := c.minStubTimestamp
+	for _, floor := range c.floors {
+		if floor.IsErasure() && floor.Timestamp != 0 {
+			timestamp = min(timestamp, floor.Timestamp)
+		}
+	}
+	return timestamp
 }
 
 func (c *entryCollector) addRecordVersion(version tree.Entry) error {

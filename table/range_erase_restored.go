@@ -14,12 +14,7 @@ import (
 // wasErasedBeforeRestore reports whether the database was restored from a backup in which c.keys had lost versions to an erasure.
 // If that was running, the backup may have index entries from before it, and manifests from after it.
 func (c *entryCollector) wasErasedBeforeRestore(ctx context.Context) (bool, error) {
-	timestamp := c.minStubTimestamp
-	for _, floor := range c.floors {
-		if floor.IsErasure() && floor.Timestamp != 0 {
-			timestamp = min(timestamp, floor.Timestamp)
-		}
-	}
+	timestamp := c.getMinErasureTimestamp()
 	if timestamp == head.MaxTimestamp {
 		return false, nil
 	}

@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,14 +11,12 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/tuple"
 )
 
 const maxDigestCount = 1 << 18
 
-var (
-	errValueCopied   = fmt.Errorf("a restore or another writer has stored an erased value again; repeat the call to erase it: %w", ledger.ErrConcurrentWrite)
-	errRecordsRemain = fmt.Errorf("the parent has records that were written during the call; repeat it to delete them: %w", ledger.ErrConcurrentWrite)
-)
+var errRecordsRemain = fmt.Errorf("the parent has records that were written during the call; repeat it to delete them: %w", ledger.ErrConcurrentWrite)
 
 // valueDigests is a set of keys with their values. At maxDigestCount elements it contains every value.
 type valueDigests map[uint64]bool
@@ -36,13 +35,44 @@ func (d valueDigests) containsValue(version *tree.Entry) bool {
 	return read.HasValue(version) && (len(d) >= maxDigestCount || d[getValueDigest(version)])
 }
 
-// requireNoCopy checks the versions of r.keys above timestamp. It must follow finishErasure, until which a restore can copy an erased value.
-func (r *recordRange) requireNoCopy(ctx context.Context, timestamp uint64, isCopy func(*tree.Entry) bool) error {
-	hasCopy, err := r.hasVersionAfter(ctx, r.keys, timestamp, isCopy)
-	if err == nil && hasCopy {
-		return errValueCopied
+// requireNoErasedValue is RequireNoCopy for the values of eraseVersions. A restore may have read a value before an
+// interrupted erasure purged it. Any value therefore counts as a copy in a parent that has had a claim, unless this call revokes that.
+func (r *recordRange) requireNoErasedValue(ctx context.Context) error {
+	isCopy := r.erasedValues.containsValue
+	if claimKey, isGrouped := findClaimKey(r.keys.Start); isGrouped && r.parent == nil && r.hasPurgedValues {
+		wasClaimed, err := r.HasVersionAfter(ctx, keyrange.ForKey(claimKey), 0, func(*tree.Entry) bool { return true })
+		if err != nil {
+			return err
+		}
+		if wasClaimed {
+			isCopy = read.HasValue
+		}
 	}
-	return err
+	return r.RequireNoCopy(ctx, r.keys, r.deletion.GetTimestamp(), isCopy)
+}
+
+// requireNoEarlierValue is RequireNoCopy for an erasure that retains the value of key. No restore writes a key outside groups.
+func (r *recordRange) requireNoEarlierValue(ctx context.Context, key string) error {
+	if _, _, isGrouped := cutGroup(key); !isGrouped {
+		return nil
+	}
+	timestamp := r.deletion.GetTimestamp()
+	retained, err := r.engine.GetReader().NewSnapshotSession(read.NewSnapshot(timestamp), nil).GetEntries(ctx, key)
+	if errors.Is(err, ledger.ErrHistoryUnavailable) {
+		retained = []tree.Entry{{Flags: tree.FlagTombstone}} // A later removal has taken that version too.
+	} else if err != nil {
+		return err
+	}
+	return r.RequireNoCopy(ctx, keyrange.ForKey(key), timestamp, func(version *tree.Entry) bool {
+		return r.erasedValues.containsValue(version) && !hasSameValue(version, &retained[0])
+	})
+}
+
+// findClaimKey returns the claim key of the parent of an internal key.
+func findClaimKey(key string) (claimKey string, isGrouped bool) {
+	header, groupPrefix, isGrouped := cutGroup(key)
+	parent, _, _ := tuple.CutElements(key[len(groupPrefix):], header.ParentLength)
+	return groupPrefix + parent + claimTag, isGrouped
 }
 
 // requireNoSupersededValue returns errRecordsRemain if keys have a value from between startTimestamp and the

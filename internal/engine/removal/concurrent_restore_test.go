@@ -1,11 +1,13 @@
 package removal_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -46,6 +48,133 @@ func TestDeletionReportsRecordsOfSupersededImport(t *testing.T) {
 				d.requireError(err, table.ErrParentChanged)
 				d.repeatRefusedRemoval(deletionErr, call)
 				d.requireIntact(0)
+			}
+		})
+	}
+}
+
+// startAndKillAfterPurge runs call on a new instance, and cuts that off for good once no object holds a secret.
+func (d *database) startAndKillAfterPurge(call removalCall) {
+	killed, result := d.openInstance(), make(chan error, 1)
+	go func() { result <- call(d.t.Context(), killed.DB) }()
+	for len(d.searchStore().ObjectNames) > 0 {
+		time.Sleep(20 * time.Millisecond)
+	}
+	if killed.DisconnectStore(); len(result) > 0 {
+		d.t.Errorf("err=%v, expected the erasure to be unfinished", <-result)
+	}
+}
+
+// The restore has read the value before the purge, and commits it during the repetition, which can no longer read it.
+func TestRepeatedErasureReportsCopyOfPurgedValue(t *testing.T) {
+	call := recordRemovals["EraseRecord"]
+	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 200 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.putMember(stalledMember, member{Email: "secret@test"}), make(chan error, 1)
+			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
+			tables := declareInterruptedMembers("secret@test", func() {
+				d.startAndKillAfterPurge(call)
+				go func() { result <- call(t.Context(), d.db) }()
+				time.Sleep(delay)
+			})
+			// The erasure may refuse the restore in several ways.
+			_, _ = orgs.RestoreParent(t.Context(), d.db, "acme", target.Timestamp, table.RestoreOptions{Tables: tables})
+			d.repeatRefusedRemoval(<-result, call)
+			d.requireSecretCount(0)
+		})
+	}
+}
+
+// The copy is an ordinary commit, as that of a restore by an earlier release, which takes no claim.
+func TestRepeatedErasureReportsUnclaimedCopyOfPurgedValue(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug, call, result := knownbug.ExpectFailure(t, "restore-during-erasure"), recordRemovals["EraseRecord"], make(chan error, 1)
+		d.putMember(stalledMember, member{Email: "secret@test"})
+		d.startAndKillAfterPurge(call)
+		go func() { result <- call(t.Context(), d.db) }()
+		time.Sleep(time.Second)
+		d.putMember(stalledMember, member{Email: "secret@test"})
+		if err := <-result; err != nil {
+			d.requireError(err, ledger.ErrConcurrentWrite)
+		} else if found := d.searchStore().ObjectNames; len(found) > 0 {
+			bug.Errorf("secrets=%v, expected none after a successful erasure", found)
+		}
+	})
+}
+
+func TestErasureOfEventsReportsEventThatRestoreHasCopied(t *testing.T) {
+	refusalCount := 0
+	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 100 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "secret@test") }), make(chan error, 1)
+			appended, err := events.LoadRange(t.Context(), d.db, table.Query{})
+			d.requireError(err, nil)
+			call := func(ctx context.Context, db *ledger.DB) error {
+				return events.EraseEvents(ctx, db, appended[0].Position)
+			}
+			go func() { result <- call(t.Context(), d.db) }()
+			time.Sleep(delay)
+			// The erasure may refuse the restore in several ways.
+			_, _ = orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
+			if err = <-result; errors.Is(err, ledger.ErrConcurrentWrite) {
+				refusalCount++
+			}
+			d.repeatRefusedRemoval(err, call)
+			d.requireSecretCount(0)
+		})
+	}
+	if refusalCount == 0 {
+		t.Error("refusalCount=0, expected a restore that commits during the erasure")
+	}
+}
+
+func TestErasureOfHistoryReportsValueThatRestoreHasCopied(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 100 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.putMember(stalledMember, member{Email: "secret@test"}), make(chan error, 1)
+			d.putMember(stalledMember, member{Email: "replacement"})
+			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+			time.Sleep(200*time.Millisecond + delay) // The restore follows the first read of the erasure.
+			// The erasure may refuse the restore in several ways.
+			_, _ = orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
+			if err := <-result; !errors.Is(err, ledger.ErrConcurrentWrite) {
+				d.requireError(err, nil)
+				d.requireSecretCount(0)
+			}
+		})
+	}
+}
+
+// The writer stores the retained value again, which an erased version has had too.
+func TestErasureOfHistoryAcceptsWritesOfRetainedValue(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		for _, email := range []string{"kept", "secret@test", "kept"} {
+			d.putMember(stalledMember, member{Email: email})
+		}
+		result := make(chan error, 1)
+		go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+		time.Sleep(time.Second)
+		d.putMember(stalledMember, member{Email: "other"})
+		d.putMember(stalledMember, member{Email: "kept"})
+		d.requireError(<-result, nil)
+		d.requireSecretCount(0)
+	})
+}
+
+func TestErasureOfIdempotencyRecordReportsCopyOfRestore(t *testing.T) {
+	call := func(ctx context.Context, db *ledger.DB) error {
+		return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"))
+	}
+	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 100 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.inviteMember("acme", 1, "ada"), make(chan error, 1)
+			go func() { result <- call(t.Context(), d.db) }()
+			time.Sleep(delay)
+			// The erasure may refuse the restore in several ways.
+			_, _ = orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
+			d.repeatRefusedRemoval(<-result, call)
+			if d.inviteMember("acme", 1, "ada").IsReplay {
+				t.Errorf("delay=%v: IsReplay=true, expected a new commit after the erasure", delay)
 			}
 		})
 	}

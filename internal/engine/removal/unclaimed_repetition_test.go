@@ -16,13 +16,15 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
+var laterWrites = map[string]func(*ledger.Tx){
+	"update": func(tx *ledger.Tx) { members.PutRecord(tx, lastProfileKey, member{Email: "later"}) },
+	"insert": func(tx *ledger.Tx) { members.PutRecord(tx, memberKey{"acme", 1000}, member{Email: "later"}) },
+	"delete": func(tx *ledger.Tx) { members.DeleteRecord(tx, lastProfileKey) },
+}
+
 // The repetition writes the records and no claim, as the second release does.
 func TestStalledParentOperationKeepsCommitAfterUnclaimedRepetition(t *testing.T) {
-	for name, write := range map[string]func(*ledger.Tx){
-		"update": func(tx *ledger.Tx) { members.PutRecord(tx, lastProfileKey, member{Email: "later"}) },
-		"insert": func(tx *ledger.Tx) { members.PutRecord(tx, memberKey{"acme", 1000}, member{Email: "later"}) },
-		"delete": func(tx *ledger.Tx) { members.DeleteRecord(tx, lastProfileKey) },
-	} {
+	for name, write := range laterWrites {
 		for _, stall := range []string{"start", "check"} {
 			t.Run(name+"/"+stall, func(t *testing.T) {
 				runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
@@ -115,6 +117,68 @@ func TestResumedParentOperationKeepsDeletionAfterUnclaimedRepetition(t *testing.
 			}
 			_, err := members.LoadRecord(d.t.Context(), d.db, lastProfileKey)
 			d.requireError(err, ledger.ErrNotFound)
+		})
+	}
+}
+
+// The parent already equals the target, so the repetition by an earlier release stores nothing.
+func TestStalledParentOperationKeepsCommitAfterRepetitionWithoutChange(t *testing.T) {
+	for name, write := range laterWrites {
+		t.Run(name, func(t *testing.T) {
+			runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
+				d.putProfiles("old")
+				resume := d.startWithClockAhead(0, func(db *ledger.DB) error { return operation(db, nil) })
+				d.commitWrites(write)
+				expected := d.exportParent("acme", table.ExportOptions{})
+				err := resume()
+				d.requireParent("acme", expected)
+				if !errors.Is(err, ledger.ErrKeyExists) {
+					d.requireError(err, table.ErrParentChanged)
+				}
+			})
+		})
+	}
+}
+
+// repeatWithoutClaim writes only the profiles that differ from the target, as an import or restore of an earlier release does.
+func (d *database) repeatWithoutClaim() {
+	d.commitWrites(func(tx *ledger.Tx) {
+		for id := range profileCount {
+			key, target := memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Profile: strings.Repeat(".", 1000)}
+			if record, _ := members.GetRecord(tx, key); record.Value.Email != target.Email {
+				members.PutRecord(tx, key, target)
+			}
+		}
+	})
+}
+
+func TestRefusedParentOperationKeepsResultOfUnclaimedRepetition(t *testing.T) {
+	runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
+		var expected string
+		err := operation(d.openInstance().DB, declareInterruptedMembers(lastOldEmail, func() {
+			time.Sleep(5 * time.Second) // The other batches finish.
+			d.repeatWithoutClaim()
+			d.putMember(lastProfileKey, member{Email: "later"})
+			expected = d.exportParent("acme", table.ExportOptions{})
+		}))
+		d.requireParent("acme", expected)
+		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
+// The pause is at each point from the refusal to the end of the undo.
+func TestResumedUndoKeepsResultOfUnclaimedRepetition(t *testing.T) {
+	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
+		isInterrupted = false
+		runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
+			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
+			isInterrupted = isInterrupted || !isFinished
+			d.releaseLastEmail()
+			d.repeatWithoutClaim()
+			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) {
+				d.requireError(err, table.ErrParentChanged)
+			}
+			d.requireParent("acme", export)
 		})
 	}
 }

@@ -2,6 +2,9 @@ package mutation
 
 var ignoreLaterClaim = []Edit{{"table/parent_claim.go", `!isAvailable && !c.isOwnVersion(&newest)`, `!isAvailable && false`}}
 
+// ignoreRepetition also removes the checks for a repetition without a claim, which would stop the call too.
+var ignoreRepetition = []Edit{ignoreLaterClaim[0], {"table/parent_repetition.go", `if timestamp <= after {`, `if true {`}}
+
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
 	{"deletion-of-parent-covers-other-group", removalTests, "TestDeleteParentSparesGroupOfSameName", []Edit{
@@ -11,10 +14,10 @@ var parentMutations = []Mutation{
 		{"table/parent_restore.go", `|| j.isUndo && !j.claim.isOwnVersion(&version)`, ``},
 	}},
 	{"parent-operation-ignores-later-claim", removalTests, "TestResumedUndoKeepsResultOfRepetition", ignoreLaterClaim},
-	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreLaterClaim},
-	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", []Edit{
-		// The audit's repetitions change records, so the check for a repetition without a claim would stop the call too.
-		ignoreLaterClaim[0], {"table/parent_repetition.go", `max(maxMismatchTimestamp, mismatchTimestamp) > minMatchTimestamp`, `false && max(maxMismatchTimestamp, mismatchTimestamp) > minMatchTimestamp`},
+	{"simulated-parent-operation-resumes-unfenced", "internal/lab/sim", "TestTenants", ignoreRepetition},
+	{"audited-parent-operation-resumes-unfenced", "cmd/ledger", "TestAuditOfMixedFleetHasNoViolation", ignoreRepetition},
+	{"undo-ignores-unclaimed-repetition", removalTests, "TestResumedUndoKeepsResultOfUnclaimedRepetition", []Edit{
+		{"table/parent_repetition.go", `err == nil && len(unmade) == 0`, `false && len(unmade) == 0`},
 	}},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
 		{"table/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},

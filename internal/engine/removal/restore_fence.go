@@ -1,0 +1,47 @@
+package removal
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+)
+
+// ErasureKey is read by each transaction of a tenant restore, which so cannot commit a value that it has read before the end of its erasure.
+const ErasureKey = keyrange.TableNamespace + "e"
+
+var errValueCopied = fmt.Errorf("a restore or another writer may have stored an erased value again during the call: %w", failure.ErrConcurrentWrite)
+
+// FenceRestores must follow the purges of any keys that a tenant restore can write.
+func (r Remover) FenceRestores(ctx context.Context) error {
+	return r.RunTransaction(ctx, func(run *engine.Run) error {
+		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: ErasureKey})
+		return nil
+	})
+}
+
+// RequireNoCopy checks the versions of keys above timestamp. It must follow FenceRestores, until which a restore can copy an erased value.
+func (r Remover) RequireNoCopy(ctx context.Context, keys keyrange.Range, timestamp uint64, isCopy func(*tree.Entry) bool) error {
+	hasCopy, err := r.HasVersionAfter(ctx, keys, timestamp, isCopy)
+	if err == nil && hasCopy {
+		return errValueCopied
+	}
+	return err
+}
+
+// HasVersionAfter reports whether keys have a version above timestamp for which isSelected is true.
+func (r Remover) HasVersionAfter(ctx context.Context, keys keyrange.Range, timestamp uint64, isSelected func(*tree.Entry) bool) (found bool, err error) {
+	currentTimestamp, err := r.GetTimestamp(ctx, keys)
+	if err != nil || currentTimestamp <= timestamp {
+		return false, err
+	}
+	_, _, err = r.engine.GetReader().ScanVersionsAfter(ctx, keys, timestamp, currentTimestamp, func(version tree.Entry) bool {
+		found = version.Timestamp > timestamp && isSelected(&version)
+		return !found
+	})
+	return found, err
+}
