@@ -31,13 +31,33 @@ of 110 to 160, and the median instance used 0.2 to 0.4 cores. That share varied 
 
 One run of the independent client test in peer mode, with 15 faults, had no stale wait among 4,946. The cause of its two earlier ones is not established.
 
+## Bursts of waits that read ranges or several keys
+
+**Cause.** A step keeps one of the instance's 32 slots until its reply, and the owner confirms each read with a GET. Only the first read of a single key was batched and deferred.
+So a burst took one store round trip for each 32 waits. I expected that only of range closures, but `WaitForChange` and closures with two keys had it too.
+
+**Fix.** An instance retains the last confirmed view of a head for one poll interval. A wait whose freshness accepts that view asks for the member's cached revision, which takes no GET.
+It accepts the reply only if that revision is at least the confirmed one, and otherwise reads as before.
+
+| The last of 2,000 waits ends after its commit, in virtual time | Before | After |
+| --- | --- | --- |
+| `WaitUntil` on a range or on two keys, `WaitForChange` on a range or a key | 3.4 to 6.6 s | At most 0.4 s |
+
+**Rejected,** without being built. Deferring range reads would retain thousands of replies of unknown size. Batching them needs a new peer call.
+
+**Tests.** Four cases of `TestBurstOfWaitsEndsWithinTwoSeconds` failed before the fix. `TestRangeWaitReusesNoConfirmationFromBeforeIt` and
+`TestRangeWaitRejectsReplicaBehindConfirmedRevision` each return a replaced value without their guard.
+
+**Cost.** A burst reaches its members faster, with the same count of calls in flight. A replica that is behind costs one more call. Such reads without entries go to the owner instead of a replica.
+The second keys of closures, and the validation of single keys, are no longer batched while a confirmation lasts.
+
 ## Open
 
-**A burst of range waits takes one round trip per 32 waits.** Only the reads of single keys are batched and deferred. A closure that reads a range keeps one of the instance's 32 slots until
-its reply. In an idle fleet, the last of 2,000 such waits ends 3.5 s after their commit. `TestBurstOfRangeWaitsEndsWithinTwoSeconds` is the expected failure, and
-`TestBurstOfKeyWaitsEndsWithinTwoSeconds` is its control.
-
-No fix was attempted. Batching needs a peer call with several ranges. Deferring without it would send thousands of calls at once, and a fallback to the store would add load during an overload.
+**A burst of waits that each read several partitions takes one round trip per 32 waits.** In an idle fleet, the last of 2,000 ends 5.4 s after their commit.
+The fix above did not help enough. By the code, each run validates with a request that follows its own reads, so no earlier confirmation can serve it.
+No further attempt was made. `TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSeconds` is the expected failure.
 
 **An instance that stays short of CPU time serves its waits late, by over a minute.** Waits have the lowest priority. In the virtual run with 0.07 cores the CPU was saturated, and 73% of the lookups failed too.
 The bold real runs probably have the same cause: their faults leave no stale agent in virtual time, and the queue drained in the longer run. A CPU profile showed no dominant function.
+No fix was attempted. `TestWaitsAreCurrentOnInstancesWithoutSpareCPU` is the expected failure: with 0.004 cores per instance about 4,300 of 4,500 agents are stale, and none with 0.1.
+Its instances fail their other calls too. I found no CPU limit at which only the waits fail.

@@ -1,6 +1,7 @@
 package engine_test
 
 import (
+	"context"
 	"fmt"
 	"sync"
 	"testing"
@@ -8,14 +9,32 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
 
 const burstWaitCount, maxBurstDelay = 2000, 2 * time.Second
 
+// keyWait returns once key has been written.
+type keyWait func(ctx context.Context, db *ledger.DB, key string) error
+
+func newConditionWait(hasValue func(tx *ledger.ReadTx, key string) (bool, error)) keyWait {
+	return func(ctx context.Context, db *ledger.DB, key string) error {
+		return db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) { return hasValue(tx, key) })
+	}
+}
+
+func hasKey(tx *ledger.ReadTx, key string) (bool, error) {
+	entries, err := tx.GetEntries(key)
+	return err == nil && entries[0].Exists, err
+}
+
+func hasPrefix(tx *ledger.ReadTx, prefix string) (bool, error) {
+	entries, err := tx.GetRange(ledger.Query{Prefix: prefix, Limit: 2})
+	return len(entries) > 0, err
+}
+
 // measureWakeUpBurst returns the time from a commit of burstWaitCount keys until a wait on each has ended, in an otherwise idle fleet.
-func measureWakeUpBurst(t *testing.T, hasValue func(tx *ledger.ReadTx, key string) (bool, error)) (delay time.Duration) {
+func measureWakeUpBurst(t *testing.T, waitForKey keyWait) (delay time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
 		peers := ledgertest.NewDatabase(t).OpenPeers(2)
 		for _, peer := range peers {
@@ -27,7 +46,7 @@ func measureWakeUpBurst(t *testing.T, hasValue func(tx *ledger.ReadTx, key strin
 			keys[index] = fmt.Sprintf("%04d", index)
 			for _, peer := range peers { // One of them is not the owner.
 				waits.Go(func() {
-					if err := peer.WaitUntil(t.Context(), func(tx *ledger.ReadTx) (bool, error) { return hasValue(tx, keys[index]) }); err != nil {
+					if err := waitForKey(t.Context(), peer.DB, keys[index]); err != nil {
 						t.Error(err)
 					}
 				})
@@ -49,21 +68,28 @@ func measureWakeUpBurst(t *testing.T, hasValue func(tx *ledger.ReadTx, key strin
 	return delay
 }
 
-func TestBurstOfKeyWaitsEndsWithinTwoSeconds(t *testing.T) {
-	if delay := measureWakeUpBurst(t, func(tx *ledger.ReadTx, key string) (bool, error) {
-		entries, err := tx.GetEntries(key)
-		return err == nil && entries[0].Exists, err
-	}); delay > maxBurstDelay {
-		t.Errorf("the last wait ended %v after the commit, expected at most %v", delay, maxBurstDelay)
-	}
-}
-
-func TestBurstOfRangeWaitsEndsWithinTwoSeconds(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "stale-waits")
-	if delay := measureWakeUpBurst(t, func(tx *ledger.ReadTx, key string) (bool, error) {
-		entries, err := tx.GetRange(ledger.Query{Prefix: key, Limit: 2})
-		return len(entries) > 0, err
-	}); delay > maxBurstDelay {
-		bug.Errorf("the last wait ended %v after the commit, expected at most %v", delay, maxBurstDelay)
+func TestBurstOfWaitsEndsWithinTwoSeconds(t *testing.T) {
+	for name, waitForKey := range map[string]keyWait{
+		"key":   newConditionWait(hasKey),
+		"range": newConditionWait(hasPrefix),
+		"two keys": newConditionWait(func(tx *ledger.ReadTx, key string) (bool, error) {
+			if _, err := hasKey(tx, key+"/absent"); err != nil {
+				return false, err
+			}
+			return hasKey(tx, key)
+		}),
+		"change in range": func(ctx context.Context, db *ledger.DB, key string) error {
+			return db.WaitForChange(ctx, ledger.Query{Prefix: key})
+		},
+		"change of key": func(ctx context.Context, db *ledger.DB, key string) error {
+			return db.WaitForChange(ctx, ledger.Query{Start: key, End: key + "\x00"})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if delay := measureWakeUpBurst(t, waitForKey); delay > maxBurstDelay {
+				t.Errorf("the last wait ended %v after the commit, expected at most %v", delay, maxBurstDelay)
+			}
+		})
 	}
 }

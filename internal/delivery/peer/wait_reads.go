@@ -28,6 +28,8 @@ type waitReads struct {
 	callCount         int
 	// blockedCount counts the callers in LoadWaitView.
 	blockedCount atomic.Int64
+	// confirmedViews has the last result of loadConfirmedView for a poll interval, as a *delivery.View by its start key.
+	confirmedViews sync.Map
 }
 
 // readBatch is one call. view and err are set before done is closed.
@@ -71,8 +73,13 @@ func (*DeferredReadError) Unwrap() error { return failure.ErrRetryable }
 
 // LoadWaitView is LoadPartialView for a wait. With freshness.MayDefer, it may return a DeferredReadError.
 func (s *Service) LoadWaitView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	if !isKeyExtent(extent) || !freshness.MayDefer {
+		if view, err := s.reuseConfirmation(ctx, start, freshness, extent); view != nil || err != nil {
+			return view, err
+		}
+	}
 	if !isKeyExtent(extent) {
-		return s.LoadPartialView(ctx, start, freshness, extent)
+		return s.loadConfirmedView(ctx, start, freshness, extent)
 	}
 	batch := s.enqueueRead(s.selectGroup(start, extent.Keys, s.GetSliceMap(start)), extent.Keys.Start)
 	defer s.waitReads.blockedCount.Add(-1)
@@ -88,6 +95,32 @@ func (s *Service) LoadWaitView(ctx context.Context, start string, freshness deli
 		return s.LoadPartialView(ctx, start, freshness, extent) // The timeout of the batch must not end the wait.
 	}
 	return batch.view, batch.err
+}
+
+// loadConfirmedView is LoadPartialView that retains its result for reuseConfirmation.
+func (s *Service) loadConfirmedView(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	view, err := s.LoadPartialView(ctx, start, freshness, extent)
+	if views := &s.waitReads.confirmedViews; err == nil && view.IsActive() {
+		views.Store(start, view)
+		time.AfterFunc(s.Settings.PollInterval, func() { views.CompareAndDelete(start, view) })
+	}
+	return view, err
+}
+
+// reuseConfirmation reads extent without a store request, if freshness accepts the view that another wait has read from that head. A burst
+// of waits would otherwise take one store round trip for each policy.MaxWaitRunCount of them. It returns neither a view nor an error if it cannot.
+func (s *Service) reuseConfirmation(ctx context.Context, start string, freshness delivery.Freshness, extent *head.Extent) (*delivery.View, error) {
+	retained, _ := s.waitReads.confirmedViews.Load(start)
+	confirmed, found := retained.(*delivery.View)
+	if !found || !freshness.AcceptsRequest(confirmed.Sequence, confirmed.RequestedAt) {
+		return nil, nil
+	}
+	freshness.Sequence, freshness.MaxAge = 0, 0
+	view, err := s.LoadPartialView(ctx, start, freshness, extent)
+	if err != nil || view.Revision < confirmed.Revision { // A replica, or another owner, may be behind.
+		return nil, err
+	}
+	return delivery.SelectLaterView(confirmed, view), nil
 }
 
 // isKeyExtent reports whether extent is the version of one key.
@@ -155,7 +188,7 @@ func (s *Service) sendBatch(ctx context.Context, batch *readBatch) {
 	releaseCall := func() { s.updateWaitReads(func(r *waitReads) { r.callCount-- }) }
 	stallTimer := time.AfterFunc(s.store.GetDelay(policy.Timeout(policy.NotificationTimeout)), releaseCall)
 	freshness := delivery.Freshness{Sequence: s.host.RequireFresh().Sequence, SharesCalls: true}
-	if batch.view, batch.err = s.LoadPartialView(ctx, batch.start, freshness, newBatchExtent(batch.keys)); batch.err == nil {
+	if batch.view, batch.err = s.loadConfirmedView(ctx, batch.start, freshness, newBatchExtent(batch.keys)); batch.err == nil {
 		s.storeWaitViews(batch.view, batch.keys)
 	}
 	if stallTimer.Stop() {

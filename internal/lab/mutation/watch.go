@@ -55,6 +55,13 @@ var watchMutations = []Mutation{
 	{"wait-shares-earlier-call", scenarios, "TestWaitUsesNoBatchThatWasSentBeforeIt", []Edit{
 		{peerPackage + "/wait_reads.go", `s.storeWaitViews(batch.view, batch.keys)`, `batch.view.Sequence = s.host.RequireFresh().Sequence`},
 	}},
+	{"wait-reuses-earlier-confirmation", scenarios, "TestRangeWaitReusesNoConfirmationFromBeforeIt", []Edit{
+		{peerPackage + "/wait_reads.go", ` || !freshness.AcceptsRequest(confirmed.Sequence, confirmed.RequestedAt)`, ``},
+	}},
+	{"wait-accepts-revision-before-confirmation", scenarios, "TestRangeWaitRejectsReplicaBehindConfirmedRevision", []Edit{
+		{peerPackage + "/wait_reads.go", ` || view.Revision < confirmed.Revision`, ``},
+		{peerPackage + "/wait_reads.go", `delivery.SelectLaterView(confirmed, view), nil`, `delivery.SelectLaterView(&delivery.View{Contents: view.Contents, Sequence: confirmed.Sequence}, view), nil`},
+	}},
 	{"deferred-read-expires", scenarios, "TestDeferredWaitsRepeatNoReadAfterLongQueue", []Edit{
 		{"internal/partition/shared_partial_views.go", `read != nil && read.Extent`, `false && read.Extent`},
 	}},
