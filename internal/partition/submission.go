@@ -165,10 +165,24 @@ func (m *Manager) SubmitRequest(ctx context.Context, view *View, request *head.R
 	return m.submitRequest(ctx, view, request, false)
 }
 
+// SubmitRequestForOutcome is SubmitRequest whose reply has only the intents of the routing key. Those of other keys may have megabytes.
+func (m *Manager) SubmitRequestForOutcome(ctx context.Context, view *View, request *head.Request) (head.Outcome, error) {
+	submission := m.NewSubmission(request, Freshness{})
+	if view.IsPartial() {
+		submission.extent = &head.Extent{Keys: keyrange.ForKey(request.RoutingKey)}
+	}
+	result, err := submission.sendAndWait(ctx, view)
+	return result.Outcome, err
+}
+
 func (m *Manager) submitRequest(ctx context.Context, view *View, request *head.Request, isLatencyCritical bool) (Result, error) {
 	submission := m.NewSubmission(request, Freshness{})
 	submission.extent, submission.isLatencyCritical = getWideExtent(view), isLatencyCritical
-	submission.JoinTrace(ctx)
-	submission.SendRequest(view)
-	return submission.WaitForOutcome(ctx)
+	return submission.sendAndWait(ctx, view)
+}
+
+func (s *Submission) sendAndWait(ctx context.Context, view *View) (Result, error) {
+	s.JoinTrace(ctx)
+	s.SendRequest(view)
+	return s.WaitForOutcome(ctx)
 }

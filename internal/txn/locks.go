@@ -227,7 +227,7 @@ func (a *attempt) lockPart(ctx context.Context, p *part) error {
 	request, err := a.newRequest(ctx, head.KindPrewrite, queued, p.view.Revision)
 	if err == nil {
 		a.addPrewritten(queued)
-		_, err = a.partitions.SubmitRequest(ctx, p.view, request)
+		_, err = a.partitions.SubmitRequestForOutcome(ctx, p.view, request)
 	}
 	return err
 }

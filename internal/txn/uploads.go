@@ -95,7 +95,7 @@ func (c *call) uploadAhead(ctx context.Context, writes []head.Write) error {
 		}
 		hold := head.Attempt{PrimaryKey: p.span.Start, BaseRevision: p.view.Revision}
 		c.Settings.FillRandom(hold.ID[:])
-		result, err := c.partitions.SubmitRequest(ctx, p.view, c.newStatusRequest(head.KindHold, hold))
+		result, err := c.partitions.SubmitRequestForOutcome(ctx, p.view, c.newStatusRequest(head.KindHold, hold))
 		mutex.Lock()
 		defer mutex.Unlock()
 		if c.uploads.holds[hold] = p.view; err != nil || !result.Status.IsHold() {

@@ -80,11 +80,13 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	if err != nil {
 		return err
 	}
-	if f.extent != nil && result.Code == head.CodeBlocked {
-		f.extent.Attempt = result.Blocker.Attempt
-	}
 	if f.extent != nil {
 		f.extent.Request = f.request
+	}
+	if f.extent != nil && result.Code == head.CodeBlocked {
+		f.extent.Attempt = result.Blocker.Attempt
+		// The caller only selects the attempts to wait for. The head checks its request again.
+		f.extent.SelectsFirstKey = isViewTooLarge(result.View.Contents, f.extent)
 	}
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)
