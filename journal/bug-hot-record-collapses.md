@@ -1,24 +1,33 @@
 # Most calls on a hot record fail if its next value cannot be predicted
 
-**Open.** No fix was attempted: each one that was considered changes the commit path, and there was no time to verify that.
+**Fixed for adds in peer mode. Open for large values, for merges and for store-only mode,** where no fix was attempted.
 
 **Found by** an independent model-run test of peer mode.
 
 **Symptom.** About 300 closures read and rewrote one key for 12 s. With a value of 3,000 bytes they made 8,457 commits, and with 5,000 bytes 98 commits and 827 failures.
 Beside about 60 adds per second to that key, 11,200 commits fell to 340, with 661 failures. No data is lost.
 
-**Cause.** A closure in its turn reads the version that its predecessor is going to commit. The owner predicts only a deletion, or a put of up to 4 KiB
+**Cause.** A closure in its turn reads the version that its predecessor is going to commit. The owner predicted only a deletion, or a put of up to 4 KiB
 (`setVersionsLocked`). After any other write, the next closure keeps the turn until that Commit is stored, and then reads the key.
 
-**Possible fixes.**
+**Fix for adds.** The owner applies the queued adds to the predicted or stored version before them (`predictSum`). A sum can change while its transaction stays the same.
+No result depends on the prediction: the head accepts a predicted read only if the digest of its transaction and value matches, as in the third release. A caller of the second release
+names a predicted version by its transaction alone, so it gets no sums. Nor does the turn inside an instance without an owner.
+
+**Cost.** An owner looks up its cached head once more for each turn. A wrong sum makes its readers run again.
+
+**Possible fixes for large values.** Neither helps a merge, whose result an owner does not predict.
 
 | Fix | Obstacle |
 | --- | --- |
-| Predict an add from the predicted value before it | Its result changes when a predecessor fails. A caller of the second release names a predicted version by its transaction alone, so the head would accept its wrong read |
 | Predict the reference to an external value | The next closure would read an object that no head refers to yet, and still needs a GET for it |
 | Send the large value with the announcement and the grant | It changes the peer protocol, and the comparison of a chained read with the stored reference |
 
 **Store-only mode** has a related collapse: [one lock among 300 racers](hot-records.md) turned combining on, and the rate stayed at 4 commits per second.
-It has no test. With 100 racers in virtual time, one locking transaction neither turned combining on nor lowered the rate lastingly.
+An earlier try to reproduce it failed. Scenario tests disable combining by default, which may be why. With combining, 300 racers that also insert a key in another partition commit 23 to 29 times per second.
+Eight closures of 200 ms, which end up taking locks, turned combining on in three of three runs. The rate fell to 6 to 17 for 15 s, and 6 to 22 racers failed, against none without them.
+The racers then recovered, so the lasting collapse is still not reproduced.
 
-**Test.** `TestContendedClosuresCommitLargeValue` and `TestContendedClosuresCommitBesideAdds` are expected failures. About 900 and 260 of their 1,000 calls are refused, and none in their controls.
+**Tests.** `TestContendedClosuresCommitBesideAdds` was an expected failure, with about 260 of 1,000 calls refused. `TestWrongPredictionOfSumCausesOnlyRetry` makes a sum wrong under an unchanged
+transaction ID, and loses an update if the digest omits the value. `TestContendedClosuresCommitLargeValue`, with about 900 of 1,000 calls refused,
+and `TestRacersOfStoreOnlyModeCommitBesideLockingClosures` are expected failures.

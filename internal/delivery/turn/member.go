@@ -23,6 +23,8 @@ type member struct {
 	announcedAt time.Time
 	// versions has what it writes to the keys of queues. It is nil until its closure has ended.
 	versions map[string]Version
+	// adds has its writes to those keys of versions to which it only adds.
+	adds map[string][]head.Write
 	// sources has the members whose versions it has read.
 	sources []*member
 	// hasFailed means that it is not expected to commit.

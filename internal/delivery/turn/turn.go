@@ -43,6 +43,9 @@ type Request struct {
 	ReadsStored bool
 	// OutlastsCommit makes the turn last until ReleaseTurn.
 	OutlastsCommit bool
+	// AcceptsSums allows a prediction of queued adds. A sum can change while its transaction stays
+	// the same, so the caller must name a predicted version by its digest. Only an owner sets it.
+	AcceptsSums bool
 }
 
 // GetFirstKey returns a key of the request's head.
@@ -124,11 +127,17 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 	waitContext, cancel := context.WithTimeout(ctx, request.WaitTimeout)
 	defer cancel()
 	var versions []Version
-	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m) {
+	var sumView *delivery.View
+	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m, sumView) {
 		// A cancelled request has no outcome, so only a further check notices it.
 		for isOver := false; !isOver; isOver = background.IsClosed(m.granted) {
 			if background.SleepUnless(waitContext, t.getDelay(policy.MaxExclusiveDuration), awaited) != nil {
 				return Grant{}, ctx.Err()
+			}
+		}
+		if request.AcceptsSums {
+			if sumView, err = loadView(); err != nil {
+				return Grant{}, err
 			}
 		}
 	}
