@@ -155,10 +155,14 @@ func (m *Manager) ShouldShedRead(ctx context.Context) bool {
 // bypassOwner loads a head from the store within the fallback budget. It returns neither a view nor an error after a wait for that budget.
 func (m *Manager) bypassOwner(ctx context.Context, start string, freshness Freshness) (*View, error) {
 	expectedSize := 0 // The count of calls before the instance has joined is limited already.
-	if cached := m.heads.GetView(start); cached != nil {
-		expectedSize = cached.MemorySize
-	} else if m.Peers.Mesh.GetMemberCount() > 0 {
-		expectedSize = head.GetShape(m.Settings, true).FlushSize
+	// The readers of a head share one GET at a time, so only one of them reserves its size.
+	if _, isShared := m.partialViews.reservedHeads.LoadOrStore(start, true); !isShared {
+		defer m.partialViews.reservedHeads.Delete(start)
+		if cached := m.heads.GetView(start); cached != nil {
+			expectedSize = cached.MemorySize
+		} else if m.Peers.Mesh.GetMemberCount() > 0 {
+			expectedSize = head.GetShape(m.Settings, true).FlushSize
+		}
 	}
 	if isReserved, err := m.Overload.ReserveFallback(ctx, m.Peers.Mesh.GetRosterSize(), expectedSize); !isReserved {
 		if errors.Is(err, overload.ErrShed) && m.Peers.Mesh.IsIsolated() {

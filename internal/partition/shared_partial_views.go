@@ -19,13 +19,15 @@ type partialViewID struct {
 	extent head.Extent
 }
 
-// sharedPartialViews has the partial views that waits read.
+// sharedPartialViews has what the concurrent reads of a head share: the partial views of waits, and the GETs that replace them.
 type sharedPartialViews struct {
 	calls background.SharedCalls[partialViewID, *View]
 	// recent has each result for a poll interval, as a *View by its partialViewID.
 	recent sync.Map
 	// polls has the calls of PollHead, by start key.
 	polls singleflight.Group
+	// reservedHeads has the start keys for which a call of bypassOwner reserves the size of a GET.
+	reservedHeads sync.Map
 }
 
 // PollHead returns a recent view of the head that probably owns key, for the waits whose subscriptions no member answers. They share

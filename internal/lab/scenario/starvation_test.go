@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -74,23 +75,38 @@ func TestContendedClosuresCommitBesideAdds(t *testing.T) {
 			}
 		}
 	}
-	bug := knownbug.ExpectFailure(t, "hot-record-collapses")
 	requireEqual(t, "refusedCount beside adds to another key", countRefusedCommits(t, mixAdds("a/other")), 0)
-	if refusedCount := countRefusedCommits(t, mixAdds("a")); refusedCount > 0 {
-		bug.Errorf("refusedCount=%d beside adds to the same key, expected 0", refusedCount)
-	}
+	requireEqual(t, "refusedCount beside adds to the same key", countRefusedCommits(t, mixAdds("a")), 0)
 }
 
-// The burst exceeds the budget for downloads of a member in a fleet of 4, which is 150 times that in a fleet of 600.
+// countRefusedReads reads keys in turn.
+func (f *cutFleet) countRefusedReads(readCount int, interval time.Duration, keys ...string) int {
+	return f.countRefusedCalls([]*member{f.caller}, readCount, interval, func(ctx context.Context, m *member, index int) error {
+		_, err := m.GetValue(ctx, keys[index%len(keys)])
+		return err
+	})
+}
+
+func TestBurstOfReadsSharesOneReservationDuringPeerCut(t *testing.T) {
+	runCutScenario(t, func(f *cutFleet) { requireEqual(f.t, "refusedCount", f.countRefusedReads(3000, 0, "a/flushed"), 0) })
+}
+
+// Two busy heads of 900 kB exceed the budget for downloads of a member in a fleet of 4, which is 150 times that in a fleet of 600.
 func TestReadsAreAnsweredDuringPeerCut(t *testing.T) {
 	runCutScenario(t, func(f *cutFleet) {
-		bug := knownbug.ExpectFailure(f.t, "peer-cut-refuses-reads")
-		refusedCount := f.countRefusedCalls([]*member{f.caller}, 3000, 0, func(ctx context.Context, m *member, _ int) error {
-			_, err := m.GetValue(ctx, "a/flushed")
-			return err
-		})
-		if refusedCount > 0 {
-			bug.Errorf("refusedCount=%d of 3,000 reads on a healthy store, expected 0", refusedCount)
+		bug, random := knownbug.ExpectFailure(f.t, "peer-cut-refuses-reads"), rand.NewChaCha8([32]byte{})
+		for _, prefix := range []string{"a", "b"} {
+			pairs := []string{"c" + prefix + "=1"}
+			for _, key := range formatKeys(prefix+"/%03d", 450) {
+				value := make([]byte, 2000)
+				_, _ = random.Read(value) // It never fails. Compression must not reduce the size of the head.
+				pairs = append(pairs, key+"="+string(value))
+			}
+			paused := f.openInstance(withDedicatedStatus, withLongExpiry).pauseBeforeFlip(putValues(pairs...))
+			defer func() { paused.resumeFlip().requireCommit() }()
+		}
+		if refusedCount := f.countRefusedReads(400, 10*time.Millisecond, "a/flushed", "b/taken"); refusedCount > 0 {
+			bug.Errorf("refusedCount=%d of 400 reads on a healthy store, expected 0", refusedCount)
 		}
 	})
 }
