@@ -8,4 +8,7 @@
 
 **Why it is open.** No other writer can tell a slow closure from a stuck one, so any limit is also the time for which a stuck closure blocks its keys. A higher one only moves the bug.
 
+**Failed attempt.** A lease of twice the closure's last duration, without the limit. Closures of 25 s and 45 s then committed. But the adder waited for 28 s beside the first, and failed after 30 s beside the second.
+A process that is paused for minutes in a closure, and then dies in its next run, would also block its keys for minutes. That moves the failure from one slow call to all writers of its keys, so it was discarded.
+
 **Test.** `TestClosureAboveLongestLeaseCommitsBesideWriter` is an expected failure.

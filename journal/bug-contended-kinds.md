@@ -6,10 +6,13 @@
 
 **How it shows.** The ramp's steps are too short to show either fault in every run. The tests therefore run each seed's application alone, at fixed rates and for longer.
 
-| Test, with `-contention` | Seed | Result |
+| Test | Seed | Result |
 | --- | --- | --- |
 | `TestContendedApplicationAnswersEveryCallAfterOverload` | 1012 | At a quarter of the rate that saturates it, 10 to 22 of 486 rewrites of 30 or 51 of 83 records fail |
 | `TestContendedApplicationStarvesNoKind` | 1013 | At four times that rate, at most 2% of the calls that rewrite two contended tables commit. The limit is 5% |
+
+Both are expected failures of a plain `go test`, in virtual time, and are not built with the race detector. The order of goroutines still varies, so their counts do too.
+The first therefore ends at its first failure, and has up to 3,500 calls for that. It showed the fault in 9 of 9 runs.
 
 **Probable cause,** from [earlier traces](contended-bursts.md). With fewer than 64 reads, a call queues for its keys only after two or three failures, which use most of its timeout.
 A call with keys in two queues must find both short at once.

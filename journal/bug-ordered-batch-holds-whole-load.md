@@ -17,6 +17,9 @@ A limit for every timestamp was rejected, because three concurrent commits of 7 
 and a `LoadPlan` of the second release, which gave each partition its own time. No record says which is the last loaded timestamp.
 `TestOrderedFeedDividesLoadAfterLoadTime` is the expected failure.
 
+**Failed attempt.** Dividing every timestamp above 20 MiB in a database that a load has created. The expected failure and all other feed tests then pass. But concurrent commits that share a timestamp
+in a loaded or restored database could be split across batches, which is a wrong answer instead of a large batch. It was discarded.
+
 **Rejected.** Recognizing a loaded version by its revision 0. The history tree stores 0 for every version, so a load that has been overwritten looks like commits.
 
 **Test.** `TestOrderedFeedDividesLoadWithTransactionIDs`.

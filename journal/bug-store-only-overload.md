@@ -1,6 +1,6 @@
 # Store-only mode does not hold the full load
 
-**Open.** [Earlier attempts](peer-full-load.md#what-still-fails) raised the answered publishes at full load from 76% to 98.3%. There was no time for another, and no cluster on which to check one.
+**Open.** [Earlier attempts](peer-full-load.md#what-still-fails) raised the answered publishes at full load from 76% to 98.3%. No further fix was attempted, for the load or for the recovery: there was no cluster on which to check one.
 
 **Found by** the model-run benchmarks at full load.
 
@@ -10,4 +10,10 @@
 the capacity that a recovery needs. Sharing those reads between instances is what peer mode does.
 
 **Test.** `TestStoreOnlyModeHoldsLoadOfPeerMode` is an expected failure. It runs the busiest org on 24 instances, against a store with twice the capacity that
-peer mode needs. Store-only mode needs five times as many requests. The test does not show the slow recovery, which virtual time has not reproduced.
+peer mode needs. Store-only mode needs five times as many requests.
+
+`TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` is the expected failure for the recovery. Its store has 800 requests per second, and gets 8 s of four times the load. If the store refuses
+requests after 100 ms, at least 98% of the publishes succeed 15 s later. If it queues them for 10 s, 0 to 68% do (six runs).
+
+That collapse does not need the overload: with a queue of 3 s and 800 or 900 requests per second, the normal load also ended at 45 to 54%. From 1,000 requests per second, the fleet had recovered
+from overloads after 15 s, apart from one run with 99.3%. One of six runs with a restart had not. Whether the real store's slow recovery has this cause is not established.

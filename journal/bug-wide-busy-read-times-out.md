@@ -10,4 +10,10 @@ The reader and the writers shared three cores of a busy machine. Over 400 partit
 **Failed attempt.** An index of the samples by key, like that of the pins. The read still timed out in three of three runs, so the index was dropped.
 `addCandidate`, `addPredecessors` and `checkVersions` are linear too.
 
+**Second attempt, discarded.** From 256 samples on, the search kept only its last 64 candidates. In virtual time, with the same 800 partitions and 20 writers, the read and the writers then took 6.2 and 6.7 s
+of CPU time. Without that limit the run had not ended after 44 s. So the count of open candidates matters more than any one linear search.
+
+Dropping a candidate cannot cause a wrong answer. But a candidate needs a later sample of every head, and each sample adds two candidates. Under that limit most are dropped before
+the next round can confirm them, and I could not show that a read always keeps one. A limit that retains candidates of every age was not tried, and nothing ran in real time.
+
 **Test.** `TestCutExaminesNoSampleOfAnotherHead` is an expected failure. It shows only the largest cause, because the timeout itself depends on the machine's speed.

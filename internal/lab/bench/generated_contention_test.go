@@ -1,11 +1,15 @@
+// These tests take about a minute of CPU time, and ten times that under the race detector.
+
+//go:build !race
+
 package bench
 
 import (
 	"context"
 	"errors"
-	"flag"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -17,14 +21,9 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-var runsContention = flag.Bool("contention", false, "run the TestContended tests, which take about a minute of CPU each")
-
 // runApplication runs the application of seed alone, with the store latency, instances and timeout of generated.
-// It returns steps with their counts. An answer counts in the step of its arrival.
-func runApplication(t *testing.T, seed uint64, steps ...loadStep) []loadStep {
-	if !*runsContention {
-		t.Skip("needs -contention, which .ci/run passes")
-	}
+// It returns steps with their counts. An answer counts in the step of its arrival. With endsAtFailure, the last step ends once one of its calls has failed.
+func runApplication(t *testing.T, seed uint64, endsAtFailure bool, steps ...loadStep) []loadStep {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		d := &driver{options: NewOptions(), data: &dataset.Dataset{Parameters: dataset.Parameters{Seed: seed, OrgCount: 1}}, epochTime: time.Now()}
@@ -48,10 +47,14 @@ func runApplication(t *testing.T, seed uint64, steps ...loadStep) []loadStep {
 		}
 		var calls sync.WaitGroup
 		var mutex sync.Mutex
+		var hasEnded atomic.Bool
 		random, startTime := rand.New(rand.NewPCG(seed, 0)), time.Now()
 		for index := range steps {
 			step := &steps[index]
 			for _, planned := range app.drawArrivals(*step, random) {
+				if hasEnded.Load() {
+					break
+				}
 				time.Sleep(time.Duration(planned.offset*float64(time.Second)) - time.Since(startTime))
 				o, _ := w.drawOperation(d, arrival{time: time.Now(), random: random}, planned.kindIndex)
 				s := servers[random.IntN(len(servers))]
@@ -65,6 +68,8 @@ func runApplication(t *testing.T, seed uint64, steps ...loadStep) []loadStep {
 						step.answerCounts[o.KindIndex]++
 					} else if !errors.Is(err, ledger.ErrRetryable) && !errors.Is(err, ledger.ErrUnknownOutcome) {
 						t.Error(err)
+					} else if endsAtFailure && index == len(steps)-1 {
+						hasEnded.Store(true)
 					}
 				})
 			}
@@ -76,11 +81,11 @@ func runApplication(t *testing.T, seed uint64, steps ...loadStep) []loadStep {
 }
 
 // In seed 1012, two kinds rewrite 30 or 51 of 83 records. The rates are those of its ramp's overload
-// and recovery. The ramp ends after 40 s of recovery, in which the rare timeouts may not occur.
+// and recovery. After that recovery, timeouts come in bursts some hundred calls apart, so the last step has up to 3,500.
 func TestContendedApplicationAnswersEveryCallAfterOverload(t *testing.T) {
 	const overloadEnd, recoveryEnd = 30, 30 + maxRecoverySeconds
-	recovered := runApplication(t, 1012, loadStep{end: overloadEnd, rate: 7.2}, loadStep{start: overloadEnd, end: recoveryEnd, rate: 0.9},
-		loadStep{start: recoveryEnd, end: 800, rate: 0.9})[2]
+	recovered := runApplication(t, 1012, true, loadStep{end: overloadEnd, rate: 7.2}, loadStep{start: overloadEnd, end: recoveryEnd, rate: 0.9},
+		loadStep{start: recoveryEnd, end: 4000, rate: 0.9})[2]
 	bug := knownbug.ExpectFailure(t, "contended-kinds")
 	if recovered.answerCounts != recovered.arrivalCounts {
 		bug.Errorf("answers by kind %v, expected all arrivals %v", recovered.answerCounts, recovered.arrivalCounts)
@@ -91,7 +96,7 @@ func TestContendedApplicationAnswersEveryCallAfterOverload(t *testing.T) {
 // twice the capacity, its share is close to minAnsweredShare. This rate is four times the capacity.
 func TestContendedApplicationStarvesNoKind(t *testing.T) {
 	const twoTableKind = 2
-	overload := runApplication(t, 1013, loadStep{end: 10, rate: 16}, loadStep{start: 10, end: 130, rate: 16})[1]
+	overload := runApplication(t, 1013, false, loadStep{end: 10, rate: 16}, loadStep{start: 10, end: 130, rate: 16})[1]
 	bug := knownbug.ExpectFailure(t, "contended-kinds")
 	t.Logf("arrivals by kind %v, answers %v", overload.arrivalCounts, overload.answerCounts)
 	getShare := func(kindIndex int) float64 {
