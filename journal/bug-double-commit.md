@@ -25,6 +25,9 @@ Making the invalidation last was rejected. It needs a trace of each range deleti
 **Tests.** `TestCommitBehindRangeDeletionDoesNotApplyFromOutboxLater` and `TestCommitBehindRangeDeletionDoesNotApplyAtOwnerLater`. Both show two increments without the fix.
 
 The simulation's new `TestOutcomes` fails in 5 of 60 seeds without the fix, and in none of 1,000 with it. Its first form caught nothing, until its heads stopped splitting
-and half of the peer messages got a late duplicate. `ledger audit` has these requests too, but two runs of 90 s with `--peers --hot` did not catch the unfixed code.
+and half of the peer messages got a late duplicate.
+
+Random requests of this kind did not make `ledger audit` catch the unfixed code, in two runs of 90 s. Its `delayed_outbox` rounds report "committed twice" in 4 of 5 runs of 60 s without the fix, and nothing in 5 with it.
+The machine had a load average of 150 to 290 on 32 cores, and the run that missed it had 2 rounds. The first form of those rounds caught nothing: the next round's writes advanced the watermark above the copy, and the sender replaced its outbox at once.
 
 **Cost.** A forwarded or posted request that loses to a committed intent waits for one more PUT of the head. A posted Commit with a stale read waits until the combiner has recorded that. Neither was measured.

@@ -13,6 +13,8 @@ a conditional Commit counts that separately.
 
 **Test.** `TestRejectedOutboxKeepsUnansweredHeadPutInDoubt`. Without the fix, the call fails with the store's error and one of its two writes is applied.
 
-The simulation's `TestOutcomes` fails in 3 of 60 seeds without the fix. `ledger audit` rejects outboxes too, but its calls end after 3 s, before this schedule can occur.
+The simulation's `TestOutcomes` fails in 3 of 60 seeds without the fix.
+The `rejected_outbox` rounds of `ledger audit` report an applied or partly applied call in 4 of 5 runs of 60 s without the fix, and nothing in 5 with it, at a load average of 150 to 290 on 32 cores.
+In the audit's main database they seldom did: the sender must find no combiner, and other heads kept one alive. So they have a database of their own.
 
 **Cost.** Such a call now returns `ErrUnknownOutcome`.

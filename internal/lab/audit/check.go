@@ -45,6 +45,14 @@ func (r *Report) addViolation(rule Rule, format string, arguments ...any) {
 	r.Violations = append(r.Violations, Violation{rule, fmt.Sprintf(format, arguments...)})
 }
 
+// addRouteReport adds the violations of the route rounds called name, and their count called countName.
+func (r *Report) addRouteReport(name string, routeReport Report, countName string) {
+	for _, violation := range routeReport.Violations {
+		r.addViolation(violation.Rule, "in the %s rounds, %s", name, violation.Message)
+	}
+	r.Counts[name+":"+countName] = routeReport.Counts[countName]
+}
+
 const neverAcknowledged = time.Duration(math.MaxInt64)
 
 // commit is a transaction of the final state.
@@ -97,6 +105,9 @@ func CheckRecord(record *Record) Report {
 	}
 	if c.Counts["commits"] = len(c.commitsByID); len(c.commitsByID) < c.MinCommitCount {
 		c.addViolation(ruleProgress, "%d transactions committed, expected at least %d", len(c.commitsByID), c.MinCommitCount)
+	}
+	for name, routeRecord := range c.RouteRecords {
+		c.addRouteReport(name, CheckRecord(routeRecord), "commits")
 	}
 	return c.Report
 }

@@ -203,6 +203,11 @@ var plantedBugs = []struct {
 	{"undocumented error", ruleError, func(s *script) {
 		s.addCall(Request{}, Response{Status: chooseValue(s, statusRetryable, statusUnexpected)})
 	}},
+	{"route round commits despite its error", ruleAtomicity, func(s *script) {
+		s.addCommit(putFirst).Response.Status = chooseValue(s, statusOK, statusRetryable)
+		routeRecord := s.Record
+		s.Record = Record{RouteRecords: map[string]*Record{"rejected_outbox": &routeRecord}}
+	}},
 	{"too few commits", ruleProgress, func(s *script) {
 		s.addCommit(putFirst)
 		s.MinCommitCount = chooseValue(s, 1, 2)

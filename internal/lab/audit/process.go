@@ -64,7 +64,9 @@ func (p *process) receiveResponses(decoder *gob.Decoder) {
 			return
 		}
 		if response.Counters != nil {
+			p.mutex.Lock()
 			p.counters = response.Counters
+			p.mutex.Unlock()
 			continue
 		}
 		p.mutex.Lock()
@@ -72,6 +74,12 @@ func (p *process) receiveResponses(decoder *gob.Decoder) {
 		delete(p.responses, response.ID)
 		p.mutex.Unlock()
 	}
+}
+
+func (p *process) getCounter(name string) uint64 {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.counters[name]
 }
 
 func (p *process) sendMessage(message clientMessage) {

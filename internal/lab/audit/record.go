@@ -167,4 +167,6 @@ type Record struct {
 	EqualClocksEndTime time.Duration
 	// MinCommitCount is the lowest count of commits that passes.
 	MinCommitCount int
+	// RouteRecords has the record of the database of each kind of route round.
+	RouteRecords map[string]*Record `json:",omitzero"`
 }

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -55,6 +56,8 @@ type run struct {
 	waits      sync.WaitGroup
 	// storeClockOffset is the time.Duration by which the store's time is wrong.
 	storeClockOffset atomic.Int64
+	// routeRoundName is empty in the main run, and otherwise a key of routeRounds.
+	routeRoundName string
 
 	mutex  sync.Mutex
 	record Record
@@ -68,17 +71,22 @@ func RunAudit(ctx context.Context, options Options) (_ *Record, _ Report, err er
 		return nil, Report{}, err
 	}
 	defer os.RemoveAll(directory)
-	r := &run{Options: options, report: Report{Counts: map[string]int{}}}
-	r.generator.random, r.generator.knownValues = r.newRandom(0), map[string]string{}
-	r.record = Record{
-		Histories: map[string][]Version{}, Logs: map[string][]Version{},
-		EqualClocksEndTime: options.Duration / 2, MinCommitCount: processCount + int(options.Duration.Seconds()),
-	}
-	r.cluster, err = storecluster.StartCluster(ctx, storecluster.Options{BinaryPath: options.ClientCommandLine[0], NodeCount: storageNodeCount, Directory: directory, Seed: options.Seed})
+	cluster, err := storecluster.StartCluster(ctx, storecluster.Options{BinaryPath: options.ClientCommandLine[0], NodeCount: storageNodeCount, Directory: directory, Seed: options.Seed})
 	if err != nil {
 		return nil, Report{}, err
 	}
-	if err := errors.Join(r.recordCalls(ctx), r.cluster.StopCluster()); err != nil {
+	r := newRun(options, cluster, "")
+	r.record.MinCommitCount, r.record.RouteRecords = processCount+int(options.Duration.Seconds()), map[string]*Record{}
+	runs := []*run{r}
+	for name := range routeRounds {
+		routeRun := newRun(options, cluster, name)
+		runs, r.record.RouteRecords[name] = append(runs, routeRun), &routeRun.record
+	}
+	err = errors.Join(recordRuns(ctx, runs), cluster.StopCluster())
+	for _, routeRun := range runs[1:] {
+		r.report.addRouteReport(routeRun.routeRoundName, routeRun.report, "rounds")
+	}
+	if err != nil {
 		return nil, r.report, err
 	}
 	report := CheckRecord(&r.record)
@@ -87,11 +95,44 @@ func RunAudit(ctx context.Context, options Options) (_ *Record, _ Report, err er
 	return &r.record, report, nil
 }
 
+func newRun(options Options, cluster *storecluster.Cluster, routeRoundName string) *run {
+	r := &run{Options: options, cluster: cluster, routeRoundName: routeRoundName, report: Report{Counts: map[string]int{}}}
+	r.generator.random, r.generator.knownValues = r.newRandom(0), map[string]string{}
+	r.record = Record{Histories: map[string][]Version{}, Logs: map[string][]Version{}, EqualClocksEndTime: options.Duration / 2}
+	return r
+}
+
 func (r *run) newRandom(stream int) *rand.Rand { return rand.New(rand.NewPCG(r.Seed, uint64(stream))) }
 
-func (r *run) recordCalls(ctx context.Context) error {
-	defer r.killProcesses()
-	for index := range processCount {
+// recordRuns creates the databases of runs before any fault, and then records their calls concurrently.
+func recordRuns(ctx context.Context, runs []*run) error {
+	for _, r := range runs {
+		defer r.killProcesses()
+		if err := r.startProcesses(ctx); err != nil {
+			return err
+		}
+	}
+	var group errgroup.Group
+	for _, r := range runs {
+		if r.startTime = time.Now(); r.routeRoundName == "" {
+			group.Go(func() error { return r.recordCalls(ctx) })
+		} else {
+			group.Go(func() error { return r.recordRouteCalls(ctx) })
+		}
+	}
+	return group.Wait()
+}
+
+// countClients returns the count of processes that execute the recorded calls.
+func (r *run) countClients() int {
+	if r.routeRoundName != "" {
+		return routeProcessCount
+	}
+	return processCount
+}
+
+func (r *run) startProcesses(ctx context.Context) error {
+	for index := range r.countClients() {
 		if err := r.restartProcess(ctx, index, index == 0); err != nil {
 			return err
 		}
@@ -101,7 +142,10 @@ func (r *run) recordCalls(ctx context.Context) error {
 			}
 		}
 	}
-	r.startTime = time.Now()
+	return nil
+}
+
+func (r *run) recordCalls(ctx context.Context) error {
 	if err := r.runLoad(ctx); err != nil {
 		return err
 	}
@@ -113,6 +157,15 @@ func (r *run) recordCalls(ctx context.Context) error {
 	}
 	recovery.Go(func() { r.finishWaits(ctx) })
 	recovery.Wait()
+	var groups []string
+	for groupIndex := range countGroups(r.Duration) + 1 {
+		groups = append(groups, formatGroup(groupIndex))
+	}
+	return r.recordFinalState(ctx, groups)
+}
+
+// recordFinalState kills the processes, reads groups in a new one, and verifies the database.
+func (r *run) recordFinalState(ctx context.Context, groups []string) error {
 	r.killProcesses()
 	time.Sleep(min(lateWriteTimeout, r.Duration/10))
 	if err := r.restartProcess(ctx, 0, false); err != nil {
@@ -120,7 +173,7 @@ func (r *run) recordCalls(ctx context.Context) error {
 	}
 	// Two equal passes show that no late commit has landed between the reads of one.
 	for previousCount := -1; ; {
-		versionCount, err := r.readFinalState(ctx)
+		versionCount, err := r.readFinalState(ctx, groups)
 		if err != nil {
 			return fmt.Errorf("read the final state: %w", err)
 		}
@@ -181,8 +234,14 @@ func (r *run) isPeer(processIndex int) bool { return r.UsesPeers && processIndex
 func (r *run) restartProcess(ctx context.Context, index int, createsDatabase bool) error {
 	settings := clientSettings{StoreURL: r.cluster.GetURL(), UsesPeers: r.isPeer(index), UsesDedicatedStatus: index%4 == 3, HidesStoreTime: index%2 == 1}
 	settings.HasLowThresholds, settings.StoreClockOffset = r.HasHotGroup, time.Duration(r.storeClockOffset.Load())
+	boundaries := append(listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup), listQueueGroups()...)
+	if r.routeRoundName != "" {
+		storeURL := strings.Replace(settings.StoreURL, "?", "-"+r.routeRoundName+"?", 1) // The prefix is outside that of the main database.
+		settings = clientSettings{StoreURL: storeURL, UsesDedicatedStatus: index == combinerIndex, DeclinesCombinerRole: index == senderIndex}
+		boundaries = []string{combinedGroup, directGroup}
+	}
 	if createsDatabase {
-		settings.Boundaries = append(listBoundaries(countGroups(r.Duration)+1, r.HasHotGroup), listQueueGroups()...)
+		settings.Boundaries = boundaries
 	}
 	started, err := startProcess(ctx, r.ClientCommandLine, r.cluster.GetEnvironment(), settings, func(message string) { r.addViolation(ruleError, message) })
 	if err != nil {
@@ -243,7 +302,7 @@ func (r *run) runRequest(processIndex int, request Request) {
 	repeatRequest := func() *Call {
 		repetition := request
 		repetition.FailsInClosure = rand.N(3) == 0
-		return r.recordCall(r.sendRequest(rand.N(processCount), repetition))
+		return r.recordCall(r.sendRequest(rand.N(r.countClients()), repetition))
 	}
 	if request.IdempotencyKey != "" && rand.N(5) == 0 {
 		duplicate.Go(func() { repeatRequest() })
@@ -269,7 +328,7 @@ func isTransient(status Status) bool { return status == statusRetryable || statu
 func (r *run) sendFollowUp(request Request) *Call {
 	request.Timeout = time.Second
 	for attemptCount := 1; ; attemptCount++ {
-		if call := r.sendRequest(rand.N(processCount), request); !isTransient(call.Response.Status) || attemptCount == maxFollowUpCount {
+		if call := r.sendRequest(rand.N(r.countClients()), request); !isTransient(call.Response.Status) || attemptCount == maxFollowUpCount {
 			return call
 		}
 	}
@@ -304,7 +363,7 @@ func (r *run) overwriteRegisters(ctx context.Context, processIndex int, group st
 }
 
 // readFinalState sets the record's Histories and Logs, and returns their total length.
-func (r *run) readFinalState(ctx context.Context) (versionCount int, _ error) {
+func (r *run) readFinalState(ctx context.Context, groups []string) (versionCount int, _ error) {
 	var group errgroup.Group
 	group.SetLimit(32)
 	startRead := func(destination map[string][]Version, key string, request Request) {
@@ -322,8 +381,7 @@ func (r *run) readFinalState(ctx context.Context) (versionCount int, _ error) {
 			return nil
 		})
 	}
-	for groupIndex := range countGroups(r.Duration) + 1 {
-		name := formatGroup(groupIndex)
+	for _, name := range groups {
 		startRead(r.record.Logs, name+familyLog, Request{Kind: kindScan, Prefix: name + familyLog})
 		for _, key := range slices.Concat(listKeys(name+familyRegister), listKeys(name+familyCounter), listKeys(name+familyMember)) {
 			startRead(r.record.Histories, key, Request{Kind: kindHistory, Keys: []string{key}})

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,7 +32,7 @@ const (
 type clientSettings struct {
 	StoreURL                                       string
 	UsesPeers, UsesDedicatedStatus, HidesStoreTime bool
-	HasLowThresholds                               bool
+	HasLowThresholds, DeclinesCombinerRole         bool
 	StoreClockOffset                               time.Duration
 	// Boundaries, if set, makes the process create the database with these partitions.
 	Boundaries []string
@@ -42,7 +43,8 @@ type clientMessage struct {
 	Request                                        *Request
 	ClockOffset, StoreClockOffset                  time.Duration
 	StoreCutDuration, PeerCutDuration, LagDuration time.Duration
-	OutboxRejectionDuration                        time.Duration
+	OutboxRejectionDuration, OutboxDelayDuration   time.Duration
+	HeadStallPeriod                                time.Duration
 }
 
 var errOutboxRejected = fmt.Errorf("injected fault: %w", objectstore.ErrRejected)
@@ -70,13 +72,19 @@ type interruptibleStore struct {
 	outage
 	// outboxRejection is the period in which the PUTs of outboxes and inboxes get errOutboxRejected.
 	outboxRejection outage
-	hidesTime       bool
-	clockOffset     atomic.Int64
+	// outboxDelay is the period until whose end those PUTs do not take effect. Their replies follow after outboxReplyDelay.
+	outboxDelay outage
+	// A PUT of a head in headStallPeriod takes effect. The replies for that head are then withheld for headStallDuration.
+	headStallPeriod outage
+	// stalledHeads has an *outage for the name of each such head.
+	stalledHeads sync.Map
+	hidesTime    bool
+	clockOffset  atomic.Int64
 }
 
 func (s *interruptibleStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
 	object, err := s.store.GetObject(ctx, name, cachedETag)
-	if err := s.waitUntilEnded(ctx); err != nil {
+	if err := errors.Join(s.waitUntilEnded(ctx), s.waitWhileHeadIsStalled(ctx, name)); err != nil {
 		return objectstore.Object{}, err
 	}
 	return object, err
@@ -90,17 +98,41 @@ func (s *interruptibleStore) ListObjects(ctx context.Context, prefix, token stri
 }
 
 func (s *interruptibleStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
-	if s.outboxRejection.getRemainingTime() > 0 && strings.Contains(name, "/outboxes/") {
-		return objectstore.NoETag, errOutboxRejected
+	if strings.Contains(name, "/outboxes/") {
+		if delay := s.outboxDelay.getRemainingTime(); delay > 0 {
+			time.Sleep(delay)
+			ctx = context.WithoutCancel(ctx)
+			defer time.Sleep(outboxReplyDelay)
+		}
+		if s.outboxRejection.getRemainingTime() > 0 {
+			return objectstore.NoETag, errOutboxRejected
+		}
+	}
+	if s.headStallPeriod.getRemainingTime() > 0 && strings.Contains(name, "/heads/") {
+		stall := &outage{}
+		stall.setDuration(headStallDuration)
+		s.stalledHeads.Store(name, stall)
 	}
 	remaining := s.getRemainingTime()
 	if remaining <= 0 {
-		return s.store.PutObject(ctx, name, body, expectedETag)
+		eTag, err := s.store.PutObject(ctx, name, body, expectedETag)
+		if err := s.waitWhileHeadIsStalled(ctx, name); err != nil {
+			return objectstore.NoETag, err
+		}
+		return eTag, err
 	}
 	time.AfterFunc(rand.N(remaining), func() {
 		_, _ = s.store.PutObject(context.WithoutCancel(ctx), name, body, expectedETag) // The reply is lost.
 	})
 	return objectstore.NoETag, errors.Join(io.ErrUnexpectedEOF, s.waitUntilEnded(ctx))
+}
+
+func (s *interruptibleStore) waitWhileHeadIsStalled(ctx context.Context, name string) error {
+	value, _ := s.stalledHeads.Load(name)
+	if stall, isStalled := value.(*outage); isStalled {
+		return stall.waitUntilEnded(ctx)
+	}
+	return nil
 }
 
 func (s *interruptibleStore) GetTimeBounds() (objectstore.TimeBounds, bool) {
@@ -172,6 +204,9 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 		}
 		options = append(options, ledger.WithPeers(listener, ""))
 	}
+	if settings.DeclinesCombinerRole {
+		options = append(options, ledger.WithoutCombinerRole())
+	}
 	if settings.UsesDedicatedStatus {
 		options = append(options, ledger.WithStatusPlacement(ledger.DedicatedStatus))
 	}
@@ -208,6 +243,10 @@ func ServeClient(ctx context.Context, input io.Reader, output io.Writer) error {
 			listener.setDuration(message.PeerCutDuration)
 		case message.OutboxRejectionDuration != 0:
 			store.outboxRejection.setDuration(message.OutboxRejectionDuration)
+		case message.OutboxDelayDuration != 0:
+			store.outboxDelay.setDuration(message.OutboxDelayDuration)
+		case message.HeadStallPeriod != 0:
+			store.headStallPeriod.setDuration(message.HeadStallPeriod)
 		case message.LagDuration != 0:
 			lag.setDuration(message.LagDuration)
 		case message.StoreClockOffset != 0:
