@@ -81,6 +81,10 @@ func ServeInstance(ctx context.Context, input io.Reader, output io.Writer) error
 				c.GetWallTime = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 				c.Logger = slog.New(slog.DiscardHandler)
 				c.DeclineCombinerRole = c.DeclineCombinerRole || settings.IsFinalReader
+				// A batch of 341 bytes is too slow for the feeds that must finish, which run on instance 1 and the final reader.
+				if settings.InstanceIndex%2 == 0 && !settings.IsFinalReader {
+					c.MinFeedBatchSize = 1
+				}
 			})...)
 	})
 	for {
