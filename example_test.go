@@ -374,12 +374,27 @@ func ExampleDB_WaitForChange() {
 // A read that tolerates staleness can be answered from the cache, without a request.
 func ExampleWithMaxStaleness() {
 	ctx := context.Background()
-	db, err := ledger.OpenDatabase(ctx, memstore.NewStore())
+	store := memstore.NewStore()
+	writer, err := ledger.OpenDatabase(ctx, store)
 	exitOnError(err)
-	defer db.Close(ctx)
+	defer writer.Close(ctx)
+	reader, err := ledger.OpenDatabase(ctx, store)
+	exitOnError(err)
+	defer reader.Close(ctx)
 
-	putExampleValue(ctx, db, "plan", "silver")
-	cached, err := db.GetValue(ctx, "plan", ledger.WithMaxStaleness(time.Second))
-	fmt.Println(string(cached), err)
-	// Output: silver <nil>
+	putExampleValue(ctx, writer, "plan", "silver")
+	readAt := time.Now()
+	first, err := reader.GetValue(ctx, "plan")
+	fmt.Println(string(first), err)
+
+	putExampleValue(ctx, writer, "plan", "gold")
+	cached, err := reader.GetValue(ctx, "plan", ledger.WithMaxStaleness(time.Second))
+	hasExpired := time.Since(readAt) >= time.Second
+	fmt.Println("still silver for 1 s:", string(cached) == "silver" || hasExpired, err)
+	current, err := reader.GetValue(ctx, "plan")
+	fmt.Println(string(current), err)
+	// Output:
+	// silver <nil>
+	// still silver for 1 s: true <nil>
+	// gold <nil>
 }
