@@ -8,6 +8,7 @@
 The test has the direct step again, and its limit of one unknown outcome per ten retryable errors held in 220 of 220 runs.
 
 At six times the load, peers often have no error at all, so the test's first form, which required ten, was wrong. Judged alone, that phase missed the ratio in 1 of 100 runs, with 8 unknown outcomes beside 78 retryable errors.
+A later measurement had 5 such runs of 100, with up to 16 unknown outcomes. The test therefore still pools that phase with the next.
 
 **Cause.** The timeout of a ping allows for the lag in the member's last reply. In four traced runs, that reply was 0.2 to 0.3 s old and reported 4 to 8 ms, while the member's queue had grown far beyond that.
 Pings timed out after 60 to 120 ms. The spares then got the whole load with a reported lag of 0, and were marked in turn.
