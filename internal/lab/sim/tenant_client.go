@@ -141,8 +141,11 @@ func (c *tenantClient) tryCall(name string, call func(context.Context, *ledger.D
 		c.countEvent(name)
 	}
 	c.traceEvent("%v ends %s of tenant %s: %v", p, name, c.name, err)
-	// Without the store's time, a slow call cannot tell an earlier removal from its repetition.
-	mayBeRefused = mayBeRefused || !c.faults.reportsTime && time.Since(startedAt) > policy.RemovalStartTimeout
+	// Without the store's time, a slow call cannot tell an earlier removal from its repetition. It leaves no request, so it excuses no later refusal.
+	if !mayBeRefused && isSuperseded(err) && !c.faults.reportsTime && time.Since(startedAt) > policy.RemovalStartTimeout && c.unfinishedCallCount.CompareAndSwap(1, 0) {
+		c.countEvent("refused_after_slow_start")
+		return true, err
+	}
 	return p.lifetime.Err() != nil || errors.Is(err, ledger.ErrRetryable) || errors.Is(err, ledger.ErrUnknownOutcome) || mayBeRefused && isSuperseded(err), err
 }
 
