@@ -30,7 +30,7 @@ const (
 
 func main() {
 	root := &cobra.Command{Use: "fleetapi", Short: "Nuvola's control plane API, on Ledger", SilenceUsage: true}
-	root.AddCommand(newDevCommand(), newServeCommand(), newTokenCommand(), newWebhookCommand(), newLoadCommand())
+	root.AddCommand(newDevCommand(), newServeCommand(), newTokenCommand(), newWebhookCommand(), newLoadCommand(), newRebuildIndexesCommand())
 
 	ctx, stopSignalHandling := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
 	err := root.ExecuteContext(ctx)
@@ -95,14 +95,11 @@ func newServeCommand() *cobra.Command {
 func serveRequests(command *cobra.Command, listener net.Listener, db *ledger.DB, authenticator *service.Authenticator) (err error) {
 	ctx := command.Context()
 	handler := service.NewService(ctx, db, authenticator, slog.Default())
-	if err := handler.FenceLegacySlugs(ctx); err != nil {
+	// A read-only database still serves reads, and the first claim after that state repeats the call.
+	if err := handler.FenceLegacySlugs(ctx); err != nil && !errors.Is(err, ledger.ErrReadOnly) {
 		return fmt.Errorf("fence the slugs of earlier releases: %w", err)
 	}
-	go func() {
-		if err := service.BuildIndexes(ctx, db); err != nil && ctx.Err() == nil {
-			slog.ErrorContext(ctx, "index build failed; the next start resumes it", "error", err)
-		}
-	}()
+	go buildNewIndexes(ctx, db)
 	server := &http.Server{
 		Handler:           handler,
 		ReadHeaderTimeout: 10 * time.Second, ReadTimeout: 2 * time.Minute, WriteTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,

@@ -36,10 +36,10 @@ func (s *Service) publishConfig(c *call) (response, error) {
 	}
 	key := c.getVersionKey(generateID())
 	event := auditEvent{Action: "publish", Channel: key.Channel, Version: key.Version, Slug: body.Slug}
-	return commitWrite(s, c, http.StatusCreated, key, event, func(tx *ledger.Tx) error {
+	return s.commitSlugClaim(c, key, event, func(tx *ledger.Tx) error {
 		configs.PutRecord(tx, key, body.Config)
 		pointers.PutRecord(tx, c.getChannelKey(), key.Version)
-		return s.insertSlug(tx, body.Slug, key)
+		return nil
 	})
 }
 
@@ -117,11 +117,9 @@ func (s *Service) claimSlug(c *call) (response, error) {
 	}
 	key, slug := versionKey{c.org, body.Channel, body.Version}, c.PathValue("slug")
 	event := auditEvent{Action: "claim_slug", Channel: key.Channel, Version: key.Version, Slug: slug}
-	return commitWrite(s, c, http.StatusCreated, key, event, func(tx *ledger.Tx) error {
-		if _, err := configs.GetRecord(tx, key); err != nil {
-			return err
-		}
-		return s.insertSlug(tx, slug, key)
+	return s.commitSlugClaim(c, key, event, func(tx *ledger.Tx) error {
+		_, err := configs.GetRecord(tx, key)
+		return err
 	})
 }
 

@@ -50,6 +50,8 @@ func classifyError(err error) *problemError {
 		return &problemError{http.StatusUnprocessableEntity, "the Idempotency-Key was used for a different request"}
 	case errors.Is(err, ledger.ErrEarlierCallFailed):
 		return &problemError{http.StatusConflict, "an earlier request with this Idempotency-Key has failed"}
+	case errors.Is(err, ledger.ErrHistoryUnavailable):
+		return &problemError{http.StatusGone, "the snapshot is no longer available; repeat the request without a cursor"}
 	case errors.Is(err, ledger.ErrNotFound):
 		return &problemError{http.StatusNotFound, "the record does not exist"}
 	case errors.Is(err, ledger.ErrConditionFailed):

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
@@ -23,8 +24,8 @@ type Service struct {
 	logger        *slog.Logger
 	// shutdown ends the long polls.
 	shutdown context.Context
-	// hasLegacySlugs is set by FenceLegacySlugs.
-	hasLegacySlugs bool
+	// hasLegacySlugs is nil until FenceLegacySlugs has succeeded.
+	hasLegacySlugs atomic.Pointer[bool]
 }
 
 // NewService returns a Service. When ctx ends, long polls return at once.

@@ -7,6 +7,9 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/examples/fleetapi/service"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -17,18 +20,31 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
+type legacySlug struct {
+	Org string `json:"org"`
+}
+
+var legacySlugs = table.NewTable[string, legacySlug]("slugs")
+
+// claimLegacySlug claims slug for globex as the second release does.
+func (f *fixture) claimLegacySlug(slug string) error {
+	_, err := f.instances[0].RunTransaction(f.t.Context(), func(tx *ledger.Tx) error {
+		legacySlugs.InsertRecord(tx, slug, legacySlug{"globex"})
+		return nil
+	})
+	return err
+}
+
 func TestSlugsOfSecondReleaseKeepTheirOwner(t *testing.T) {
+	type slugKey struct{ Org, Slug string }
+	thirdReleaseSlugs := table.NewTable[slugKey, legacySlug]("slugs", table.InGroup(table.NewGroup[string]("org")))
+	table.NewUniqueIndex(thirdReleaseSlugs, "name", func(key slugKey, _ legacySlug) string { return key.Slug })
 	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
-		legacySlugs := table.NewTable[string, map[string]string]("slugs")
-		claimLegacySlug := func(slug string) error {
-			_, err := f.instances[0].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-				legacySlugs.InsertRecord(tx, slug, map[string]string{"org": "globex", "channel": "stable", "version": "v1"})
-				return nil
-			})
-			return err
-		}
-		f.publishConfig(http.StatusCreated, "duplicate")
-		requireNoError(t, errors.Join(claimLegacySlug("duplicate"), claimLegacySlug("production")))
+		_, err := f.instances[0].RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			thirdReleaseSlugs.InsertRecord(tx, slugKey{"acme", "duplicate"}, legacySlug{"acme"})
+			return nil
+		})
+		requireNoError(t, errors.Join(err, f.claimLegacySlug("duplicate"), f.claimLegacySlug("production")))
 		beforeUpgrade := f.instances[0].GetTimestamp()
 		time.Sleep(time.Second)
 		for _, instance := range f.services {
@@ -40,8 +56,81 @@ func TestSlugsOfSecondReleaseKeepTheirOwner(t *testing.T) {
 		f.publishConfig(http.StatusConflict, "production")
 		f.expectStatus(http.StatusOK, f.globex, "GET /v1/orgs/globex/slugs/production", "")
 		f.expectStatus(http.StatusOK, f.acme, "GET /v1/orgs/acme/slugs/duplicate", "")
-		if err := claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
+		if err := f.claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
 			t.Errorf("claim by the second release: err=%v, expected ErrSchemaMismatch", err)
+		}
+	})
+}
+
+// dropSlugFence does what the error of the second release suggests.
+func (f *fixture) dropSlugFence() {
+	db := f.instances[0].DB
+	indexes, err := legacySlugs.ListIndexes(f.t.Context(), db)
+	requireNoError(f.t, err)
+	requireNoError(f.t, legacySlugs.DropIndex(f.t.Context(), db, indexes[0].Name))
+}
+
+func TestUpgradeFencesSlugsAgainAfterRollback(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		requireNoError(t, f.services[0].FenceLegacySlugs(t.Context()))
+		f.dropSlugFence()
+		requireNoError(t, f.claimLegacySlug("production"))
+		for _, instance := range f.services {
+			requireNoError(t, instance.FenceLegacySlugs(t.Context()))
+		}
+		f.publishConfig(http.StatusConflict, "production")
+		if err := f.claimLegacySlug("staging"); !errors.Is(err, table.ErrSchemaMismatch) {
+			t.Errorf("claim by the second release: err=%v, expected ErrSchemaMismatch", err)
+		}
+	})
+}
+
+func TestSecondReleaseClaimsNoSlugAgainWithoutFence(t *testing.T) {
+	runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+		bug := knownbug.ExpectFailure(t, "rollback-duplicates-slug")
+		requireNoError(t, f.claimLegacySlug("first"))
+		f.publishConfig(http.StatusCreated, "production")
+		f.dropSlugFence()
+		if f.claimLegacySlug("production") == nil {
+			bug.Errorf("the second release has given a slug of acme to globex, expected an error")
+		}
+	})
+}
+
+func TestFirstUseOfReadOnlyDatabase(t *testing.T) {
+	for hasLegacySlugs, lookupStatus := range map[bool]int{false: http.StatusNotFound, true: http.StatusOK} {
+		runWithFixture(t, 1, func(t *testing.T, f *fixture) {
+			if hasLegacySlugs {
+				requireNoError(t, f.claimLegacySlug("first"))
+			}
+			requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, true))
+			if err := f.services[0].FenceLegacySlugs(t.Context()); !errors.Is(err, ledger.ErrReadOnly) {
+				t.Errorf("FenceLegacySlugs: err=%v, expected ErrReadOnly", err)
+			}
+			f.expectStatus(lookupStatus, f.globex, "GET /v1/orgs/globex/slugs/first", "")
+			f.publishConfig(http.StatusServiceUnavailable, "production")
+			requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, false))
+			f.publishConfig(http.StatusCreated, "production")
+			if f.claimLegacySlug("production") == nil {
+				t.Errorf("hasLegacySlugs=%v: the second release has claimed the slug again", hasLegacySlugs)
+			}
+		})
+	}
+}
+
+func TestEmailsStayUniqueAcrossDropAndRebuildOfFoldedIndex(t *testing.T) {
+	type memberKey struct{ Org, ID string }
+	members := table.NewTable[memberKey, map[string]string]("members", table.InGroup(table.NewGroup[string]("org")))
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		db := f.instances[0].DB
+		f.expectStatus(http.StatusCreated, f.acme, "POST /v1/orgs/acme/members", `{"name":"A","email":"ada@example.com"}`)
+		requireNoError(t, members.DropIndex(t.Context(), db, "folded-email"))
+		f.expectStatus(http.StatusCreated, f.acme, "POST /v1/orgs/acme/members", `{"name":"A","email":"weiß@example.com"}`)
+		for _, expectedErr := range []error{table.ErrIndexDropped, nil} {
+			if err := service.BuildIndexes(t.Context(), db, table.BuildOptions{RebuildDropped: expectedErr == nil}); !errors.Is(err, expectedErr) {
+				t.Errorf("BuildIndexes: err=%v, expected %v", err, expectedErr)
+			}
+			f.expectStatus(http.StatusConflict, f.globex, "POST /v1/orgs/globex/members", `{"name":"B","email":"weiss@example.com"}`)
 		}
 	})
 }

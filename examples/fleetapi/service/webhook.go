@@ -2,6 +2,7 @@ package service
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -40,11 +41,19 @@ type webhookEvent struct {
 	position table.Position
 }
 
+// webhookProgress is what a try has achieved, and has not saved.
+type webhookProgress struct {
+	// firstCursor is that of the first batch, which has no changes.
+	firstCursor string
+	// postedPositions has the accepted events after the saved cursor.
+	postedPositions map[table.Position]bool
+}
+
 // DeliverEvents returns nil when ctx ends. After a failure, it starts again from the saved cursor, unless that can never succeed.
 func (w *Webhook) DeliverEvents(ctx context.Context) error {
-	postedPositions := map[table.Position]bool{}
+	progress := webhookProgress{postedPositions: map[table.Position]bool{}}
 	for delay := minWebhookDelay; ; delay = min(2*delay, maxWebhookDelay) {
-		err := w.followEvents(ctx, postedPositions, func() { delay = minWebhookDelay })
+		err := w.followEvents(ctx, &progress, func() { delay = minWebhookDelay })
 		if ctx.Err() != nil {
 			return nil
 		}
@@ -59,28 +68,30 @@ func (w *Webhook) DeliverEvents(ctx context.Context) error {
 	}
 }
 
-// followEvents skips postedPositions, the accepted events after the saved cursor, so that every try makes progress.
-func (w *Webhook) followEvents(ctx context.Context, postedPositions map[table.Position]bool, reportProgress func()) error {
+// followEvents continues from the saved cursor and from progress.
+func (w *Webhook) followEvents(ctx context.Context, progress *webhookProgress, reportProgress func()) error {
 	saved, err := webhookCursors.LoadRecord(ctx, w.DB, w.Name)
 	if err != nil && !errors.Is(err, ledger.ErrNotFound) {
 		return err
 	}
 	cursor := saved.Value
-	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, ledger.FeedOptions{Cursor: cursor, StartsNow: true, AcceptsRemovals: true}) {
+	options := ledger.FeedOptions{Cursor: cmp.Or(cursor, progress.firstCursor), StartsNow: true, AcceptsRemovals: true}
+	for batch, err := range auditLog.FollowChanges(ctx, w.DB, table.Query{}, options) {
 		if err != nil {
 			return err
 		}
+		progress.firstCursor = cmp.Or(progress.firstCursor, batch.Cursor)
 		for _, gap := range batch.Gaps {
 			w.Logger.WarnContext(ctx, "events may have been removed before their delivery", "name", w.Name, "until", gap.Timestamp.GetTime())
 		}
 		events := listEvents(batch.Changes)
-		unposted := slices.DeleteFunc(slices.Clone(events), func(event webhookEvent) bool { return postedPositions[event.position] })
+		unposted := slices.DeleteFunc(slices.Clone(events), func(event webhookEvent) bool { return progress.postedPositions[event.position] })
 		for chunk := range slices.Chunk(unposted, maxWebhookEventCount) {
 			if err := w.postEvents(ctx, chunk); err != nil {
 				return err
 			}
 			for _, event := range chunk {
-				postedPositions[event.position] = true
+				progress.postedPositions[event.position] = true
 			}
 			reportProgress()
 		}
@@ -92,7 +103,7 @@ func (w *Webhook) followEvents(ctx context.Context, postedPositions map[table.Po
 			reportProgress()
 		}
 		for _, event := range events {
-			delete(postedPositions, event.position)
+			delete(progress.postedPositions, event.position)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -62,6 +63,22 @@ func TestWebhookContinuesAfterErasureOfAnotherOrg(t *testing.T) {
 		f.publishConfig(http.StatusCreated, "first")
 		requireNoError(t, orgGroup.EraseParent(t.Context(), f.instances[0].DB, "globex"))
 		defer f.startWebhook(0, r)()
+		r.requireSlugs(t, "first")
+	})
+}
+
+func TestNewWebhookKeepsItsStartIfFirstCursorIsNotSaved(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		r := newReceiver()
+		f.services = f.services[1:]
+		requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[1].DB, true))
+		defer f.startWebhook(0, r)()
+		r.requireSlugs(t)
+		f.instances[0].DisconnectStore()
+		requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[1].DB, false))
+		f.publishConfig(http.StatusCreated, "first")
+		time.Sleep(2 * time.Minute)
+		f.instances[0].ReconnectStore()
 		r.requireSlugs(t, "first")
 	})
 }
