@@ -28,6 +28,8 @@ type checkedFunctions struct {
 type sampleResult struct {
 	keys    []string
 	entries map[string][]indexEntry
+	// isConclusive means that the sample is empty, or that one of its records could be compared.
+	isConclusive bool
 }
 
 type functionID struct {
@@ -36,7 +38,7 @@ type functionID struct {
 }
 
 // checkIndexFunction precedes the insert of a unique entry, which conflicts only with the entries of an equal function.
-// It fails if the function contradicts a sample of the stored records. After one success, an instance reads no further sample.
+// It fails if the function contradicts a sample of the stored records. After one conclusive success, an instance reads no further sample.
 func (s *runState) checkIndexFunction(added indexEntry) error {
 	index := added.index
 	functions := engine.GetExtensionState[checkedFunctions](s.Engine)
@@ -48,10 +50,10 @@ func (s *runState) checkIndexFunction(added indexEntry) error {
 	sample, err := functions.samples.ShareCall(s.Context, id, func() (sampleResult, error) {
 		session := newCurrentSession(s.Engine)
 		keys, entries, err := selectSample(s.Context, session, added)
-		if err == nil {
-			keys, err = index.selectChangedRecords(s.Context, session.GetEntries, keys, entries)
+		if err != nil {
+			return sampleResult{}, err
 		}
-		return sampleResult{keys, entries}, err
+		return index.compareRecords(s.Context, session.GetEntries, keys, entries)
 	})
 	if errors.Is(err, ledger.ErrCorrupt) {
 		return nil // The write itself may need no damaged node. The next one tries again.
@@ -59,24 +61,27 @@ func (s *runState) checkIndexFunction(added indexEntry) error {
 	if err != nil {
 		return err
 	}
-	keys, err := index.selectChangedRecords(s.Context, s.Transaction.GetStoredEntries, sample.keys, sample.entries)
+	confirmed, err := index.compareRecords(s.Context, s.Transaction.GetStoredEntries, sample.keys, sample.entries)
 	if err != nil {
 		return err
 	}
-	if len(keys) > 0 {
-		return index.newChangedFunctionError(keys[0])
+	if len(confirmed.keys) > 0 {
+		return index.newChangedFunctionError(confirmed.keys[0])
 	}
-	checked.Store(id, true)
+	if sample.isConclusive && confirmed.isConclusive {
+		checked.Store(id, true)
+	}
 	return nil
 }
 
-// selectChangedRecords returns those of keys whose record has other stored values in x than its function returns.
+// compareRecords selects those of keys whose record has other stored values in x than its function returns.
 // The stored values are those of its manifest, and of its sampledEntries that still exist.
-func (x *boundIndex) selectChangedRecords(
+func (x *boundIndex) compareRecords(
 	ctx context.Context, getEntries func(context.Context, ...string) ([]tree.Entry, error), keys []string, sampledEntries map[string][]indexEntry,
-) (changed []string, err error) {
+) (sampleResult, error) {
+	result := sampleResult{entries: sampledEntries, isConclusive: len(keys) == 0}
 	if len(keys) == 0 {
-		return nil, nil
+		return result, nil
 	}
 	var readKeys []string
 	for _, key := range keys {
@@ -85,14 +90,16 @@ func (x *boundIndex) selectChangedRecords(
 	versions, err := getEntries(ctx, readKeys...)
 	if errors.Is(err, ledger.ErrCorrupt) { // A damaged record says nothing about the function, and must not stop the writes of others.
 		for index := 0; index < len(keys) && len(keys) > 1; index++ {
-			if changed, err := x.selectChangedRecords(ctx, getEntries, keys[index:index+1], sampledEntries); err != nil || len(changed) > 0 {
-				return changed, err
+			single, err := x.compareRecords(ctx, getEntries, keys[index:index+1], sampledEntries)
+			if err != nil || len(single.keys) > 0 {
+				return single, err
 			}
+			result.isConclusive = result.isConclusive || single.isConclusive
 		}
-		return nil, nil
+		return result, nil
 	}
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	getVersion := func(key string) tree.Entry { return versions[slices.Index(readKeys, key)] }
 	for _, key := range keys {
@@ -101,14 +108,15 @@ func (x *boundIndex) selectChangedRecords(
 		if err != nil || record.IsTombstone() || record.setManifest(getVersion(key+manifestSuffix)) != nil {
 			continue // It says nothing about the function.
 		}
+		result.isConclusive = true
 		hasOtherEntry := slices.ContainsFunc(sampledEntries[key], func(entry indexEntry) bool {
 			return entry.isStoredAs(getVersion(entry.key)) && !slices.Contains(computed, entry)
 		})
 		if hasOtherEntry || x.checkManifest(record, selectValues(x, computed)) != nil {
-			changed = append(changed, key)
+			result.keys = append(result.keys, key)
 		}
 	}
-	return changed, nil
+	return result, nil
 }
 
 // selectSample returns the keys of the records at both ends of the index of added, with those entries, and of the

@@ -34,3 +34,27 @@ func TestDamagedValueStopsNoOtherUniqueInsert(t *testing.T) {
 		c.openInstance().commitTransaction(insertDocument("b"))
 	})
 }
+
+func TestDamagedSampleApprovesNoIndexFunction(t *testing.T) {
+	declareDocuments := func(convert func(string) string) *table.Table[string, string] {
+		documents := table.NewTable[string, string]("documents")
+		table.NewUniqueIndex(documents, "initial", func(_, text string) string { return convert(text[:1]) })
+		return documents
+	}
+	original, changed := declareDocuments(strings.ToLower), declareDocuments(strings.ToUpper)
+	insertDocument := func(documents *table.Table[string, string], text string) closure {
+		return func(tx *ledger.Tx) error {
+			documents.InsertRecord(tx, text[:1], text)
+			return nil
+		}
+	}
+	runScenario(t, nil, func(c *cluster) {
+		c.operator.commitTransaction(insertDocument(original, strings.Repeat("a", 8<<10)))
+		c.truncateLargeValues()
+		upgraded := c.openInstance()
+		upgraded.commitTransaction(insertDocument(changed, "1")) // Both functions return the same for a digit.
+		c.openInstance().commitTransaction(insertDocument(original, "b"))
+		_, err := upgraded.DB.RunTransaction(c.t.Context(), insertDocument(changed, "B"))
+		requireErrorIs(c.t, err, table.ErrSchemaMismatch)
+	})
+}
