@@ -34,10 +34,14 @@ type watcher struct {
 	rewinds              bool
 	cursorPath           string
 	startsFirst, endsNow bool
+	// syncDirectory makes the entries of the directory at path durable.
+	syncDirectory func(path string) error
+	// isOutputEntryDurable means that syncOutputDirectory has succeeded.
+	isOutputEntryDurable bool
 }
 
 func newWatchCommand() *cobra.Command {
-	w := &watcher{}
+	w := &watcher{syncDirectory: syncDirectory}
 	w.command = newDataCommand(&cobra.Command{
 		Use:   "watch [--prefix PREFIX | --table NAME [PREFIX...]]",
 		Short: "Stream committed changes as JSON Lines",
@@ -221,6 +225,7 @@ func writeBatches[Change any](w *watcher, batches iter.Seq2[ledger.FeedBatch[Cha
 type syncableFile interface {
 	Stat() (fs.FileInfo, error)
 	Sync() error
+	Fd() uintptr
 }
 
 // saveCursor makes the output durable, if that is a regular file, and then the cursor.
@@ -228,7 +233,7 @@ func (w *watcher) saveCursor(cursor string) error {
 	if output, isFile := w.command.OutOrStdout().(syncableFile); isFile {
 		info, err := output.Stat()
 		if err == nil && info.Mode().IsRegular() {
-			err = output.Sync()
+			err = cmp.Or(output.Sync(), w.syncOutputDirectory(output, info))
 		}
 		if err != nil {
 			return err
@@ -237,12 +242,32 @@ func (w *watcher) saveCursor(cursor string) error {
 	if err := renameio.WriteFile(w.cursorPath, []byte(cursor+"\n"), 0o600); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(w.cursorPath))
+	return w.syncDirectory(filepath.Dir(w.cursorPath)) // Without its first cursor file, a restart would skip to the present.
+}
+
+// syncOutputDirectory makes the name of output durable, which the shell may just have created. It does nothing if /proc
+// has no path of output that this process can follow, or if the directory is not readable.
+func (w *watcher) syncOutputDirectory(output syncableFile, info fs.FileInfo) error {
+	if w.isOutputEntryDurable {
+		return nil
+	}
+	path, _ := os.Readlink(fmt.Sprintf("/proc/self/fd/%d", output.Fd())) // After an error, Stat fails too.
+	if named, err := os.Stat(path); err == nil && os.SameFile(info, named) {
+		if err := w.syncDirectory(filepath.Dir(path)); err != nil && !errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	w.isOutputEntryDurable = true
+	return nil
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
 	if err != nil {
 		return err
 	}
 	defer directory.Close()
-	return directory.Sync() // Without its first cursor file, a restart would skip to the present.
+	return directory.Sync()
 }
 
 // explainEnd returns nil for the interrupt of a feed that has no other end.
