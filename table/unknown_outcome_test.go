@@ -3,6 +3,7 @@ package table_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
@@ -42,4 +43,41 @@ func TestUnknownOutcomeOfRegistrationIsRetryable(t *testing.T) {
 		})
 		requireError(t, err, ledger.ErrRetryable)
 	})
+}
+
+// The deadline passes at each point of the call.
+func TestInterruptedSchemaChangeIsNotCalledUnapplied(t *testing.T) {
+	s := newSchema("tag")
+	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
+		"DropTable": s.agents.DropTable,
+		"DropIndex": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
+		"BuildIndex": func(ctx context.Context, db *ledger.DB) error {
+			return newSchema("tag", "placement").byPlacement.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			retryableCount := 0
+			for timeout := roundTrip / 2; timeout < 12*roundTrip; timeout += roundTrip {
+				runDeployment(t, 1, func(t *testing.T, d deployment) {
+					db := d.openDatabase()
+					s.putTaggedAgent(t, db)
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					defer cancel()
+					err := changeSchema(ctx, db)
+					indexes := requireResult(s.agents.ListIndexes(t.Context(), db))(t)
+					isChanged := len(indexes) != 1 || indexes[0].State != table.IndexReady || s.putAgent(t, db, firstKey, agent{}) != nil
+					if isChanged && errors.Is(err, ledger.ErrRetryable) {
+						retryableCount++
+						if strings.Contains(err.Error(), "not applied") || !errors.Is(err, context.DeadlineExceeded) {
+							t.Errorf("timeout=%v: err=%v, expected a DeadlineExceeded that admits the change", timeout, err)
+						}
+					}
+					requireSuccess(t, changeSchema(t.Context(), db))
+				})
+			}
+			if retryableCount == 0 {
+				t.Error("retryableCount=0, expected a timeout between two steps")
+			}
+		})
+	}
 }

@@ -197,7 +197,10 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 		if errors.Is(err, context.Canceled) && tasks.IsDraining() {
 			return failure.ErrClosed
 		}
-		return markRetryable(ctx, err)
+		if err = markRetryable(ctx, err); isStepwiseChange(name) && errors.Is(err, failure.ErrRetryable) {
+			return interruptedChangeError{err}
+		}
+		return err
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
@@ -89,4 +90,18 @@ func HideUnknownOutcome(err error) error {
 		return fmt.Errorf("%w: %w", failure.ErrRetryable, unknown.Err)
 	}
 	return err
+}
+
+// isStepwiseChange reports whether the operation called name commits in steps, which a later failure does not undo.
+func isStepwiseChange(name string) bool {
+	return isErasure(name) || name == "build_index"
+}
+
+// interruptedChangeError is the ErrRetryable of such an operation. Only its last step was not applied.
+type interruptedChangeError struct{ error }
+
+func (e interruptedChangeError) Unwrap() error { return e.error }
+
+func (e interruptedChangeError) Error() string {
+	return strings.ReplaceAll(e.error.Error(), failure.ErrRetryable.Error(), "possibly applied in part, safe to retry")
 }
