@@ -206,8 +206,8 @@ func (t *storedTable) describeIndexes() (indexes []IndexInfo) {
 func (t *Table[K, V]) ListIndexes(ctx context.Context, db *ledger.DB) (indexes []IndexInfo, err error) {
 	e := engine.UnwrapHandle(db)
 	err = e.RunOperation(ctx, "list_indexes", func(ctx context.Context) error {
-		c, err := loadTableCatalog(ctx, e, t.declaration)
-		if err != nil {
+		c, err := loadCatalogForRead(ctx, e, t.declaration)
+		if err != nil || c.isTableDropped(t.declaration.name) {
 			return err
 		}
 		indexes = c.Tables[t.declaration.name].describeIndexes()

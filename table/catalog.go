@@ -21,6 +21,8 @@ import (
 const (
 	catalogKey    = keyrange.TableNamespace + catalogTag
 	catalogFormat = 2
+	// maxDroppedTableCount bounds catalog.DroppedTables.
+	maxDroppedTableCount = 256
 )
 
 // IndexState is the phase of a stored index.
@@ -48,6 +50,8 @@ type catalog struct {
 	// ReclaimedIndexIDs has dropped indexes that have no entries. No object has a key of those in ErasedIndexIDs.
 	ReclaimedIndexIDs []uint64 `json:"reclaimed_index_ids,omitempty"`
 	ErasedIndexIDs    []uint64 `json:"erased_index_ids,omitempty"`
+	// DroppedTables names the last dropped tables, which reads do not register. An earlier release that changes the catalog clears it.
+	DroppedTables []string `json:"dropped_tables,omitempty"`
 
 	// timestamp is that of the commit of this version. Writes that use the version
 	// commit above it, so that a snapshot, and an export of it, has their schema.
@@ -115,6 +119,17 @@ func (c *catalog) addTable(d *tableDeclaration) {
 		c.addIndex(table, index, IndexReady)
 	}
 	c.Tables[d.name] = table
+}
+
+func (c *catalog) deleteTable(name string) {
+	delete(c.Tables, name)
+	names := append(slices.DeleteFunc(c.DroppedTables, func(dropped string) bool { return dropped == name }), name)
+	c.DroppedTables = names[max(len(names)-maxDroppedTableCount, 0):]
+}
+
+// isTableDropped reports whether DropTable has removed the table called name, and no write has created it anew.
+func (c *catalog) isTableDropped(name string) bool {
+	return c.Tables[name] == nil && slices.Contains(c.DroppedTables, name)
 }
 
 func (c *catalog) addIndex(table *storedTable, d *indexDeclaration, state IndexState) {
@@ -277,6 +292,15 @@ func registerTable(ctx context.Context, e *engine.Engine, d *tableDeclaration) (
 func loadTableCatalog(ctx context.Context, e *engine.Engine, d *tableDeclaration) (*catalog, error) {
 	c, err := loadCatalog(ctx, e)
 	if err == nil && c.Tables[d.name] == nil {
+		return registerTable(ctx, e, d)
+	}
+	return c, err
+}
+
+// loadCatalogForRead is loadTableCatalog, except that it does not register a dropped table.
+func loadCatalogForRead(ctx context.Context, e *engine.Engine, d *tableDeclaration) (*catalog, error) {
+	c, err := loadCatalog(ctx, e)
+	if err == nil && c.Tables[d.name] == nil && !c.isTableDropped(d.name) {
 		return registerTable(ctx, e, d)
 	}
 	return c, err

@@ -101,7 +101,7 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string)
 	}
 	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
 		err := checkCatalog(current)
-		delete(current.Tables, name)
+		current.deleteTable(name)
 		return true, err
 	})
 	return err

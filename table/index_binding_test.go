@@ -110,11 +110,11 @@ func TestReadOnlyDatabaseReadsIndexOfUnusedTable(t *testing.T) {
 		if page := requireResult(s.byName.ListPage(ctx, db, table.Query{}, ""))(t); len(page.Records) > 0 {
 			t.Fatalf("page=%v, expected no record", page)
 		}
-		requireError(t, s.byName.WaitForChange(ctx, db, table.Query{}), ledger.ErrReadOnly)
 
 		ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
 		defer cancel()
-		result := make(chan error, 1)
+		result := make(chan error, 2)
+		go func() { result <- s.byName.WaitForChange(ctx, db, table.Query{}) }()
 		go func() {
 			result <- db.WaitUntil(ctx, func(tx *ledger.ReadTx) (bool, error) {
 				records, err := s.byName.GetRange(tx, table.Query{})
@@ -122,7 +122,10 @@ func TestReadOnlyDatabaseReadsIndexOfUnusedTable(t *testing.T) {
 			})
 		}()
 		time.Sleep(time.Minute)
-		requireSuccess(t, errors.Join(admin.SetReadOnly(ctx, writer, false), s.putAgent(t, writer, firstKey, agent{Name: "ada"}), <-result))
+		if len(result) > 0 {
+			t.Fatalf("err=%v, expected both waits to last until the write", <-result)
+		}
+		requireSuccess(t, errors.Join(admin.SetReadOnly(ctx, writer, false), s.putAgent(t, writer, firstKey, agent{Name: "ada"}), <-result, <-result))
 	})
 }
 

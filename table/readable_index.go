@@ -35,17 +35,29 @@ func bindReadableIndex(ctx context.Context, e *engine.Engine, d *indexDeclaratio
 	if err := c.checkIndexHistory(ctx, e, d, asOf); err != nil {
 		return nil, err
 	}
-	registered, err := registerTable(ctx, e, d.table)
-	if errors.Is(err, ledger.ErrReadOnly) {
-		return c.bindStoredIndex(d, &storedIndex{Definition: d.getDefinition(), State: IndexReady, Versioning: versioningOn})
+	if !c.isTableDropped(d.table.name) {
+		registered, err := registerTable(ctx, e, d.table)
+		if err == nil {
+			return bindIndex(registered)
+		}
+		if !errors.Is(err, ledger.ErrReadOnly) {
+			return nil, err
+		}
 	}
-	if err != nil {
-		return nil, err
+	if asOf != nil && asOf.Timestamp >= c.timestamp {
+		// This read moves a later registration, and thus every write of the table, above asOf.
+		current, err := readCatalog(ctx, e.GetReader().NewSnapshotSession(read.NewSnapshot(asOf.Timestamp), nil))
+		if err != nil {
+			return nil, err
+		}
+		if current.Tables[d.table.name] != nil {
+			return bindReadableIndex(ctx, e, d, asOf)
+		}
 	}
-	return bindIndex(registered)
+	return c.bindStoredIndex(d, &storedIndex{Definition: d.getDefinition(), State: IndexReady, Versioning: versioningOn})
 }
 
-// isUnregistered reports whether x belongs to a table that a read-only database lacks. No entry has its ID, and no fence tells of its registration.
+// isUnregistered reports whether x belongs to a dropped table, or to one that a read-only database lacks. No entry has its ID, and no fence tells of its registration.
 func (x *boundIndex) isUnregistered() bool { return x.stored.ID == 0 }
 
 func (c *catalog) bindCompleteIndex(d *indexDeclaration, asOf *read.Snapshot) (*boundIndex, error) {
@@ -78,7 +90,7 @@ func (c *catalog) checkIndexHistory(ctx context.Context, e *engine.Engine, d *in
 }
 
 // dependOnCatalog adds the catalog to the reads of a run that cannot read the entries of d, so that a wait ends when that changes.
-func (s *runState) dependOnCatalog(d *indexDeclaration) error {
+func (s *runState) dependOnCatalog(d *indexDeclaration, isUnregistered bool) error {
 	if s.Options.AsOf != nil {
 		return nil
 	}
@@ -86,7 +98,7 @@ func (s *runState) dependOnCatalog(d *indexDeclaration) error {
 	if err != nil {
 		return err
 	}
-	if _, err := cacheCatalog(s.Engine, c).bindCompleteIndex(d, nil); err == nil {
+	if _, err := cacheCatalog(s.Engine, c).bindCompleteIndex(d, nil); err == nil || isUnregistered && c.Tables[d.table.name] != nil {
 		return engine.ErrRerun
 	}
 	return nil

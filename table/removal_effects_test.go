@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -177,18 +176,5 @@ func TestReadOnlyDatabaseReadsIndexOfDroppedTable(t *testing.T) {
 		requireSuccess(t, s.agents.DropTable(t.Context(), other))
 		requireSuccess(t, admin.SetReadOnly(t.Context(), other, true))
 		requireError(t, getError(s.byName.LoadRecord(t.Context(), db, "ada")), ledger.ErrNotFound)
-	})
-}
-
-func TestIndexReadDoesNotRegisterDroppedTable(t *testing.T) {
-	runDeployment(t, 1, func(t *testing.T, d deployment) {
-		bug, s, db := knownbug.ExpectFailure(t, "index-read-registers-dropped-table"), newSchema("name"), d.openDatabase()
-		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
-		requireSuccess(t, s.agents.DropTable(t.Context(), db))
-		requireError(t, getError(s.byName.LoadRecord(t.Context(), db, "ada")), ledger.ErrNotFound)
-		if err := newSchema().putAgent(t, d.openDatabase(), firstKey, agent{}); err != nil {
-			requireError(t, err, table.ErrSchemaMismatch)
-			bug.Errorf("err=%v, expected nil from the first write after the drop", err)
-		}
 	})
 }

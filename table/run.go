@@ -157,9 +157,15 @@ func (s *runState) explainRefusal(refusal error) error {
 // bindIndex returns d if the run can read it, and declares its fence.
 func (s *runState) bindIndex(d *indexDeclaration) (*boundIndex, error) {
 	index, err := bindReadableIndex(s.Context, s.Engine, d, s.Options.AsOf)
+	if err == nil && index.isUnregistered() && slices.ContainsFunc(s.changes, func(change *recordChange) bool { return change.table.name == d.table.name }) {
+		// The entries of the run's own writes need the ID of the index.
+		if _, err = registerTable(s.Context, s.Engine, d.table); err == nil {
+			index, err = bindReadableIndex(s.Context, s.Engine, d, nil)
+		}
+	}
 	isRefused := errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch)
 	if isRefused && s.Transaction == nil || err == nil && index.isUnregistered() {
-		if err := s.dependOnCatalog(d); err != nil {
+		if err := s.dependOnCatalog(d, !isRefused); err != nil {
 			return nil, s.recordFailure(err)
 		}
 	}

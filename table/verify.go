@@ -85,7 +85,7 @@ type verification struct {
 
 func (v *verification) verifyTable(ctx context.Context) error {
 	indexes, err := v.selectIndexes(ctx)
-	if err != nil {
+	if err != nil || v.snapshot == nil {
 		return err
 	}
 	withManifests := v.table.layout
@@ -120,10 +120,11 @@ func (v *verification) verifyTable(ctx context.Context) error {
 	return err
 }
 
-// selectIndexes opens the snapshot, and returns the indexes that are ready both before and after that.
+// selectIndexes opens the snapshot, and returns the indexes that are ready both before and after that. A dropped table gets no snapshot.
 func (v *verification) selectIndexes(ctx context.Context) (indexes []*boundIndex, err error) {
-	before, err := loadTableCatalog(ctx, v.engine, v.table)
-	if err != nil {
+	before, err := loadCatalogForRead(ctx, v.engine, v.table)
+	if err != nil || before.isTableDropped(v.table.name) {
+		v.snapshot = nil
 		return nil, err
 	}
 	table, err := before.bindTable(v.table)

@@ -92,12 +92,21 @@ func (e *Engine) WaitForChange(ctx context.Context, wait *read.Wait, keys keyran
 	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error {
 		if wait.IsOpen() {
 			wait.ReplaceFences(fences)
-		} else if err := e.newWaits.RunWaitStep(ctx, func(ctx context.Context) (err error) {
-			*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
-			return err
-		}); err != nil {
+		} else if err := e.openWait(ctx, wait, keys, isAwaited, fences); err != nil {
 			return err
 		}
 		return wait.WaitForChange(ctx, e.wokenWaits)
+	})
+}
+
+// OpenWait makes only the first read of WaitForChange, which then continues wait.
+func (e *Engine) OpenWait(ctx context.Context, wait *read.Wait, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) error {
+	return e.traceUnboundedOperation(ctx, "wait", func(ctx context.Context) error { return e.openWait(ctx, wait, keys, isAwaited, fences) })
+}
+
+func (e *Engine) openWait(ctx context.Context, wait *read.Wait, keys keyrange.Range, isAwaited func(key string) bool, fences []head.Fence) error {
+	return e.newWaits.RunWaitStep(ctx, func(ctx context.Context) (err error) {
+		*wait, err = e.GetReader().OpenWait(ctx, keys, isAwaited, fences)
+		return err
 	})
 }

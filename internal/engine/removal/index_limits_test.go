@@ -2,7 +2,6 @@ package removal_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -13,7 +12,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -43,7 +41,7 @@ func TestDroppedIndexLeavesNoKey(t *testing.T) {
 
 func TestWaitForUnversionedIndexOutlastsReadOnlyState(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug, result := knownbug.ExpectFailure(t, "read-only-refuses-index-wait"), make(chan error, 1)
+		result := make(chan error, 1)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
 		d.putMember(stalledMember, member{Profile: "earlier"})
@@ -53,9 +51,7 @@ func TestWaitForUnversionedIndexOutlastsReadOnlyState(t *testing.T) {
 		d.requireError(admin.SetReadOnly(ctx, d.db, false), nil)
 		hasEndedEarly := len(result) > 0
 		d.putMember(stalledMember, member{Profile: "later"})
-		if err := <-result; errors.Is(err, ledger.ErrReadOnly) {
-			bug.Errorf("err=%v, expected a wait until the write", err)
-		} else if err != nil || hasEndedEarly {
+		if err := <-result; err != nil || hasEndedEarly {
 			t.Errorf("err=%v hasEndedEarly=%v, expected a wait until the write", err, hasEndedEarly)
 		}
 	})
