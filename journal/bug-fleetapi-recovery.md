@@ -11,3 +11,6 @@
 **Rejected.** Rebuilding at each start. A restart during a rollback would fail the earlier release's writes.
 
 **Cost.** None.
+
+**A lead: the import of members that were exported without `folded-email`.** With an export of fa7faaa and the real binaries, `ledger table import-parent` did not bypass the index. It got `ErrSchemaMismatch` and wrote nothing.
+It succeeds while the index is dropped. `rebuild-indexes` then names the addresses that differ only in letter case, as the first build does for those of earlier releases. Before that command, only a Go program could import such a file and keep the index.

@@ -11,7 +11,8 @@
 **Rejected.** Changing the steps inside another operation too: the registration of a table, the build of an empty table's index, and versioning. The application's own writes
 have not been sent then, and the token would resolve to a commit that it would take for its own.
 
-**What remains.** A drop or build that times out between two steps returns `ErrRetryable`, although its earlier steps stay applied. Repeating the call is right in both cases.
+**A second fix.** A drop, build or erasure that timed out between two steps was still called "not applied", although its earlier steps stay applied. Its message now says "possibly applied in part, safe to retry".
+It remains an `ErrRetryable`: a repetition is right, and `ErrUnknownOutcome` would promise a token and all or nothing. `TestInterruptedSchemaChangeIsNotCalledUnapplied` failed before.
 
 **Tests.** `TestSchemaChangeReportsUnknownOutcome` fails without the fix. `TestUnknownOutcomeOfRegistrationIsRetryable` guards the exception.
 

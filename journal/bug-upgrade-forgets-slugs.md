@@ -14,6 +14,8 @@ that older instances answered 404 for them, and that a database without the old 
 
 **Rejected.** Writing both tables. The old one is outside the group, so deleting or erasing an org would leave its slugs.
 
+A rollback can [drop that index](bug-rollback-duplicates-slug.md).
+
 **Test.** `TestSlugsOfSecondReleaseKeepTheirOwner` failed without the fix.
 
 **Cost.** The first start builds an index of the old slugs, and each claim in such a database has one read. Instances of the second release cannot publish from then on.
