@@ -29,7 +29,11 @@ func mayHaveUnknownFields(valueType reflect.Type) bool {
 
 func isJSONContainer(data string) bool { return data != "" && (data[0] == '{' || data[0] == '[') }
 
-var errAmbiguousElement = errors.New("an array element has fields that this program does not know, and the write changes that element or one that looks the same")
+var (
+	errAmbiguousElement    = errors.New("an array element has fields that this program does not know, and the write changes that element or one that looks the same")
+	errUnidentifiedElement = errors.New("an array element has fields that this program does not know, and its type may reorder the elements")
+	errSkippedElement      = errors.New("an array has an element that this program does not see")
+)
 
 // restoreUnknownFields returns next with those members of the JSON value stored that values drops in decoding.
 func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, error) {
@@ -45,6 +49,7 @@ func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, 
 	m := fieldMerge{
 		getKnownPart:  func(record []byte) []byte { return getKnownPart(values, record) },
 		hasEqualValue: func(first, second []byte) bool { return hasEqualValue(values, first, second) },
+		selectValue:   func(record json.RawMessage) json.RawMessage { return record },
 	}
 	expected := getKnownPart(values, next)
 	for _, m.omitsReadMembers = range []bool{false, true} {
@@ -111,19 +116,35 @@ type fieldMerge struct {
 	hasEqualValue func(first, second []byte) bool
 	// prefix and suffix enclose the value in a record which has nothing else.
 	prefix, suffix string
+	// selectValue returns the value at the path of such a record, or nil.
+	selectValue func(record json.RawMessage) json.RawMessage
 	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
 	omitsReadMembers bool
 }
 
-// enterContainer returns the merge of the value between opening and closing.
-func (m fieldMerge) enterContainer(opening, closing string) fieldMerge {
+// enterContainer returns the merge of the value between opening and closing, which selectChild finds in its container.
+func (m fieldMerge) enterContainer(opening, closing string, selectChild func(json.RawMessage) json.RawMessage) fieldMerge {
+	selectContainer := m.selectValue
 	m.prefix, m.suffix = m.prefix+opening, closing+m.suffix
+	m.selectValue = func(record json.RawMessage) json.RawMessage { return selectChild(selectContainer(record)) }
 	return m
 }
 
 func (m fieldMerge) enterMember(name string) fieldMerge {
 	quoted, _ := json.Marshal(name) // Every string has an encoding.
-	return m.enterContainer("{"+string(quoted)+":", "}")
+	return m.enterContainer("{"+string(quoted)+":", "}", func(container json.RawMessage) json.RawMessage {
+		objects, _ := parseContainers[jsonObject]('{', container)
+		return objects[0][name]
+	})
+}
+
+func (m fieldMerge) enterElement() fieldMerge {
+	return m.enterContainer("[", "]", func(container json.RawMessage) json.RawMessage {
+		if arrays, _ := parseContainers[[]json.RawMessage]('[', container); len(arrays[0]) > 0 {
+			return arrays[0][0]
+		}
+		return nil
+	})
 }
 
 // makeRecord returns a record which has nothing but value at the path.
@@ -175,10 +196,12 @@ func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMe
 			return nil, errAmbiguousElement // The program sees an array of zero values, and omits it.
 		}
 		var tail []json.RawMessage
-		if knownCount := len(arrays[1]); len(arrays[0]) > knownCount && len(arrays[2]) == knownCount {
+		knownCount, knownParts := len(arrays[1]), m.listKnownParts(arrays[0], arrays[1])
+		if len(arrays[0]) > knownCount && len(arrays[2]) == knownCount && slices.EqualFunc(knownParts[:knownCount], arrays[1], isEqualJSON) {
 			tail = arrays[0][knownCount:] // The program's array type is shorter.
+			knownParts = knownParts[:knownCount]
 		}
-		if isChanged, err := m.mergeArrays(arrays[0], arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
+		if isChanged, err := m.mergeArrays(arrays[0], knownParts, arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
 			return next, err
 		}
 		return marshalJSON(append(arrays[2], tail...))
@@ -259,21 +282,76 @@ func (m fieldMerge) mergeOmittedMember(next jsonObject, name string, stored, kno
 	return nil, nil
 }
 
-// mergeArrays identifies an element by its known part, since its index can change.
-func (m fieldMerge) mergeArrays(stored, known, next []json.RawMessage) (isChanged bool, err error) {
-	oldIndexes, newIndexes := groupIndexes(known), groupIndexes(next)
+func isEqualJSON(first, second json.RawMessage) bool { return bytes.Equal(first, second) }
+
+// listKnownParts returns what the program sees of each element of stored, or nil if that cannot be told.
+// The index in known is no evidence by itself, because the program's type may reorder, join or skip elements.
+func (m fieldMerge) listKnownParts(stored, known []json.RawMessage) []json.RawMessage {
+	parts, count := make([]json.RawMessage, len(stored)), min(len(stored), len(known))
+	if slices.EqualFunc(stored[:count], known[:count], hasKnownPart) {
+		copy(parts, known)
+	}
+	indexes, element := groupIndexes(known), m.enterElement()
+	for index := range stored {
+		switch {
+		case parts[index] != nil:
+		case indexes[string(stored[index])] != nil:
+			parts[index] = stored[index]
+		default:
+			parts[index] = element.selectValue(m.getKnownPart(element.makeRecord(stored[index])))
+		}
+	}
+	return parts
+}
+
+// hasKnownPart reports whether stored, which may be nil, has each value in known other than a zero value.
+func hasKnownPart(stored, known json.RawMessage) bool {
+	if bytes.Equal(stored, known) {
+		return true
+	}
+	if objects, areObjects := parseContainers[jsonObject]('{', stored, known); areObjects {
+		matchLetterCase(objects[0], objects[1], nil)
+		for name, member := range objects[1] {
+			if !hasKnownPart(objects[0][name], member) {
+				return false
+			}
+		}
+		return true
+	}
+	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, known); areArrays {
+		elements := slices.Concat(arrays[0], make([]json.RawMessage, len(arrays[1])))
+		return slices.EqualFunc(elements[:len(arrays[1])], arrays[1], hasKnownPart)
+	}
+	return stored == nil && slices.Contains([]string{`""`, "0", "false", "null"}, string(known))
+}
+
+// mergeArrays identifies an element by its entry in knownParts, since its index can change.
+// An element without that entry must have nothing to keep beside the element of known at its index.
+func (m fieldMerge) mergeArrays(stored, knownParts, known, next []json.RawMessage) (isChanged bool, err error) {
+	oldIndexes, newIndexes := groupIndexes(knownParts), groupIndexes(next)
 	hasNewElement := false
 	for element, indexes := range newIndexes {
 		hasNewElement = hasNewElement || len(indexes) > len(oldIndexes[element])
 	}
-	for index, element := range known[:min(len(known), len(stored))] {
-		merged, err := m.enterContainer("[", "]").mergeValues(stored[index], element, element)
+	for index, element := range knownParts {
+		switch {
+		case element != nil:
+		case len(known) == 0 && hasKnownPart(nil, stored[index]):
+			continue // The program omits an array of zero values.
+		case len(stored) > len(known):
+			return false, errSkippedElement
+		default:
+			element = known[index]
+		}
+		merged, err := m.enterElement().mergeValues(stored[index], element, element)
 		if err != nil {
 			return false, err
 		}
 		switch before, after := oldIndexes[string(element)], newIndexes[string(element)]; {
 		case bytes.Equal(merged, element):
-		case len(after) >= len(before):
+		case knownParts[index] == nil && len(next) > 0:
+			return false, errUnidentifiedElement
+		case knownParts[index] != nil && len(after) >= len(before):
 			rank, _ := slices.BinarySearch(before, index)
 			next[after[rank]], isChanged = merged, true
 		case len(after) > 0 || hasNewElement && isJSONContainer(string(stored[index])):
