@@ -45,7 +45,7 @@ func TestUnknownOutcomeOfRegistrationIsRetryable(t *testing.T) {
 	})
 }
 
-// The deadline passes at each point of the call.
+// The timeout grows until the call finishes.
 func TestInterruptedSchemaChangeIsNotCalledUnapplied(t *testing.T) {
 	s := newSchema("tag")
 	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
@@ -57,13 +57,14 @@ func TestInterruptedSchemaChangeIsNotCalledUnapplied(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			retryableCount := 0
-			for timeout := roundTrip / 2; timeout < 12*roundTrip; timeout += roundTrip {
+			for timeout, isFinished := roundTrip/2, false; !isFinished && !t.Failed(); timeout += max(roundTrip, timeout/8) {
 				runDeployment(t, 1, func(t *testing.T, d deployment) {
 					db := d.openDatabase()
 					s.putTaggedAgent(t, db)
 					ctx, cancel := context.WithTimeout(t.Context(), timeout)
 					defer cancel()
 					err := changeSchema(ctx, db)
+					isFinished = ctx.Err() == nil
 					indexes := requireResult(s.agents.ListIndexes(t.Context(), db))(t)
 					isChanged := len(indexes) != 1 || indexes[0].State != table.IndexReady || s.putAgent(t, db, firstKey, agent{}) != nil
 					if isChanged && errors.Is(err, ledger.ErrRetryable) {
