@@ -54,7 +54,7 @@ func TestDamagedSampleApprovesNoIndexFunction(t *testing.T) {
 		upgraded := c.openInstance()
 		upgraded.commitTransaction(insertDocument(changed, "1")) // Both functions return the same for a digit.
 		c.openInstance().commitTransaction(insertDocument(original, "b"))
-		_, err := upgraded.DB.RunTransaction(c.t.Context(), insertDocument(changed, "B"))
+		_, err := upgraded.RunTransaction(c.t.Context(), insertDocument(changed, "B"))
 		requireErrorIs(c.t, err, table.ErrSchemaMismatch)
 	})
 }
