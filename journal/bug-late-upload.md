@@ -26,7 +26,16 @@ ends the edit. After a later purge, the erasure's sweep lists the placeholders a
 
 **Wrong guess.** This had been thought to need a new storage format, with the names in a head. Large values need nothing: the object of a committed one exists, so a late copy of its PUT fails.
 
-**Cost.** One more small PUT for each node with a new name. Each such edit takes one more GET of its heads, and two more round trips. The effect on the full load has not been measured.
+**Cost.** One more small PUT for each node with a new name. Each such edit takes one more GET of its heads, and two more round trips. These are single runs in virtual time, with this release's other fixes. The full load on real machines has not been measured again.
+
+| Figure | Before | After |
+| --- | --- | --- |
+| $ per million commits at a tenth of the load, peer and store-only mode | 2.48 and 14.93 | 2.55 and 15.51 |
+| `publish` p99 there, ms | 265 and 323 | 264 and 332 |
+| `ImportParent` of 100,000 records, which waits for flushes | 23 s, 11,522 PUTs and LISTs | 39 s, 17,470 |
+| `DeleteParent` of as many, with its compaction | 4,642 PUTs and LISTs | 7,663 |
+
+The first version could [install a placeholder](bug-placeholder-installed-as-node.md).
 
 **Test.** `TestPausedEditStoresNoErasedValue` failed before the fix.
 
