@@ -14,6 +14,8 @@ Beside about 60 adds per second to that key, 11,200 commits fell to 340, with 66
 No result depends on the prediction: the head accepts a predicted read only if the digest of its transaction and value matches, as in the third release. A caller of the second release
 names a predicted version by its transaction alone, so it gets no sums. Nor does the turn inside an instance without an owner.
 
+With real processes, one run then had 11,008 commits beside the adds, and no failure.
+
 **Cost.** An owner looks up its cached head once more for each turn. A wrong sum makes its readers run again.
 
 **Possible fixes for large values.** Neither helps a merge, whose result an owner does not predict.
