@@ -3,6 +3,7 @@ package table
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -23,6 +24,7 @@ func (d *indexDeclaration) hasOneValuePerRecord() bool { return !d.isSparse && !
 
 // findUnlistedValues returns the values in index of a record whose manifest has no section for it.
 // The key of a unique entry is only the value, so the erasure of a later holder also removes the entry of this record.
+// In any index, a restore from an earlier release's increments removes the ended entries of all records under an erasure's floor.
 func (s *parentSnapshot) findUnlistedValues(ctx context.Context, index *boundIndex, recordKey string) (values []string, err error) {
 	scan, err := s.scanEntries(ctx, index, recordKey, maxEntryScanSize)
 	if err != nil {
@@ -30,7 +32,7 @@ func (s *parentSnapshot) findUnlistedValues(ctx context.Context, index *boundInd
 	}
 	keys := scan.entryKeys[recordKey]
 	mayLackEntries := index.hasOneValuePerRecord() && len(keys) == 0
-	if index.isUnique && !index.hasOneValuePerRecord() {
+	if !index.hasOneValuePerRecord() {
 		if mayLackEntries, err = s.mayHaveLostEntries(ctx, index, scan); err != nil {
 			return nil, err
 		}
@@ -57,7 +59,11 @@ func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundInd
 	timestamp := s.scanOptions.AsOf.Timestamp
 	var hasFloor atomic.Bool
 	err := s.engine.GetReader().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		if view.HistoryFloors.GetMinTimestamp(part[0], head.FloorFilter{}) > timestamp {
+		floors := view.HistoryFloors
+		if !index.isUnique { // Under a partial fingerprint, only erased records have lost entries.
+			floors = slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.FillFingerprint() != floor })
+		}
+		if floors.GetMinTimestamp(part[0], head.FloorFilter{}) > timestamp {
 			hasFloor.Store(true)
 		}
 		return view, nil

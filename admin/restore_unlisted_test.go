@@ -1,0 +1,77 @@
+package admin_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// deleteManifests leaves the records of all groups as storage format 1 has them.
+func deleteManifests(t *testing.T, db *ledger.DB) ledger.Commit {
+	t.Helper()
+	return commitWrites(t, db, func(tx *ledger.Tx) {
+		transaction := engine.UnwrapHandle(tx).GetTransaction()
+		entries, err := transaction.GetRange(t.Context(), read.Scan{Keys: keyrange.ForPrefix(keyrange.TableNamespace + "g")})
+		mustSucceed(t, err)
+		for _, entry := range entries {
+			if strings.HasSuffix(entry.Key, "#") {
+				transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: entry.Key})
+			}
+		}
+	})
+}
+
+func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
+	for name, declareIndex := range map[string]func(*table.Table[string, string]){
+		"sparse": func(owners *table.Table[string, string]) {
+			table.NewIndex(owners, "role", func(_, role string) string { return role }, table.WithoutZeroValue())
+		},
+		"multivalued": func(owners *table.Table[string, string]) {
+			table.NewMultivaluedIndex(owners, "role", func(_, role string) []string { return []string{role, "member"} })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			owners := table.NewTable[string, string]("owners", table.InGroup(companies))
+			declareIndex(owners)
+			synctest.Test(t, func(t *testing.T) {
+				db, chain := openDatabase(t, memstore.NewStore()), &exportChain{options: admin.ExportOptions{History: true}}
+				commitWrites(t, db, func(tx *ledger.Tx) {
+					owners.PutRecord(tx, "acme", "admin")
+					owners.PutRecord(tx, "globex", "viewer")
+				})
+				timestamp := deleteManifests(t, db).Timestamp
+				commitWrites(t, db, func(tx *ledger.Tx) { owners.PutRecord(tx, "acme", "editor") })
+				chain.addExport(t, db)
+				mustSucceed(t, owners.EraseRecord(t.Context(), db, "globex"))
+				chain.addExport(t, db)
+				chain.addExport(t, db)
+				requireExactRestore := func(db *ledger.DB, options table.RestoreOptions) {
+					t.Helper()
+					mustSucceed(t, getError(companies.RestoreParent(t.Context(), db, "acme", timestamp, options)))
+					if report, err := owners.VerifyIndexes(t.Context(), db); err != nil || report.FaultCount > 0 {
+						t.Errorf("report=%+v err=%v, expected no fault", report, err)
+					}
+				}
+
+				_, restored := importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
+				if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					t.Errorf("err=%v after an increment of the third release, expected ErrHistoryUnavailable", err)
+				}
+				requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
+				_, restored = importIntoNewStore(t, chain.files...)
+				requireExactRestore(restored, table.RestoreOptions{})
+				requireExactRestore(db, table.RestoreOptions{})
+			})
+		})
+	}
+}
