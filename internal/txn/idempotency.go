@@ -84,7 +84,7 @@ type Idempotency struct {
 }
 
 // RunIdempotently calls runCall, which passes its argument to RunTransaction. If the
-// closure or a condition fails, it stores a refusal before it returns that error.
+// closure or a condition fails, it stores a refusal before it returns that error. The record also takes precedence over other lasting errors.
 func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCall func(*Idempotency) (Commit, error)) (Commit, error) {
 	state := &Idempotency{
 		IdempotencyKey: key, latestStart: key.StartedAt, priority: r.store.GetConvergentMicros(),
@@ -96,6 +96,11 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 		r.newCall(state).startLoadingFirstView(loadContext)
 	}
 	commit, outcome := runCall(state)
+	if outcome != nil && !state.hasFailed && mayHideRecord(outcome) {
+		if replay, err := r.newCall(state).acknowledgeReplay(ctx); err != nil || replay.IsReplay {
+			return replay, err
+		}
+	}
 	// After errSlowFirstRead, a refusal with a higher age lets the next call from an equally slow process commit.
 	if outcome == nil || !state.hasFailed && !errors.Is(outcome, errSlowFirstRead) {
 		return commit, outcome
@@ -110,6 +115,25 @@ func (r *Runner) RunIdempotently(ctx context.Context, key IdempotencyKey, runCal
 		return replay, err
 	}
 	return commit, outcome
+}
+
+// mayHideRecord reports whether outcome, such as a failed read or an exceeded limit, can end every repetition of a call before that reads its record.
+func mayHideRecord(outcome error) bool {
+	if errors.As(outcome, new(crashError)) || errors.Is(outcome, failure.ErrUnknownOutcome) {
+		return false
+	}
+	return errors.Is(outcome, failure.ErrReadOnly) || !slices.ContainsFunc([]error{
+		failure.ErrRetryable, failure.ErrClosed, failure.ErrEarlierCallFailed, failure.ErrIdempotencyKeyReused,
+	}, func(class error) bool { return errors.Is(outcome, class) })
+}
+
+// acknowledgeReplay is findReplay for a call that has no run.
+func (c *call) acknowledgeReplay(ctx context.Context) (Commit, error) {
+	replay, err := c.findReplay(ctx, nil)
+	if err != nil || !replay.IsReplay {
+		return replay, err
+	}
+	return c.newAttempt().acknowledgeCommit(ctx, replay)
 }
 
 // usesUpKey reports whether outcome, that of a failed call, is a failed condition or the application's own

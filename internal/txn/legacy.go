@@ -64,12 +64,12 @@ func (c *call) checkLegacyHistory(ctx context.Context, t *Transaction) error {
 }
 
 // requireEqualLegacyCall returns ErrIdempotencyKeyReused unless the transaction that stored legacy made
-// all writes of t, and had its result if t has one. Nothing else tells a record of format 1 from an ordinary value.
+// all writes of t, and had its result if t has one. Nothing else tells a record of format 1 from an ordinary value. t may be nil.
 func (c *call) requireEqualLegacyCall(ctx context.Context, t *Transaction, legacy tree.Entry) error {
 	refusal := fmt.Errorf("%w: the first release stored the key %q, which is an ordinary value, or the idempotency record of a call that cannot be matched with this one; see WithLegacyReplay",
 		failure.ErrIdempotencyKeyReused, legacy.Key[len(keyrange.UserNamespace):])
 	recordKey := c.idempotency.RecordKey
-	if hasSucceeded := len(t.writes[recordKey]) > 0 && !c.idempotency.isRefusing; !hasSucceeded || t.result != "" && legacy.Value != t.result || len(t.deletedRanges) > 0 {
+	if hasSucceeded := t != nil && len(t.writes[recordKey]) > 0 && !c.idempotency.isRefusing; !hasSucceeded || t.result != "" && legacy.Value != t.result || len(t.deletedRanges) > 0 {
 		return refusal
 	}
 	var groups [][]head.Write
