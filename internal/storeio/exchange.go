@@ -52,7 +52,7 @@ type exchange struct {
 	unrejectedPutCount int
 	// rejection is the first objectstore.ErrRejected. No hedge or retry follows it.
 	rejection error
-	// damagedReplies has the bodies with a damaged envelope.
+	// damagedReplies has the bodies with a damaged envelope, and those of isUnconfirmedEmpty.
 	damagedReplies DamagedReplies
 }
 
@@ -160,6 +160,16 @@ func (x *exchange) checkBody(body []byte) error {
 	return errors.New("the body of the reply fails its checksum")
 }
 
+// emptyETag is the ETag of an empty object in most stores.
+var emptyETag = objectstore.ComputeETag(nil)
+
+// isUnconfirmedEmpty reports whether the reply with object may have lost its whole body. An empty body
+// has no checksum, and is the marker of a reclaimed object. Its ETag or a second reply confirms it.
+func (x *exchange) isUnconfirmedEmpty(object objectstore.Object) bool {
+	isList := object.ETag == objectstore.NoETag
+	return len(object.Body) == 0 && !isList && object.ETag != emptyETag && !x.damagedReplies.AddBody(nil)
+}
+
 // receiveReply returns the next definite reply, or isDue when it is time to send again.
 func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time) (result reply, isDue bool, err error) {
 	for {
@@ -171,6 +181,12 @@ func (x *exchange) receiveReply(ctx context.Context, interrupt <-chan time.Time)
 		case result = <-x.replies:
 			x.outstandingCount--
 			if result.err == nil && !result.isPut {
+				if x.isUnconfirmedEmpty(result.object) {
+					if x.rejection == nil {
+						x.sendGet(objectstore.NoETag)
+					}
+					continue
+				}
 				result.err = x.checkBody(result.object.Body)
 			}
 			if isDefinite(result.err) {

@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"bytes"
 	"context"
+	"strings"
 	"sync"
 	"testing"
 
@@ -36,6 +37,59 @@ func TestReplyDamagedInTransitIsFetchedAgain(t *testing.T) {
 			requireNoError(c.t, err)
 			reader.requireValues("a=1")
 		}
+	})
+}
+
+// truncatingStore passes on only size bytes of its first reply for each object.
+type truncatingStore struct {
+	objectstore.Store
+	size           int
+	truncatedNames sync.Map
+}
+
+func (s *truncatingStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	object, err := s.Store.GetObject(ctx, name, cachedETag)
+	if len(object.Body) > s.size {
+		if _, wasTruncated := s.truncatedNames.Swap(name, true); !wasTruncated {
+			object.Body = object.Body[:s.size]
+		}
+	}
+	return object, err
+}
+
+func TestTruncatedReplyIsFetchedAgain(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		pairs := []string{"a=1", "b=" + strings.Repeat("x", 10000)}
+		c.operator.commitValues(pairs...)
+		c.flushHead("a")
+		for size := range 9 {
+			reader, err := (&cluster{t: c.t, store: &truncatingStore{Store: c.store, size: size}}).tryOpenInstance()
+			requireNoError(c.t, err)
+			reader.requireValues(pairs...)
+		}
+	})
+}
+
+// saltedStore has ETags that are no MD5, as a bucket with KMS has.
+type saltedStore struct{ objectstore.Store }
+
+func (s saltedStore) GetObject(ctx context.Context, name string, cachedETag objectstore.ETag) (objectstore.Object, error) {
+	object, err := s.Store.GetObject(ctx, name, cachedETag)
+	if err == nil && len(object.Body) == 0 {
+		object.ETag += "salt"
+	}
+	return object, err
+}
+
+func TestEmptyObjectIsConfirmedWithoutStoreError(t *testing.T) {
+	runScenario(t, nil, func(c *cluster) {
+		c.overwriteObject("empty", nil)
+		reader, err := (&cluster{t: c.t, store: saltedStore{c.store}}).tryOpenInstance()
+		requireNoError(c.t, err)
+		object, err := reader.getResolver().Store.GetObject(c.t.Context(), "empty", objectstore.NoETag)
+		requireNoError(c.t, err)
+		requireEqual(c.t, "size", len(object.Body), 0)
+		requireEqual(c.t, "store errors", reader.getCounter("store.events:error"), 0)
 	})
 }
 
