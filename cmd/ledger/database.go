@@ -18,6 +18,7 @@ const (
 )
 
 // runWithDatabase opens the database that --store names, calls run and closes it.
+// It prints the error of run first, because that may have a token, and a signal can terminate the process during Close.
 func runWithDatabase(command *cobra.Command, run func(db *ledger.DB) error, options ...ledger.Option) error {
 	if timeout, err := command.Flags().GetDuration(timeoutFlagName); err == nil {
 		if timeout <= 0 {
@@ -42,7 +43,7 @@ func runWithDatabase(command *cobra.Command, run func(db *ledger.DB) error, opti
 		defer cancel()
 		_ = db.Close(ctx) // Unfinished background work does not change the outcome of run.
 	}()
-	return run(db)
+	return printError(command, run(db))
 }
 
 // newDataCommand completes a command that reads or writes keys. It adds --timeout,

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -45,5 +46,33 @@ func TestCanceledCommandReleasesErasureDelay(t *testing.T) {
 	})
 	if err != nil {
 		t.Errorf("erasure after the canceled command: %v", err)
+	}
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (write writerFunc) Write(text []byte) (int, error) { return write(text) }
+
+// A second signal terminates the process during Close.
+func TestTokenIsPrintedBeforeDatabaseIsClosed(t *testing.T) {
+	t.Parallel()
+	var opened *ledger.DB
+	var output strings.Builder
+	root := newRootCommand()
+	root.AddCommand(&cobra.Command{Use: "call", RunE: func(command *cobra.Command, _ []string) error {
+		return runWithDatabase(command, func(db *ledger.DB) error {
+			opened = db
+			return explainCommitError(&ledger.UnknownOutcomeError{Token: "TOKEN", Err: context.Canceled})
+		})
+	}})
+	root.SetArgs([]string{"call", "--store", "file://" + t.TempDir()})
+	root.SetErr(writerFunc(func(text []byte) (int, error) {
+		if _, err := opened.GetValue(t.Context(), "key"); !errors.Is(err, ledger.ErrNotFound) {
+			t.Errorf("err=%v while %q is printed, expected ErrNotFound from an open database", err, text)
+		}
+		return output.Write(text)
+	}))
+	if status := executeCommand(t.Context(), root); status != exitFailure || strings.Count(output.String(), "ledger resolve TOKEN") != 1 {
+		t.Errorf("status=%d output=%q, expected %d and the token once", status, output.String(), exitFailure)
 	}
 }

@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -69,6 +70,20 @@ func newRootCommand() *cobra.Command {
 	return root
 }
 
+// printedError is an error that printError has printed.
+type printedError struct{ error }
+
+func (e printedError) Unwrap() error { return e.error }
+
+// printError prints err unless that is nil or has been printed, and returns it as a printedError.
+func printError(command *cobra.Command, err error) error {
+	if err == nil || errors.As(err, new(printedError)) {
+		return err
+	}
+	_, _ = fmt.Fprintf(command.ErrOrStderr(), "%s: %s\n", command.Root().Name(), escapeControlCharacters(err.Error()))
+	return printedError{err}
+}
+
 // executeCommand runs root, prints its error and returns the exit status.
 func executeCommand(ctx context.Context, root *cobra.Command) int {
 	hasStarted, startedAt := false, time.Now()
@@ -83,7 +98,7 @@ func executeCommand(ctx context.Context, root *cobra.Command) int {
 	if err == nil {
 		return exitSuccess
 	}
-	_, _ = fmt.Fprintf(root.ErrOrStderr(), "%s: %s\n", root.Name(), escapeControlCharacters(err.Error()))
+	err = printError(root, err)
 	// Cobra validates the command name, flags and arguments before RunE starts.
 	if !hasStarted || isUsageError(err) {
 		_, _ = fmt.Fprintf(root.ErrOrStderr(), "Run '%s --help' for usage.\n", command.CommandPath())
