@@ -14,6 +14,15 @@
 for it would wait for ever after any crash, and a heartbeat would break that promise. A process that has made fewer than nine short calls does not announce either.
 An announcement at its first write would add two requests to every short-lived process, and would expire after 20 s all the same.
 
+**Failed attempts.** Both were built and run.
+
+| Attempt | Result |
+| --- | --- |
+| Renew the announcement every 5 s from the first write on | The build waited for the idle instance. That instance sent 12 GETs and 12 PUTs a minute, against the promise of no request |
+| Announce at the first call, and let nothing expire | A build never ended once the older release had stopped: `TestBuildWaitsUntilOlderReleaseHasStopped` hung. A withdrawal in `Close` would not cover a crash |
+
+Neither helps with the instances of earlier releases. Accepting the older instance's write instead would leave its record out of the index.
+
 **Tests.** `TestBuildWaitsForOlderInstanceWithAnyKindOfCall`, which also requires that the instance sends nothing once it is idle. `TestBuildWaitsForIdleOlderInstance` is an expected failure.
 
 **Cost.** An instance that has written a table, and then only scans, waits or follows a feed, sends one GET every 5 s. Instances with equal declarations share the PUTs.
