@@ -106,7 +106,8 @@ func (s *runState) ExplainFailure(err error) error {
 		}
 		return engine.ErrRerun
 	}
-	if errors.Is(err, s.writeFailure) && (errors.Is(err, ErrIndexNotReady) || errors.Is(err, ErrSchemaMismatch)) {
+	// Any refusal of finishWrites, and the size of a commit, may come from an index that has been dropped.
+	if errors.Is(err, s.writeFailure) && isCatalogRefusal(err) || len(s.addedEntries) > 0 && errors.Is(err, ledger.ErrTooLarge) {
 		return s.explainRefusal(err)
 	}
 	condition, isCondition := errors.AsType[*txn.ConditionError](err)
@@ -133,6 +134,10 @@ func (s *runState) ExplainFailure(err error) error {
 		return engine.ErrRerun
 	}
 	return entry.newUniquenessError()
+}
+
+func isCatalogRefusal(err error) bool {
+	return slices.ContainsFunc([]error{ErrIndexNotReady, ErrSchemaMismatch, ledger.ErrKeyExists, ledger.ErrTooLarge, ledger.ErrInvalidArgument}, func(target error) bool { return errors.Is(err, target) })
 }
 
 // explainRefusal repeats a run whose writes an outdated catalog has refused. No

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 )
 
@@ -47,6 +48,9 @@ func waitForVersioning(ctx context.Context, e *engine.Engine, d *indexDeclaratio
 	})
 	select {
 	case err := <-result:
+		if err != nil && e.GetResolver().Tasks.IsDraining() {
+			return ledger.ErrClosed // Close has cancelled the goroutine.
+		}
 		return err
 	case <-ctx.Done():
 		return ctx.Err()
