@@ -114,8 +114,8 @@ func (c *UntypedCollection) requireLog() error {
 
 // DeleteParent deletes the records, index entries, events and counters of parent. Their histories stay, and so
 // do its idempotency records. It may take several transactions, each of which leaves the indexes exact. A value that is
-// written after this call or its repetition has deleted that key stays. After a crash, or any error
-// but ledger.ErrConcurrentWrite, call it again on any instance.
+// written after this call or its repetition has deleted that key stays. A later import or restore of parent
+// stops it with ledger.ErrConcurrentWrite. After a crash, or any other error, call it again on any instance.
 func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {

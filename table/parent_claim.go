@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -19,20 +20,28 @@ import (
 var ErrParentChanged = errors.New("another call has changed the parent")
 
 var (
-	errSuperseded = fmt.Errorf("%w: an import, restore, deletion or erasure has superseded this call", ErrParentChanged)
+	errSuperseded        = fmt.Errorf("%w: an import, restore, deletion or erasure has superseded this call", ErrParentChanged)
+	errRemovalSuperseded = fmt.Errorf("an import or restore of the parent has superseded this call, which may have deleted a part of it before: %w", ledger.ErrConcurrentWrite)
 	// errOutdatedCheck means that the parent has changed between the check of an operation and its first claim.
 	errOutdatedCheck = errors.New("the checked state of the parent is outdated")
 )
 
-// These follow the prefix of a parent in two keys whose versions are all deletions, so that no listing or export of the parent has them.
+// These follow the prefix of a parent in three keys whose versions are all deletions, so that no listing or export of the parent has them.
 const (
-	claimTag = "o"
-	undoTag  = "ou"
+	claimTag       = "o"
+	acquisitionTag = "oa"
+	undoTag        = "ou"
 )
 
 func (p *parentScope) getClaimKey() string { return p.prefix + claimTag }
 
+// getAcquisitionKey returns the key that an import or restore writes with the claim key, and that a removal does not.
+func (p *parentScope) getAcquisitionKey() string { return p.prefix + acquisitionTag }
+
 func (p *parentScope) getUndoKey() string { return p.prefix + undoTag }
+
+// getFencingKeys returns the range of those three keys.
+func (p *parentScope) getFencingKeys() keyrange.Range { return keyrange.ForPrefix(p.getClaimKey()) }
 
 // parentClaim is the fencing token of one import or restore, which may be paused at any instruction.
 //
@@ -66,9 +75,13 @@ func (r *recordRange) newParentClaim(ctx context.Context) (*parentClaim, error) 
 }
 
 // deleteAndRevokeClaim is removal.Deletion.DeleteRanges whose first commit in a parent supersedes its imports and restores.
+// It commits nothing in a parent after one of those has acquired the claim.
 func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Set, deleteKeys func(*engine.Run, keyrange.Set) error) error {
 	writesClaim := false
 	err := r.deletion.DeleteRanges(ctx, keys, func(run *engine.Run, keys keyrange.Set) error {
+		if err := r.requireNoLaterAcquisition(run); err != nil {
+			return err
+		}
 		err := deleteKeys(run, keys)
 		if writesClaim = r.parent != nil && r.revocationTimestamp.Load() == 0; writesClaim {
 			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: r.parent.getClaimKey()})
@@ -77,6 +90,24 @@ func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Se
 	})
 	if err == nil && writesClaim {
 		r.revocationTimestamp.CompareAndSwap(0, r.deletion.GetTimestamp())
+	}
+	return err
+}
+
+// requireNoLaterAcquisition keeps run from committing after an import or restore has acquired the claim during r.deletion.
+// Such a call gives equal values no new version, so their keys stay pending.
+func (r *recordRange) requireNoLaterAcquisition(run *engine.Run) error {
+	if r.parent == nil {
+		return nil
+	}
+	key := r.parent.getAcquisitionKey()
+	// The commit validates this read, and the history shows the versions that precede it.
+	if _, err := run.Transaction.GetStoredEntries(run.Context, key); err != nil {
+		return err
+	}
+	wasAcquired, err := r.HasVersionAfter(run.Context, keyrange.ForKey(key), r.deletion.GetStartTimestamp(), func(*tree.Entry) bool { return true })
+	if err == nil && wasAcquired {
+		return errRemovalSuperseded
 	}
 	return err
 }
@@ -161,10 +192,12 @@ func (c *parentClaim) runFencedTransaction(ctx context.Context, write func(*engi
 	})
 }
 
-// invalidateAttempts deletes the claim key or the undo key. No earlier attempt of any import or restore of the parent can commit afterwards.
-func (c *parentClaim) invalidateAttempts(ctx context.Context, key string) error {
+// invalidateAttempts deletes keys, which include the claim key or the undo key. No earlier attempt of any import or restore of the parent can commit afterwards.
+func (c *parentClaim) invalidateAttempts(ctx context.Context, keys ...string) error {
 	return c.runFencedTransaction(ctx, func(run *engine.Run) error {
-		run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+		for _, key := range keys {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+		}
 		return nil
 	})
 }
@@ -177,7 +210,7 @@ func (c *parentClaim) acquireClaim(ctx context.Context, checkedTimestamp uint64)
 	if err := c.start.WaitForEarlierCalls(ctx); err != nil {
 		return err
 	}
-	if err := c.invalidateAttempts(ctx, c.parent.getClaimKey()); err != nil {
+	if err := c.invalidateAttempts(ctx, c.parent.getClaimKey(), c.parent.getAcquisitionKey()); err != nil {
 		return err
 	}
 	c.wasAcquired = true

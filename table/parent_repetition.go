@@ -61,7 +61,7 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 		}
 	}
 	minMatchTimestamp := uint64(head.MaxTimestamp)
-	for _, part := range keys.SubtractSet(keyrange.NewSet(s.parent.getIdempotencyKeys(), keyrange.ForKey(s.parent.getClaimKey()), keyrange.ForKey(s.parent.getUndoKey()))) {
+	for _, part := range keys.SubtractSet(keyrange.NewSet(s.parent.getIdempotencyKeys(), s.parent.getFencingKeys())) {
 		err := consumeEntries(func(visit func(tree.Entry) bool) error {
 			_, _, err := s.engine.GetReader().ScanVersionsAfter(ctx, part, after, timestamp, visit)
 			return err

@@ -138,7 +138,7 @@ func (j *parentRestore) visitChanges(ctx context.Context, visit func(parentRecor
 			return err
 		}, func(version tree.Entry) (_ bool, err error) {
 			// addIndexValues reports the error.
-			if isManifest, _ := j.finder.isManifestKey(version.Key); isManifest || version.Key == j.parent.getClaimKey() {
+			if isManifest, _ := j.finder.isManifestKey(version.Key); isManifest || j.parent.getFencingKeys().ContainsKey(version.Key) {
 				return true, nil
 			}
 			if last := len(page) - 1; last >= 0 && page[last].Key == version.Key {

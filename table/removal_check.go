@@ -75,11 +75,11 @@ func findClaimKey(key string) (claimKey string, isGrouped bool) {
 	return groupPrefix + parent + claimTag, isGrouped
 }
 
-// requireNoSupersededValue returns errRecordsRemain if keys have a value from between startTimestamp and the
-// revocation of the claim. The superseded import or restore may have written it, and does not undo it.
+// requireNoSupersededValue returns errRecordsRemain if keys have a value from between startTimestamp and the last commit of
+// the removal. A superseded import or restore may have written it and does not undo it, or one of an earlier release, which takes no claim.
 func (r *recordRange) requireNoSupersededValue(ctx context.Context, keys keyrange.Set, startTimestamp uint64) error {
-	ctx, reader, endTimestamp := read.WithoutValues(ctx), r.engine.GetReader(), r.revocationTimestamp.Load()
-	if endTimestamp <= startTimestamp+1 {
+	ctx, reader, endTimestamp := read.WithoutValues(ctx), r.engine.GetReader(), max(r.revocationTimestamp.Load(), r.deletion.GetTimestamp())
+	if r.parent == nil || endTimestamp <= startTimestamp+1 {
 		return nil
 	}
 	for _, part := range keys {

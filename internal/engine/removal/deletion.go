@@ -104,15 +104,20 @@ func (d *Deletion) FinishCall(ctx context.Context) error {
 	return nil
 }
 
-// CheckRetainedKeys is for the keys that the call does not delete. It returns ErrConcurrentWrite if one of their
-// values may either precede the call or follow its repetition.
+// CheckRetainedKeys is for the keys that the call does not delete. It returns ErrConcurrentWrite if one of their versions may either
+// precede the call or follow its repetition. A deletion counts too, because it exposes the retained value to the purge.
 func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) error {
+	return d.checkAmbiguousVersions(ctx, keys, true)
+}
+
+// checkAmbiguousVersions returns ErrConcurrentWrite if keys have a version between d.startTimestamp and d.observedTimestamp.
+func (d *Deletion) checkAmbiguousVersions(ctx context.Context, keys keyrange.Set, includesTombstones bool) error {
 	if d.startTimestamp == d.observedTimestamp {
 		return nil
 	}
 	return background.RunParallel(ctx, len(keys), func(ctx context.Context, index int) (refusal error) {
 		_, _, err := d.remover.getRemnantReader().ScanVersionsAfter(read.WithoutValues(ctx), keys[index], d.startTimestamp, d.observedTimestamp, func(version tree.Entry) bool {
-			if !version.IsTombstone() && version.Timestamp > d.startTimestamp {
+			if (includesTombstones || !version.IsTombstone()) && version.Timestamp > d.startTimestamp {
 				refusal = failure.ErrConcurrentWrite
 			}
 			return refusal == nil
@@ -120,6 +125,9 @@ func (d *Deletion) CheckRetainedKeys(ctx context.Context, keys keyrange.Set) err
 		return cmp.Or(err, refusal)
 	})
 }
+
+// GetStartTimestamp returns the timestamp up to which commits count as earlier than the call.
+func (d *Deletion) GetStartTimestamp() uint64 { return d.startTimestamp }
 
 // GetTimestamp returns the timestamp up to which an erasure purges: that of the last deletion of a pending key, or of the start.
 func (d *Deletion) GetTimestamp() uint64 { return d.endTimestamp.GetValue() }
@@ -229,7 +237,7 @@ func (d *Deletion) findPendingKey(ctx context.Context, keys keyrange.Set) (keyra
 		return nil, failure.ErrConcurrentWrite
 	}
 	d.endTimestamp.RaiseValue(search.maxDeletionTimestamp)
-	return nil, d.CheckRetainedKeys(ctx, keys)
+	return nil, d.checkAmbiguousVersions(ctx, keys, false)
 }
 
 // getRemnantReader returns a reader of whatever versions other removals have left.

@@ -1,0 +1,183 @@
+package removal_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// putWideMembers gives acme members whose index entries take several transactions of a deletion under withSmallBatches.
+func (d *database) putWideMembers() (commit ledger.Commit) {
+	for first := 0; first < profileCount; first += 10 {
+		commit = d.commitWrites(func(tx *ledger.Tx) {
+			for id := first; id < first+10; id++ {
+				members.PutRecord(tx, memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Team: strings.Repeat(".", 900)})
+			}
+		})
+	}
+	return commit
+}
+
+func (d *database) countMembers() int {
+	d.t.Helper()
+	records, err := members.LoadRange(d.t.Context(), d.db, table.Query{})
+	d.requireError(err, nil)
+	return len(records)
+}
+
+// pauseAtEachBatch calls script with a removal of acme that is paused when it has deleted a part of the wide members.
+func pauseAtEachBatch(t *testing.T, call removalCall, script func(d *database, target ledger.Commit, export string, resume func() error)) {
+	partialCount := 0
+	for delay, hasMembers := 500*time.Millisecond, true; hasMembers && !t.Failed(); delay += 300 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target := d.putWideMembers()
+			export := d.exportParent("acme", table.ExportOptions{})
+			resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(t.Context(), db) }, nil, func() { time.Sleep(delay) })
+			memberCount := d.countMembers()
+			if hasMembers = memberCount > 0; !hasMembers || memberCount == profileCount {
+				d.requireError(resume(), nil)
+				return
+			}
+			partialCount++
+			script(d, target, export, resume)
+		}, withSmallBatches)
+	}
+	if partialCount == 0 {
+		t.Error("partialCount=0, expected a pause between two transactions")
+	}
+}
+
+func TestResumedRemovalKeepsRestoredParent(t *testing.T) {
+	for _, name := range []string{"DeleteParent", "EraseParent"} {
+		for _, isImport := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isImport=%t", name, isImport), func(t *testing.T) {
+				t.Parallel()
+				pauseAtEachBatch(t, recordRemovals[name], func(d *database, target ledger.Commit, export string, resume func() error) {
+					var err error
+					if isImport {
+						_, err = d.importParent("acme", export, table.ImportOptions{Overwrite: true})
+					} else {
+						_, err = d.restoreParent("acme", target, table.RestoreOptions{})
+					}
+					d.requireError(err, nil)
+					d.putMember(memberKey{"acme", profileCount}, member{Email: "later"})
+					err = resume()
+					d.requireIntact(profileCount + 1)
+					d.requireError(err, ledger.ErrConcurrentWrite)
+					d.requireError(recordRemovals[name](d.t.Context(), d.db), nil)
+					d.requireIntact(0)
+				})
+			})
+		}
+	}
+}
+
+// Nothing is paused, so the restore starts beside the transactions of the deletion.
+func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
+	restoreCount := 0
+	for delay := time.Duration(0); delay < 3*time.Second && !t.Failed(); delay += 150 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.putWideMembers(), make(chan error, 1)
+			go func() { result <- orgs.DeleteParent(t.Context(), d.openInstance().DB, "acme") }()
+			time.Sleep(delay)
+			_, restoreErr := orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
+			switch deletionErr := <-result; {
+			case restoreErr != nil:
+				d.requireError(restoreErr, table.ErrParentChanged)
+				d.requireError(deletionErr, nil)
+				d.requireIntact(0)
+			case deletionErr != nil:
+				restoreCount++
+				d.requireError(deletionErr, ledger.ErrConcurrentWrite)
+				d.requireIntact(profileCount)
+			case d.countMembers() > 0:
+				d.requireIntact(profileCount)
+			}
+		}, withSmallBatches)
+	}
+	if restoreCount == 0 {
+		t.Error("restoreCount=0, expected a restore that stops the deletion")
+	}
+}
+
+// The transaction is that of a restore by an earlier release, which takes no claim.
+func TestResumedDeletionReportsUnclaimedRestore(t *testing.T) {
+	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
+		for id := range profileCount {
+			if _, err := members.LoadRecord(d.t.Context(), d.db, memberKey{"acme", id}); errors.Is(err, ledger.ErrNotFound) {
+				d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
+			}
+		}
+		d.requireError(resume(), ledger.ErrConcurrentWrite)
+	})
+}
+
+func TestConcurrentRemovalsOfParentSucceed(t *testing.T) {
+	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 400 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			target, result := d.putWideMembers(), make(chan error, 1)
+			d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
+			go func() { result <- orgs.EraseParent(t.Context(), d.openInstance().DB, "acme") }()
+			time.Sleep(delay)
+			d.requireError(errors.Join(orgs.DeleteParent(t.Context(), d.db, "acme"), <-result), nil)
+			d.requireIntact(0)
+		}, withSmallBatches)
+	}
+}
+
+func TestStalledErasureOfHistoryKeepsValueDeletedAfterItsRepetition(t *testing.T) {
+	erasures := map[string]removalCall{"key": keyRemovals["EraseHistory"], "record": recordRemovals["Table.EraseHistory"]}
+	for name, call := range erasures {
+		for _, isRangeDeletion := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/isRangeDeletion=%t", name, isRangeDeletion), func(t *testing.T) {
+				runInDatabase(t, func(t *testing.T, d *database) {
+					d.putKeyAndMember("earlier")
+					d.putKeyAndMember("kept")
+					resume := d.startWithClockAhead(0, func(db *ledger.DB) error { return call(t.Context(), db) })
+					d.requireError(call(t.Context(), d.db), nil)
+					if isRangeDeletion {
+						d.commitWrites(func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "user/"}) })
+						d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+					} else {
+						d.commitWrites(func(tx *ledger.Tx) {
+							tx.DeleteValue(stalledKey)
+							members.DeleteRecord(tx, stalledMember)
+						})
+					}
+					err := resume()
+					d.requireLastVersions("", "kept")
+					d.requireError(err, ledger.ErrConcurrentWrite)
+				})
+			})
+		}
+	}
+}
+
+func TestInterruptedRemovalOfParentIsNotCalledUnapplied(t *testing.T) {
+	for _, name := range []string{"DeleteParent", "EraseParent"} {
+		t.Run(name, func(t *testing.T) {
+			retryableCount := 0
+			for timeout := 500 * time.Millisecond; timeout < 3*time.Second; timeout += 130 * time.Millisecond {
+				runInDatabase(t, func(t *testing.T, d *database) {
+					d.putWideMembers()
+					ctx, cancel := context.WithTimeout(t.Context(), timeout)
+					defer cancel()
+					if err := recordRemovals[name](ctx, d.db); errors.Is(err, ledger.ErrRetryable) && d.countMembers() < profileCount {
+						if retryableCount++; strings.Contains(err.Error(), "not applied") {
+							t.Errorf("timeout=%v: err=%v, expected it to admit the deletions", timeout, err)
+						}
+					}
+				}, withSmallBatches)
+			}
+			if retryableCount == 0 {
+				t.Error("retryableCount=0, expected a timeout between two steps")
+			}
+		})
+	}
+}
