@@ -55,11 +55,17 @@ func dropTable(ctx context.Context, e *engine.Engine, name string) error {
 		}
 		return isActive, err
 	})
-	if err == nil {
-		c, err = finishTableDrop(ctx, e, c, name)
-	}
 	if err != nil {
 		return err
+	}
+	if c.getTableState(name) == targetDropping {
+		if err := removeTable(ctx, e, c, name); !errors.Is(err, errDropFinished) {
+			return err
+		}
+		// An earlier release removes the schema before the entries.
+		if c, err = loadCatalog(ctx, e); err != nil {
+			return err
+		}
 	}
 	return eraseDroppedIndexes(ctx, e, c)
 }
@@ -75,7 +81,8 @@ func finishTableDrop(ctx context.Context, e *engine.Engine, c *catalog, name str
 	return loadCatalog(ctx, e)
 }
 
-// removeTable removes the records of a table that is being dropped in c, and then its schema.
+// removeTable removes the records and entries of a table that is being dropped in c, and then its schema. That must be
+// the last step of a drop, because writes then create the table again, which the repetition after a crash would destroy.
 func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string) error {
 	table, err := c.bindStoredTable(name)
 	if err != nil {
@@ -88,10 +95,12 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string)
 		}
 		return nil
 	}
+	var indexIDs []uint64
 	for _, index := range table.indexes {
 		if err := raiseFence(ctx, e, index.prefix, "", c.Version); err != nil {
 			return err
 		}
+		indexIDs = append(indexIDs, index.stored.ID)
 	}
 	if err := table.stopEarlierWriters(ctx, e); err != nil {
 		return err
@@ -99,9 +108,19 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string)
 	if err := table.removeRecords(ctx, e, checkCatalog); err != nil {
 		return err
 	}
+	// No restore can write the table before its schema is removed, so none has copied a value.
+	if table.infix != "" {
+		if err := removal.NewRemover(e).FenceRestores(ctx); err != nil {
+			return err
+		}
+	}
+	if indexIDs, err = eraseDroppedEntries(ctx, e, c, indexIDs...); err != nil {
+		return err
+	}
 	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
 		err := checkCatalog(current)
 		current.deleteTable(name)
+		current.markIndexesErased(indexIDs)
 		return true, err
 	})
 	return err
@@ -233,13 +252,32 @@ func resetFinishedIndexes(ctx context.Context, e *engine.Engine, c *catalog, fin
 
 // removeDroppedIndexes erases the entries of each dropped index that is not in ErasedIndexIDs, with every copy of their keys.
 func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) error {
-	c, err := resetFinishedIndexes(ctx, e, c, c.ErasedIndexIDs)
-	if err != nil {
+	ids, err := eraseDroppedEntries(ctx, e, c)
+	if err != nil || len(ids) == 0 {
 		return err
 	}
-	ids, remover := c.listDroppedIndexes(c.ErasedIndexIDs), removal.NewRemover(e)
+	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
+		current.markIndexesErased(ids)
+		return true, nil
+	})
+	return err
+}
+
+func (c *catalog) markIndexesErased(ids []uint64) {
+	for _, finished := range []*[]uint64{&c.ReclaimedIndexIDs, &c.ErasedIndexIDs} {
+		*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
+	}
+}
+
+// eraseDroppedEntries is removeDroppedIndexes that also covers droppingIDs, and returns the IDs instead of marking them as erased.
+func eraseDroppedEntries(ctx context.Context, e *engine.Engine, c *catalog, droppingIDs ...uint64) ([]uint64, error) {
+	c, err := resetFinishedIndexes(ctx, e, c, c.ErasedIndexIDs)
+	if err != nil {
+		return nil, err
+	}
+	ids, remover := slices.Concat(droppingIDs, c.listDroppedIndexes(c.ErasedIndexIDs)), removal.NewRemover(e)
 	if len(ids) == 0 {
-		return nil
+		return nil, nil
 	}
 	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
 		table, err := c.bindStoredTable(name)
@@ -247,32 +285,26 @@ func removeDroppedIndexes(ctx context.Context, e *engine.Engine, c *catalog) err
 			err = table.stopEarlierWriters(ctx, e)
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
 	for _, id := range ids {
 		index := layout{prefix: getEntryPrefix(id)}
 		if err := remover.DeleteRange(ctx, index.getAllKeys(), nil); err != nil {
-			return err
+			return nil, err
 		}
 		if err := abortUnlockedReaders(ctx, e, index.getAllKeys()); err != nil {
-			return err
+			return nil, err
 		}
 		timestamp, err := remover.GetTimestamp(ctx, index.getAllKeys())
 		if err == nil {
 			err = remover.EraseVersions(ctx, []head.Purge{removal.NewKeyPurge(timestamp, index.getAllKeys(), index.getAllKeys())})
 		}
 		if err != nil {
-			return err
+			return nil, err
 		}
 	}
-	_, err = editCatalog(ctx, e, func(current *catalog) (bool, error) {
-		for _, finished := range []*[]uint64{&current.ReclaimedIndexIDs, &current.ErasedIndexIDs} {
-			*finished = slices.Compact(slices.Sorted(slices.Values(slices.Concat(*finished, ids))))
-		}
-		return true, nil
-	})
-	return err
+	return ids, nil
 }
 
 // abortUnlockedReaders aborts the attempts whose intents, in any head, have a read of keys. The erasure would wait for their leases.

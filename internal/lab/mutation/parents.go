@@ -19,6 +19,12 @@ var parentMutations = []Mutation{
 	{"undo-ignores-unclaimed-repetition", removalTests, "TestResumedUndoKeepsResultOfUnclaimedRepetition", []Edit{
 		{"table/parent_repetition.go", `err == nil && len(unmade) == 0`, `false && len(unmade) == 0`},
 	}},
+	{"deletion-ignores-later-restore", removalTests, "TestResumedRemovalKeepsRestoredParent", []Edit{
+		{"table/parent_claim.go", `err == nil && wasAcquired`, `false && wasAcquired`},
+	}},
+	{"drop-does-not-fence-restores", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
+		{"table/drop.go", `if table.infix != "" {`, `if false {`},
+	}},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
 		{"table/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
 	}},
