@@ -13,6 +13,7 @@ have not been sent then, and the token would resolve to a commit that it would t
 
 **A second fix.** A drop, build or erasure that timed out between two steps was still called "not applied", although its earlier steps stay applied. Its message now says "possibly applied in part, safe to retry".
 It remains an `ErrRetryable`: a repetition is right, and `ErrUnknownOutcome` would promise a token and all or nothing. `TestInterruptedSchemaChangeIsNotCalledUnapplied` failed before.
+A model-run reading found the same in `DeleteParent`, which now gets that message too (`TestInterruptedRemovalOfParentIsNotCalledUnapplied`).
 
 **Tests.** `TestSchemaChangeReportsUnknownOutcome` fails without the fix. `TestUnknownOutcomeOfRegistrationIsRetryable` guards the exception.
 
