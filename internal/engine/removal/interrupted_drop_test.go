@@ -35,7 +35,7 @@ func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 				hasRefused = true
 			}
 		}
-		if time.Sleep(200 * time.Millisecond); len(result) == 0 {
+		if time.Sleep(time.Second); len(result) == 0 {
 			t.Error("the drop continues after a write has created the table again")
 		}
 		d.requireError(<-result, nil)

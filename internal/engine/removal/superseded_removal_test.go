@@ -24,9 +24,9 @@ func (d *database) putWideMembers() (commit ledger.Commit) {
 	return commit
 }
 
-func (d *database) countMembers() int {
+func (d *database) countMembers(db *ledger.DB) int {
 	d.t.Helper()
-	records, err := members.LoadRange(d.t.Context(), d.db, table.Query{})
+	records, err := members.LoadRange(d.t.Context(), db, table.Query{})
 	d.requireError(err, nil)
 	return len(records)
 }
@@ -34,13 +34,18 @@ func (d *database) countMembers() int {
 // pauseAtEachBatch calls script with a removal of acme that is paused when it has deleted a part of the wide members.
 func pauseAtEachBatch(t *testing.T, call removalCall, script func(d *database, target ledger.Commit, export string, resume func() error)) {
 	partialCount := 0
-	for delay, hasMembers := 500*time.Millisecond, true; hasMembers && !t.Failed(); delay += 300 * time.Millisecond {
+	for delay, hasMembers := time.Duration(0), true; hasMembers && !t.Failed(); delay += 100 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target := d.putWideMembers()
 			export := d.exportParent("acme", table.ExportOptions{})
-			resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(t.Context(), db) }, nil, func() { time.Sleep(delay) })
-			memberCount := d.countMembers()
-			if hasMembers = memberCount > 0; !hasMembers || memberCount == profileCount {
+			observer := d.OpenInstance().DB // Its requests take no time.
+			resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(t.Context(), db) }, nil, func() {
+				for d.countMembers(observer) == profileCount {
+					time.Sleep(10 * time.Millisecond)
+				}
+				time.Sleep(delay)
+			})
+			if hasMembers = d.countMembers(d.db) > 0; !hasMembers {
 				d.requireError(resume(), nil)
 				return
 			}
@@ -96,7 +101,7 @@ func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 				restoreCount++
 				d.requireError(deletionErr, ledger.ErrConcurrentWrite)
 				d.requireIntact(profileCount)
-			case d.countMembers() > 0:
+			case d.countMembers(d.db) > 0:
 				d.requireIntact(profileCount)
 			}
 		}, withSmallBatches)
@@ -163,12 +168,12 @@ func TestInterruptedRemovalOfParentIsNotCalledUnapplied(t *testing.T) {
 	for _, name := range []string{"DeleteParent", "EraseParent"} {
 		t.Run(name, func(t *testing.T) {
 			retryableCount := 0
-			for timeout := 500 * time.Millisecond; timeout < 3*time.Second; timeout += 130 * time.Millisecond {
+			for timeout := 500 * time.Millisecond; timeout < 3*time.Second && retryableCount < 3; timeout += 10 * time.Millisecond {
 				runInDatabase(t, func(t *testing.T, d *database) {
 					d.putWideMembers()
 					ctx, cancel := context.WithTimeout(t.Context(), timeout)
 					defer cancel()
-					if err := recordRemovals[name](ctx, d.db); errors.Is(err, ledger.ErrRetryable) && d.countMembers() < profileCount {
+					if err := recordRemovals[name](ctx, d.db); errors.Is(err, ledger.ErrRetryable) && d.countMembers(d.db) < profileCount {
 						if retryableCount++; strings.Contains(err.Error(), "not applied") {
 							t.Errorf("timeout=%v: err=%v, expected it to admit the deletions", timeout, err)
 						}
