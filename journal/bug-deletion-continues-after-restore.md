@@ -18,3 +18,4 @@ The removal so reports the remaining records with `ErrConcurrentWrite`, and an e
 **Cost.** Each transaction of a tenant's removal reads one more key and its recent versions. An acquisition writes one more key. A deletion of several transactions is refused if a client writes again to a part that it has deleted, before its last commit.
 
 **Tests.** `TestResumedRemovalKeepsRestoredParent`, `TestConcurrentDeletionAndRestoreLeaveWholeParent` and `TestResumedDeletionReportsUnclaimedRestore` failed before the fix.
+`TestResumedDeletionKeepsRecordsOfUnclaimedRestore` is an expected failure for the restore by fa7faaa.

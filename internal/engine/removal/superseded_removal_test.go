@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -111,15 +112,30 @@ func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 	}
 }
 
-// The transaction is that of a restore by an earlier release, which takes no claim.
+// restoreWithoutClaim has the transactions of a restore by an earlier release.
+func (d *database) restoreWithoutClaim() {
+	for id := range profileCount {
+		if _, err := members.LoadRecord(d.t.Context(), d.db, memberKey{"acme", id}); errors.Is(err, ledger.ErrNotFound) {
+			d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
+		}
+	}
+}
+
 func TestResumedDeletionReportsUnclaimedRestore(t *testing.T) {
 	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
-		for id := range profileCount {
-			if _, err := members.LoadRecord(d.t.Context(), d.db, memberKey{"acme", id}); errors.Is(err, ledger.ErrNotFound) {
-				d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
-			}
-		}
+		d.restoreWithoutClaim()
 		d.requireError(resume(), ledger.ErrConcurrentWrite)
+	})
+}
+
+func TestResumedDeletionKeepsRecordsOfUnclaimedRestore(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "deletion-continues-after-restore")
+	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
+		d.restoreWithoutClaim()
+		err := resume()
+		if memberCount := d.countMembers(d.db); memberCount != profileCount {
+			bug.Errorf("memberCount=%d err=%v, expected %d", memberCount, err, profileCount)
+		}
 	})
 }
 
