@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -63,13 +64,22 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 					}
 				}
 
-				_, restored := importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
-				if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-					t.Errorf("err=%v after an increment of the third release, expected ErrHistoryUnavailable", err)
+				thirdReleaseFiles := []string{chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2])}
+				_, restored := importIntoNewStore(t, thirdReleaseFiles...)
+				// The third release's own restore drops the same entries, but adds no floor with a full fingerprint.
+				hasFullFingerprint := func(line string) bool { return strings.Contains(line, `"offset":18446744073709551615`) }
+				export := exportDatabase(t, restored, admin.ExportOptions{History: true})
+				lines := slices.DeleteFunc(slices.Collect(strings.Lines(export)), hasFullFingerprint)
+				if partialExport := strings.Join(lines, ""); partialExport == export || !strings.Contains(partialExport, `"offset":`) {
+					t.Fatalf("expected floors with a full and a partial fingerprint in:\n%s", export)
 				}
-				requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
-				_, restored = importIntoNewStore(t, chain.files...)
-				requireExactRestore(restored, table.RestoreOptions{})
+				for origin, files := range map[string][]string{"increment": thirdReleaseFiles, "restore": {strings.Join(lines, "")}, "current": chain.files} {
+					_, restored = importIntoNewStore(t, files...)
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+						t.Errorf("origin=%s err=%v, expected ErrHistoryUnavailable", origin, err)
+					}
+					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
+				}
 				requireExactRestore(db, table.RestoreOptions{})
 			})
 		})

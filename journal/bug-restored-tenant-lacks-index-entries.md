@@ -8,12 +8,17 @@
 **Cause.** The record has no manifest, so its values come from a scan of the index at the earlier time, which accepts erasures. The database restore had
 dropped the ended entries of all records under the erasure's floor. `findUnlistedValues` expected such a loss only in a unique index.
 
-**Fix.** This release's increments keep those entries, so the original case now restores exactly. The increments of fa7faaa do not, and the restore then gives the floor a full
+**Fix.** This release's increments keep those entries. The increments of fa7faaa do not, and the restore then gives the floor a full
 fingerprint. `table/parent_unlisted.go` now refuses under such a floor in a non-unique index too. With the option `Tables`, the restore computes the values and succeeds.
 
-**Rejected.** Refusing under every erasure's floor, as in a unique index. Any erasure would then block these restores in a database that has lost nothing.
-The price: fa7faaa's own database restore leaves a partial fingerprint, so its result cannot be recognized. CHANGELOG.md says to restore such a database again.
+**Second fix.** fa7faaa's own database restore drops the entries and leaves a partial fingerprint, so the first fix still wrote the record without them.
+Every release with increments stores the origin of a restored database. A tenant restore or export of a time before that origin now refuses under every erasure's floor.
 
-**Test.** `TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry` fails without the fix.
+**Rejected.**
+- Refusing under every erasure's floor in all databases, as in a unique index. Any erasure would then block these restores in a database that was never restored.
+- Marking the databases that this release restores as complete. Their source may have been restored by fa7faaa, and a backup does not say so.
+
+**Test.** `TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry` fails without either fix. It expected an exact restore without `Tables` after this release's increments, and now expects the refusal.
 
 **Cost.** An erasure of very many distinct values, or a joined floor, also has a full fingerprint. It causes the refusal for records of the first release although their entries exist.
+So does any later erasure in the index, for a time before a database restore. The command line has no option `Tables`, so that tenant must then be restored from Go.

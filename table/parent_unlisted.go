@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
 // entryLossCache has the results of mayHaveLostEntries, by index ID.
@@ -57,10 +58,20 @@ func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundInd
 		return result, nil
 	}
 	timestamp := s.scanOptions.AsOf.Timestamp
+	partitions := s.engine.GetReader().Partitions
+	// Under a partial fingerprint, only erased records have lost entries, unless the third release has restored the database or an ancestor of it.
+	ignoresPartialFingerprints := !index.isUnique
+	if ignoresPartialFingerprints {
+		origin, err := directory.LoadOrigin(ctx, partitions.Store, partitions.Directory.Names)
+		if err != nil {
+			return false, err
+		}
+		ignoresPartialFingerprints = timestamp >= origin.Timestamp
+	}
 	var hasFloor atomic.Bool
-	err := s.engine.GetReader().Partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+	err := partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		floors := view.HistoryFloors
-		if !index.isUnique { // Under a partial fingerprint, only erased records have lost entries.
+		if ignoresPartialFingerprints {
 			floors = slices.DeleteFunc(slices.Clone(floors), func(floor head.HistoryFloor) bool { return floor.FillFingerprint() != floor })
 		}
 		if floors.GetMinTimestamp(part[0], head.FloorFilter{}) > timestamp {
