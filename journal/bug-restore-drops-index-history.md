@@ -21,4 +21,17 @@ which the third release ignores. The restore then drops nothing under these floo
 failed before. The check then passed 40 seeds, and found no erased value or entry in the 20 in which it searched for them.
 
 **Cost.** Every later backup or increment with history repeats an index in each partition that has ever had an erasure in it. Before, only the first one after each erasure did.
-With a last increment of an earlier release, the entries are still dropped.
+With a last increment of an earlier release, the entries are still dropped. Continuation passes repeat the index too.
+An independent model-run test measured this with 100,000 records, two indexes in one partition, and one `EraseRecord`. The full export had 104 MB, and the full backup 5.55 MB.
+
+| Increment, before and after the fix | Export bytes | Export GETs | Backup bytes | Backup GETs |
+| --- | --- | --- | --- | --- |
+| The first after the erasure | 42.0 MB, 42.0 MB | 510, 407 | 2.57 MB, 2.57 MB | 498, 480 |
+| Each later one, with 10 updates | 10,795, 42.0 MB | 25, 400 to 469 | 3,627, 2.56 MB | 40, 451 to 475 |
+| One without changes | 674, 42.0 MB | 25, 375 | 2,748, 2.57 MB | 35, 374 |
+
+The restore of six backups took 10.4 s instead of 5.8 s, in one run on a loaded machine. It lacked no version instead of 18.
+
+**An attempt to remove the cost.** A prototype repeated an index only under a floor above `Since`, and trusted that replacement in later restores. It restored an erased email address:
+the timestamp of a floor is the end of the removed entries, not the time of the erasure, and the erasure log has no index entries. So an increment cannot tell that it is the
+first after an erasure. `TestIncrementPassesOnErasureOfEntriesBelowEarlierFloor` fails with the prototype. A safe version needs a stored time for each purge, which fa7faaa does not write.
