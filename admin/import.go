@@ -93,7 +93,7 @@ func ImportRecords(ctx context.Context, store objectstore.Store, input io.ReadSe
 			}
 			return err
 		}
-		if report.IsBulkLoad = job.isSorted; !report.IsBulkLoad {
+		if report.IsBulkLoad = job.isLoadSorted; !report.IsBulkLoad {
 			return nil
 		}
 		return job.loadDatabase(ctx, load)
@@ -120,46 +120,55 @@ type importJob struct {
 	exportChain
 	options ImportOptions
 
-	// digest identifies the import. It covers the ID and the decoded records, so it
+	// digest identifies the import. It covers the ID and the counted records, so it
 	// does not depend on line endings or spacing.
 	digest [sha256.Size]byte
 	// The first sortedCount records are in the order of an export.
 	recordCount, sortedCount int64
 	isSorted, hasTables      bool
-	bounds                   historyBounds
+	// isLoadSorted is isSorted for the records of a new database, which include uncounted ones.
+	isLoadSorted bool
+	bounds       historyBounds
 }
 
 var errInputChanged = errors.New("the input changed during the import")
 
-// readInput passes every record to visit, from the start, and returns their digest.
-func (j *importJob) readInput(ctx context.Context, visit func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
+// readInput reads the input from the start. It passes the records of a new database to
+// visitLoaded and the counted records to visitCounted, and returns the digest of the latter.
+func (j *importJob) readInput(ctx context.Context, visitLoaded, visitCounted func(tree.Entry) error) (digest [sha256.Size]byte, bounds historyBounds, err error) {
 	hash := sha256.New()
 	var e codec.Encoder
 	e.PutString(j.options.ID)
-	bounds, err = j.mergeIncrements(ctx, func(entry tree.Entry) error {
-		if j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
-			return nil
-		}
-		hashed := entry
-		hashed.Flags &^= tree.FlagLegacyInsert | flagDeletesNothing // An import that an earlier release began has the same digest.
-		tree.PutEntries(&e, []tree.Entry{hashed})
+	hashRecord := func(entry tree.Entry) {
+		entry.Flags &^= tree.FlagLegacyInsert | flagDeletesNothing | flagFollowsLegacyValue // An import that an earlier release began has the same digest.
+		tree.PutEntries(&e, []tree.Entry{entry})
 		hash.Write(e.Bytes)
-		if e.Bytes = e.Bytes[:0]; ctx.Err() != nil {
-			return ctx.Err()
+		e.Bytes = e.Bytes[:0]
+	}
+	skipTables := func(visit func(tree.Entry) error) func(tree.Entry) error {
+		return func(entry tree.Entry) error {
+			if err := ctx.Err(); err != nil || j.options.SkipTables && strings.HasPrefix(entry.Key, keyrange.TableNamespace) {
+				return err
+			}
+			return visit(entry)
 		}
-		return visit(entry)
-	})
+	}
+	bounds, err = j.mergeIncrements(ctx, skipTables(visitLoaded), skipTables(j.newCountedFilter(hashRecord, visitCounted)))
 	hash.Sum(digest[:0])
 	return digest, bounds, err
 }
 
 // rereadInput is readInput after checkInput.
-func (j *importJob) rereadInput(ctx context.Context, visit func(tree.Entry) error) error {
-	digest, _, err := j.readInput(ctx, visit)
+func (j *importJob) rereadInput(ctx context.Context, visitLoaded, visitCounted func(tree.Entry) error) error {
+	digest, _, err := j.readInput(ctx, visitLoaded, visitCounted)
 	if err == nil && digest != j.digest {
 		err = errInputChanged
 	}
 	return err
+}
+
+func (j *importJob) readCountedRecords(ctx context.Context, visit func(tree.Entry) error) error {
+	return j.rereadInput(ctx, ignoreRecord, visit)
 }
 
 func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error {
@@ -197,12 +206,14 @@ func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error 
 
 func (j *importJob) checkRecords(ctx context.Context) (err error) {
 	progress := newProgressCounter(j.options.OnProgress, "records checked", 0)
-	var previous tree.Entry
-	j.recordCount, j.isSorted = 0, true
-	j.digest, j.bounds, err = j.readInput(ctx, func(entry tree.Entry) error {
-		// A version without a timestamp gets one above its predecessor's.
-		isLaterVersion := entry.Key == previous.Key && (entry.Timestamp == 0 || previous.Timestamp != 0 && entry.Timestamp > previous.Timestamp)
-		j.isSorted = j.isSorted && (entry.Key > previous.Key || isLaterVersion)
+	var previousLoaded, previous tree.Entry
+	j.recordCount, j.isSorted, j.isLoadSorted = 0, true, true
+	checkLoaded := func(entry tree.Entry) error {
+		j.isLoadSorted, previousLoaded = j.isLoadSorted && followsInExport(entry, previousLoaded), entry
+		return nil
+	}
+	j.digest, j.bounds, err = j.readInput(ctx, checkLoaded, func(entry tree.Entry) error {
+		j.isSorted = j.isSorted && followsInExport(entry, previous)
 		j.hasTables = j.hasTables || strings.HasPrefix(entry.Key, keyrange.TableNamespace)
 		if j.recordCount, previous = j.recordCount+1, entry; j.isSorted {
 			j.sortedCount = j.recordCount
@@ -211,4 +222,10 @@ func (j *importJob) checkRecords(ctx context.Context) (err error) {
 		return nil
 	})
 	return err
+}
+
+func followsInExport(entry, previous tree.Entry) bool {
+	// A version without a timestamp gets one above its predecessor's.
+	isLaterVersion := entry.Key == previous.Key && (entry.Timestamp == 0 || previous.Timestamp != 0 && entry.Timestamp > previous.Timestamp)
+	return entry.Key > previous.Key || isLaterVersion
 }

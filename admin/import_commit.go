@@ -56,7 +56,7 @@ type batch struct {
 // commitRecords returns the count of records that were committed before the call.
 func (j *importJob) commitRecords(ctx context.Context, db *ledger.DB) (resumedCount int64, err error) {
 	c := &committer{engine: engine.UnwrapHandle(db), progressKey: progressKeyPrefix + string(j.digest[:])}
-	readInput, needsSort := j.rereadInput, false
+	readInput, needsSort := j.readCountedRecords, false
 	// An import that the first release began continues in the order of the input.
 	if err = c.loadProgress(ctx); err == nil && c.storedCount == 0 && !j.isSorted {
 		c.progressKey, needsSort = sortedProgressKeyPrefix+string(j.digest[:]), true
@@ -134,16 +134,18 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 // convertForExistingDatabase returns what an existing database gets of records. A refusal, or any removal of an
 // idempotency record, concerns calls to another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
 func convertForExistingDatabase(records []tree.Entry) []tree.Entry {
-	records = slices.DeleteFunc(slices.Clone(records), func(record tree.Entry) bool {
-		isIgnoredDeletion := record.Flags&flagDeletesNothing != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key)
-		return txn.IsRefusal(record) || isIgnoredDeletion && !bulk.IsDeletedLegacyValue(record)
-	})
-	for index, record := range records {
-		if bulk.IsDeletedLegacyValue(record) {
-			records[index] = tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert}
+	converted := make([]tree.Entry, 0, len(records))
+	for _, record := range records {
+		isLegacyValue := bulk.IsDeletedLegacyValue(record)
+		if isLegacyValue || record.Flags&flagFollowsLegacyValue != 0 {
+			converted = append(converted, tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert})
+		}
+		isIgnored := record.Flags&flagOmitted != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
+		if !isLegacyValue && !isIgnored {
+			converted = append(converted, record)
 		}
 	}
-	return records
+	return converted
 }
 
 // runWithRetries repeats an idempotent operation after a transient error.

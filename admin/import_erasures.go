@@ -40,6 +40,19 @@ type erasureFilter struct {
 	// pending is the last version, which has not been visited. floorTimestamp is that of its key, or 0.
 	pending        tree.Entry
 	floorTimestamp uint64
+	// marksOmitted passes the dropped versions too, with flagOmitted.
+	marksOmitted bool
+}
+
+func (c *exportChain) newErasureFilter(visit func(tree.Entry) error) *erasureFilter {
+	filter := &erasureFilter{visit: visit, erasedKeys: c.erasedKeys, sharedErasedKeys: c.sharedErasedKeys, addedFloors: map[head.HistoryFloor]bool{}}
+	for _, next := range c.increments {
+		filter.last, filter.laterFloors = next, filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
+	}
+	if filter.last != nil && filter.last.bounds.replacesWideErasures {
+		filter.laterFloors = slices.DeleteFunc(filter.laterFloors, head.HistoryFloor.IsWideErasure)
+	}
+	return filter
 }
 
 // addVersion takes the versions in the order of an export, and then the zero value.
@@ -55,6 +68,8 @@ func (f *erasureFilter) addVersion(next tree.Entry) (err error) {
 	default:
 		if f.coverDroppedVersion(); isLastVersion {
 			err = f.visit(newRemovedKey(f.pending))
+		} else if f.marksOmitted {
+			err = f.visit(markOmitted(f.pending))
 		}
 	}
 	if f.pending = next; isLastVersion {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
@@ -97,7 +96,11 @@ func requireExportOrder(visit func(tree.Entry) error) func(tree.Entry) error {
 
 // newRemovedKey returns the deletion that replaces version and all others of its key. See isRemovedKey.
 func newRemovedKey(version tree.Entry) tree.Entry {
-	return tree.Entry{Key: version.Key, Flags: tree.FlagTombstone | version.Flags&flagDeletesNothing}
+	flags := version.Flags & (flagDeletesNothing | flagUncounted)
+	if bulk.IsDeletedLegacyValue(version) {
+		flags &^= flagUncounted // A counted deletion follows it.
+	}
+	return tree.Entry{Key: version.Key, Flags: tree.FlagTombstone | flags}
 }
 
 // isRemovedKey reports whether entry is the deletion that stands for a key that an erasure or a retention
@@ -125,31 +128,28 @@ func (c *exportChain) readBase(visit func(tree.Entry) error) (historyBounds, err
 	return bounds, err
 }
 
-// mergeIncrements is readRecords for the base with all increments applied.
-func (c *exportChain) mergeIncrements(ctx context.Context, visit func(tree.Entry) error) (historyBounds, error) {
+// mergeIncrements is readRecords for the base with all increments applied. visitUnfiltered
+// gets the records before erasures and trims are applied to them, and then the zero value.
+func (c *exportChain) mergeIncrements(ctx context.Context, visit, visitUnfiltered func(tree.Entry) error) (bounds historyBounds, err error) {
+	erasures := c.newErasureFilter(visit)
+	trims := newTrimFilter(c.increments, erasures.addVersion)
+	addVersion := func(version tree.Entry) error {
+		if err := visitUnfiltered(version); err != nil {
+			return err
+		}
+		version.Flags &^= flagUncounted
+		return trims.addVersion(version)
+	}
 	if len(c.increments) == 0 {
-		return c.readBase(visit)
-	}
-	filter := &erasureFilter{
-		visit: visit, erasedKeys: c.erasedKeys, sharedErasedKeys: c.sharedErasedKeys,
-		last: c.increments[len(c.increments)-1], addedFloors: map[head.HistoryFloor]bool{},
-	}
-	for _, next := range c.increments {
-		filter.laterFloors = filter.laterFloors.AddFloors(selectErasures(next.bounds.floors)...)
-	}
-	if filter.last.bounds.replacesWideErasures {
-		filter.laterFloors = slices.DeleteFunc(filter.laterFloors, head.HistoryFloor.IsWideErasure)
-	}
-	trims := newTrimFilter(c.increments, filter.addVersion)
-	bounds, err := c.readChain(ctx, trims.addVersion)
-	if err == nil {
-		err = trims.addVersion(tree.Entry{})
+		bounds, err = c.readBase(addVersion)
+	} else {
+		bounds, err = c.readChain(ctx, addVersion)
 	}
 	if err != nil {
 		return historyBounds{}, err
 	}
-	err = filter.addVersion(tree.Entry{})
-	bounds.floors = bounds.floors.AddFloors(slices.Collect(maps.Keys(filter.addedFloors))...)
+	err = flushFilters(addVersion, erasures.addVersion)
+	bounds.floors = bounds.floors.AddFloors(slices.Collect(maps.Keys(erasures.addedFloors))...)
 	return bounds, err
 }
 
@@ -290,7 +290,9 @@ func (m *incrementMerger) addEarlierRecord(earlier tree.Entry) error {
 	isFirstVersion, isChanged, isReplaced := earlier.Key != m.lastKey, earlier.Key == m.next.Key, m.replacesKey(earlier.Key)
 	switch m.lastKey = earlier.Key; {
 	case isChanged && !isReplaced && !m.bounds.onlyHeader.History && m.next.IsTombstone() && earlier.Timestamp < m.next.Timestamp && isKeptAfterDeletion(nil, earlier):
-		return m.visit(bulk.NewDeletedLegacyValue(earlier))
+		deleted := bulk.NewDeletedLegacyValue(earlier)
+		deleted.Flags |= flagUncounted
+		return m.visit(deleted)
 	case isChanged && (isReplaced || !m.bounds.onlyHeader.History || earlier.Timestamp == 0 || earlier.Timestamp >= m.next.Timestamp):
 		return nil
 	case !isReplaced:

@@ -94,14 +94,16 @@ func (p *inputParser) parseLine(line *exportLine) error {
 		if err != nil {
 			return err
 		}
-		return p.parseRecord(record, true)
+		return p.parseRecord(record, flagDeletesNothing|flagUncounted)
 	case line.Replaced != nil:
 		p.bounds.replaced = append(p.bounds.replaced, decodeFloor(line.Replaced))
 		return nil
 	case line.ErasedKey != nil:
 		return p.parseErasedKey(line.ErasedKey)
+	case line.RequiresNewerRelease:
+		return p.parseRecord(line, flagDeletesNothing)
 	}
-	return p.parseRecord(line, line.RequiresNewerRelease)
+	return p.parseRecord(line, 0)
 }
 
 func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
@@ -146,15 +148,15 @@ func (p *inputParser) parseFloor(line *exportLine) error {
 	return nil
 }
 
-func (p *inputParser) parseRecord(line *exportLine, deletesNothing bool) error {
+func (p *inputParser) parseRecord(line *exportLine, tombstoneFlags tree.Flags) error {
 	// Version 1 does not say which keys are idempotency records.
 	line.Legacy = line.Legacy || p.header != nil && p.header.Version == 1 && !line.Deleted
 	entry, err := decodeRecord(line)
 	if err != nil {
 		return err
 	}
-	if deletesNothing && entry.IsTombstone() {
-		entry.Flags |= flagDeletesNothing
+	if entry.IsTombstone() {
+		entry.Flags |= tombstoneFlags
 	}
 	if p.header == nil || entry.Timestamp > p.header.Timestamp {
 		if entry.Timestamp > p.wallTime+uint64(maxFutureTime.Microseconds()) {

@@ -25,7 +25,7 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 		progress := newProgressCounter(j.options.OnProgress, "records imported", j.recordCount)
 		var previous tree.Entry
 		var expiries expiryFilter
-		return j.rereadInput(ctx, func(entry tree.Entry) error {
+		loadRecord := func(entry tree.Entry) error {
 			if !expiries.addVersion(entry) && j.isRemovedKey(entry) {
 				return nil
 			}
@@ -35,8 +35,11 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, loadTime)
 			entry.Flags &^= flagDeletesNothing
 			previous = entry
-			progress.addCount(1)
 			return writers[slices.Index(starts, entry.Key[:1])].AddVersion(entry)
+		}
+		return j.rereadInput(ctx, loadRecord, func(tree.Entry) error {
+			progress.addCount(1)
+			return nil
 		})
 	})
 	if errors.Is(err, ledger.ErrKeyExists) {

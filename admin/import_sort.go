@@ -10,7 +10,9 @@ import (
 // sortInput adds the records to sorter. A batch of sorted records reads and
 // rewrites a few adjacent leaves, and not one leaf for each record.
 func (j *importJob) sortInput(ctx context.Context, sorter *bulk.Sorter) error {
-	_, err := sortRecords(func(visit func(tree.Entry) error) (historyBounds, error) { return j.bounds, j.rereadInput(ctx, visit) }, sorter)
+	_, err := sortRecords(func(visit func(tree.Entry) error) (historyBounds, error) {
+		return j.bounds, j.readCountedRecords(ctx, visit)
+	}, sorter)
 	return err
 }
 

@@ -80,7 +80,7 @@ func (j *restoreJob) restorePart(ctx context.Context, partIndex int) (part resto
 			}
 			part.RecordCount++
 			return writer.AddVersion(version)
-		})
+		}, ignoreRecord)
 	}
 	if header := bounds.onlyHeader; err == nil && (header == nil || header.getOrigin() != j.header.getOrigin()) {
 		err = fmt.Errorf("%w: it belongs to another backup", ledger.ErrCorrupt)

@@ -72,6 +72,8 @@ type trimFilter struct {
 	// pending is the last version, which has not been visited. followsTrimmedValue means that its predecessor was one.
 	pending             tree.Entry
 	followsTrimmedValue bool
+	// marksOmitted passes the dropped versions too, with flagOmitted.
+	marksOmitted bool
 }
 
 // newTrimFilter uses the last of increments that lists trimmed values. That one has described or replaced all earlier ones.
@@ -98,6 +100,8 @@ func (f *trimFilter) addVersion(next tree.Entry) error {
 	switch {
 	case isDeletionOfTrimmedValue && next.Key != version.Key:
 		return f.visit(newRemovedKey(version))
+	case (isDeletionOfTrimmedValue || f.followsTrimmedValue) && f.marksOmitted:
+		return f.visit(markOmitted(version))
 	case isDeletionOfTrimmedValue || f.followsTrimmedValue || version.Key == "":
 		return nil
 	}

@@ -24,4 +24,4 @@ It now raises the clock of the head first, and looks at the intents.
 **Tests.** `TestExpiryInFullExportDeletesNothing`, `TestContinuationOfFullExportDeletesOnlyWithHistory`, `TestIncrementThatReplacesDeletedLegacyRecordDeletesNothing`
 and `TestExportHasExpiryThatHeadDoesNotShowYet` fail without the fix.
 
-**Cost.** An import counts the expiries as records, and the export does not. If one release begins the import of such an export, the other starts it again instead of resuming it.
+**Regression.** The import counted the expiries as records, so [the other release applied it again](bug-other-release-repeats-import.md).
