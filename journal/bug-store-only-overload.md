@@ -13,7 +13,8 @@ the capacity that a recovery needs. Sharing those reads between instances is wha
 peer mode needs. Store-only mode needs five times as many requests.
 
 `TestStoreOnlyModeRecoversFromOverloadOfQueueingStore` is the expected failure for the recovery. Its store has 800 requests per second, and gets 8 s of four times the load. If the store refuses
-requests after 100 ms, at least 98% of the publishes succeed 15 s later. If it queues them for 10 s, 0 to 69% do (twelve runs).
+requests after 100 ms, at least 95% of the publishes succeed 15 s later (70 runs). If it queues them for 10 s, 0 to 69% did in twelve runs.
+In 2 of 90 further runs that fleet recovered, which fails an expected failure. The test therefore requires that each of eight fleets recovers, and ends at the first that does not.
 
 That collapse does not need the overload: with a queue of 3 s and 800 or 900 requests per second, the normal load also ended at 45 to 54%. From 1,000 requests per second, the fleet had recovered
 from overloads after 15 s, apart from one run with 99.3%. One of six runs with a restart had not. Whether the real store's slow recovery has this cause is not established.
