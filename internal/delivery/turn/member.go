@@ -118,6 +118,7 @@ func (t *Table) removeEndedMembersLocked(q *keyQueue) {
 	q.members = slices.DeleteFunc(q.members, func(m *member) bool {
 		isRemoved := m.hasEnded() && (m.commit == nil || m.isCommitOver()) && q.running != m
 		if isRemoved {
+			q.recordAddOutcome(m)
 			t.forgetMemberLocked(m)
 		}
 		return isRemoved

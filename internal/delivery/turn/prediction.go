@@ -165,7 +165,7 @@ func (t *Table) predictVersions(m *member, sumView *delivery.View) (versions []V
 			continue
 		}
 		version, keySources := source.versions[q.key], []*member{source}
-		if version.IsUnknown && sumView != nil {
+		if version.IsUnknown && sumView != nil && q.addFailureRate < maxAddFailureRate {
 			version, keySources = q.predictSum(source, sumView)
 		}
 		if version.IsUnknown || m.ReadsStored {
@@ -179,6 +179,19 @@ func (t *Table) predictVersions(m *member, sumView *delivery.View) (versions []V
 	}
 	m.sources = sources
 	return versions, nil
+}
+
+// Above maxAddFailureRate, among about the last addSampleCount adds, most sums are wrong, and their readers would not commit.
+const maxAddFailureRate, addSampleCount = 0.25, 32
+
+// recordAddOutcome counts m, which has ended, if it adds to the key.
+func (q *keyQueue) recordAddOutcome(m *member) {
+	if m.adds[q.key] == nil {
+		return
+	}
+	if q.addFailureRate -= q.addFailureRate / addSampleCount; m.hasFailed {
+		q.addFailureRate += 1.0 / addSampleCount
+	}
 }
 
 // predictSum applies the adds of the members up to last to the predicted version before them, or else

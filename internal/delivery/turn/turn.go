@@ -97,6 +97,8 @@ type keyQueue struct {
 	// members have had their turn and have no outcome yet. They are in the order of their Commits.
 	members     []*member
 	contendedAt time.Time
+	// addFailureRate is a moving average over the members that have added to the key.
+	addFailureRate float64
 	// maxDelay is the longest recent time from an announcement to its Commit, which arrived at delayedAt.
 	maxDelay  time.Duration
 	delayedAt time.Time
