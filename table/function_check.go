@@ -110,6 +110,7 @@ func (x *boundIndex) compareRecords(
 		}
 		result.isConclusive = true
 		hasOtherEntry := slices.ContainsFunc(sampledEntries[key], func(entry indexEntry) bool {
+			entry.index = x // The transaction that has read a shared sample has another binding of the index.
 			return entry.isStoredAs(getVersion(entry.key)) && !slices.Contains(computed, entry)
 		})
 		if hasOtherEntry || x.checkManifest(record, selectValues(x, computed)) != nil {

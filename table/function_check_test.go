@@ -3,6 +3,7 @@ package table_test
 import (
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -63,4 +64,29 @@ func TestChangedFunctionIsDetectedByAnyRecord(t *testing.T) {
 	} else {
 		requireError(t, err, table.ErrSchemaMismatch)
 	}
+}
+
+// A sample is not a snapshot, so a concurrent write can make a record seem to contradict the function. The first
+// result of the function stands for that. It blocks until a second transaction waits for the same sample.
+func TestSharedSampleIsConfirmedByEachTransaction(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		db, results := d.openDatabase(), make(chan error, 2)
+		requireSuccess(t, newSchema("name").putAgent(t, d.database.OpenInstance().DB, firstKey, agent{Name: "ada"}))
+		var wasSampled atomic.Bool
+		s := newSchema().changeNameFunction(func(name string) string {
+			if name == "ada" && !wasSampled.Swap(true) {
+				time.Sleep(10 * roundTrip)
+				return "outdated"
+			}
+			return name
+		})
+		for number, name := range []string{"bob", "cy"} {
+			go func() { results <- s.putAgent(t, db, agentKey{getOrg(7), number}, agent{Name: name}) }()
+		}
+		requireSuccess(t, <-results)
+		requireSuccess(t, <-results)
+		if !wasSampled.Load() {
+			t.Error("the function was not called for the stored record")
+		}
+	})
 }
