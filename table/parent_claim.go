@@ -135,11 +135,16 @@ func (r *recordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
 // runWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. It has the precondition of RecordStart.
 func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) error) error {
 	start := r.RecordStart(ctx)
-	claim, err := r.newParentClaim(ctx)
+	observedTimestamp, err := r.LoadMaxCommitTimestamp(ctx, keyrange.Set{keyrange.ForKey(r.parent.getClaimKey())})
 	if err != nil {
 		return err
 	}
-	bounds, err := start.LoadBounds(ctx, claim.initialTimestamp)
+	bounds, err := start.LoadBounds(ctx, observedTimestamp)
+	if err != nil {
+		return err
+	}
+	// This read is not timed, because it may load many nodes. A claim that is written meanwhile is above observedTimestamp.
+	claim, err := r.newParentClaim(ctx)
 	if err != nil {
 		return err
 	}

@@ -44,17 +44,11 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 	if len(keys) == 0 {
 		return d, nil
 	}
-	err := r.runStep(ctx, func(ctx context.Context) error {
-		return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-			timestamp, err := r.engine.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
-			d.endTimestamp.RaiseValue(timestamp)
-			return view, err
-		})
-	})
-	if err != nil {
+	var err error
+	if d.observedTimestamp, err = r.LoadMaxCommitTimestamp(ctx, keys); err != nil {
 		return nil, err
 	}
-	d.observedTimestamp = d.GetTimestamp()
+	d.endTimestamp.RaiseValue(d.observedTimestamp)
 	bounds, err := d.start.LoadBounds(ctx, d.observedTimestamp)
 	if err != nil {
 		return nil, err
@@ -66,6 +60,20 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 		return nil, err
 	}
 	return d, d.start.WaitForEarlierCalls(ctx)
+}
+
+// LoadMaxCommitTimestamp returns a timestamp at or above every acknowledged commit and history floor in keys.
+// It loads no tree node and writes nothing, so it is the first read of a call, which Start.LoadBounds times.
+func (r Remover) LoadMaxCommitTimestamp(ctx context.Context, keys keyrange.Set) (uint64, error) {
+	var maxTimestamp atomicmax.Uint64
+	err := r.runStep(ctx, func(ctx context.Context) error {
+		return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
+			timestamp, err := r.engine.GetReader().FindMaxCommitTimestamp(ctx, partition.Segment{Keys: part.GetSpan(), View: view})
+			maxTimestamp.RaiseValue(timestamp)
+			return view, err
+		})
+	})
+	return maxTimestamp.GetValue(), err
 }
 
 // selectStartTimestamp returns bounds.Min if a repetition may have deleted keys since then, and otherwise bounds.Max.

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -151,4 +152,55 @@ func TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime(t *testing.T) {
 			d.requireError(err, nil)
 		}
 	})
+}
+
+// slowRequestLatency lets one request end within policy.RemovalStartTimeout, but not two.
+const slowRequestLatency = 400 * time.Millisecond
+
+// runWithFlushedClaim passes script a restore, and a slow instance that must load a tree node to read the claim of an earlier one. The store reports no time.
+func runWithFlushedClaim(t *testing.T, script func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string)) {
+	t.Helper()
+	synctest.Test(t, func(t *testing.T) {
+		d := &database{Database: ledgertest.NewDatabase(t), t: t, options: []ledger.Option{withSmallBatches}}
+		d.db = d.openInstance().DB
+		target, export := d.putProfiles("old").Timestamp, d.exportParent("acme", table.ExportOptions{})
+		restore := func(db *ledger.DB) error {
+			_, err := orgs.RestoreParent(t.Context(), db, "acme", target, table.RestoreOptions{})
+			return err
+		}
+		d.putProfiles("new")
+		d.requireError(restore(d.db), nil)
+		d.putProfiles("newer")
+		time.Sleep(time.Hour)
+		slow := d.openInstance()
+		_, err := seats.LoadRecord(t.Context(), slow.DB, "initech") // A read of the head then takes one round trip.
+		d.requireError(err, ledger.ErrNotFound)
+		slow.SetProfile(faultstore.Profile{MinLatency: slowRequestLatency, MaxLatency: slowRequestLatency})
+		script(d, slow, restore, export)
+	})
+}
+
+func TestRestoreFollowsFlushedClaimWithoutStoreTime(t *testing.T) {
+	runWithFlushedClaim(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, export string) {
+		d.requireError(restore(slow.DB), nil)
+		d.requireParent("acme", export)
+	})
+}
+
+// The restore stalls before, in and after each of its reads of the claim.
+func TestRestoreStalledInReadOfClaimKeepsLaterCommit(t *testing.T) {
+	for delay := 50 * time.Millisecond; delay < 4*slowRequestLatency; delay += slowRequestLatency / 2 {
+		runWithFlushedClaim(t, func(d *database, slow *ledgertest.Instance, restore func(*ledger.DB) error, _ string) {
+			result := make(chan error, 1)
+			go func() { result <- restore(slow.DB) }()
+			time.Sleep(delay)
+			slow.DisconnectStore()
+			d.requireError(restore(d.db), nil)
+			d.putProfiles("later")
+			expected := d.exportParent("acme", table.ExportOptions{})
+			slow.ReconnectStore()
+			d.requireError(<-result, table.ErrParentChanged)
+			d.requireParent("acme", expected)
+		})
+	}
 }
