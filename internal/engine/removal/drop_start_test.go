@@ -2,11 +2,13 @@ package removal_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -104,4 +106,37 @@ func TestStalledDropWithoutRepetitionSucceeds(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The repetition has an earlier start time and finds the table dropped, so it returns without a wait, as an earlier release does.
+func TestStalledDropKeepsTableAfterUndelayedRepetition(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug, kind := knownbug.ExpectFailure(t, "ambiguous-removal-start"), dropKinds["table"]
+		d.db = d.OpenInstance().DB // It has no latency.
+		d.putMember(stalledMember, member{Email: "earlier"})
+		d.requireError(kind.dropTarget(t.Context(), d.db), nil)
+		time.Sleep(time.Hour)
+		stalledContext := removal.WithStartTime(t.Context(), time.Now())
+		d.requireError(kind.dropTarget(removal.WithStartTime(t.Context(), time.Now().Add(-time.Second)), d.db), nil)
+		kind.createTarget(d)
+		dropErr := kind.dropTarget(stalledContext, d.OpenInstance().DB)
+		if err := kind.loadTarget(d); errors.Is(err, kind.droppedErr) {
+			bug.Errorf("err=%v dropErr=%v, expected the later record", err, dropErr)
+		} else {
+			d.requireError(err, nil)
+		}
+	})
+}
+
+func TestSlowDropFollowsCreationWithClockAhead(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal")
+		d.db = d.openInstanceWithClockOffset(1900 * time.Millisecond)
+		d.putMember(stalledMember, member{Email: "earlier"})
+		if err := d.startWithClockAhead(0, func(db *ledger.DB) error { return members.DropTable(t.Context(), db) })(); errors.Is(err, ledger.ErrConcurrentWrite) {
+			bug.Errorf("err=%v, expected the drop of a table that precedes the call", err)
+		} else {
+			d.requireError(err, nil)
+		}
+	})
 }

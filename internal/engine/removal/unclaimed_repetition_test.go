@@ -182,3 +182,49 @@ func TestResumedUndoKeepsResultOfUnclaimedRepetition(t *testing.T) {
 		})
 	}
 }
+
+// The repetition selects its writes before the undo and commits them after it, as an import or restore of an earlier release may.
+// The pause is at each point from the refusal to the end of the undo.
+func TestUndoKeepsRecordsOfRunningUnclaimedRepetition(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "ambiguous-removal-start")
+	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
+		isInterrupted = false
+		runForEachParentOperation(t, func(d *database, operation parentOperation, export string) {
+			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
+			isInterrupted = isInterrupted || !isFinished
+			d.releaseLastEmail()
+			changes := d.findDifferingProfiles()
+			err := resume()
+			if err != nil && !errors.Is(err, ledger.ErrKeyExists) {
+				d.requireError(err, table.ErrParentChanged)
+			}
+			d.commitWrites(func(tx *ledger.Tx) {
+				for key, target := range changes {
+					members.PutRecord(tx, key, target)
+				}
+			})
+			if undone := d.findDifferingProfiles(); len(undone) > 0 {
+				bug.Errorf("delay=%v err=%v: %d profiles differ from their target after the repetition, expected 0", delay, err, len(undone))
+			} else {
+				d.requireParent("acme", export)
+			}
+		})
+	}
+}
+
+// findDifferingProfiles returns the target of each profile that differs from it.
+func (d *database) findDifferingProfiles() map[memberKey]member {
+	d.t.Helper()
+	targets := map[memberKey]member{}
+	for id := range profileCount {
+		key, target := memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Profile: strings.Repeat(".", 1000)}
+		record, err := members.LoadRecord(d.t.Context(), d.db, key)
+		if !errors.Is(err, ledger.ErrNotFound) {
+			d.requireError(err, nil)
+		}
+		if record.Value.Email != target.Email {
+			targets[key] = target
+		}
+	}
+	return targets
+}
