@@ -34,5 +34,8 @@ Clocks may differ by any amount, and fa7faaa advances no clock of a head, so no 
 In case 2 the call sees one value and nothing else, as does the erasure of any record. On a store without a time and with slow requests, nothing could be erased.
 
 An undo that commits between the check of a repetition by fa7faaa and that one's last write still takes back records that it has found equal. That release reads nothing that the undo could change in order to stop it.
+`TestUndoKeepsRecordsOfRunningUnclaimedRepetition` is an expected failure.
+
+Case 1 also applies to [drops](bug-stalled-drop.md): a stalled `DropTable` destroys the table that was created after its repetition. `TestStalledDropKeepsTableAfterUndelayedRepetition` is an expected failure.
 
 **Failed attempt.** The undo was first omitted as soon as another call had made any one of the changes. That failed `TestParentOperationAndItsUndoKeepConcurrentCommits`.

@@ -14,3 +14,5 @@
 
 **What remains.** A deletion and a write within the lag of the store's clock [look like a repetition](bug-ambiguous-removal-start.md). Without a store time, those of any age do.
 That refusal is new, and replaces a lost commit. `TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime` is an expected failure.
+
+A slow drop is also refused if its table or index was created at a clock ahead of the caller's, because that looks like a creation after its start. `TestSlowDropFollowsCreationWithClockAhead` is an expected failure.
