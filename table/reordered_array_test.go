@@ -80,18 +80,26 @@ func TestPutKeepsUnknownFieldsWithTheirElementInAnyOrder(t *testing.T) {
 		for _, written := range []string{"abc", "ab", "ac", "bc", "b", ""} {
 			checkPutOver(t, stored+" to "+written, formatElements(stored), nameSet(strings.Split(written, "")), formatElements(written))
 		}
-		expected := ""
+		titled, expected := `{"Title":"old","Names":`+formatElements(stored)+`}`, ""
+		checkPutOver(t, stored+" with a title", titled, titledSet{"new", nameSet{"a", "b", "c"}}, `{"Names":`+formatElements(stored)+`,"Title":"new"}`)
 		if stored == "abc" {
-			expected = `{"Names":` + formatElements(stored) + `,"Title":"new"}`
+			expected = `{"Names":` + formatElements("ab") + `,"Title":"new"}`
 		}
-		checkPutOver(t, stored+" with a title", `{"Title":"old","Names":`+formatElements(stored)+`}`, titledSet{"new", nameSet{"a", "b", "c"}}, expected)
+		checkPutOver(t, stored+" with a title and a removal", titled, titledSet{"new", nameSet{"a", "b"}}, expected)
 	}
 }
 
 func TestPutDropsNoElementThatItsTypeJoinsOrSkips(t *testing.T) {
-	checkPutOver(t, "joined", `[{"Name":"a","x":1},{"Name":"a","x":2},{"Name":"b","x":3}]`, nameSet{"a", "b"}, ``)
-	checkPutOver(t, "joined without an unknown field", `[{"Name":"a"},{"Name":"a"},{"Name":"b"}]`, nameSet{"a", "b"}, `[{"Name":"a"},{"Name":"b"}]`)
-	checkPutOver(t, "skipped first", `[{"ID":1},{"Name":"a"}]`, nameSet{"a"}, ``)
+	const joined, duplicated, skipped = `[{"Name":"a","x":1},{"Name":"a","x":2},{"Name":"b","x":3}]`, `[{"Name":"a"},{"Name":"a"},{"Name":"b"}]`, `[{"ID":1},{"Name":"a"}]`
+	checkPutOver(t, "joined", joined, nameSet{"a", "b"}, joined)
+	checkPutOver(t, "joined and changed", joined, nameSet{"a", "c"}, ``)
+	checkPutOver(t, "duplicate", duplicated, nameSet{"a", "b"}, duplicated)
+	checkPutOver(t, "duplicate beside a change", duplicated, nameSet{"a", "c"}, `[{"Name":"a"},{"Name":"c"},{"Name":"a"}]`)
+	checkPutOver(t, "removed duplicate", duplicated, nameSet{"b"}, `[{"Name":"b"}]`)
+	checkPutOver(t, "skipped first", skipped, nameSet{"a"}, skipped)
+	checkPutOver(t, "skipped first and changed", skipped, nameSet{"b"}, ``)
+	type nameSets = map[string]nameSet
+	checkPutOver(t, "skipped in a removed map element", `{"k":`+skipped+`}`, nameSets{}, `{}`)
 	checkPutOver(t, "skipped last", `[{"Name":"a"},{"ID":1}]`, nameSet{"b"}, `[{"Name":"b"},{"ID":1}]`)
 	checkPutOver(t, "skipped beside an addition", `[{"Name":"a"},{"ID":1}]`, nameSet{"a", "b"}, ``)
 	type point struct {
@@ -104,4 +112,78 @@ func TestPutTakesNoReorderedNumberForRounded(t *testing.T) {
 	checkPutOver(t, "small", `[1,2,3]`, descendingSet{1: true, 2: true}, `[2,1]`)
 	checkPutOver(t, "large", `[9007199254740992,9007199254740993]`, descendingSet{9007199254740993: true}, `[9007199254740993]`)
 	checkPutOver(t, "with a title", `{"Title":"old","Names":[{"Name":"b"},{"Name":"a"}]}`, titledSet{"new", nameSet{"b"}}, `{"Title":"new","Names":[{"Name":"b"}]}`)
+}
+
+// emailTarget decodes an object of another kind as its zero value, which it writes as null.
+type emailTarget struct{ Kind, Address string }
+
+func (e emailTarget) MarshalJSON() ([]byte, error) {
+	type fields emailTarget
+	if e.Kind == "" {
+		return []byte("null"), nil
+	}
+	return json.Marshal(fields(e))
+}
+
+func (e *emailTarget) UnmarshalJSON(data []byte) error {
+	type fields emailTarget
+	err := json.Unmarshal(data, (*fields)(e))
+	if e.Kind != "email" {
+		*e = emailTarget{}
+	}
+	return err
+}
+
+// shortName is written as a string, and also reads the form namedElement.
+type shortName string
+
+func (n *shortName) UnmarshalJSON(data []byte) error {
+	var element namedElement
+	if json.Unmarshal(data, &element) != nil {
+		return json.Unmarshal(data, (*string)(n))
+	}
+	*n = shortName(element.Name)
+	return nil
+}
+
+// wrappedNames also reads its former form, an array.
+type wrappedNames struct{ Names []namedElement }
+
+func (w *wrappedNames) UnmarshalJSON(data []byte) error {
+	type fields wrappedNames
+	if data[0] == '[' {
+		return json.Unmarshal(data, &w.Names)
+	}
+	return json.Unmarshal(data, (*fields)(w))
+}
+
+// color ignores letter case, and decodes an unknown name as "other".
+type color string
+
+func (c *color) UnmarshalText(text []byte) error {
+	if *c = color(strings.ToLower(string(text))); *c != "red" && *c != "" {
+		*c = "other"
+	}
+	return nil
+}
+
+func TestPutKeepsValueThatItsTypeDecodesAsAnother(t *testing.T) {
+	type targets = map[string]emailTarget
+	checkPutOver(t, "null", `{"a":{"Kind":"pager"}}`, targets{"a": {}, "b": {}}, `{"a":{"Kind":"pager"},"b":null}`)
+	checkPutOver(t, "null in an array", `[{"pager":{}}]`, []emailTarget{{}, {}}, `[{"pager":{}},null]`)
+	checkPutOver(t, "removed null", `{"a":{"Kind":"pager"}}`, targets{}, `{}`)
+	checkPutOver(t, "removed object", `{"a":{"Kind":"email","x":1}}`, targets{"a": {}}, `{"a":null}`)
+	type names = map[string]shortName
+	checkPutOver(t, "string", `{"a":{"Name":"n","x":1}}`, names{"a": "n", "b": "m"}, `{"a":{"Name":"n","x":1},"b":"m"}`)
+	checkPutOver(t, "changed string", `{"a":{"Name":"n","x":1}}`, names{"a": "m"}, ``)
+	checkPutOver(t, "former form", `{"a":{"Name":"n"},"b":{"Name":"n"}}`, names{"a": "n", "b": "m"}, `{"a":"n","b":"m"}`)
+	largeArray := "[" + strings.Repeat(`{"Name":"a"},`, 1000)
+	checkPutOver(t, "large former form", largeArray+`{"Name":"a"}]`, wrappedNames{}, `{"Names":null}`)
+	checkPutOver(t, "large former form with an unknown field", largeArray+`{"x":1}]`, wrappedNames{}, ``)
+	checkPutOver(t, "enum", `{"a":"blue","b":"RED","c":"blue"}`, map[string]color{"a": "other", "b": "red", "c": "red"}, `{"a":"blue","b":"red","c":"red"}`)
+}
+
+func TestPutKeepsUnchangedArrayWhoseElementsCannotBeIdentified(t *testing.T) {
+	const names = `[{"Name":"\u0061","x":1}]`
+	checkPutOver(t, "escaped", `{"Title":"old","Names":`+names+`}`, titledSet{"new", nameSet{"a"}}, `{"Names":`+names+`,"Title":"new"}`)
 }

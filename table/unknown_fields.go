@@ -33,31 +33,38 @@ var (
 	errAmbiguousElement    = errors.New("an array element has fields that this program does not know, and the write changes that element or one that looks the same")
 	errUnidentifiedElement = errors.New("an array element has fields that this program does not know, and its type may reorder the elements")
 	errSkippedElement      = errors.New("an array has an element that this program does not see")
+	errUnreadPart          = errors.New("a value has a part that this program may not read, and the write changes that value")
+	errOverriddenValue     = errors.New("its stored fields that this program does not write would change the new value")
 )
 
 // restoreUnknownFields returns next with those members of the JSON value stored that values drops in decoding.
+// The result must decode to the value of next. That check also decides whether a subtree that cannot be merged is unchanged.
 func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, error) {
 	known := getKnownPart(values, stored)
 	switch {
 	case bytes.Equal(known, stored) || !json.Valid(stored) || string(stored) == "null":
 		return next, nil
-	case known == nil && hasAllMembers(next, stored):
+	case known == nil && hasAllMembers(next, stored), known != nil && !json.Valid(next):
 		return next, nil
 	case known == nil:
 		return nil, errors.New("this program cannot decode it, and it has fields that the new value lacks")
 	}
+	stored = bytes.TrimSpace(stored)
+	refusal := errOverriddenValue
 	m := fieldMerge{
+		refusal:       &refusal,
 		getKnownPart:  func(record []byte) []byte { return getKnownPart(values, record) },
 		hasEqualValue: func(first, second []byte) bool { return hasEqualValue(values, first, second) },
 		selectValue:   func(record json.RawMessage) json.RawMessage { return record },
 	}
 	expected := getKnownPart(values, next)
 	for _, m.omitsReadMembers = range []bool{false, true} {
-		if merged, err := m.mergeValues(stored, known, next); err != nil || bytes.Equal(getKnownPart(values, merged), expected) || hasEqualValue(values, merged, next) {
-			return merged, err
+		merged := m.mergeValues(stored, known, next)
+		if mergedKnown := getKnownPart(values, merged); bytes.Equal(mergedKnown, expected) || bytes.Equal(mergedKnown, next) || hasEqualValue(values, merged, next) {
+			return merged, nil
 		}
 	}
-	return nil, errors.New("its stored fields that this program does not write would change the new value")
+	return nil, refusal
 }
 
 // hasEqualValue reports whether first and second decode to the same value, whose encodings may differ.
@@ -112,6 +119,8 @@ type jsonObject = map[string]json.RawMessage
 // fieldMerge is a three-way merge of the JSON values at one path of a record: stored is
 // the old value, known is what the program sees of it, and next is what it writes.
 type fieldMerge struct {
+	// refusal is the error to return if the result does not decode to the new value.
+	refusal       *error
 	getKnownPart  func(record []byte) []byte
 	hasEqualValue func(first, second []byte) bool
 	// prefix and suffix enclose the value in a record which has nothing else.
@@ -177,12 +186,32 @@ func (m fieldMerge) isMemberRemoved(object jsonObject, name string, zero json.Ra
 	return isWrittenBack || known != nil && m.isMemberRead(object, name, zero)
 }
 
-// mergeValues returns next itself if it adds nothing.
-func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMessage, error) {
+// mergeValues returns next with the parts of stored that the program does not read, or next itself if there are none.
+// If those parts cannot be located or placed, it returns stored, which is right if the program has not changed the value.
+func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) json.RawMessage {
+	merged, err := m.mergeByKind(stored, known, next)
+	if err != nil {
+		*m.refusal = err
+		return stored
+	}
+	return merged
+}
+
+func isJSONNull(value json.RawMessage) bool { return string(value) == "null" }
+
+// omitNull returns nil, which parseContainers takes for an empty container, if value is null.
+func omitNull(value json.RawMessage) json.RawMessage {
+	if isJSONNull(value) {
+		return nil
+	}
+	return value
+}
+
+func (m fieldMerge) mergeByKind(stored, known, next json.RawMessage) (json.RawMessage, error) {
 	if bytes.Equal(stored, known) {
 		return next, nil
 	}
-	if objects, areObjects := parseContainers[jsonObject]('{', stored, known, next); areObjects {
+	if objects, areObjects := parseContainers[jsonObject]('{', stored, omitNull(known), next); areObjects {
 		if next == nil {
 			objects[2] = jsonObject{}
 		}
@@ -191,25 +220,106 @@ func (m fieldMerge) mergeValues(stored, known, next json.RawMessage) (json.RawMe
 		}
 		return marshalJSON(objects[2])
 	}
-	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, known, next); areArrays {
-		if known == nil && !hasAllMembers(next, stored) {
-			return nil, errAmbiguousElement // The program sees an array of zero values, and omits it.
+	if arrays, areArrays := parseContainers[[]json.RawMessage]('[', stored, omitNull(known), omitNull(next)); areArrays {
+		switch {
+		case len(arrays[0]) > len(arrays[1]) && bytes.Equal(known, next):
+			return stored, nil
+		case known == nil && !hasAllMembers(next, stored):
+			return nil, errAmbiguousElement
+		case known == nil && hasKnownPart(nil, stored):
+			return next, nil // The program sees an array of zero values, and omits it.
 		}
-		var tail []json.RawMessage
-		knownCount, knownParts := len(arrays[1]), m.listKnownParts(arrays[0], arrays[1])
-		if len(arrays[0]) > knownCount && len(arrays[2]) == knownCount && slices.EqualFunc(knownParts[:knownCount], arrays[1], isEqualJSON) {
-			tail = arrays[0][knownCount:] // The program's array type is shorter.
-			knownParts = knownParts[:knownCount]
+		elements, knownParts, tail := m.splitElements(arrays[0], arrays[1], arrays[2])
+		if len(elements) > len(arrays[1]) || m.hasReplacedElement(elements, knownParts) {
+			return nil, errSkippedElement
 		}
-		if isChanged, err := m.mergeArrays(arrays[0], knownParts, arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
+		if isChanged, err := m.mergeArrays(elements, knownParts, arrays[1], arrays[2]); err != nil || !isChanged && tail == nil {
 			return next, err
 		}
 		return marshalJSON(append(arrays[2], tail...))
 	}
-	if bytes.Equal(known, next) && isDecodedInexactly(stored, known) {
-		return stored, nil
+	if !isJSONContainer(string(stored)) {
+		if bytes.Equal(known, next) && (isDecodedInexactly(stored, known) || m.isReplacedByDefault(stored, known)) {
+			return stored, nil
+		}
+		return next, nil
+	}
+	// If stored and known are of one kind, the program has removed or replaced the container.
+	isConverted := len(known) == 0 || known[0] != stored[0]
+	if isRemoved := isJSONNull(next) && !isJSONNull(known); isConverted && !isRemoved && m.mayHaveUnreadPart(stored, known, next) {
+		return nil, errUnreadPart
 	}
 	return next, nil
+}
+
+// isReplacedByDefault reports whether the program decodes the scalar stored as a zero value or as it does an invalid string, like an unknown enum value.
+func (m fieldMerge) isReplacedByDefault(stored, known json.RawMessage) bool {
+	record := m.makeRecord(stored)
+	if hasKnownPart(nil, known) {
+		return !hasKnownPart(nil, stored) && (m.getKnownPart(record) == nil || m.hasEqualValue(record, m.makeRecord(known)))
+	}
+	return stored[0] == '"' && m.hasEqualValue(record, m.makeRecord([]byte(`"\u0000"`)))
+}
+
+// maxProbedSize limits the size of a container that is decoded once for each of its parts.
+const maxProbedSize = 4 << 10
+
+// mayHaveUnreadPart examines a container that the program writes as another kind of JSON value.
+// It returns false if removing any nonzero member or element changes the decoded value or, where that cannot be probed, if known has all of its tokens.
+func (m fieldMerge) mayHaveUnreadPart(stored, known, next json.RawMessage) bool {
+	record := m.makeRecord(stored)
+	if isJSONNull(next) || len(stored) > maxProbedSize || !m.hasEqualValue(record, record) {
+		return !hasAllTokens(known, stored)
+	}
+	return slices.ContainsFunc(listRemovals(stored), func(reduced json.RawMessage) bool { return m.hasEqualValue(record, m.makeRecord(reduced)) })
+}
+
+// hasAllTokens reports whether known has each member name and scalar of stored at least as often, at any path.
+func hasAllTokens(known, stored json.RawMessage) bool {
+	knownCounts := countTokens(known)
+	for token, count := range countTokens(stored) {
+		if knownCounts[token] < count {
+			return false
+		}
+	}
+	return true
+}
+
+func countTokens(value json.RawMessage) map[json.Token]int {
+	counts, decoder := map[json.Token]int{}, json.NewDecoder(bytes.NewReader(value))
+	decoder.UseNumber()
+	for token, err := decoder.Token(); err == nil; token, err = decoder.Token() {
+		if _, isDelimiter := token.(json.Delim); !isDelimiter {
+			counts[token]++
+		}
+	}
+	return counts
+}
+
+// listRemovals returns a copy of value without each nonzero member or element, at any depth.
+func listRemovals(value json.RawMessage) (removals []json.RawMessage) {
+	addRemoval := func(reduced []byte, _ error) { removals = append(removals, reduced) } // The parts are valid JSON.
+	objects, _ := parseContainers[jsonObject]('{', value)
+	for name, member := range objects[0] {
+		object := maps.Clone(objects[0])
+		for _, object[name] = range listRemovals(member) {
+			addRemoval(marshalJSON(object))
+		}
+		if delete(object, name); !hasKnownPart(nil, member) {
+			addRemoval(marshalJSON(object))
+		}
+	}
+	arrays, _ := parseContainers[[]json.RawMessage]('[', value)
+	for index, element := range arrays[0] {
+		array := slices.Clone(arrays[0])
+		for _, array[index] = range listRemovals(element) {
+			addRemoval(marshalJSON(array))
+		}
+		if !hasKnownPart(nil, element) {
+			addRemoval(marshalJSON(slices.Delete(array, index, index+1)))
+		}
+	}
+	return removals
 }
 
 // isDecodedInexactly reports whether known, which differs from stored, is a rounded number or the zero value for a null.
@@ -254,7 +364,7 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 		case bytes.Equal(member, known[name]):
 			continue
 		case next[name] != nil:
-			member, err = m.enterMember(name).mergeValues(member, known[name], next[name])
+			member = m.enterMember(name).mergeValues(member, known[name], next[name])
 		case known[name] != nil:
 			member, err = m.mergeOmittedMember(next, name, member, known[name])
 		case m.omitsReadMembers && m.isMemberRead(next, name, member):
@@ -275,14 +385,52 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 func (m fieldMerge) mergeOmittedMember(next jsonObject, name string, stored, known json.RawMessage) (json.RawMessage, error) {
 	switch {
 	case known[0] == '{' && !m.isMemberRemoved(next, name, []byte("{}")):
-		return m.enterMember(name).mergeValues(stored, known, nil)
+		return m.enterMember(name).mergeValues(stored, known, nil), nil
 	case known[0] == '[' && !hasAllMembers(known, stored) && !m.isMemberRemoved(next, name, []byte("[null]")):
 		return nil, errAmbiguousElement
+	case known[0] == '[' && stored[0] == '[' && !m.isMemberRemoved(next, name, []byte("[]")):
+		return m.enterMember(name).mergeValues(stored, known, nil), nil // The program has removed only the elements that it sees.
 	}
 	return nil, nil
 }
 
 func isEqualJSON(first, second json.RawMessage) bool { return bytes.Equal(first, second) }
+
+// splitElements separates the elements of stored that need a counterpart in known, with their known parts, from those to append to next:
+// the elements past the end of a shorter array type, or the exact duplicates of an element that a set keeps.
+func (m fieldMerge) splitElements(stored, known, next []json.RawMessage) (elements, knownParts, tail []json.RawMessage) {
+	parts, count := m.listKnownParts(stored, known), len(known)
+	if len(stored) <= count {
+		return stored, parts, nil
+	}
+	if len(next) == count && slices.EqualFunc(parts[:count], known, isEqualJSON) {
+		return stored[:count], parts[:count], stored[count:]
+	}
+	storedIndexes, knownIndexes, nextIndexes := groupIndexes(stored), groupIndexes(known), groupIndexes(next)
+	for index, element := range stored {
+		switch part := string(parts[index]); {
+		case storedIndexes[string(element)][0] == index || len(knownIndexes[part]) != 1:
+			elements, knownParts = append(elements, element), append(knownParts, parts[index])
+		case nextIndexes[part] != nil:
+			tail = append(tail, element)
+		}
+	}
+	return elements, knownParts, tail
+}
+
+// hasReplacedElement reports whether the known part of an element is a default that the program's type also adds to an empty array.
+func (m fieldMerge) hasReplacedElement(stored, knownParts []json.RawMessage) bool {
+	defaultElement := m.enterElement().selectValue(m.getKnownPart(m.makeRecord([]byte("[]"))))
+	if hasKnownPart(nil, defaultElement) {
+		return false
+	}
+	for index, part := range knownParts {
+		if bytes.Equal(part, defaultElement) && !hasKnownPart(stored[index], part) && !hasKnownPart(nil, stored[index]) {
+			return true
+		}
+	}
+	return false
+}
 
 // listKnownParts returns what the program sees of each element of stored, or nil if that cannot be told.
 // The index in known is no evidence by itself, because the program's type may reorder, join or skip elements.
@@ -322,34 +470,25 @@ func hasKnownPart(stored, known json.RawMessage) bool {
 		elements := slices.Concat(arrays[0], make([]json.RawMessage, len(arrays[1])))
 		return slices.EqualFunc(elements[:len(arrays[1])], arrays[1], hasKnownPart)
 	}
-	return stored == nil && slices.Contains([]string{`""`, "0", "false", "null"}, string(known))
+	return stored == nil && slices.Contains([]string{`""`, "0", "false", "null", `"0001-01-01T00:00:00Z"`}, string(known))
 }
 
-// mergeArrays identifies an element by its entry in knownParts, since its index can change.
+// mergeArrays identifies an element by its entry in knownParts, since its index can change. known is at least as long as stored.
 // An element without that entry must have nothing to keep beside the element of known at its index.
 func (m fieldMerge) mergeArrays(stored, knownParts, known, next []json.RawMessage) (isChanged bool, err error) {
-	oldIndexes, newIndexes := groupIndexes(knownParts), groupIndexes(next)
+	oldIndexes, knownIndexes, newIndexes := groupIndexes(knownParts), groupIndexes(known), groupIndexes(next)
 	hasNewElement := false
 	for element, indexes := range newIndexes {
 		hasNewElement = hasNewElement || len(indexes) > len(oldIndexes[element])
 	}
 	for index, element := range knownParts {
-		switch {
-		case element != nil:
-		case len(known) == 0 && hasKnownPart(nil, stored[index]):
-			continue // The program omits an array of zero values.
-		case len(stored) > len(known):
-			return false, errSkippedElement
-		default:
+		if element == nil {
 			element = known[index]
 		}
-		merged, err := m.enterElement().mergeValues(stored[index], element, element)
-		if err != nil {
-			return false, err
-		}
+		merged := m.enterElement().mergeValues(stored[index], element, element)
 		switch before, after := oldIndexes[string(element)], newIndexes[string(element)]; {
 		case bytes.Equal(merged, element):
-		case knownParts[index] == nil && len(next) > 0:
+		case knownIndexes[string(knownParts[index])] == nil && len(next) > 0:
 			return false, errUnidentifiedElement
 		case knownParts[index] != nil && len(after) >= len(before):
 			rank, _ := slices.BinarySearch(before, index)
