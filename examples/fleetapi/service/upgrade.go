@@ -40,7 +40,8 @@ func (s *Service) commitSlugClaim(c *call, version versionKey, event auditEvent,
 		defer cancel()
 		if err := s.FenceLegacySlugs(ctx); err != nil {
 			s.logger.WarnContext(ctx, "the slugs of earlier releases are not fenced", "error", err)
-			return response{}, ledger.ErrRetryable // The request has not been sent, whatever the outcome of the fence.
+			// The transaction still replays a committed request. It writes no new one, whatever the outcome of the fence.
+			run = func(*ledger.Tx) error { return ledger.ErrRetryable }
 		}
 	}
 	return commitWrite(s, c, http.StatusCreated, version, event, func(tx *ledger.Tx) error {

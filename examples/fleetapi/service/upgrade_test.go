@@ -118,6 +118,24 @@ func TestFirstUseOfReadOnlyDatabase(t *testing.T) {
 	}
 }
 
+func TestUnfencedInstanceReplaysCommittedPublish(t *testing.T) {
+	runWithFixture(t, 2, func(t *testing.T, f *fixture) {
+		version := f.publishConfig(http.StatusCreated, "production", "Idempotency-Key: first").Version
+		f.dropSlugFence()
+		requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, true))
+		for range f.services {
+			if replayed := f.publishConfig(http.StatusCreated, "production", "Idempotency-Key: first").Version; replayed != version {
+				t.Errorf("version=%q, expected %q", replayed, version)
+			}
+		}
+		for range f.services {
+			f.publishConfig(http.StatusServiceUnavailable, "staging", "Idempotency-Key: second")
+		}
+		requireNoError(t, admin.SetReadOnly(t.Context(), f.instances[0].DB, false))
+		f.publishConfig(http.StatusCreated, "staging", "Idempotency-Key: second")
+	})
+}
+
 func TestEmailsStayUniqueAcrossDropAndRebuildOfFoldedIndex(t *testing.T) {
 	type memberKey struct{ Org, ID string }
 	members := table.NewTable[memberKey, map[string]string]("members", table.InGroup(table.NewGroup[string]("org")))
