@@ -408,10 +408,10 @@ func (m fieldMerge) splitElements(stored, known, next []json.RawMessage) (elemen
 	}
 	storedIndexes, knownIndexes, nextIndexes := groupIndexes(stored), groupIndexes(known), groupIndexes(next)
 	for index, element := range stored {
-		switch part := string(parts[index]); {
-		case storedIndexes[string(element)][0] == index || len(knownIndexes[part]) != 1:
-			elements, knownParts = append(elements, element), append(knownParts, parts[index])
-		case nextIndexes[part] != nil:
+		switch part := parts[index]; {
+		case storedIndexes[string(element)][0] == index || len(knownIndexes[string(part)]) != 1:
+			elements, knownParts = append(elements, element), append(knownParts, part)
+		case nextIndexes[string(part)] != nil:
 			tail = append(tail, element)
 		}
 	}

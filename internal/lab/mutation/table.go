@@ -81,10 +81,10 @@ var tableMutations = []Mutation{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
 	}},
 	{"put-rounds-unchanged-number", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `&& isDecodedInexactly(stored, known)`, `&& false`},
+		{"table/unknown_fields.go", `isDecodedInexactly(stored, known) || `, ``},
 	}},
 	{"put-truncates-longer-array", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `tail = arrays[0][knownCount:]`, ``},
+		{"table/unknown_fields.go", `parts[:count], stored[count:]`, `parts[:count], nil`},
 	}},
 	{"put-of-interface-reads-no-record", "table", "TestPutOfUntypedMapKeepsLargeInteger", []Edit{
 		{"table/unknown_fields.go", `valueType.Kind() == reflect.Interface || `, ``},
