@@ -95,8 +95,8 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	return r.FenceRestores(ctx)
 }
 
-// eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys. An unfinished one starts again.
-func (r *recordRange) eraseCheckpoints(ctx context.Context) error {
+// eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys that matches pattern. An unfinished one starts again.
+func (r *recordRange) eraseCheckpoints(ctx context.Context, pattern keyrange.Pattern) error {
 	checkpoints := keyrange.ForPrefix(keyrange.TableNamespace + checkpointTag)
 	timestamp, err := r.GetTimestamp(ctx, checkpoints)
 	if err != nil {
@@ -105,7 +105,7 @@ func (r *recordRange) eraseCheckpoints(ctx context.Context) error {
 	var keys []string
 	_, err = r.engine.GetReader().ScanVersions(ctx, checkpoints, timestamp, func(version tree.Entry) bool {
 		var reached checkpoint
-		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && r.keys.ContainsKey(string(reached.LastKey)) {
+		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && r.keys.ContainsKey(string(reached.LastKey)) && pattern.MatchesKey(string(reached.LastKey)) {
 			keys = append(keys, version.Key)
 		}
 		return true

@@ -1,9 +1,12 @@
 package removal_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -97,6 +100,37 @@ func TestErasureOfParentRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
 				t.Fatalf("checkpoints=%v, expected %d", report.ObjectNames, expectedCount)
 			}
 			d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+		}
+	})
+}
+
+func TestDropOfTableRemovesItsKeysFromBackfillCheckpoints(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		requireCheckpointCount := func(expectedCount int) {
+			t.Helper()
+			var export bytes.Buffer
+			_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
+			if d.requireError(err, nil); strings.Count(export.String(), "last_key") != expectedCount {
+				t.Fatalf("export=%s, expected %d checkpoints", &export, expectedCount)
+			}
+		}
+		var tables []*table.Table[memberKey, member]
+		for _, name := range []string{"first", "second"} {
+			d.commitWrites(func(tx *ledger.Tx) {
+				table.NewTable[memberKey, member](name, table.InGroup(orgs)).InsertRecord(tx, memberKey{"acme", 1}, member{})
+			})
+			indexed := table.NewTable[memberKey, member](name, table.InGroup(orgs))
+			index := table.NewIndex(indexed, "team", func(_ memberKey, m member) string { return m.Team })
+			d.requireError(index.BuildIndex(t.Context(), d.db, table.BuildOptions{}), nil)
+			tables = append(tables, indexed)
+		}
+		requireCheckpointCount(2)
+		d.requireError(tables[0].DropTable(t.Context(), d.db), nil)
+		requireCheckpointCount(1)
+		d.requireError(errors.Join(tables[1].DropIndex(t.Context(), d.db, "team"), tables[1].DropTable(t.Context(), d.db)), nil)
+		report, err := remnants.SearchStore(t.Context(), d.GetStore(), regexp.MustCompile(`"last_key":"`))
+		if d.requireError(err, nil); len(report.ObjectNames) > 0 {
+			t.Errorf("checkpoints=%v, expected none", report.ObjectNames)
 		}
 	})
 }
