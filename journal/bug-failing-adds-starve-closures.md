@@ -6,10 +6,12 @@
 
 **Cause.** The owner predicted sums with adds that the head then rejected. Each closure ran again with another wrong sum.
 
-**Fix.** The owner predicts no sum while a quarter of the key's recent adds have failed. A closure then waits for the stored value, as in the third release.
+**Failed attempts.** Predicting nothing for 2 s after any failed add ended the timeouts. With 5% of failing adds, however, it left 754 commits in 35 s.
+Predicting nothing while a quarter of the recent adds had failed (15428394) left 9,165, and passed the finder's script. A second independent test then had 192 adders of which 8% failed,
+and half of the closures timed out: a sum needs every queued add to succeed, so no fixed rate is right.
 
-**Failed attempt.** Predicting nothing for 2 s after any failed add also ended the timeouts. With 5% of failing adds, however, it left 754 commits in 35 s, against 9,165 with the rate.
+**Fix.** The prediction is undone. A closure waits for the stored value, as in the third release.
 
-**Cost.** Beside that many failing adds, closures commit about 20 times per second, so a higher rate of calls is [still refused](bug-hot-record-collapses.md).
+**Cost.** The [collapse beside adds](bug-hot-record-collapses.md) is open again.
 
-**Test.** `TestClosuresCommitBesideFailingAdds` had 96 timeouts before the fix. The finder's script has none at 5%, 25%, 50% and 80%.
+**Test.** `TestClosuresCommitBesideFailingAdds` had 96 timeouts with the prediction.

@@ -1,22 +1,22 @@
 # Most calls on a hot record fail if its next value cannot be predicted
 
-**Fixed for adds in peer mode. Open for large values, for merges and for store-only mode,** where no fix was attempted.
+**Open.** A fix for adds in peer mode was undone. None was attempted for large values, for merges or for store-only mode.
 
 **Found by** an independent model-run test of peer mode.
 
 **Symptom.** About 300 closures read and rewrote one key for 12 s. With a value of 3,000 bytes they made 8,457 commits, and with 5,000 bytes 98 commits and 827 failures.
 Beside about 60 adds per second to that key, 11,200 commits fell to 340, with 661 failures. No data is lost.
 
-**Cause.** A closure in its turn reads the version that its predecessor is going to commit. The owner predicted only a deletion, or a put of up to 4 KiB
+**Cause.** A closure in its turn reads the version that its predecessor is going to commit. The owner predicts only a deletion, or a put of up to 4 KiB
 (`setVersionsLocked`). After any other write, the next closure keeps the turn until that Commit is stored, and then reads the key.
 
-**Fix for adds.** The owner applies the queued adds to the predicted or stored version before them (`predictSum`). A sum can change while its transaction stays the same.
+**Failed attempt for adds (131956d1).** The owner applies the queued adds to the predicted or stored version before them (`predictSum`). A sum can change while its transaction stays the same.
 No result depends on the prediction: the head accepts a predicted read only if the digest of its transaction and value matches, as in the third release. A caller of the second release
 names a predicted version by its transaction alone, so it gets no sums. Nor does the turn inside an instance without an owner.
 
 With real processes, one run then had 11,008 commits beside the adds, and no failure.
 
-**Cost.** An owner looks up its cached head once more for each turn. A wrong sum makes its readers run again.
+That gave 11,008 commits without a failure. It was undone, because [closures then timed out beside adds that fail](bug-failing-adds-starve-closures.md), which they do not in the third release.
 
 **Possible fixes for large values.** Neither helps a merge, whose result an owner does not predict.
 
@@ -30,6 +30,5 @@ An earlier try to reproduce it failed. Scenario tests disable combining by defau
 Eight closures of 200 ms, which end up taking locks, turned combining on in three of three runs. The rate fell to 6 to 17 for 15 s, and 6 to 22 racers failed, against none without them.
 The racers then recovered, so the lasting collapse is still not reproduced.
 
-**Tests.** `TestContendedClosuresCommitBesideAdds` was an expected failure, with about 260 of 1,000 calls refused. `TestWrongPredictionOfSumCausesOnlyRetry` makes a sum wrong under an unchanged
-transaction ID, and loses an update if the digest omits the value. `TestContendedClosuresCommitLargeValue`, with about 900 of 1,000 calls refused,
+**Tests.** `TestContendedClosuresCommitBesideAdds` and `TestContendedClosuresCommitLargeValue`, with about 260 and 900 of 1,000 calls refused,
 and `TestRacersOfStoreOnlyModeCommitBesideLockingClosures` are expected failures.

@@ -71,7 +71,7 @@ func (s *Service) serveTurn(ctx context.Context, d *codec.Decoder, e *codec.Enco
 	start := d.GetString()
 	request := turn.Request{
 		RewrittenKeys: codec.GetList(d, (*codec.Decoder).GetString), ReadKeys: codec.GetList(d, (*codec.Decoder).GetString),
-		HasLost: d.GetBool(), NeedsTimestamps: d.GetBool(), OutlastsCommit: d.GetBool(), AcceptsSums: true,
+		HasLost: d.GetBool(), NeedsTimestamps: d.GetBool(), OutlastsCommit: d.GetBool(),
 	}
 	if keyCount := len(request.RewrittenKeys) + len(request.ReadKeys); keyCount == 0 || keyCount > policy.MaxTurnKeyCount {
 		d.RecordError("the count of a turn's keys is out of range")

@@ -23,8 +23,6 @@ type member struct {
 	announcedAt time.Time
 	// versions has what it writes to the keys of queues. It is nil until its closure has ended.
 	versions map[string]Version
-	// adds has its writes to those keys of versions to which it only adds.
-	adds map[string][]head.Write
 	// sources has the members whose versions it has read.
 	sources []*member
 	// hasFailed means that it is not expected to commit.
@@ -118,7 +116,6 @@ func (t *Table) removeEndedMembersLocked(q *keyQueue) {
 	q.members = slices.DeleteFunc(q.members, func(m *member) bool {
 		isRemoved := m.hasEnded() && (m.commit == nil || m.isCommitOver()) && q.running != m
 		if isRemoved {
-			q.recordAddOutcome(m)
 			t.forgetMemberLocked(m)
 		}
 		return isRemoved

@@ -113,9 +113,9 @@ func (t *Table) addMemberWithoutTurnLocked(commit *head.Request, view *delivery.
 	return m
 }
 
-// setVersionsLocked predicts only a put or a deletion. The result of any other write depends on the version that it replaces, so it retains the adds for predictSum.
+// setVersionsLocked predicts only a put or a deletion. The result of any other write depends on the version that it replaces.
 func (t *Table) setVersionsLocked(m *member, commit *head.Request) {
-	m.versions, m.adds = map[string]Version{}, map[string][]head.Write{}
+	m.versions = map[string]Version{}
 	for index := range commit.Writes {
 		write := &commit.Writes[index]
 		if t.queues[write.Key] == nil || write.Operation == head.OperationAppend || write.Operation == head.OperationCheckLegacy {
@@ -125,11 +125,6 @@ func (t *Table) setVersionsLocked(m *member, commit *head.Request) {
 		if version.IsUnknown = write.IsExternal || write.Operation != head.OperationPut && write.Operation != head.OperationDelete; !version.IsUnknown {
 			value, _ := head.EvaluateWrite(write, head.AbsentValue, nil)
 			version.Value, version.Flags = value.Bytes, value.Flags
-		}
-		if write.Operation == head.OperationAdd && (!m.writesKey(write.Key) || m.adds[write.Key] != nil) {
-			m.adds[write.Key] = append(m.adds[write.Key], *write)
-		} else {
-			delete(m.adds, write.Key)
 		}
 		m.versions[write.Key] = version
 	}
@@ -151,8 +146,7 @@ func (t *Table) predictTimestampLocked(m *member, commit *head.Request, view *de
 
 // predictVersions returns the versions that the members before m, which has the turn, are going to commit.
 // If it has to wait for the outcome of one, it returns a channel that is closed when that member has advanced.
-// It predicts the results of adds only if sumView, a recent view of the head, is not nil.
-func (t *Table) predictVersions(m *member, sumView *delivery.View) (versions []Version, awaited chan struct{}) {
+func (t *Table) predictVersions(m *member) (versions []Version, awaited chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var sources []*member
@@ -164,10 +158,7 @@ func (t *Table) predictVersions(m *member, sumView *delivery.View) (versions []V
 		if source == nil {
 			continue
 		}
-		version, keySources := source.versions[q.key], []*member{source}
-		if version.IsUnknown && sumView != nil && q.addFailureRate < maxAddFailureRate {
-			version, keySources = q.predictSum(source, sumView)
-		}
+		version := source.versions[q.key]
 		if version.IsUnknown || m.ReadsStored {
 			return nil, source.getNextEvent()
 		}
@@ -175,52 +166,10 @@ func (t *Table) predictVersions(m *member, sumView *delivery.View) (versions []V
 			q.pinTimestamps(source)
 			version.Timestamp = source.timestamp
 		}
-		versions, sources = append(versions, version), append(sources, keySources...)
+		versions, sources = append(versions, version), append(sources, source)
 	}
 	m.sources = sources
 	return versions, nil
-}
-
-// Above maxAddFailureRate, among about the last addSampleCount adds, most sums are wrong, and their readers would not commit.
-const maxAddFailureRate, addSampleCount = 0.25, 32
-
-// recordAddOutcome counts m, which has ended, if it adds to the key.
-func (q *keyQueue) recordAddOutcome(m *member) {
-	if m.adds[q.key] == nil {
-		return
-	}
-	if q.addFailureRate -= q.addFailureRate / addSampleCount; m.hasFailed {
-		q.addFailureRate += 1.0 / addSampleCount
-	}
-}
-
-// predictSum applies the adds of the members up to last to the predicted version before them, or else
-// to the one in view. It returns the result, which may be unknown, and the members on which that depends.
-func (q *keyQueue) predictSum(last *member, view *delivery.View) (version Version, sources []*member) {
-	stored, isBuffered := view.FindBufferedVersion(q.key)
-	version = Version{Entry: stored, IsUnknown: !isBuffered}
-	for _, m := range q.members[:slices.Index(q.members, last)+1] {
-		if m != last && m.hasEnded() || !m.writesKey(q.key) {
-			continue
-		}
-		previous, adds := version, m.adds[q.key]
-		if version = m.versions[q.key]; adds == nil {
-			sources = []*member{m}
-			continue
-		}
-		if isBuffered && stored.Transaction == m.Transaction { // view is newer than the outcome of m.
-			previous, adds, sources = Version{Entry: stored}, nil, nil
-		}
-		value := head.Value{Bytes: previous.Value, Flags: previous.Flags}
-		version.IsUnknown = previous.IsUnknown
-		for index := range adds {
-			var rejection head.Rejection
-			value, rejection = head.EvaluateWrite(&adds[index], value, nil)
-			version.IsUnknown = version.IsUnknown || rejection.IsCondition()
-		}
-		version.Value, version.Flags, sources = value.Bytes, value.Flags, append(sources, m)
-	}
-	return version, sources
 }
 
 // pinTimestamps fixes the timestamps of last and of the members before it, in ascending order.

@@ -43,9 +43,6 @@ type Request struct {
 	ReadsStored bool
 	// OutlastsCommit makes the turn last until ReleaseTurn.
 	OutlastsCommit bool
-	// AcceptsSums allows a prediction of queued adds. A sum can change while its transaction stays
-	// the same, so the caller must name a predicted version by its digest. Only an owner sets it.
-	AcceptsSums bool
 }
 
 // GetFirstKey returns a key of the request's head.
@@ -97,8 +94,6 @@ type keyQueue struct {
 	// members have had their turn and have no outcome yet. They are in the order of their Commits.
 	members     []*member
 	contendedAt time.Time
-	// addFailureRate is a moving average over the members that have added to the key.
-	addFailureRate float64
 	// maxDelay is the longest recent time from an announcement to its Commit, which arrived at delayedAt.
 	maxDelay  time.Duration
 	delayedAt time.Time
@@ -129,17 +124,11 @@ func (t *Table) AcquireTurn(ctx context.Context, request Request, loadView func(
 	waitContext, cancel := context.WithTimeout(ctx, request.WaitTimeout)
 	defer cancel()
 	var versions []Version
-	var sumView *delivery.View
-	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m, sumView) {
+	for awaited := m.granted; awaited != nil; versions, awaited = t.predictVersions(m) {
 		// A cancelled request has no outcome, so only a further check notices it.
 		for isOver := false; !isOver; isOver = background.IsClosed(m.granted) {
 			if background.SleepUnless(waitContext, t.getDelay(policy.MaxExclusiveDuration), awaited) != nil {
 				return Grant{}, ctx.Err()
-			}
-		}
-		if request.AcceptsSums {
-			if sumView, err = loadView(); err != nil {
-				return Grant{}, err
 			}
 		}
 	}

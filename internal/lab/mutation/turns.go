@@ -14,9 +14,6 @@ var turnMutations = []Mutation{
 	{"final-refusal-is-replaced", scenarios, "TestFinalFailureRefusesDelayedFirstRequest", []Edit{
 		{"internal/txn/record.go", ` && r.result != finalRefusalResult`, ``},
 	}},
-	{"digest-omits-predicted-sum", scenarios, "TestWrongPredictionOfSumCausesOnlyRetry", []Edit{
-		{"internal/format/head/chained.go", `e.PutString(version.Value)`, ``},
-	}},
 	{"queued-add-is-predicted", scenarios, "TestClosureNeverReadsPredictedSum", []Edit{
 		{"internal/delivery/turn/prediction.go", ` && write.Operation != head.OperationDelete`, ` && false`},
 		{"internal/format/head/chained.go", `if isPredicted {`, `if false {`},
