@@ -3,18 +3,23 @@ package admin_test
 import (
 	"encoding/base64"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 
+	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -108,4 +113,22 @@ func TestImportStoresProgressOfThirdRelease(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Both inputs have one digest. The first import has stored its heads, and no descriptor.
+func TestResumedBulkLoadKeepsNoHeadOfOtherRecords(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store, files := memstore.NewStore(), listProgressCases()["trim"].files
+		interrupted := scenario.NewConnection(store)
+		interrupted.FailRequests(func(request scenario.Request) bool {
+			return request.Method == scenario.MethodPut && request.Name == directory.DescriptorName
+		}, objectstore.ErrRejected)
+		if err := importFiles(t.Context(), interrupted, admin.ImportOptions{}, files[0]); !errors.Is(err, objectstore.ErrRejected) {
+			t.Fatalf("err=%v, expected the refusal of the descriptor", err)
+		}
+		if err := importFiles(t.Context(), store, admin.ImportOptions{}, files...); !errors.Is(err, ledger.ErrInvalidArgument) {
+			t.Fatalf("err=%v, expected a refusal of the heads that have the trimmed value", err)
+		}
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, files[0]))
+	})
 }
