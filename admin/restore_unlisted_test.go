@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
@@ -81,6 +83,17 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
 				}
 				requireExactRestore(db, table.RestoreOptions{})
+
+				// An export of the second release has no database ID, so its copy has no origin.
+				bug := knownbug.ExpectFailure(t, "restored-tenant-lacks-index-entries")
+				_, restored = importIntoNewStore(t, regexp.MustCompile(`,"database_id":"\w+"`).ReplaceAllString(strings.Join(lines, ""), ""))
+				if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					mustSucceed(t, err)
+					report, err := owners.VerifyIndexes(t.Context(), restored)
+					if mustSucceed(t, err); report.FaultCount > 0 {
+						bug.Errorf("faults=%v in a copy without an origin, expected none or a refusal", report.Faults)
+					}
+				}
 			})
 		})
 	}

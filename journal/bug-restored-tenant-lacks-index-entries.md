@@ -22,3 +22,6 @@ Every release with increments stores the origin of a restored database. A tenant
 
 **Cost.** An erasure of very many distinct values, or a joined floor, also has a full fingerprint. It causes the refusal for records of the first release although their entries exist.
 So does any later erasure in the index, for a time before a database restore. The command line has no option `Tables`, so that tenant must then be restored from Go.
+
+**Open.** An independent model-run test had ab1da0b export a database that fa7faaa had restored. That export has no database ID, so its copy has no origin, and the restore again omits the entries.
+The end of the same test is an expected failure for it. No fix was attempted; storing the timestamp of such an import as its origin may be one.
