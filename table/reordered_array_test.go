@@ -180,7 +180,26 @@ func TestPutKeepsValueThatItsTypeDecodesAsAnother(t *testing.T) {
 	largeArray := "[" + strings.Repeat(`{"Name":"a"},`, 1000)
 	checkPutOver(t, "large former form", largeArray+`{"Name":"a"}]`, wrappedNames{}, `{"Names":null}`)
 	checkPutOver(t, "large former form with an unknown field", largeArray+`{"x":1}]`, wrappedNames{}, ``)
-	checkPutOver(t, "enum", `{"a":"blue","b":"RED","c":"blue"}`, map[string]color{"a": "other", "b": "red", "c": "red"}, `{"a":"blue","b":"red","c":"red"}`)
+}
+
+// A put of the default cannot be told from an unchanged unknown value.
+func TestPutRefusesDefaultOverUnknownEnumValue(t *testing.T) {
+	type colors = map[string]color
+	checkPutOver(t, "default", `{"a":"blue","b":"red"}`, colors{"a": "other", "b": "red"}, ``)
+	checkPutOver(t, "default in an array", `[{"a":"blue"}]`, []colors{{"a": "other"}}, ``)
+	checkPutOver(t, "known value", `{"a":"blue","b":"RED"}`, colors{"a": "red", "b": "red"}, `{"a":"red","b":"red"}`)
+	checkPutOver(t, "removed element", `[{"a":"blue"},{"a":"red"}]`, []colors{{"a": "red"}}, `[{"a":"red"}]`)
+	checkPutOver(t, "former zero value", `[{"a":"","b":""}]`, []map[string]role{{"a": "viewer", "b": "editor"}}, `[{"a":"viewer","b":"editor"}]`)
+}
+
+// role decodes every name but "editor" as "viewer".
+type role string
+
+func (r *role) UnmarshalText(text []byte) error {
+	if *r = role(text); *r != "editor" {
+		*r = "viewer"
+	}
+	return nil
 }
 
 func TestPutKeepsUnchangedArrayWhoseElementsCannotBeIdentified(t *testing.T) {

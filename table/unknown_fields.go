@@ -34,6 +34,7 @@ var (
 	errUnidentifiedElement = errors.New("an array element has fields that this program does not know, and its type may reorder the elements")
 	errSkippedElement      = errors.New("an array has an element that this program does not see")
 	errUnreadPart          = errors.New("a value has a part that this program may not read, and the write changes that value")
+	errDefaultValue        = errors.New("it has a value that this program decodes as a default, so a write of that default may or may not be a change")
 	errOverriddenValue     = errors.New("its stored fields that this program does not write would change the new value")
 )
 
@@ -52,15 +53,20 @@ func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, 
 	stored = bytes.TrimSpace(stored)
 	refusal := errOverriddenValue
 	m := fieldMerge{
-		refusal:       &refusal,
-		getKnownPart:  func(record []byte) []byte { return getKnownPart(values, record) },
-		hasEqualValue: func(first, second []byte) bool { return hasEqualValue(values, first, second) },
-		selectValue:   func(record json.RawMessage) json.RawMessage { return record },
+		refusal:        &refusal,
+		hasKeptDefault: new(bool),
+		probeCost:      new(int),
+		getKnownPart:   func(record []byte) []byte { return getKnownPart(values, record) },
+		hasEqualValue:  func(first, second []byte) bool { return hasEqualValue(values, first, second) },
+		selectValue:    func(record json.RawMessage) json.RawMessage { return record },
 	}
 	expected := getKnownPart(values, next)
 	for _, m.omitsReadMembers = range []bool{false, true} {
-		merged := m.mergeValues(stored, known, next)
+		merged := m.mergeRecord(stored, known, next)
 		if mergedKnown := getKnownPart(values, merged); bytes.Equal(mergedKnown, expected) || bytes.Equal(mergedKnown, next) || hasEqualValue(values, merged, next) {
+			if m.replacesDefaults = true; *m.hasKeptDefault && !bytes.Equal(merged, m.mergeRecord(stored, known, next)) {
+				return nil, errDefaultValue
+			}
 			return merged, nil
 		}
 	}
@@ -129,6 +135,16 @@ type fieldMerge struct {
 	selectValue func(record json.RawMessage) json.RawMessage
 	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
 	omitsReadMembers bool
+	// hasKeptDefault is set when a scalar stays because of isReplacedByDefault. With replacesDefaults, none does.
+	hasKeptDefault   *bool
+	replacesDefaults bool
+	// probeCost is the sum of the squared sizes of the probed containers.
+	probeCost *int
+}
+
+func (m fieldMerge) mergeRecord(stored, known, next json.RawMessage) json.RawMessage {
+	*m.probeCost = 0
+	return m.mergeValues(stored, known, next)
 }
 
 // enterContainer returns the merge of the value between opening and closing, which selectChild finds in its container.
@@ -239,7 +255,11 @@ func (m fieldMerge) mergeByKind(stored, known, next json.RawMessage) (json.RawMe
 		return marshalJSON(append(arrays[2], tail...))
 	}
 	if !isJSONContainer(string(stored)) {
-		if bytes.Equal(known, next) && (isDecodedInexactly(stored, known) || m.isReplacedByDefault(stored, known)) {
+		if bytes.Equal(known, next) && isDecodedInexactly(stored, known) {
+			return stored, nil
+		}
+		if bytes.Equal(known, next) && !m.replacesDefaults && m.isReplacedByDefault(stored, known) {
+			*m.hasKeptDefault = true
 			return stored, nil
 		}
 		return next, nil
@@ -254,23 +274,27 @@ func (m fieldMerge) mergeByKind(stored, known, next json.RawMessage) (json.RawMe
 
 // isReplacedByDefault reports whether the program decodes the scalar stored as a zero value or as it does an invalid string, like an unknown enum value.
 func (m fieldMerge) isReplacedByDefault(stored, known json.RawMessage) bool {
+	if hasKnownPart(nil, stored) {
+		return false
+	}
 	record := m.makeRecord(stored)
 	if hasKnownPart(nil, known) {
-		return !hasKnownPart(nil, stored) && (m.getKnownPart(record) == nil || m.hasEqualValue(record, m.makeRecord(known)))
+		return m.getKnownPart(record) == nil || m.hasEqualValue(record, m.makeRecord(known))
 	}
 	return stored[0] == '"' && m.hasEqualValue(record, m.makeRecord([]byte(`"\u0000"`)))
 }
 
-// maxProbedSize limits the size of a container that is decoded once for each of its parts.
+// maxProbedSize limits the size of a container that is decoded once for each of its parts. All those of a record may cost as much as one of that size.
 const maxProbedSize = 4 << 10
 
 // mayHaveUnreadPart examines a container that the program writes as another kind of JSON value.
 // It returns false if removing any nonzero member or element changes the decoded value or, where that cannot be probed, if known has all of its tokens.
 func (m fieldMerge) mayHaveUnreadPart(stored, known, next json.RawMessage) bool {
-	record := m.makeRecord(stored)
-	if isJSONNull(next) || len(stored) > maxProbedSize || !m.hasEqualValue(record, record) {
+	record, cost := m.makeRecord(stored), *m.probeCost+len(stored)*len(stored)
+	if isJSONNull(next) || len(stored) > maxProbedSize || cost > maxProbedSize*maxProbedSize || !m.hasEqualValue(record, record) {
 		return !hasAllTokens(known, stored)
 	}
+	*m.probeCost = cost
 	return slices.ContainsFunc(listRemovals(stored), func(reduced json.RawMessage) bool { return m.hasEqualValue(record, m.makeRecord(reduced)) })
 }
 

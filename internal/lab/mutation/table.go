@@ -81,7 +81,7 @@ var tableMutations = []Mutation{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
 	}},
 	{"put-rounds-unchanged-number", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `isDecodedInexactly(stored, known) || `, ``},
+		{"table/unknown_fields.go", `&& isDecodedInexactly(stored, known)`, `&& false`},
 	}},
 	{"put-truncates-longer-array", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
 		{"table/unknown_fields.go", `parts[:count], stored[count:]`, `parts[:count], nil`},
