@@ -22,7 +22,11 @@ import (
 var (
 	errRepeated         = fmt.Errorf("%w: it has made one of this call's changes, and this call would replace a commit after that", ErrParentChanged)
 	errOnlyLaterChanges = fmt.Errorf("%w: this call would replace only commits that have followed its start", ErrParentChanged)
+	errLaterRemoval     = fmt.Errorf("%w: versions or idempotency records have been removed since the start of this call", ErrParentChanged)
 )
+
+// minGapTimestamp replaces the timestamp 0 of a partition without commits, after which a scan reports no gaps.
+const minGapTimestamp = 1
 
 // loadCheckTimestamp returns the timestamp of the state that a run of the operation checks. Its first call sets c.startTimestamp.
 func (c *parentClaim) loadCheckTimestamp(ctx context.Context) (uint64, error) {
@@ -36,8 +40,9 @@ func (c *parentClaim) loadCheckTimestamp(ctx context.Context) (uint64, error) {
 // checkUnclaimedRepetition recognizes a repetition by an earlier release, which takes no claim. It returns errRepeated if another
 // call has given one of keys its target state between after and timestamp, and a later version is current and is no target state.
 // A repetition that changes nothing leaves no version. All of changes then replace later commits, which gives errOnlyLaterChanges.
+// A history gap above after may hide either. It gives errLaterRemoval, as does the deletion of an idempotency record.
 // It calls loadTarget with ascending keys.
-func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSnapshot, keys keyrange.Set, changes ChangeReport, after, timestamp uint64, loadTarget func(key string) (tree.Entry, error)) error {
+func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSnapshot, keys keyrange.Set, changes checkedChanges, after, timestamp uint64, loadTarget func(key string) (tree.Entry, error)) error {
 	if timestamp <= after {
 		return nil
 	}
@@ -61,13 +66,20 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 		}
 	}
 	minMatchTimestamp := uint64(head.MaxTimestamp)
-	for _, part := range keys.SubtractSet(keyrange.NewSet(s.parent.getIdempotencyKeys(), s.parent.getFencingKeys())) {
-		err := consumeEntries(func(visit func(tree.Entry) bool) error {
-			_, _, err := s.engine.GetReader().ScanVersionsAfter(ctx, part, after, timestamp, visit)
+	for _, part := range keys.SubtractSet(keyrange.NewSet(s.parent.getFencingKeys())) {
+		var gaps []head.HistoryFloor
+		err := consumeEntries(func(visit func(tree.Entry) bool) (err error) {
+			_, gaps, err = s.engine.GetReader().ScanVersionsAfter(ctx, part, max(after, minGapTimestamp), timestamp, visit)
 			return err
 		}, func(version tree.Entry) (_ bool, err error) {
 			// The check of the changes reports an unknown table.
 			if isManifest, _ := s.finder.isManifestKey(version.Key); isManifest || version.Timestamp <= after || c.isOwnVersion(&version) {
+				return true, nil
+			}
+			if s.parent.getIdempotencyKeys().ContainsKey(version.Key) {
+				if changes.idempotencyCount > 0 && version.IsTombstone() && version.Flags&head.FlagExpired == 0 {
+					return false, errLaterRemoval
+				}
 				return true, nil
 			}
 			if version.Flags&head.FlagExpired != 0 {
@@ -81,7 +93,8 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 				}
 				target.Key = version.Key
 			}
-			if mismatchTimestamp = version.Timestamp; hasSameValue(&version, &target) {
+			// An erased version may have had the value of target.
+			if mismatchTimestamp = version.Timestamp; hasSameValue(&version, &target) || version.Flags&head.FlagErased != 0 {
 				mismatchTimestamp, minMatchTimestamp = 0, min(minMatchTimestamp, version.Timestamp)
 			}
 			return true, err
@@ -89,11 +102,14 @@ func (c *parentClaim) checkUnclaimedRepetition(ctx context.Context, s *parentSna
 		if err != nil {
 			return err
 		}
+		if len(gaps) > 0 && changes.getTotalCount() > 0 {
+			return errLaterRemoval
+		}
 	}
 	if finishKey(); maxMismatchTimestamp > minMatchTimestamp {
 		return errRepeated
 	}
-	if changeCount := changes.WrittenCount + changes.DeletedCount; hadTargets && min(changeCount, mismatchCount) > 0 && changeCount <= mismatchCount+expiredCount {
+	if changeCount := changes.getTotalCount() - changes.idempotencyCount; hadTargets && min(changeCount, mismatchCount) > 0 && changeCount <= mismatchCount+expiredCount {
 		return errOnlyLaterChanges
 	}
 	return nil
@@ -108,7 +124,7 @@ func (r *recordRange) mayHaveHadValue(ctx context.Context, key string, target *t
 	return err == nil && hasSameValue(&entries[0], target), err
 }
 
-func (j *parentRestore) checkRepetition(ctx context.Context, changes ChangeReport, timestamp uint64) error {
+func (j *parentRestore) checkRepetition(ctx context.Context, changes checkedChanges, timestamp uint64) error {
 	asOf := j.scanOptions.AsOf
 	return j.claim.checkUnclaimedRepetition(ctx, j.parentSnapshot, j.selected, changes, max(j.claim.startTimestamp, asOf.Timestamp), timestamp, func(key string) (tree.Entry, error) {
 		entries, err := j.engine.GetReader().NewSnapshotSession(asOf, nil).GetEntries(ctx, key)
@@ -123,7 +139,7 @@ func (j *parentRestore) checkRepetition(ctx context.Context, changes ChangeRepor
 }
 
 // checkRepetition must follow a pass of visitChanges, which sets j.selected.
-func (j *parentImport) checkRepetition(ctx context.Context, changes ChangeReport, timestamp uint64) error {
+func (j *parentImport) checkRepetition(ctx context.Context, changes checkedChanges, timestamp uint64) error {
 	var inputErr error
 	pullRecord, stop := iter.Pull(func(yield func(tree.Entry) bool) {
 		inputErr = j.readInput(&parentParser{
@@ -152,7 +168,7 @@ func (j *parentImport) checkRepetition(ctx context.Context, changes ChangeReport
 }
 
 // findRecreatedKeys returns those of changes whose keys were absent in the check, and have since had a value from another call.
-// A read does not show that if the value has been deleted again.
+// A read does not show that if the value has been deleted again. A key in the range of a later erasure may have had one.
 func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChange) (map[string]bool, error) {
 	isRecreated := map[string]bool{}
 	for _, change := range changes {
@@ -165,12 +181,19 @@ func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChan
 		return isRecreated, nil
 	}
 	span := keyrange.Range{Start: keys[0], End: keyrange.ForKey(keys[len(keys)-1]).End}
-	_, err := c.HasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
+	_, gaps, err := c.FindVersionAfter(read.WithoutValues(ctx), span, max(c.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
 		if _, isChanged := isRecreated[version.Key]; isChanged && !version.IsTombstone() && !c.isOwnVersion(version) {
 			isRecreated[version.Key] = true
 		}
 		return false
 	})
+	for _, gap := range gaps {
+		for _, key := range keys {
+			if gap.Removal == head.RemovalErased && gap.Keys.ContainsKey(key) && gap.Pattern.MatchesKey(key) {
+				isRecreated[key] = true
+			}
+		}
+	}
 	return isRecreated, err
 }
 

@@ -80,7 +80,7 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	j.declared = writer.declared
 	checked, err := writer.checkChanges(ctx, j.visitChanges)
 	if err != nil || options.DryRun {
-		return checked, err
+		return checked.ChangeReport, err
 	}
 	if err := j.checkRepetition(ctx, checked, j.currentTimestamp); err != nil {
 		return report, err

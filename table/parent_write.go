@@ -94,12 +94,25 @@ func newStoredDeclaration(info CollectionInfo) *tableDeclaration {
 	return table
 }
 
+// checkedChanges counts the changes of a check. idempotencyCount is the part of those that are idempotency records.
+type checkedChanges struct {
+	ChangeReport
+	idempotencyCount int64
+}
+
+func (c checkedChanges) getTotalCount() int64 { return c.WrittenCount + c.DeletedCount }
+
 // checkChanges counts the changes, and checks their index values before any is written.
-func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (report ChangeReport, err error) {
+func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (report checkedChanges, err error) {
 	duplicates := &duplicateFinder{indexes: map[string]*boundIndex{}}
 	defer duplicates.sorter.Close()
-	err = w.visitBatches(ctx, batchWidth, &report, func(ctx context.Context, visit func(changeGroup) error) error {
-		return source(ctx, func(change parentRecord) error { return visit(changeGroup{change}) })
+	err = w.visitBatches(ctx, batchWidth, &report.ChangeReport, func(ctx context.Context, visit func(changeGroup) error) error {
+		return source(ctx, func(change parentRecord) error {
+			if w.parent.getIdempotencyKeys().ContainsKey(change.Key) {
+				report.idempotencyCount++
+			}
+			return visit(changeGroup{change})
+		})
 	}, func(ctx context.Context, groups []changeGroup) error { return w.checkBatch(ctx, groups, duplicates) })
 	if err == nil {
 		err = duplicates.requireDistinctEntries(ctx)
@@ -108,7 +121,7 @@ func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (r
 		err = w.dependencies.loadChanges(ctx, source)
 	}
 	if err != nil {
-		return ChangeReport{}, err
+		return checkedChanges{}, err
 	}
 	return report, nil
 }

@@ -10,8 +10,14 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/transfer"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -227,4 +233,111 @@ func (d *database) findDifferingProfiles() map[memberKey]member {
 		}
 	}
 	return targets
+}
+
+// The import stalls before its first read. Its repetition by an earlier release finds the parent equal to the export, and stores nothing.
+func TestStalledImportKeepsRemovalAfterRepetitionWithoutChange(t *testing.T) {
+	for name, remove := range map[string]func(*database){
+		"erasure of stream, and put": func(d *database) {
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.putMember(memberKey{"acme", 1}, member{Email: "later"})
+		},
+		"erasure of idempotency record": func(d *database) {
+			d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")), nil)
+		},
+		"deletion of record and idempotency record": func(d *database) {
+			var options engine.TransactionOptions
+			orgs.WithIdempotencyParent("acme")(&options)
+			records := d.listStoredEntries(options.IdempotencyNamespace+options.IdempotencyPrefix, "")
+			d.commitWrites(func(tx *ledger.Tx) {
+				members.DeleteRecord(tx, memberKey{"acme", 1})
+				for _, record := range records {
+					engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationDelete, Key: record.Key})
+				}
+			})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				d.inviteMember("acme", 1, "ada")
+				export := d.exportParent("acme", table.ExportOptions{})
+				call := newImportCall(t, export)
+				resume := d.startWithClockAhead(0, call)
+				remove(d)
+				d.requireRefusedImport(resume, call, export)
+			})
+		})
+	}
+}
+
+// The repetition by an earlier release stores the only value of the export, and an erasure then removes that version.
+func TestStalledImportKeepsErasureAfterUnclaimedRepetition(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		source := d.createOtherDatabase()
+		source.putMember(stalledMember, member{Email: "secret@test"})
+		export := source.exportParent("acme", table.ExportOptions{})
+		call := newImportCall(t, export)
+		resume := d.startWithClockAhead(0, call)
+		d.putMember(stalledMember, member{Email: "secret@test"})
+		d.requireError(recordRemovals["EraseRecord"](t.Context(), d.db), nil)
+		d.requireRefusedImport(resume, call, export)
+	})
+}
+
+// The import stalls in each of its phases. The erasure of a stream leaves no version of the event that the repetition has stored.
+func TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition(t *testing.T) {
+	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 50 * time.Millisecond {
+		runInDatabase(t, func(t *testing.T, d *database) {
+			source := d.createOtherDatabase()
+			source.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "secret@test") })
+			call := newImportCall(t, source.exportParent("acme", table.ExportOptions{}))
+			resume, isFinished := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(db) }, nil, func() { time.Sleep(delay) })
+			isInterrupted = !isFinished
+			time.Sleep(time.Second)
+			event := source.listStoredEntries(keyrange.TableNamespace, "secret@test")[0]
+			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			// The erasure also makes the snapshot of the import unreadable.
+			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
+				d.requireError(err, table.ErrParentChanged)
+			}
+			if listed, err := events.LoadRange(t.Context(), d.db, table.Query{}); err != nil || len(listed) > 0 {
+				t.Errorf("delay=%v: events=%v err=%v, expected none after the erasure", delay, listed, err)
+			}
+			d.requireError(call(d.db), nil)
+		})
+	}
+}
+
+func newImportCall(t *testing.T, export string) func(*ledger.DB) error {
+	return func(db *ledger.DB) error {
+		_, err := orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
+		return err
+	}
+}
+
+// requireRefusedImport expects that resume changes nothing, and that call then gives the parent the state of export.
+func (d *database) requireRefusedImport(resume func() error, call func(*ledger.DB) error, export string) {
+	d.t.Helper()
+	expected := d.exportParent("acme", table.ExportOptions{})
+	d.requireError(resume(), table.ErrParentChanged)
+	d.requireParent("acme", expected)
+	d.requireError(call(d.db), nil)
+	d.requireParent("acme", export)
+}
+
+// listStoredEntries returns the entries under the internal prefix whose values contain text. It expects at least one.
+func (d *database) listStoredEntries(prefix, text string) (entries []tree.Entry) {
+	d.t.Helper()
+	scan := read.Scan{Keys: keyrange.ForPrefix(prefix), IncludesRecords: true}
+	d.requireError(engine.UnwrapHandle(d.db).GetReader().ScanEntries(d.t.Context(), scan, read.Options{}, func(entry tree.Entry) bool {
+		if strings.Contains(entry.Value, text) {
+			entries = append(entries, entry)
+		}
+		return true
+	}), nil)
+	if len(entries) == 0 {
+		d.t.Fatalf("prefix=%q text=%q: no entry, expected at least one", prefix, text)
+	}
+	return entries
 }
