@@ -9,7 +9,7 @@ If its type could not decode one element alone, every put got `ErrSchemaMismatch
 
 **Fix.** A subtree whose unread parts cannot be located or placed stays as it is stored. The existing final check, that the result decodes to the new value, then accepts an unchanged subtree and refuses a changed one.
 That covers an array with more elements than the type writes back, an element that a default replaces, and a container that is written as `null` or another kind of value.
-A scalar that decodes as a zero value or as an invalid string does [causes a refusal](bug-put-of-default-is-dropped.md). Exact duplicates in a set stay while their element does.
+A scalar that decodes as an invalid value does [causes a refusal](bug-put-of-default-is-dropped.md). Exact duplicates in a set stay while their element does.
 
 **Rejected.** Keeping every subtree whose new encoding equals its re-encoding. A read and a put would no longer store a new field, replace a former name or re-encrypt with a new deterministic key.
 Refusing every changed container of another kind, which would block the migration from a former form. The merge removes each part in turn to see whether the type reads it, and above 4 KiB compares the tokens.

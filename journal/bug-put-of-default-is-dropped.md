@@ -12,4 +12,6 @@ It also took a stored zero value for an unknown one, and limited its quadratic p
 
 **Cost.** An older release cannot put a record that has an enum value which it decodes as a default, unless it replaces that value.
 
-**Test.** Three cases of `TestPutRefusesDefaultOverUnknownEnumValue` failed before the fix. It replaces a case that expected the unknown value to stay. The probing has no test, because only its duration shows it.
+**Test.** Three cases of `TestPutRefusesDefaultOverUnknownEnumValue` failed before the fix. It replaces a case that expected the unknown value to stay. `TestProbesOfOneRecordShareOneLimit` counts the decodings.
+
+This fix [refused too much, and missed two cases](bug-put-refuses-computed-members.md).

@@ -2,7 +2,6 @@ package table
 
 import (
 	"bytes"
-	"encoding"
 	"encoding/json"
 	"fmt"
 	"reflect"
@@ -163,7 +162,7 @@ func getField(parent reflect.Value, index int) reflect.Value {
 // isEquivalent reports whether a type that decodes itself regards two representations as one value, as net.IP and big.Rat do.
 func isEquivalent(original, decoded reflect.Value) bool {
 	receiver := makeAddressable(original).Addr()
-	if !receiver.Type().Implements(reflect.TypeFor[json.Unmarshaler]()) && !receiver.Type().Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
+	if !hasOwnDecoder(original.Type()) {
 		return false
 	}
 	for _, argument := range []reflect.Value{decoded, makeAddressable(decoded).Addr()} {

@@ -1,6 +1,7 @@
 package table_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -157,16 +158,6 @@ func (w *wrappedNames) UnmarshalJSON(data []byte) error {
 	return json.Unmarshal(data, (*fields)(w))
 }
 
-// color ignores letter case, and decodes an unknown name as "other".
-type color string
-
-func (c *color) UnmarshalText(text []byte) error {
-	if *c = color(strings.ToLower(string(text))); *c != "red" && *c != "" {
-		*c = "other"
-	}
-	return nil
-}
-
 func TestPutKeepsValueThatItsTypeDecodesAsAnother(t *testing.T) {
 	type targets = map[string]emailTarget
 	checkPutOver(t, "null", `{"a":{"Kind":"pager"}}`, targets{"a": {}, "b": {}}, `{"a":{"Kind":"pager"},"b":null}`)
@@ -182,27 +173,22 @@ func TestPutKeepsValueThatItsTypeDecodesAsAnother(t *testing.T) {
 	checkPutOver(t, "large former form with an unknown field", largeArray+`{"x":1}]`, wrappedNames{}, ``)
 }
 
-// A put of the default cannot be told from an unchanged unknown value.
-func TestPutRefusesDefaultOverUnknownEnumValue(t *testing.T) {
-	type colors = map[string]color
-	checkPutOver(t, "default", `{"a":"blue","b":"red"}`, colors{"a": "other", "b": "red"}, ``)
-	checkPutOver(t, "default in an array", `[{"a":"blue"}]`, []colors{{"a": "other"}}, ``)
-	checkPutOver(t, "known value", `{"a":"blue","b":"RED"}`, colors{"a": "red", "b": "red"}, `{"a":"red","b":"red"}`)
-	checkPutOver(t, "removed element", `[{"a":"blue"},{"a":"red"}]`, []colors{{"a": "red"}}, `[{"a":"red"}]`)
-	checkPutOver(t, "former zero value", `[{"a":"","b":""}]`, []map[string]role{{"a": "viewer", "b": "editor"}}, `[{"a":"viewer","b":"editor"}]`)
-}
-
-// role decodes every name but "editor" as "viewer".
-type role string
-
-func (r *role) UnmarshalText(text []byte) error {
-	if *r = role(text); *r != "editor" {
-		*r = "viewer"
-	}
-	return nil
-}
-
 func TestPutKeepsUnchangedArrayWhoseElementsCannotBeIdentified(t *testing.T) {
 	const names = `[{"Name":"\u0061","x":1}]`
 	checkPutOver(t, "escaped", `{"Title":"old","Names":`+names+`}`, titledSet{"new", nameSet{"a"}}, `{"Names":`+names+`,"Title":"new"}`)
+}
+
+// inheritedNames gives an element without a name that of the first one.
+type inheritedNames []namedElement
+
+func (n *inheritedNames) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*[]namedElement)(n))
+	for index, element := range *n {
+		(*n)[index] = cmp.Or(element, (*n)[0])
+	}
+	return err
+}
+
+func TestPutRefusesRemovalBesideUnidentifiedElement(t *testing.T) {
+	checkPutOver(t, "equal elements", `[{"Name":"a"},{"x":1}]`, inheritedNames{{"a"}}, ``)
 }

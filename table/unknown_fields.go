@@ -54,6 +54,7 @@ func restoreUnknownFields[V any](values Codec[V], stored, next []byte) ([]byte, 
 	refusal := errOverriddenValue
 	m := fieldMerge{
 		refusal:        &refusal,
+		valueType:      newJSONType(reflect.TypeFor[V]()),
 		hasKeptDefault: new(bool),
 		probeCost:      new(int),
 		getKnownPart:   func(record []byte) []byte { return getKnownPart(values, record) },
@@ -129,13 +130,16 @@ type fieldMerge struct {
 	refusal       *error
 	getKnownPart  func(record []byte) []byte
 	hasEqualValue func(first, second []byte) bool
+	valueType     jsonType
 	// prefix and suffix enclose the value in a record which has nothing else.
 	prefix, suffix string
 	// selectValue returns the value at the path of such a record, or nil.
 	selectValue func(record json.RawMessage) json.RawMessage
 	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
 	omitsReadMembers bool
-	// hasKeptDefault is set when a scalar stays because of isReplacedByDefault. With replacesDefaults, none does.
+	// omitsKnownZeros drops a stored zero value of a field that the program has and omits.
+	omitsKnownZeros bool
+	// hasKeptDefault is set when an unknown enum value stays. With replacesDefaults, none does.
 	hasKeptDefault   *bool
 	replacesDefaults bool
 	// probeCost is the sum of the squared sizes of the probed containers.
@@ -157,6 +161,7 @@ func (m fieldMerge) enterContainer(opening, closing string, selectChild func(jso
 
 func (m fieldMerge) enterMember(name string) fieldMerge {
 	quoted, _ := json.Marshal(name) // Every string has an encoding.
+	m.valueType = m.valueType.getMemberType(name)
 	return m.enterContainer("{"+string(quoted)+":", "}", func(container json.RawMessage) json.RawMessage {
 		objects, _ := parseContainers[jsonObject]('{', container)
 		return objects[0][name]
@@ -164,6 +169,7 @@ func (m fieldMerge) enterMember(name string) fieldMerge {
 }
 
 func (m fieldMerge) enterElement() fieldMerge {
+	m.valueType = m.valueType.getElementType()
 	return m.enterContainer("[", "]", func(container json.RawMessage) json.RawMessage {
 		if arrays, _ := parseContainers[[]json.RawMessage]('[', container); len(arrays[0]) > 0 {
 			return arrays[0][0]
@@ -255,14 +261,7 @@ func (m fieldMerge) mergeByKind(stored, known, next json.RawMessage) (json.RawMe
 		return marshalJSON(append(arrays[2], tail...))
 	}
 	if !isJSONContainer(string(stored)) {
-		if bytes.Equal(known, next) && isDecodedInexactly(stored, known) {
-			return stored, nil
-		}
-		if bytes.Equal(known, next) && !m.replacesDefaults && m.isReplacedByDefault(stored, known) {
-			*m.hasKeptDefault = true
-			return stored, nil
-		}
-		return next, nil
+		return m.mergeScalars(stored, known, next), nil
 	}
 	// If stored and known are of one kind, the program has removed or replaced the container.
 	isConverted := len(known) == 0 || known[0] != stored[0]
@@ -272,16 +271,19 @@ func (m fieldMerge) mergeByKind(stored, known, next json.RawMessage) (json.RawMe
 	return next, nil
 }
 
-// isReplacedByDefault reports whether the program decodes the scalar stored as a zero value or as it does an invalid string, like an unknown enum value.
-func (m fieldMerge) isReplacedByDefault(stored, known json.RawMessage) bool {
-	if hasKnownPart(nil, stored) {
-		return false
+// mergeScalars returns stored if the program decodes it with a loss and has not changed it, and otherwise next.
+func (m fieldMerge) mergeScalars(stored, known, next json.RawMessage) json.RawMessage {
+	switch {
+	case !bytes.Equal(known, next):
+	case m.valueType.isUnknownEnumValue(stored, known):
+		if !m.replacesDefaults {
+			*m.hasKeptDefault = true
+			return stored
+		}
+	case isDecodedInexactly(stored, known):
+		return stored
 	}
-	record := m.makeRecord(stored)
-	if hasKnownPart(nil, known) {
-		return m.getKnownPart(record) == nil || m.hasEqualValue(record, m.makeRecord(known))
-	}
-	return stored[0] == '"' && m.hasEqualValue(record, m.makeRecord([]byte(`"\u0000"`)))
+	return next
 }
 
 // maxProbedSize limits the size of a container that is decoded once for each of its parts. All those of a record may cost as much as one of that size.
@@ -290,6 +292,9 @@ const maxProbedSize = 4 << 10
 // mayHaveUnreadPart examines a container that the program writes as another kind of JSON value.
 // It returns false if removing any nonzero member or element changes the decoded value or, where that cannot be probed, if known has all of its tokens.
 func (m fieldMerge) mayHaveUnreadPart(stored, known, next json.RawMessage) bool {
+	if known != nil && bytes.Equal(known, newJSONType(reflect.TypeFor[[]byte]()).reencodeValue(stored)) {
+		return false
+	}
 	record, cost := m.makeRecord(stored), *m.probeCost+len(stored)*len(stored)
 	if isJSONNull(next) || len(stored) > maxProbedSize || cost > maxProbedSize*maxProbedSize || !m.hasEqualValue(record, record) {
 		return !hasAllTokens(known, stored)
@@ -379,8 +384,34 @@ func matchLetterCase(stored, fields, excluded jsonObject) {
 	}
 }
 
+// matchMapKeys renames each key of a stored map to the key as which the program writes it back, unless the map also has that key.
+func (m fieldMerge) matchMapKeys(stored, known, next jsonObject) error {
+	renamed := jsonObject{}
+	for _, name := range slices.Sorted(maps.Keys(stored)) {
+		if known[name] != nil {
+			continue
+		}
+		switch key, isUnknown := m.valueType.reencodeKey(name); {
+		case known[key] == nil || stored[key] != nil:
+		case isUnknown && next[key] != nil && !m.replacesDefaults:
+			*m.hasKeptDefault = true
+			return errDefaultValue
+		case !isUnknown && renamed[key] != nil && next[key] != nil:
+			return errUnreadPart
+		default:
+			renamed[key] = stored[name]
+			delete(stored, name)
+		}
+	}
+	maps.Copy(stored, renamed)
+	return nil
+}
+
 func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool, err error) {
 	matchLetterCase(stored, known, nil)
+	if err := m.matchMapKeys(stored, known, next); err != nil {
+		return false, err
+	}
 	matchLetterCase(stored, next, known)
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
 		member := stored[name]
@@ -391,7 +422,10 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 			member = m.enterMember(name).mergeValues(member, known[name], next[name])
 		case known[name] != nil:
 			member, err = m.mergeOmittedMember(next, name, member, known[name])
-		case m.omitsReadMembers && m.isMemberRead(next, name, member):
+		case m.valueType.hasKind(reflect.Struct) && m.valueType.getMemberType(name).isUnknownEnumValue(member, nil):
+			member = m.enterMember(name).mergeScalars(member, nil, nil)
+		case m.omitsReadMembers && m.isMemberRead(next, name, member),
+			m.omitsKnownZeros && m.valueType.hasKind(reflect.Struct) && m.valueType.getMemberType(name).isKnownZero(member):
 			continue
 		}
 		if err != nil {
@@ -510,18 +544,29 @@ func (m fieldMerge) mergeArrays(stored, knownParts, known, next []json.RawMessag
 			element = known[index]
 		}
 		merged := m.enterElement().mergeValues(stored[index], element, element)
+		isIdentified := knownIndexes[string(knownParts[index])] != nil
 		switch before, after := oldIndexes[string(element)], newIndexes[string(element)]; {
 		case bytes.Equal(merged, element):
-		case knownIndexes[string(knownParts[index])] == nil && len(next) > 0:
-			return false, errUnidentifiedElement
-		case knownParts[index] != nil && len(after) >= len(before):
+		case isIdentified && len(after) >= len(before):
 			rank, _ := slices.BinarySearch(before, index)
 			next[after[rank]], isChanged = merged, true
+		case m.enterElement().hasOnlyOmittedZeros(stored[index], element):
+		case !isIdentified && len(next) > 0:
+			return false, errUnidentifiedElement
 		case len(after) > 0 || hasNewElement && isJSONContainer(string(stored[index])):
 			return false, errAmbiguousElement
 		}
 	}
 	return isChanged, nil
+}
+
+// hasOnlyOmittedZeros reports whether known lacks nothing of stored but zero values of fields that the program has.
+func (m fieldMerge) hasOnlyOmittedZeros(stored, known json.RawMessage) bool {
+	if m.omitsKnownZeros {
+		return false // The caller has made this merge.
+	}
+	m.omitsKnownZeros = true
+	return bytes.Equal(m.mergeValues(stored, known, known), known)
 }
 
 func groupIndexes(elements []json.RawMessage) map[string][]int {

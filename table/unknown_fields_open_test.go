@@ -1,6 +1,7 @@
 package table_test
 
 import (
+	"encoding/json"
 	"testing"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
@@ -8,27 +9,25 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-func TestPutAddsNoDefaultMapKey(t *testing.T) {
-	const stored = `{"owner":9}`
-	bug, db := knownbug.ExpectFailure(t, "put-adds-map-key"), ledgertest.OpenDatabase(t)
+// defaultingMember decodes every Role but "editor" as "viewer".
+type defaultingMember struct{ Role string }
+
+func (m *defaultingMember) UnmarshalJSON(data []byte) error {
+	var fields struct{ Role role }
+	err := json.Unmarshal(data, &fields)
+	m.Role = string(fields.Role)
+	return err
+}
+
+func TestPutKeepsEnumValueThatItsStructOverwrites(t *testing.T) {
+	const stored = `{"Role":"owner"}`
+	bug, db := knownbug.ExpectFailure(t, "put-stores-overwritten-field"), ledgertest.OpenDatabase(t)
 	requireSuccess(t, putValue(t, db, accountTexts, stored))
-	if err := putValue(t, db, table.NewTable[string, map[role]int]("accounts"), map[role]int{"viewer": 9}); err != nil {
+	members := table.NewTable[string, defaultingMember]("accounts")
+	if err := putValue(t, db, members, requireResult(members.LoadRecord(t.Context(), db, "key"))(t).Value); err != nil {
 		requireError(t, err, table.ErrSchemaMismatch)
 	}
 	if text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value; text != stored {
-		bug.Errorf("text=%s, expected %s or a refusal", text, stored)
-	}
-}
-
-func TestPutChangesElementWithOmittedZeroField(t *testing.T) {
-	type element struct {
-		Name string
-		Note string `json:",omitempty"`
-	}
-	bug, db := knownbug.ExpectFailure(t, "put-refuses-omitted-zero"), ledgertest.OpenDatabase(t)
-	requireSuccess(t, putValue(t, db, accountTexts, `[{"Name":"a","Note":""}]`))
-	if err := putValue(t, db, table.NewTable[string, []element]("accounts"), []element{{Name: "b"}}); err != nil {
-		requireError(t, err, table.ErrSchemaMismatch)
-		bug.Errorf("err=%v, expected nil because the type has every stored field", err)
+		bug.Errorf("text=%s, expected %s", text, stored)
 	}
 }

@@ -81,7 +81,10 @@ var tableMutations = []Mutation{
 		{"table/binding.go", `len(table.Indexes)+len(table.Dropped) > 0`, `len(table.Indexes) > 0`},
 	}},
 	{"put-rounds-unchanged-number", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
-		{"table/unknown_fields.go", `&& isDecodedInexactly(stored, known)`, `&& false`},
+		{"table/unknown_fields.go", `case isDecodedInexactly(stored, known):`, `case false:`},
+	}},
+	{"unidentified-element-counts-as-removed", "table", "TestPutRefusesRemovalBesideUnidentifiedElement", []Edit{
+		{"table/unknown_fields.go", `return false, errUnidentifiedElement`, ``},
 	}},
 	{"put-truncates-longer-array", "table", "TestPutKeepsUnchangedMembersOfNarrowerTypes", []Edit{
 		{"table/unknown_fields.go", `parts[:count], stored[count:]`, `parts[:count], nil`},

@@ -1,0 +1,140 @@
+package table
+
+import (
+	"bytes"
+	"cmp"
+	"encoding"
+	"encoding/json"
+	"math/big"
+	"reflect"
+	"slices"
+	"strings"
+)
+
+// jsonType is the Go type that package json decodes one value of a record into. It is zero if that type is unknown.
+type jsonType struct{ goType reflect.Type }
+
+func newJSONType(goType reflect.Type) jsonType {
+	for goType.Kind() == reflect.Pointer && goType.Name() == "" { // A named pointer type can be its own element.
+		goType = goType.Elem()
+	}
+	return jsonType{goType}
+}
+
+func (t jsonType) hasKind(kinds ...reflect.Kind) bool {
+	return t.goType != nil && slices.Contains(kinds, t.goType.Kind())
+}
+
+func hasOwnDecoder(goType reflect.Type) bool {
+	pointerType := reflect.PointerTo(goType)
+	return pointerType.Implements(reflect.TypeFor[json.Unmarshaler]()) || pointerType.Implements(reflect.TypeFor[encoding.TextUnmarshaler]())
+}
+
+// getElementType returns the type of an array's elements. A map that is stored as an array is a set of its keys.
+func (t jsonType) getElementType() jsonType {
+	switch {
+	case t.hasKind(reflect.Slice, reflect.Array):
+		return newJSONType(t.goType.Elem())
+	case t.hasKind(reflect.Map):
+		return newJSONType(t.goType.Key())
+	}
+	return jsonType{}
+}
+
+// getMemberType returns the type of a map's elements, or of the field that has name in JSON.
+func (t jsonType) getMemberType(name string) (memberType jsonType) {
+	if t.hasKind(reflect.Map) {
+		return newJSONType(t.goType.Elem())
+	}
+	if !t.hasKind(reflect.Struct) {
+		return jsonType{}
+	}
+	for structs, structIndex := []jsonType{t}, 0; structIndex < len(structs); structIndex++ {
+		for field := range structs[structIndex].goType.Fields() {
+			tag, fieldType := field.Tag.Get("json"), newJSONType(field.Type)
+			tagName, _, _ := strings.Cut(tag, ",")
+			isEmbeddedStruct := field.Anonymous && fieldType.hasKind(reflect.Struct)
+			switch fieldName := cmp.Or(tagName, field.Name); {
+			case tag == "-" || !field.IsExported() && !isEmbeddedStruct:
+			case isEmbeddedStruct && tagName == "":
+				if !slices.Contains(structs, fieldType) {
+					structs = append(structs, fieldType)
+				}
+			case fieldName == name:
+				return fieldType
+			case strings.EqualFold(fieldName, name):
+				memberType = cmp.Or(memberType, fieldType)
+			}
+		}
+	}
+	return memberType
+}
+
+// reencodeValue returns data as the type alone would write it back, or nil if it cannot.
+func (t jsonType) reencodeValue(data []byte) (encoded []byte) {
+	defer func() { _ = recover() }() // As in getKnownPart.
+	value := reflect.New(t.goType).Interface()
+	if json.Unmarshal(bytes.Clone(data), value) == nil {
+		encoded, _ = marshalJSON(value)
+	}
+	return encoded
+}
+
+// isUnknownEnumValue reports whether the type decodes the scalar stored as it does a value that no enum has, and writes known for both. A nil known is an omitted member.
+func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
+	if t.goType == nil || t.goType.Size() == 0 || !hasOwnDecoder(t.goType) || isJSONContainer(string(stored)) || hasKnownPart(nil, stored) {
+		return false
+	}
+	encoded := t.reencodeValue(stored)
+	if encoded == nil || known != nil && !bytes.Equal(encoded, known) || isEquivalentScalar(stored, encoded) {
+		return false
+	}
+	invalidValues := []string{"9007199254740991", "2147483647", "32767", "255", "127"} // The first that fits the type decides.
+	if stored[0] == '"' {
+		invalidValues = []string{`"\u0000"`}
+	}
+	for _, invalid := range invalidValues {
+		if defaultValue := t.reencodeValue([]byte(invalid)); defaultValue != nil {
+			return string(stored) != "true" && bytes.Equal(encoded, defaultValue)
+		}
+	}
+	return false
+}
+
+// isEquivalentScalar reports whether two scalars differ only in quotes, escapes, letter case, outer whitespace or the notation of a number.
+func isEquivalentScalar(first, second json.RawMessage) bool {
+	getText := func(scalar json.RawMessage) string {
+		text := string(scalar)
+		_ = json.Unmarshal(scalar, &text) // Any other scalar than a string is its own text.
+		return strings.TrimSpace(text)
+	}
+	firstNumber, isFirstNumber := new(big.Rat).SetString(getText(first))
+	secondNumber, isSecondNumber := new(big.Rat).SetString(getText(second))
+	return strings.EqualFold(getText(first), getText(second)) || isFirstNumber && isSecondNumber && firstNumber.Cmp(secondNumber) == 0
+}
+
+// reencodeKey returns the key that a map type writes for the stored key name, and whether name is an unknown enum value. For other types it returns name.
+func (t jsonType) reencodeKey(name string) (key string, isUnknown bool) {
+	if !t.hasKind(reflect.Map) {
+		return name, false
+	}
+	quoted, _ := json.Marshal(name) // Every string has an encoding.
+	keysType := jsonType{reflect.MapOf(t.goType.Key(), reflect.TypeFor[int]())}
+	objects, _ := parseContainers[jsonObject]('{', keysType.reencodeValue([]byte("{"+string(quoted)+":0}")))
+	for key := range objects[0] {
+		return key, newJSONType(t.goType.Key()).isUnknownEnumValue(quoted, nil)
+	}
+	return name, false
+}
+
+// isKnownZero reports whether stored is a zero value or an empty container, in which the type has every member.
+func (t jsonType) isKnownZero(stored json.RawMessage) bool {
+	objects, _ := parseContainers[jsonObject]('{', stored)
+	for name, member := range objects[0] {
+		if !t.hasKind(reflect.Struct) || !t.getMemberType(name).isKnownZero(member) {
+			return false
+		}
+	}
+	arrays, _ := parseContainers[[]json.RawMessage]('[', stored)
+	return t.goType != nil && len(arrays[0]) == 0 && hasKnownPart(nil, stored)
+}
