@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math"
 
@@ -183,6 +184,9 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 				return r.layout.getPage(ctx, e, session, scan)
 			}
 			listed, err := e.GetReader().ListPage(ctx, r.scan, cursor, r.options)
+			if r.index != nil && errors.Is(err, read.ErrCursorMismatch) {
+				return l.explainCursorMismatch(ctx, e, r.index, query, cursor)
+			}
 			if err != nil {
 				return err
 			}
@@ -200,6 +204,24 @@ func (l listing[K, V]) ListPage(ctx context.Context, db *ledger.DB, query Query,
 		})
 	})
 	return page, err
+}
+
+// explainCursorMismatch returns the error for a cursor that is not of query in index. A cursor depends on
+// the index ID, which a rebuild changes, so either the cursor or the catalog of index may be outdated.
+func (l listing[K, V]) explainCursorMismatch(ctx context.Context, e *engine.Engine, index *boundIndex, query Query, cursor string) error {
+	c, err := loadCatalog(ctx, e)
+	if err != nil {
+		return err
+	}
+	if c.Version > index.catalog.Version {
+		return failure.ErrFenced
+	}
+	for _, id := range c.listDroppedIndexes(nil) {
+		if scan, err := query.getScan(layout{prefix: getEntryPrefix(id)}, l.encodePrefix); err == nil && e.GetReader().MatchesCursor(scan, cursor) {
+			return fmt.Errorf("%w: cursor belongs to an index that has been dropped; start the listing again", ledger.ErrHistoryUnavailable)
+		}
+	}
+	return read.ErrCursorMismatch
 }
 
 // ScanRecords yields all of query from one snapshot, in bounded memory. An error ends it.

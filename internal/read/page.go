@@ -17,6 +17,9 @@ import (
 // ErrErasedDuringRead is the ErrRetryable of a read of the present that an erasure has overtaken.
 var ErrErasedDuringRead = fmt.Errorf("%w: a value was replaced and erased during the read", failure.ErrRetryable)
 
+// ErrCursorMismatch is the ErrInvalidArgument of a well-formed cursor of another scan.
+var ErrCursorMismatch = fmt.Errorf("%w: cursor belongs to another database, range or direction", failure.ErrInvalidArgument)
+
 // Page is one page of a snapshot. Cursor is empty on the last page.
 type Page struct {
 	Entries  []tree.Entry
@@ -83,6 +86,12 @@ func (r Reader) getScanDigest(scan Scan) (digest scanDigest) {
 	return digest
 }
 
+// MatchesCursor reports whether cursor continues scan.
+func (r Reader) MatchesCursor(scan Scan, cursor string) bool {
+	_, _, err := decodeCursor(cursor, r.getScanDigest(scan))
+	return err == nil
+}
+
 func encodeCursor(snapshot *Snapshot, lastKey string, digest scanDigest) string {
 	var e codec.Encoder
 	e.PutFixed(digest[:])
@@ -113,7 +122,7 @@ func decodeCursor(cursor string, expectedDigest scanDigest) (*Snapshot, string, 
 		return nil, "", fmt.Errorf("%w: cursor is malformed", failure.ErrInvalidArgument)
 	}
 	if digest != expectedDigest {
-		return nil, "", fmt.Errorf("%w: cursor belongs to another database, range or direction", failure.ErrInvalidArgument)
+		return nil, "", ErrCursorMismatch
 	}
 	return snapshot, lastKey, nil
 }
