@@ -1,5 +1,12 @@
 package table
 
+import (
+	"context"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+)
+
 // GetInternalKey returns the key under which the engine stores a record.
 func (t *Table[K, V]) GetInternalKey(key K) string {
 	return t.declaration.makeKey(t.listing.records.keys.EncodeKey(key))
@@ -15,3 +22,12 @@ var GetEntryPrefix = getEntryPrefix
 
 // ManifestSuffix follows the internal key of a record in that of its manifest.
 const ManifestSuffix = manifestSuffix
+
+// MarkTableDropping leaves the catalog as a DropTable does that crashes after its first commit.
+func MarkTableDropping(ctx context.Context, db *ledger.DB, name string) error {
+	_, err := editCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog) (bool, error) {
+		c.Tables[name].DropVersion = c.Version + 1
+		return true, nil
+	})
+	return err
+}

@@ -124,6 +124,7 @@ func newCurrentSession(e *engine.Engine) *read.Session {
 // walkParents takes two seeks per parent, whatever the size of its other tables:
 // one finds the parent, and one reads its records.
 func (l layout) walkParents(ctx context.Context, source engine.Source, scan read.Scan) ([]tree.Entry, error) {
+	scan.RequiredInfix = l.infix
 	return walkPrefixes(ctx, source, scan, func(key string) (string, keyrange.Range) {
 		prefix := cmp.Or(l.getParentPrefix(key), key)
 		return prefix, keyrange.ForPrefix(prefix + l.infix)
@@ -139,7 +140,7 @@ func walkPrefixes(
 	selectKeys func(key string) (string, keyrange.Range), getRange func(context.Context, read.Scan) ([]tree.Entry, error),
 ) (entries []tree.Entry, err error) {
 	for !scan.Keys.IsEmpty() && len(entries) < scan.Limit {
-		first, err := source.GetRange(ctx, read.Scan{Keys: scan.Keys, Reverse: scan.Reverse, Limit: 1, OmitsValues: true})
+		first, err := source.GetRange(ctx, read.Scan{Keys: scan.Keys, Reverse: scan.Reverse, Limit: 1, OmitsValues: true, RequiredInfix: scan.RequiredInfix})
 		if err != nil || len(first) == 0 {
 			return entries, err
 		}

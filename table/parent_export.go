@@ -121,7 +121,7 @@ func (s *parentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, e
 	}
 	var dropped, unreadable []string
 	for _, info := range trimmed {
-		if search.found[collectionID{info.Name, info.Kind}] = info.CollectionInfo; info.Kind == KindTable && s.finder.catalog.Tables[info.Name] == nil {
+		if search.found[collectionID{info.Name, info.Kind}] = info.CollectionInfo; s.isDropped(info) {
 			dropped = append(dropped, info.Name)
 		} else if info.floorTimestamp > s.scanOptions.AsOf.Timestamp && !slices.Contains(excluded, info.Name) {
 			unreadable = append(unreadable, info.Name)
@@ -146,6 +146,37 @@ func (s *parentSnapshot) selectCollections(ctx context.Context, db *ledger.DB, e
 type trimmedCollection struct {
 	CollectionInfo
 	floorTimestamp uint64
+}
+
+// isDropped reports whether info is a table whose drop has ended, or has begun and leaves it unreadable in s.
+func (s *parentSnapshot) isDropped(info trimmedCollection) bool {
+	state := s.finder.catalog.getTableState(info.Name)
+	return info.Kind == KindTable && (state == targetAbsent || state == targetDropping && info.floorTimestamp > s.scanOptions.AsOf.Timestamp)
+}
+
+// omitDroppingTables returns keys without the tables whose drop has begun. Those accept no writes.
+func (s *parentSnapshot) omitDroppingTables(keys keyrange.Set) keyrange.Set {
+	for name := range s.finder.catalog.Tables {
+		if strings.HasPrefix(name, s.parent.groupName+"/") && s.finder.catalog.getTableState(name) == targetDropping {
+			keys = s.parent.omitTable(keys, name)
+		}
+	}
+	return keys
+}
+
+// omitDroppedTables is omitDroppingTables that also omits the tables whose drop has ended.
+func (s *parentSnapshot) omitDroppedTables(ctx context.Context, keys keyrange.Set) (keyrange.Set, error) {
+	trimmed, err := s.listTrimmedCollections(ctx)
+	for _, info := range trimmed {
+		if s.isDropped(info) {
+			keys = s.parent.omitTable(keys, info.Name)
+		}
+	}
+	return s.omitDroppingTables(keys), err
+}
+
+func (p *parentScope) omitTable(keys keyrange.Set, name string) keyrange.Set {
+	return keys.SubtractSet(keyrange.NewSet(p.getCollectionKeys(tableTag, name)))
 }
 
 // listTrimmedCollections returns the collections that have a history floor. They may have no key any more.

@@ -158,7 +158,7 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		if err := j.checkHeader(header); err != nil {
 			return err
 		}
-		j.selected = j.current.parent.selectKeys(header.Excluded, nil, true)
+		j.selected = j.current.omitDroppingTables(j.current.parent.selectKeys(header.Excluded, nil, true))
 		err := loadStored()
 		hadValues = stored.Key != ""
 		return err

@@ -70,6 +70,7 @@ func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timesta
 	if j.selected, err = j.selectCollections(ctx, db, options.Exclude, false); err != nil {
 		return report, err
 	}
+	j.selected = j.omitDroppingTables(j.selected)
 	if err := j.protection.CheckEarlierTrims(ctx, j.selected); err != nil {
 		return report, err
 	}

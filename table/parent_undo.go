@@ -48,7 +48,7 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	if errors.Is(err, errChangesMade) || errors.Is(err, ledger.ErrRetryable) {
 		return err
 	}
-	job := &parentRestore{claim: w.claim, selected: selected, isUndo: true}
+	job := &parentRestore{claim: w.claim, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
 		return err
 	}
@@ -56,6 +56,9 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return err
 	}
 	defer job.protection.Release(ctx)
+	if job.selected, err = job.omitDroppedTables(ctx, selected); err != nil {
+		return err
+	}
 	writer := job.newWriter(w.tables, job.checkStoredValues)
 	job.declared, writer.resolveConflict = writer.declared, job.skipChange
 	if validateBatch := writer.validateBatch; unmade.Key != "" {

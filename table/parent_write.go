@@ -78,6 +78,9 @@ func (w *parentWriter) addExportedTable(info CollectionInfo) error {
 		w.catalog.addTable(d)
 		w.newTables = append(w.newTables, d)
 	}
+	if w.catalog.getTableState(info.Name) == targetDropping {
+		return exported.newDroppedError()
+	}
 	if stored := w.catalog.Tables[info.Name]; stored.KeyType != exported.keyType {
 		return fmt.Errorf("%w: table %q has the key %s in the export, and %s in the database", ErrSchemaMismatch, info.Name, exported.keyType, stored.KeyType)
 	}

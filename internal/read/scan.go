@@ -22,6 +22,8 @@ type Scan struct {
 	IncludesRecords bool
 	// OmitsValues makes GetRange leave the references to external values in place.
 	OmitsValues bool
+	// RequiredInfix is head.FloorFilter.Infix. If it is set, a scan at a timestamp may lack keys of other collections.
+	RequiredInfix string
 }
 
 func (scan Scan) getExtent() head.Extent {
@@ -131,7 +133,12 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	entries := newMerger(ctx, s.reader.Partitions.Objects, p.view, tree.ScanOptions{Keys: keys, Reverse: w.rest.Reverse, ExpectedCount: w.rest.Limit}, s.snapshot)
 	defer entries.closeScanners()
 	s.recordScan(p, keys)
-	committed, err := s.getCommittedEntries(ctx, p, keys)
+	filter := s.getFloorFilter()
+	filter.Infix = w.rest.RequiredInfix
+	if err := s.checkHistoryFloor(p, keys, filter); err != nil {
+		return err
+	}
+	committed, err := s.listIntentEntries(ctx, p, keys)
 	if err != nil {
 		return err
 	}

@@ -298,7 +298,7 @@ func (s *Session) recordReadFrom(p *pin, keys keyrange.Range, validFrom uint64) 
 }
 
 // getCommittedEntries returns the visible versions that p's intents hold in keys.
-// Every range read of p calls it with the keys that it covers, so it also checks their history floor.
+// It also checks the history floor of keys.
 func (s *Session) getCommittedEntries(ctx context.Context, p *pin, keys keyrange.Range) ([]tree.Entry, error) {
 	if err := s.checkHistoryFloor(p, keys, s.getFloorFilter()); err != nil {
 		return nil, err

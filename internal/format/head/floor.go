@@ -105,13 +105,19 @@ type FloorFilter struct {
 	IncludesRecords bool
 	// AcceptsErasures means that the read may lack erased versions.
 	AcceptsErasures bool
+	// Infix, if set, is the keyrange.Pattern.Infix of the only collection whose keys the read needs.
+	Infix string
+}
+
+func (filter FloorFilter) selectsInfix(infix string) bool {
+	return filter.Infix == "" || infix == "" || infix == filter.Infix
 }
 
 // GetMinTimestamp returns the lowest timestamp at which all of keys can be read.
 func (floors HistoryFloors) GetMinTimestamp(keys keyrange.Range, filter FloorFilter) (timestamp uint64) {
 	for _, floor := range floors {
 		isIgnored := !filter.IncludesRecords && floor.Pattern.Records == keyrange.OnlyRecords || filter.AcceptsErasures && floor.IsErasure()
-		if !isIgnored && floor.OverlapsRange(keys) && floor.mayHideEntries(keys) {
+		if !isIgnored && filter.selectsInfix(floor.Pattern.Infix) && floor.OverlapsRange(keys) && floor.mayHideEntries(keys) {
 			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}

@@ -1,0 +1,192 @@
+package table_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/table"
+)
+
+// The tests of this file drop drafts. Only the parent "globex" has a record in it.
+var (
+	drafts = table.NewTable[string, string]("drafts", table.InGroup(Orgs))
+	titles = table.NewTable[agentKey, string]("titles", table.InGroup(Orgs))
+)
+
+func putDraftAndTitles(tx *ledger.Tx) {
+	drafts.PutRecord(tx, "globex", "draft")
+	titles.PutRecord(tx, agentKey{"acme", 1}, "first")
+	titles.PutRecord(tx, agentKey{"globex", 1}, "first")
+}
+
+func requireTitle(t *testing.T, db *ledger.DB, key agentKey, expected string) {
+	t.Helper()
+	if record := requireResult(titles.LoadRecord(t.Context(), db, key))(t); record.Value != expected {
+		t.Fatalf("key=%v value=%q, expected %q", key, record.Value, expected)
+	}
+}
+
+func TestDropKeepsEarlierListingOfSiblingTable(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		ctx, db := t.Context(), d.openDatabase()
+		earlier := ledger.AsOf(requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp)
+		first := requireResult(titles.ListPage(ctx, db, table.Query{Limit: 1}, ""))(t)
+		requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.DeleteRecord(tx, agentKey{"globex", 1}) }))(t)
+		requireSuccess(t, drafts.DropTable(ctx, db))
+		for name, records := range map[string][]table.Record[agentKey, string]{
+			"range":   requireResult(titles.LoadRange(ctx, db, table.Query{}, earlier))(t),
+			"reverse": requireResult(titles.LoadRange(ctx, db, table.Query{Reverse: true}, earlier))(t),
+			"scan":    requireResult(collectRecords(titles.ScanRecords(ctx, db, table.Query{}, earlier)))(t),
+			"pages":   append(first.Records, requireResult(titles.ListPage(ctx, db, table.Query{}, first.Cursor))(t).Records...),
+		} {
+			if len(records) != 2 || records[0].Key == records[1].Key {
+				t.Errorf("%s: records=%v, expected one of each parent", name, records)
+			}
+		}
+		requireError(t, getError(drafts.LoadRange(ctx, db, table.Query{}, earlier)), ledger.ErrHistoryUnavailable)
+		// No key of the group is left for a seek to find.
+		requireSuccess(t, titles.DropTable(ctx, db))
+		requireError(t, getError(titles.LoadRange(ctx, db, table.Query{}, earlier)), ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestEarlierListingAcrossErasedParentIsRefused(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		db := d.openDatabase()
+		earlier := ledger.AsOf(requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp)
+		requireSuccess(t, errors.Join(drafts.DropTable(t.Context(), db), Orgs.EraseParent(t.Context(), db, "globex")))
+		requireError(t, getError(titles.LoadRange(t.Context(), db, table.Query{}, earlier)), ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestParentOperationsSucceedAtEveryStepOfDrop(t *testing.T) {
+	for _, operation := range []string{"restore", "export"} {
+		t.Run(operation, func(t *testing.T) {
+			runInterruptedRemovals(t, putDraftAndTitles, drafts.DropTable, func(t *testing.T, _ deployment, db *ledger.DB) {
+				for _, key := range []agentKey{{"acme", 1}, {"globex", 1}} {
+					target := requireResult(titles.LoadRecord(t.Context(), db, key))(t).Timestamp
+					requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
+					if operation == "restore" {
+						requireResult(Orgs.RestoreParent(t.Context(), db, key.Org, target, table.RestoreOptions{}))(t)
+					} else if export := new(bytes.Buffer); key.Org == "acme" {
+						requireResult(Orgs.ExportParent(t.Context(), db, key.Org, export, table.ExportOptions{AsOf: target}))(t)
+						requireResult(Orgs.ImportParent(t.Context(), db, key.Org, bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true}))(t)
+					} else {
+						continue
+					}
+					requireTitle(t, db, key, "first")
+				}
+			})
+		})
+	}
+}
+
+// An import needs no dropped data unless its input has a record of that table.
+func TestImportBesideRunningDrop(t *testing.T) {
+	for parent, expected := range map[string]struct {
+		err   error
+		title string
+	}{"acme": {nil, "first"}, "globex": {table.ErrSchemaMismatch, "second"}} {
+		runDeployment(t, 1, func(t *testing.T, d deployment) {
+			ctx, db, key := t.Context(), d.openDatabase(), agentKey{parent, 1}
+			var export bytes.Buffer
+			requireResult(commitWrites(t, db, putDraftAndTitles))(t)
+			requireResult(Orgs.ExportParent(ctx, db, parent, &export, table.ExportOptions{}))(t)
+			requireResult(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, key, "second") }))(t)
+			requireSuccess(t, table.MarkTableDropping(ctx, db, "orgs/drafts"))
+			dropErr := errors.New("the import has not read its input")
+			input := hookedReader{bytes.NewReader(export.Bytes()), sync.OnceFunc(func() { dropErr = drafts.DropTable(ctx, db) })}
+			_, err := Orgs.ImportParent(ctx, db, parent, input, table.ImportOptions{Overwrite: true})
+			requireSuccess(t, dropErr)
+			requireError(t, err, expected.err)
+			requireTitle(t, db, key, expected.title)
+		})
+	}
+}
+
+type hookedReader struct {
+	io.ReadSeeker
+	beforeRead func()
+}
+
+func (r hookedReader) Read(buffer []byte) (int, error) {
+	r.beforeRead()
+	return r.ReadSeeker.Read(buffer)
+}
+
+// The drop begins and ends after the first batch of the import, and a later batch meets another writer's commit.
+func TestFailedImportIsUndoneAfterDrop(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		const recordCount = 600
+		ctx, db, lastKey := t.Context(), d.openDatabase(), agentKey{"acme", recordCount - 1}
+		putTitles := func(value string) {
+			requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+				drafts.PutRecord(tx, "globex", value)
+				for number := range recordCount {
+					titles.PutRecord(tx, agentKey{"acme", number}, value)
+				}
+			}))(t)
+		}
+		var export bytes.Buffer
+		putTitles("first")
+		requireResult(Orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))(t)
+		putTitles("second")
+		hookLock, isDropped := make(chan struct{}, 1), false
+		importer := d.openDatabase(func(c *config.Config) {
+			c.MaxHeadSize, c.OperationTimeout = 64<<10, time.Hour
+			c.AfterFlip = func(context.Context) error {
+				hookLock <- struct{}{}
+				defer func() { <-hookLock }()
+				if record, err := titles.LoadRecord(ctx, db, agentKey{"acme", 0}); err != nil || isDropped || record.Value != "first" {
+					return err
+				}
+				isDropped = true
+				return errors.Join(drafts.DropTable(ctx, db), getError(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, lastKey, "second") })))
+			}
+		})
+		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+		requireError(t, err, table.ErrParentChanged)
+		for number := range recordCount {
+			requireTitle(t, db, agentKey{"acme", number}, "second")
+		}
+	})
+}
+
+func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		ctx, db, key := t.Context(), d.openDatabase(), agentKey{"acme", 1}
+		target := requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp
+		requireSuccess(t, drafts.DropTable(ctx, db))
+		requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+			drafts.PutRecord(tx, "acme", "draft")
+			titles.PutRecord(tx, key, "second")
+		}))(t)
+		requireError(t, getError(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{})), ledger.ErrHistoryUnavailable)
+		requireResult(Orgs.RestoreParent(ctx, db, "acme", target, table.RestoreOptions{Exclude: []string{"orgs/drafts"}}))(t)
+		requireTitle(t, db, key, "first")
+		requireResult(drafts.LoadRecord(ctx, db, "acme"))(t)
+	})
+}
+
+func TestDropKeepsFeedOfOtherParent(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		bug, ctx, db := knownbug.ExpectFailure(t, "erasure-hides-other-reads"), t.Context(), d.openDatabase()
+		options := ledger.FeedOptions{Until: requireResult(commitWrites(t, db, putDraftAndTitles))(t).Timestamp}
+		requireSuccess(t, drafts.DropTable(ctx, db))
+		requireResult(collectRecords(titles.FollowChanges(ctx, db, table.Query{}, options)))(t)
+		requireError(t, getError(collectRecords(Orgs.FollowParent(ctx, db, "globex", options))), ledger.ErrHistoryUnavailable)
+		if _, err := collectRecords(Orgs.FollowParent(ctx, db, "acme", options)); errors.Is(err, ledger.ErrHistoryUnavailable) {
+			bug.Errorf("err=%v, expected the changes of a parent without a dropped record", err)
+		} else {
+			requireSuccess(t, err)
+		}
+	})
+}
