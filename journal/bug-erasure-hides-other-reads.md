@@ -22,6 +22,8 @@ An erasure of a record raises a floor over each whole index. An earlier listing 
 `ResolveToken` gets that error for another tenant's attempt that did not commit, if its commit record would have the key of an index entry, and the erasure has removed a later record in that index
 (`TestErasureKeepsTokenOfOtherParent`). An attempt that has committed still resolves. The absence of a record is a lookup that finds nothing, so the next paragraph applies to it too.
 
+The [drop of a grouped table](bug-drop-refuses-other-calls.md) ends the feed of a parent that had no record in it (`TestDropKeepsFeedOfOtherParent`). A floor for each parent would keep a part of the dropped keys.
+
 No exact fix exists. A lookup of the erased value must be refused, because "not found" would be a wrong answer. If the lookups of all other values
 succeeded, the refusal would identify the erased value, so the store would still hold it. A range that includes the erased data has no complete answer at all.
 
