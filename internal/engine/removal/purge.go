@@ -109,18 +109,40 @@ func (r Remover) runPurge(ctx context.Context, purge head.Purge) error {
 			}
 			view, code = result.View, result.Code
 		}
-		// The purge of an interrupted erasure lists the same keys.
-		awaited := slices.DeleteFunc(slices.Clone(view.Head.Purges), func(other head.Purge) bool {
-			return other.ID != purge.ID && (!erasesKeys(purge) || !slices.ContainsFunc(other.Ranges, part.OverlapsRange))
-		})
-		last, err := r.waitForMaintenance(ctx, view, key, func(view *partition.View) bool {
-			return !slices.ContainsFunc(awaited, func(other head.Purge) bool { return view.Head.HasPurge(other.ID) })
-		})
-		if err == nil && view.Keys.End != "" && last.Keys.EndsAfter(view.Keys.End) {
-			last = view // Keys that left before the request applied may have returned without the purge.
+		purged, err := r.waitForMaintenance(ctx, view, key, func(current *partition.View) bool { return !current.Head.HasPurge(purge.ID) })
+		last := purged
+		if err == nil && erasesKeys(purge) {
+			last, err = r.waitForOtherTasks(ctx, purged, part)
 		}
-		return last, err
+		if err != nil {
+			return nil, err
+		}
+		// Keys that a split has taken in between may have returned without the purge, or with an unfinished one.
+		return selectLowestEnd(view, purged, last), nil
 	})
+}
+
+// waitForOtherTasks returns when no compaction task of purged, whose trees have lost keys, can name one of those any more.
+// The purge of an interrupted erasure lists them, and any task may have stopped at one. No later step can stop there.
+func (r Remover) waitForOtherTasks(ctx context.Context, purged *partition.View, keys keyrange.Set) (*partition.View, error) {
+	return r.waitForMaintenance(ctx, purged, keys[0].Start, func(current *partition.View) bool {
+		hasPurge := slices.ContainsFunc(purged.Head.Purges, func(other head.Purge) bool {
+			return slices.ContainsFunc(other.Ranges, keys.OverlapsRange) && current.Head.HasPurge(other.ID)
+		})
+		return !hasPurge && !slices.ContainsFunc(purged.RangeDeletions, func(earlier head.RangeDeletion) bool {
+			return earlier.Cursor != "" && slices.ContainsFunc(current.RangeDeletions, func(d head.RangeDeletion) bool { return d.Cursor == earlier.Cursor })
+		})
+	})
+}
+
+// selectLowestEnd returns the view whose range ends first. A partition.HeadVisitor covers no keys above that.
+func selectLowestEnd(view *partition.View, others ...*partition.View) *partition.View {
+	for _, other := range others {
+		if other.Keys.End != "" && view.Keys.EndsAfter(other.Keys.End) {
+			view = other
+		}
+	}
+	return view
 }
 
 // FinishCompaction returns when view's head has finished the range deletions and purges that view lists.

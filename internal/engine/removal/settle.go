@@ -141,10 +141,5 @@ func (r Remover) resolveIntents(ctx context.Context, view *partition.View, key s
 	if err != nil {
 		return nil, err
 	}
-	for _, resolved := range views {
-		if resolved.Keys.End != "" && view.Keys.EndsAfter(resolved.Keys.End) {
-			view = resolved
-		}
-	}
-	return view, nil
+	return selectLowestEnd(view, views...), nil
 }

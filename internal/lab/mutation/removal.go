@@ -61,6 +61,12 @@ var removalMutations = []Mutation{
 	{"erasure-keeps-earlier-purge", removalTests, "TestRepeatedErasureFinishesPurgeOfUnlistedEntry", []Edit{
 		{"internal/engine/removal/settle.go", `view, err = r.FinishCompaction(ctx, view)`, ``},
 	}},
+	{"erasure-keeps-cursor-of-purge", removalTests, "TestErasureLeavesNoEntryInCursorOfOtherCompaction", []Edit{
+		{"internal/engine/removal/purge.go", `current.Head.HasPurge(other.ID)`, `false`},
+	}},
+	{"erasure-keeps-cursor-of-deletion", removalTests, "TestErasureLeavesNoEntryInCursorOfOtherCompaction", []Edit{
+		{"internal/engine/removal/purge.go", `d.Cursor == earlier.Cursor`, `false`},
+	}},
 	{"expiry-ignores-intents", removalTests, "TestPassExpiresValueThatIsStillAnIntent", []Edit{
 		{"internal/engine/removal/expiry.go", `len(intents) > 0`, `len(intents) < 0`},
 	}},
