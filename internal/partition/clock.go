@@ -22,7 +22,7 @@ const MaxClockLead = uint64(2 * time.Second / time.Microsecond)
 // errTimestampReached ends the search of WaitUntilReached.
 var errTimestampReached = errors.New("a head has reached the timestamp")
 
-// observedClocks has the maximum over all heads that the instance has decoded.
+// observedClocks has the maximum over all heads that the instance has decoded, and all timestamps that it has selected.
 type observedClocks struct{ clock atomicmax.Uint64 }
 
 // GetMaxWallMicros returns the highest known reading of any instance's wall clock. It is
@@ -99,6 +99,9 @@ func (m *Manager) AcceptTimestamp(timestamp uint64) {
 		m.observed.clock.RaiseValue(timestamp)
 	}
 }
+
+// RecordReachedTimestamp keeps WaitUntilReached from refusing a reading of the wall clock after that has stepped back.
+func (m *Manager) RecordReachedTimestamp(timestamp uint64) { m.observed.clock.RaiseValue(timestamp) }
 
 // WaitForOracleFloor returns once a wall clock has reached floor, unless that is more than MaxClockLead ahead. No commit above
 // floor may be visible earlier: a release that ignores the oracle could read it, and then commit below floor in another head.

@@ -5,7 +5,9 @@ import "context"
 // GetTimestamp returns a timestamp between the instance's acknowledged commits and its later ones.
 func (r *Runner) GetTimestamp() uint64 {
 	// Another instance with the same wall time may still begin a commit at it.
-	r.maxAcknowledged.RaiseValue(r.Settings.GetWallMicros() - 1)
+	timestamp := r.Settings.GetWallMicros() - 1
+	r.partitions.RecordReachedTimestamp(timestamp)
+	r.maxAcknowledged.RaiseValue(timestamp)
 	return r.maxAcknowledged.GetValue()
 }
 
