@@ -37,10 +37,11 @@ type ImportOptions struct {
 // options.Overwrite is set. Its idempotency records always stay. Errors and transactions are as in RestoreParent.
 func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, input io.ReadSeeker, options ImportOptions) (report ChangeReport, err error) {
 	job := &parentImport{overwrites: options.Overwrite}
-	if job.input, err = transfer.NewInput(input); err != nil {
-		return report, err
-	}
-	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) error {
+	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) (err error) {
+		// This follows the start time of the operation, because input.Seek can stall.
+		if job.input, err = transfer.NewInput(input); err != nil {
+			return err
+		}
 		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
 			report, err = job.importRecords(ctx, claim, options.Tables)
 			return err

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
@@ -17,12 +18,12 @@ func WithStartTime(ctx context.Context, startedAt time.Time) context.Context {
 	return context.WithValue(ctx, startTimeKey{}, startedAt)
 }
 
-// GetStartTime returns the argument of WithStartTime or, without one, the current time.
+// GetStartTime returns the argument of WithStartTime or, without one, engine.GetOperationStartTime.
 func GetStartTime(ctx context.Context) time.Time {
 	if startedAt, isSet := ctx.Value(startTimeKey{}).(time.Time); isSet {
 		return startedAt
 	}
-	return time.Now()
+	return engine.GetOperationStartTime(ctx)
 }
 
 // Start is the instant at which a call began. The call stores nothing before its first read, so only time shows whether that
