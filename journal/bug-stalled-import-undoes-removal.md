@@ -19,8 +19,23 @@ The first process resumed, stored the removed values again, replaced a later put
 **Cost.** The check also scans the new versions of idempotency records. A drop, a trim or a joined erasure floor that covers the tenant, and falls between a call's start and its check,
 refuses the call even if nobody has repeated it. A repetition starts after that floor.
 
-**Limit.** After the check, only a floor of `RemovalErased` stops a transaction. A head with over 256 floors joins them, and the result also covers other tenants,
-whose erasures would then stop every long import. An erasure whose floor is joined during the pause is therefore not noticed there. This case has no test.
-
 **Tests.** `TestStalledImportKeepsRemovalAfterRepetitionWithoutChange`, `TestStalledImportKeepsErasureAfterUnclaimedRepetition` and
 `TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition` failed before the fix. They also require that a repetition of the refused call succeeds.
+
+## A floor that is joined during the pause
+
+After the check, the first fix stopped a transaction only at a floor of `RemovalErased`. A head with over 256 floors joins them, and the result has `RemovalTrimmed`.
+The resumed import then stored the erased event again, and succeeded. `TestResumedImportKeepsErasureWhoseFloorIsJoined` showed that.
+
+**Fix.** Any floor above the check, over a key that the transaction creates, gives `ErrParentChanged`. Accepting all but joined erasures was rejected, because the floor of a later trim replaces those too.
+
+**Cost.** The erasure of another tenant stops a running import or restore if its floor is joined across this one. That floor also makes the call's snapshot unreadable. A repeated import starts above it.
+
+## The same mistake in the undo
+
+A search for other readers of the history found it. The undo of a failed import stops once a repetition has made one selected change. If that record was erased afterwards, the resumed undo took back the repetition's result.
+`TestResumedUndoKeepsResultOfErasedUnclaimedRepetition` failed before the fix.
+
+**Fix.** A stub or a gap counts as that change. That was not enough for `Overwrite`: the erasure also failed the search for a change, and the undo then ran without one. It now uses the last change of its check.
+
+**Cost.** After such an erasure, a failed call may skip its undo although nobody has repeated it. Its error then says that the parent may be partly changed.

@@ -169,6 +169,7 @@ func (j *parentImport) checkRepetition(ctx context.Context, changes checkedChang
 
 // findRecreatedKeys returns those of changes whose keys were absent in the check, and have since had a value from another call.
 // A read does not show that if the value has been deleted again. A key in the range of a later erasure may have had one.
+// A joined or trimmed floor over such a key may have replaced that of an erasure, and gives errLaterRemoval.
 func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChange) (map[string]bool, error) {
 	isRecreated := map[string]bool{}
 	for _, change := range changes {
@@ -189,9 +190,13 @@ func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChan
 	})
 	for _, gap := range gaps {
 		for _, key := range keys {
-			if gap.Removal == head.RemovalErased && gap.Keys.ContainsKey(key) && gap.Pattern.MatchesKey(key) {
-				isRecreated[key] = true
+			if !gap.OverlapsRange(keyrange.ForKey(key)) {
+				continue
 			}
+			if gap.Removal != head.RemovalErased {
+				return nil, errLaterRemoval
+			}
+			isRecreated[key] = true
 		}
 	}
 	return isRecreated, err
@@ -224,19 +229,22 @@ func (w *parentWriter) findUnmadeChange(ctx context.Context, source changeSource
 }
 
 // selectUnmadeChanges returns those of changes, whose keys ascend, that equal no version since the check.
+// An erased version may have equalled its change, and a history gap may hide one that did.
 func (c *parentClaim) selectUnmadeChanges(ctx context.Context, changes ...tree.Entry) ([]tree.Entry, error) {
 	if len(changes) == 0 {
 		return nil, nil
 	}
 	isMade, span := map[string]bool{}, keyrange.Range{Start: changes[0].Key, End: keyrange.ForKey(changes[len(changes)-1].Key).End}
-	_, err := c.HasVersionAfter(ctx, span, c.checkedTimestamp, func(version *tree.Entry) bool {
+	_, gaps, err := c.FindVersionAfter(ctx, span, max(c.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
 		position, found := slices.BinarySearchFunc(changes, version.Key, func(change tree.Entry, key string) int { return strings.Compare(change.Key, key) })
-		if found && hasSameValue(version, &changes[position]) {
+		if found && (hasSameValue(version, &changes[position]) || version.Flags&head.FlagErased != 0) {
 			isMade[changes[position].Key] = true
 		}
 		return false
 	})
-	return slices.DeleteFunc(changes, func(change tree.Entry) bool { return isMade[change.Key] }), err
+	return slices.DeleteFunc(changes, func(change tree.Entry) bool {
+		return isMade[change.Key] || head.HistoryFloors(gaps).GetRemovalTimestamp(change.Key, head.RemovalNone) != 0
+	}), err
 }
 
 // requireUnmadeChange keeps run from committing after change has been made.

@@ -48,6 +48,9 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	if errors.Is(err, errChangesMade) || errors.Is(err, ledger.ErrRetryable) {
 		return err
 	}
+	if unmade.Key == "" {
+		unmade = w.lastCheckedChange
+	}
 	job := &parentRestore{claim: w.claim, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
 		return err

@@ -51,6 +51,8 @@ type parentWriter struct {
 	validateBatch func(*engine.Run, []tableChange) error
 	// resolveConflict decides about a change whose key has the version stored, and not the one that the change was compared with.
 	resolveConflict func(change, stored *tree.Entry) (isWritten bool, err error)
+	// lastCheckedChange is the last change of checkChanges that is no idempotency record. Without one, its key is empty.
+	lastCheckedChange tree.Entry
 
 	dependencies dependencyGraph
 	mutex        sync.Mutex
@@ -113,6 +115,8 @@ func (w *parentWriter) checkChanges(ctx context.Context, source changeSource) (r
 		return source(ctx, func(change parentRecord) error {
 			if w.parent.getIdempotencyKeys().ContainsKey(change.Key) {
 				report.idempotencyCount++
+			} else {
+				w.lastCheckedChange = change.Entry
 			}
 			return visit(changeGroup{change})
 		})

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -189,6 +192,30 @@ func TestResumedUndoKeepsResultOfUnclaimedRepetition(t *testing.T) {
 	}
 }
 
+// The erasures replace the versions of the repetition with stubs.
+func TestResumedUndoKeepsResultOfErasedUnclaimedRepetition(t *testing.T) {
+	for delay, isInterrupted := time.Duration(0), true; isInterrupted && !t.Failed(); delay += 200 * time.Millisecond {
+		isInterrupted = false
+		runForEachParentOperation(t, func(d *database, operation parentOperation, _ string) {
+			resume, isFinished := d.startAndPauseAtLastBatch(operation, d.takeLastEmail, delay)
+			isInterrupted = isInterrupted || !isFinished
+			d.db = d.OpenInstance().DB // Its requests take no time, so no step of the operation times out.
+			d.releaseLastEmail()
+			keys := slices.Collect(maps.Keys(d.findDifferingProfiles()))
+			d.repeatWithoutClaim()
+			if len(keys) > 0 {
+				first := slices.MinFunc(keys, func(first, second memberKey) int { return first.ID - second.ID })
+				d.requireError(members.EraseRecord(d.t.Context(), d.db, first), nil)
+			}
+			expected := d.exportParent("acme", table.ExportOptions{})
+			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, read.ErrVersionErased) {
+				d.requireError(err, table.ErrParentChanged)
+			}
+			d.requireParent("acme", expected)
+		})
+	}
+}
+
 // The repetition selects its writes before the undo and commits them after it, as an import or restore of an earlier release may.
 // The pause is at each point from the refusal to the end of the undo.
 func TestUndoKeepsRecordsOfRunningUnclaimedRepetition(t *testing.T) {
@@ -307,6 +334,41 @@ func TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition(t *testing.T)
 			d.requireError(call(d.db), nil)
 		})
 	}
+}
+
+// The import stalls in its only transaction. The floor of the erasure is then joined with another.
+func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
+	const maxFloorCount = 256
+	logs := table.NewLog[memberKey, string]("logins", table.InGroup(orgs))
+	runInDatabase(t, func(t *testing.T, d *database) {
+		source := d.createOtherDatabase()
+		source.commitWrites(func(tx *ledger.Tx) {
+			logs.AppendRecord(tx, stalledMember, "secret@test")
+			members.PutRecord(tx, stalledMember, member{Email: "imported"})
+		})
+		export, event := source.exportParent("acme", table.ExportOptions{}), source.listStoredEntries(keyrange.TableNamespace, "secret@test")[0]
+		tables := declareInterruptedMembers("imported", func() {
+			d.putMember(stalledMember, member{Email: "imported"})
+			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
+			// The floors of the first two streams have the longest common prefix, so they are joined first.
+			streams := []memberKey{stalledMember, lastProfileKey}
+			for id := range maxFloorCount {
+				streams = append(streams, memberKey{fmt.Sprint(id), 1})
+			}
+			for _, stream := range streams {
+				d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "other") })
+				d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil)
+			}
+		})
+		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
+		_, importErr := orgs.ImportParent(t.Context(), stalled, "acme", strings.NewReader(export), table.ImportOptions{Tables: tables})
+		if listed, err := logs.LoadRange(t.Context(), d.db, table.Query{}); err != nil || len(listed) > 0 {
+			t.Fatalf("events=%v err=%v importErr=%v, expected none after the erasure", listed, err, importErr)
+		}
+		d.requireError(importErr, table.ErrParentChanged)
+		d.requireError(newImportCall(t, export)(d.db), nil)
+		d.requireParent("acme", export)
+	})
 }
 
 func newImportCall(t *testing.T, export string) func(*ledger.DB) error {
