@@ -79,7 +79,8 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 	})
 }
 
-// EraseStream is ledger.DB.EraseRange for all events of stream.
+// EraseStream is ledger.DB.EraseRange for all events of stream. An import or restore of its
+// parent that begins to write before the last event is deleted stops it with ledger.ErrConcurrentWrite.
 func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K) error {
 	prefix, err := l.records.encodeKey(stream)
 	if err != nil {
@@ -121,9 +122,17 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 	if err != nil {
 		return err
 	}
-	return r.runRemoval(ctx, "delete_parent", func(ctx context.Context) error {
+	return r.runRangeRemoval(ctx, "delete_parent", func(ctx context.Context) error {
 		return r.deleteRange(ctx, r.parent.getIdempotencyKeys())
 	})
+}
+
+// runRangeRemoval is runRemoval for a parent or a stream. It may take several transactions, so an import or restore of the parent stops it.
+func (r *recordRange) runRangeRemoval(ctx context.Context, name string, run func(context.Context) error) error {
+	if prefix, isGrouped := findParentPrefix(r.keys.Start); isGrouped {
+		r.acquisitionKey = prefix + acquisitionTag
+	}
+	return r.runRemoval(ctx, name, run)
 }
 
 // deleteRange is deleteRecords that supersedes the imports and restores of r.parent even if that has no record.
@@ -150,7 +159,7 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 }
 
 func (r *recordRange) eraseRange(ctx context.Context) error {
-	return r.runRemoval(ctx, engine.OperationErase, func(ctx context.Context) error {
+	return r.runRangeRemoval(ctx, engine.OperationErase, func(ctx context.Context) error {
 		if err := r.deleteRange(ctx); err != nil {
 			return err
 		}

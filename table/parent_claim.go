@@ -75,7 +75,7 @@ func (r *recordRange) newParentClaim(ctx context.Context) (*parentClaim, error) 
 }
 
 // deleteAndRevokeClaim is removal.Deletion.DeleteRanges whose first commit in a parent supersedes its imports and restores.
-// It commits nothing in a parent after one of those has acquired the claim.
+// It commits nothing in a parent or one of its streams after one of those has acquired the claim.
 func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Set, deleteKeys func(*engine.Run, keyrange.Set) error) error {
 	writesClaim := false
 	err := r.deletion.DeleteRanges(ctx, keys, func(run *engine.Run, keys keyrange.Set) error {
@@ -97,10 +97,10 @@ func (r *recordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Se
 // requireNoLaterAcquisition keeps run from committing after an import or restore has acquired the claim during r.deletion.
 // Such a call gives equal values no new version, so their keys stay pending.
 func (r *recordRange) requireNoLaterAcquisition(run *engine.Run) error {
-	if r.parent == nil {
+	key := r.acquisitionKey
+	if key == "" {
 		return nil
 	}
-	key := r.parent.getAcquisitionKey()
 	// The commit validates this read, and the history shows the versions that precede it.
 	if _, err := run.Transaction.GetStoredEntries(run.Context, key); err != nil {
 		return err

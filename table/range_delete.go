@@ -35,6 +35,8 @@ type recordRange struct {
 	keys   keyrange.Range
 	// parent is set if keys are those of a parent.
 	parent *parentScope
+	// acquisitionKey is that of the parent that contains keys, if an import or restore stops their removal.
+	acquisitionKey string
 	// deletion is set by runRemoval.
 	deletion *removal.Deletion
 	// hasStartedBatches means that some of keys may have been deleted, and written again.
@@ -43,8 +45,8 @@ type recordRange struct {
 	revocationTimestamp atomic.Uint64
 	// erasedValues has the values that eraseVersions has found, without manifests.
 	erasedValues valueDigests
-	// hasPurgedValues means that erasedValues lacks those that another erasure has purged.
-	hasPurgedValues bool
+	// Up to maxUnknownCopyTimestamp, a restore may have committed a value that erasedValues lacks, because another erasure has purged it.
+	maxUnknownCopyTimestamp uint64
 	// scanOptions selects the state of the scanned indexes.
 	scanOptions read.Options
 
@@ -78,7 +80,11 @@ func (r *recordRange) runRemoval(ctx context.Context, name string, run func(cont
 			if r.parent != nil {
 				retainedKeys = append(retainedKeys, r.parent.getIdempotencyKeys())
 			}
-			if r.deletion, err = r.BeginDeletion(ctx, keyrange.Set{r.keys}, retainedKeys...); err != nil {
+			if r.parent == nil && r.acquisitionKey != "" {
+				// The start timestamp must also cover this key, which may be in another partition.
+				retainedKeys = append(retainedKeys, keyrange.ForKey(r.acquisitionKey))
+			}
+			if r.deletion, err = r.BeginDeletion(ctx, keyrange.NewSet(append([]keyrange.Range{r.keys}, retainedKeys...)...), retainedKeys...); err != nil {
 				return err
 			}
 		}
@@ -156,16 +162,22 @@ func (r *recordRange) deleteRecords(ctx context.Context, excluded ...keyrange.Ra
 }
 
 // deleteInBatches cuts keys into batches with a scan of r.keys. Each batch reads its records again.
+// The batches commit in key order, and each only while the keys of the earlier ones have no value.
 func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) (err error) {
 	r.hasStartedBatches = true
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(batchWidth)
+	group.SetLimit(1)
 	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
 	startBatch := func(end string) {
 		batch := keyrange.Range{Start: rest.Start, End: end}
 		rest.Start, readSize, entrySize = end, 0, 0
 		group.Go(func() error {
-			return r.deleteAndRevokeClaim(ctx, keys.IntersectRange(batch), r.deleteBatch)
+			return r.deleteAndRevokeClaim(ctx, keys.IntersectRange(batch), func(run *engine.Run, batchKeys keyrange.Set) error {
+				if err := requireNoValue(run, keys.IntersectRange(keyrange.Range{Start: r.keys.Start, End: batch.Start})); err != nil {
+					return err
+				}
+				return r.deleteBatch(run, batchKeys)
+			})
 		})
 	}
 	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {

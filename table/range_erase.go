@@ -30,6 +30,8 @@ type entryCollector struct {
 	floors  head.HistoryFloors
 	// minStubTimestamp is that of the oldest erased version, or head.MaxTimestamp.
 	minStubTimestamp uint64
+	// maxStubEndTimestamp is when the newest erased version was replaced, or 0.
+	maxStubEndTimestamp uint64
 	// oldest is the oldest value of the latest record, which is in table, until a manifest of that version is found.
 	oldest tree.Entry
 	table  *boundTable
@@ -52,7 +54,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 		return err
 	}
 	collector.finishRecord()
-	r.hasPurgedValues = collector.getMinErasureTimestamp() != head.MaxTimestamp
+	purgedTimestamp := collector.getMaxErasureTimestamp()
 	indexes, err := collector.listIndexes()
 	if err != nil {
 		return err
@@ -92,7 +94,7 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
 		return err
 	}
-	return r.FenceRestores(ctx)
+	return r.fenceErasedKeys(ctx, purgedTimestamp)
 }
 
 // eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys that matches pattern. An unfinished one starts again.
@@ -124,6 +126,7 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 	if err != nil {
 		return err
 	}
+	var stubKey string // It is empty unless the previous version is a stub.
 	return consumeEntries(func(visit func(tree.Entry) bool) error {
 		floors, err := c.engine.GetReader().ScanVersions(ctx, keys, timestamp, visit)
 		c.floors = c.floors.AddFloors(floors...)
@@ -134,8 +137,11 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 				return false, err
 			}
 		}
-		if version.Flags&head.FlagErased != 0 {
-			c.minStubTimestamp = min(c.minStubTimestamp, version.Timestamp)
+		if version.Key == stubKey {
+			c.maxStubEndTimestamp = max(c.maxStubEndTimestamp, version.Timestamp)
+		}
+		if stubKey = ""; version.Flags&head.FlagErased != 0 {
+			c.minStubTimestamp, stubKey = min(c.minStubTimestamp, version.Timestamp), version.Key
 		}
 		if !read.HasValue(&version) {
 			return true, nil
@@ -150,6 +156,17 @@ func (c *entryCollector) getMinErasureTimestamp() uint64 {
 	for _, floor := range c.floors {
 		if floor.IsErasure() && floor.Timestamp != 0 {
 			timestamp = min(timestamp, floor.Timestamp)
+		}
+	}
+	return timestamp
+}
+
+// getMaxErasureTimestamp returns the timestamp at which all versions of the visited stubs and erasure floors had ended, or 0.
+func (c *entryCollector) getMaxErasureTimestamp() uint64 {
+	timestamp := c.maxStubEndTimestamp
+	for _, floor := range c.floors {
+		if floor.IsErasure() && floor.OverlapsRange(c.keys) {
+			timestamp = max(timestamp, floor.Timestamp)
 		}
 	}
 	return timestamp

@@ -8,6 +8,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -16,7 +17,7 @@ import (
 
 const maxDigestCount = 1 << 18
 
-var errRecordsRemain = fmt.Errorf("the parent has records that were written during the call; repeat it to delete them: %w", ledger.ErrConcurrentWrite)
+var errRecordsRemain = fmt.Errorf("the parent or stream has records that were written during the call; repeat it to delete them: %w", ledger.ErrConcurrentWrite)
 
 // valueDigests is a set of keys with their values. At maxDigestCount elements it contains every value.
 type valueDigests map[uint64]bool
@@ -35,20 +36,26 @@ func (d valueDigests) containsValue(version *tree.Entry) bool {
 	return read.HasValue(version) && (len(d) >= maxDigestCount || d[getValueDigest(version)])
 }
 
-// requireNoErasedValue is RequireNoCopy for the values of eraseVersions. A restore may have read a value before an
-// interrupted erasure purged it. Any value therefore counts as a copy in a parent that has had a claim, unless this call revokes that.
+// requireNoErasedValue is RequireNoCopy for the values of eraseVersions.
 func (r *recordRange) requireNoErasedValue(ctx context.Context) error {
-	isCopy := r.erasedValues.containsValue
-	if claimKey, isGrouped := findClaimKey(r.keys.Start); isGrouped && r.parent == nil && r.hasPurgedValues {
-		wasClaimed, err := r.HasVersionAfter(ctx, keyrange.ForKey(claimKey), 0, func(*tree.Entry) bool { return true })
-		if err != nil {
-			return err
-		}
-		if wasClaimed {
-			isCopy = read.HasValue
-		}
+	return r.RequireNoCopy(ctx, r.keys, r.deletion.GetTimestamp(), r.mayBeCopy)
+}
+
+// mayBeCopy reports whether version may have a value that eraseVersions, or another erasure before it, has purged.
+func (r *recordRange) mayBeCopy(version *tree.Entry) bool {
+	return r.erasedValues.containsValue(version) || read.HasValue(version) && version.Timestamp <= r.maxUnknownCopyTimestamp
+}
+
+// fenceErasedKeys is FenceRestores for r.keys. Other erasures have purged values that had ended at purgedTimestamp, unless that is 0.
+func (r *recordRange) fenceErasedKeys(ctx context.Context, purgedTimestamp uint64) (err error) {
+	if _, _, isGrouped := cutGroup(r.keys.Start); !isGrouped {
+		return r.FenceRestores(ctx)
 	}
-	return r.RequireNoCopy(ctx, r.keys, r.deletion.GetTimestamp(), isCopy)
+	timestamp := r.deletion.GetTimestamp()
+	if err = r.FenceRestoresOfPrefix(ctx, r.keys.Start, timestamp); err == nil && purgedTimestamp != 0 {
+		r.maxUnknownCopyTimestamp, err = r.FindFirstFence(ctx, r.keys.Start, min(purgedTimestamp, timestamp))
+	}
+	return err
 }
 
 // requireNoEarlierValue is RequireNoCopy for an erasure that retains the value of key. No restore writes a key outside groups.
@@ -64,15 +71,30 @@ func (r *recordRange) requireNoEarlierValue(ctx context.Context, key string) err
 		return err
 	}
 	return r.RequireNoCopy(ctx, keyrange.ForKey(key), timestamp, func(version *tree.Entry) bool {
-		return r.erasedValues.containsValue(version) && !hasSameValue(version, &retained[0])
+		return r.mayBeCopy(version) && !hasSameValue(version, &retained[0])
 	})
 }
 
-// findClaimKey returns the claim key of the parent of an internal key.
-func findClaimKey(key string) (claimKey string, isGrouped bool) {
+// findParentPrefix returns parentScope.prefix for the parent of an internal key.
+func findParentPrefix(key string) (prefix string, isGrouped bool) {
 	header, groupPrefix, isGrouped := cutGroup(key)
 	parent, _, _ := tuple.CutElements(key[len(groupPrefix):], header.ParentLength)
-	return groupPrefix + parent + claimTag, isGrouped
+	return groupPrefix + parent, isGrouped
+}
+
+// requireNoValue keeps run from committing while deletedKeys have a value again. An import
+// or restore of an earlier release may have written it, and relies on the keys that remain.
+func requireNoValue(run *engine.Run, deletedKeys keyrange.Set) error {
+	for _, keys := range deletedKeys {
+		values, err := run.Transaction.GetRange(run.Context, read.Scan{Keys: keys, Limit: 1, OmitsValues: true})
+		if err != nil {
+			return err
+		}
+		if len(values) > 0 {
+			return errRecordsRemain
+		}
+	}
+	return nil
 }
 
 // requireNoSupersededValue returns errRecordsRemain if keys have a value from between startTimestamp and the last commit of

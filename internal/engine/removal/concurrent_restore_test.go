@@ -87,14 +87,51 @@ func TestRepeatedErasureReportsCopyOfPurgedValue(t *testing.T) {
 
 // The copy is an ordinary commit, as that of a restore by an earlier release, which takes no claim.
 func TestRepeatedErasureReportsUnclaimedCopyOfPurgedValue(t *testing.T) {
+	for _, name := range []string{"EraseRecord", "Table.EraseHistory", "EraseParent"} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				call, result := recordRemovals[name], make(chan error, 1)
+				d.putMember(stalledMember, member{Email: "earlier"})
+				d.putMember(stalledMember, member{Email: "secret@test"})
+				d.requireError(members.EraseHistory(t.Context(), d.db, stalledMember), nil) // Its fence does not cover the retained value.
+				d.putMember(stalledMember, member{Email: "replacement"})
+				d.startAndKillAfterPurge(call)
+				go func() { result <- call(t.Context(), d.db) }()
+				time.Sleep(2 * time.Second)
+				d.putMember(stalledMember, member{Email: "secret@test"})
+				d.requireError(<-result, ledger.ErrConcurrentWrite)
+				d.putMember(stalledMember, member{Email: "replacement"})
+				d.requireError(call(t.Context(), d.db), nil)
+				d.requireSecretCount(0)
+			})
+		})
+	}
+}
+
+// The fence of the first erasure has stopped every restore of the purged value, so the write is no copy.
+func TestErasureOfHistoryAcceptsWriteAfterFinishedErasure(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug, call, result := knownbug.ExpectFailure(t, "restore-during-erasure"), recordRemovals["EraseRecord"], make(chan error, 1)
 		d.putMember(stalledMember, member{Email: "secret@test"})
-		d.startAndKillAfterPurge(call)
-		go func() { result <- call(t.Context(), d.db) }()
-		time.Sleep(time.Second)
-		d.putMember(stalledMember, member{Email: "secret@test"})
-		if err := <-result; err != nil {
+		d.putMember(stalledMember, member{Email: "replacement"})
+		for _, email := range []string{"second", "third", "fourth"} {
+			result := make(chan error, 1)
+			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+			time.Sleep(time.Second)
+			d.putMember(stalledMember, member{Email: email})
+			d.requireError(<-result, nil)
+		}
+	})
+}
+
+// The restore commits between the start of the first call and its crash, so its copy is current at the start of the repetition.
+func TestRepeatedErasureOfHistoryReportsCurrentCopy(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug, call := knownbug.ExpectFailure(t, "restore-during-erasure"), recordRemovals["Table.EraseHistory"]
+		target := d.putMember(stalledMember, member{Email: "secret@test"})
+		d.putMember(stalledMember, member{Email: "replacement"})
+		d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(t.Context(), db) }, nil, func() { time.Sleep(400 * time.Millisecond) })
+		d.expectReport(1, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
+		if err := call(t.Context(), d.db); err != nil {
 			d.requireError(err, ledger.ErrConcurrentWrite)
 		} else if found := d.searchStore().ObjectNames; len(found) > 0 {
 			bug.Errorf("secrets=%v, expected none after a successful erasure", found)

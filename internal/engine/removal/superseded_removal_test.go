@@ -84,6 +84,19 @@ func TestResumedRemovalKeepsRestoredParent(t *testing.T) {
 	}
 }
 
+// The deletion has deleted nothing and the restore writes no record, so only the acquisition of the claim can stop the deletion.
+func TestResumedDeletionKeepsParentAfterRestoreWithoutChange(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		target := d.putWideMembers()
+		resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error {
+			return orgs.DeleteParent(t.Context(), db, "acme")
+		}, nil, func() { time.Sleep(400 * time.Millisecond) })
+		d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
+		d.requireError(resume(), ledger.ErrConcurrentWrite)
+		d.requireIntact(profileCount)
+	})
+}
+
 // Nothing is paused, so the restore starts beside the transactions of the deletion.
 func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 	restoreCount := 0
@@ -113,11 +126,20 @@ func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 }
 
 // restoreWithoutClaim has the transactions of a restore by an earlier release.
-func (d *database) restoreWithoutClaim() {
+func (d *database) restoreWithoutClaim() { d.putOldMembers(d.findDeletedMembers()) }
+
+func (d *database) findDeletedMembers() (ids []int) {
 	for id := range profileCount {
 		if _, err := members.LoadRecord(d.t.Context(), d.db, memberKey{"acme", id}); errors.Is(err, ledger.ErrNotFound) {
-			d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
+			ids = append(ids, id)
 		}
+	}
+	return ids
+}
+
+func (d *database) putOldMembers(ids []int) {
+	for _, id := range ids {
+		d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id)})
 	}
 }
 
@@ -129,14 +151,73 @@ func TestResumedDeletionReportsUnclaimedRestore(t *testing.T) {
 }
 
 func TestResumedDeletionKeepsRecordsOfUnclaimedRestore(t *testing.T) {
+	for _, name := range []string{"DeleteParent", "EraseParent"} {
+		t.Run(name, func(t *testing.T) {
+			pauseAtEachBatch(t, recordRemovals[name], func(d *database, _ ledger.Commit, _ string, resume func() error) {
+				d.restoreWithoutClaim()
+				err := resume()
+				d.requireIntact(profileCount)
+				d.requireError(err, ledger.ErrConcurrentWrite)
+				d.requireError(recordRemovals[name](d.t.Context(), d.db), nil)
+				d.requireIntact(0)
+			})
+		})
+	}
+}
+
+// The restore selects its writes before the last transactions of the deletion, and commits them afterwards.
+func TestDeletionKeepsRecordsOfRunningUnclaimedRestore(t *testing.T) {
 	bug := knownbug.ExpectFailure(t, "deletion-continues-after-restore")
 	pauseAtEachBatch(t, recordRemovals["DeleteParent"], func(d *database, _ ledger.Commit, _ string, resume func() error) {
-		d.restoreWithoutClaim()
+		ids := d.findDeletedMembers()
 		err := resume()
+		d.putOldMembers(ids)
 		if memberCount := d.countMembers(d.db); memberCount != profileCount {
 			bug.Errorf("memberCount=%d err=%v, expected %d", memberCount, err, profileCount)
 		}
 	})
+}
+
+// The events take five transactions of an erasure.
+func TestResumedErasureOfStreamKeepsRestoredEvents(t *testing.T) {
+	const eventCount, eventSize = 72, 500 << 10
+	for _, isPartial := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPartial=%t", isPartial), func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				var target ledger.Commit
+				for index := range eventCount {
+					target = d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", strings.Repeat(".", min(index, 1)*eventSize)) })
+				}
+				observer := d.OpenInstance().DB // Its requests take no time.
+				loadEvents := func(limit int) []table.Record[string, string] {
+					listed, err := events.LoadRange(t.Context(), observer, table.Query{Limit: limit})
+					d.requireError(err, nil)
+					return listed
+				}
+				eraseStream := func(db *ledger.DB, _ []table.Declaration) error { return events.EraseStream(t.Context(), db, "acme") }
+				resume, _ := d.startAndDisconnect(eraseStream, nil, func() {
+					time.Sleep(400 * time.Millisecond) // The erasure has read its start timestamp, and has deleted nothing.
+					for isPartial && loadEvents(1)[0].Value == "" {
+						time.Sleep(10 * time.Millisecond)
+					}
+				})
+				report, err := d.restoreParent("acme", target, table.RestoreOptions{})
+				if d.requireError(err, nil); isPartial != (report.WrittenCount > 0) || report.WrittenCount == eventCount {
+					t.Fatalf("report=%+v, expected a part of the events if isPartial, and otherwise none", report)
+				}
+				d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "later") })
+				err = resume()
+				if listedCount := len(loadEvents(0)); listedCount != eventCount+1 {
+					t.Fatalf("listedCount=%d err=%v, expected %d", listedCount, err, eventCount+1)
+				}
+				d.requireError(err, ledger.ErrConcurrentWrite)
+				d.requireError(eraseStream(d.db, nil), nil)
+				if listedCount := len(loadEvents(0)); listedCount != 0 {
+					t.Fatalf("listedCount=%d, expected 0 after the repetition", listedCount)
+				}
+			})
+		})
+	}
 }
 
 func TestConcurrentRemovalsOfParentSucceed(t *testing.T) {

@@ -19,8 +19,14 @@ var parentMutations = []Mutation{
 	{"undo-ignores-unclaimed-repetition", removalTests, "TestResumedUndoKeepsResultOfUnclaimedRepetition", []Edit{
 		{"table/parent_repetition.go", `err == nil && len(unmade) == 0`, `false && len(unmade) == 0`},
 	}},
-	{"deletion-ignores-later-restore", removalTests, "TestResumedRemovalKeepsRestoredParent", []Edit{
+	{"deletion-ignores-later-restore", removalTests, "TestResumedDeletionKeepsParentAfterRestoreWithoutChange", []Edit{
 		{"table/parent_claim.go", `err == nil && wasAcquired`, `false && wasAcquired`},
+	}},
+	{"deletion-ignores-unclaimed-restore", removalTests, "TestResumedDeletionKeepsRecordsOfUnclaimedRestore", []Edit{
+		{"table/removal_check.go", `len(values) > 0`, `len(values) < 0`},
+	}},
+	{"erasure-accepts-fence-of-earlier-purge", removalTests, "TestRepeatedErasureReportsUnclaimedCopyOfPurgedValue", []Edit{
+		{"table/removal_check.go", `min(purgedTimestamp, timestamp)`, `0`},
 	}},
 	{"drop-does-not-fence-restores", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
 		{"table/drop.go", `if table.infix != "" {`, `if false {`},
