@@ -16,6 +16,7 @@ import (
 func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 	if !j.options.SkipTables {
 		load.Origin = j.bounds.onlyHeader.getOrigin()
+		load.Origin.Timestamp = j.bounds.timestamp // An export without a database ID has one too.
 	}
 	starts := []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}
 	err := load.CreateDatabase(ctx, starts, func(writers []*bulk.Writer, loadTime uint64) error {

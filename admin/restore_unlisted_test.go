@@ -1,20 +1,23 @@
 package admin_test
 
 import (
+	"context"
 	"errors"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -84,17 +87,33 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 				}
 				requireExactRestore(db, table.RestoreOptions{})
 
-				// An export of the second release has no database ID, so its copy has no origin.
-				bug := knownbug.ExpectFailure(t, "restored-tenant-lacks-index-entries")
-				_, restored = importIntoNewStore(t, regexp.MustCompile(`,"database_id":"\w+"`).ReplaceAllString(strings.Join(lines, ""), ""))
-				if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-					mustSucceed(t, err)
-					report, err := owners.VerifyIndexes(t.Context(), restored)
-					if mustSucceed(t, err); report.FaultCount > 0 {
-						bug.Errorf("faults=%v in a copy without an origin, expected none or a refusal", report.Faults)
+				// An export of the second release has no database ID, and earlier releases store no origin for it.
+				exportWithoutID := regexp.MustCompile(`,"database_id":"\w+"`).ReplaceAllString(strings.Join(lines, ""), "")
+				for _, storesOrigin := range []bool{true, false} {
+					store, clockOffset := memstore.NewStore(), time.Duration(0)
+					var destination objectstore.Store = originDiscardingStore{store}
+					if storesOrigin {
+						destination, clockOffset = store, -time.Hour // The load time precedes the restored one.
 					}
+					setClock := func(c *config.Config) { c.GetWallTime = func() time.Time { return time.Now().Add(clockOffset) } }
+					mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{DatabaseOptions: []ledger.Option{setClock}}, exportWithoutID))
+					restored = openDatabase(t, store)
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+						t.Errorf("storesOrigin=%t err=%v, expected ErrHistoryUnavailable", storesOrigin, err)
+					}
+					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
 				}
 			})
 		})
 	}
+}
+
+// originDiscardingStore acknowledges the PUT of an origin, and does not apply it.
+type originDiscardingStore struct{ objectstore.Store }
+
+func (s originDiscardingStore) PutObject(ctx context.Context, name string, body []byte, expectedETag objectstore.ETag) (objectstore.ETag, error) {
+	if strings.HasSuffix(name, "/origin") {
+		return "discarded", nil
+	}
+	return s.Store.PutObject(ctx, name, body, expectedETag)
 }

@@ -23,5 +23,8 @@ Every release with increments stores the origin of a restored database. A tenant
 **Cost.** An erasure of very many distinct values, or a joined floor, also has a full fingerprint. It causes the refusal for records of the first release although their entries exist.
 So does any later erasure in the index, for a time before a database restore. The command line has no option `Tables`, so that tenant must then be restored from Go.
 
-**Open.** An independent model-run test had ab1da0b export a database that fa7faaa had restored. That export has no database ID, so its copy has no origin, and the restore again omits the entries.
-The end of the same test is an expected failure for it. No fix was attempted; storing the timestamp of such an import as its origin may be one.
+**Third fix.** An independent model-run test had ab1da0b export a database that fa7faaa had restored. That export has no database ID, so its copy had no origin, and the restore again omitted the entries.
+An import now stores the timestamp of such an export with the copy's own ID, which admits no foreign feed cursor in any release. That alone would not help copies that an earlier release
+has imported, so a database without an origin uses the time of its load. The erasure's check for a backup beside a running erasure had the same gap, and uses the same function.
+Both new cases at the end of the test failed before. These checks cost one LIST more in a database without an origin, and one GET per load.
+An earlier release's copy stays unprotected for the times by which the importer's clock was behind the export's timestamp.

@@ -12,7 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
 
 // entryLossCache has the results of mayHaveLostEntries, by index ID.
@@ -62,11 +62,11 @@ func (s *parentSnapshot) mayHaveLostEntries(ctx context.Context, index *boundInd
 	// Under a partial fingerprint, only erased records have lost entries, unless the third release has restored the database or an ancestor of it.
 	ignoresPartialFingerprints := !index.isUnique
 	if ignoresPartialFingerprints {
-		origin, err := directory.LoadOrigin(ctx, partitions.Store, partitions.Directory.Names)
+		restoreTimestamp, err := bulk.FindRestoreTimestamp(ctx, partitions.Store, partitions.Directory.Names)
 		if err != nil {
 			return false, err
 		}
-		ignoresPartialFingerprints = timestamp >= origin.Timestamp
+		ignoresPartialFingerprints = timestamp >= restoreTimestamp
 	}
 	var hasFloor atomic.Bool
 	err := partitions.VisitHeads(ctx, keyrange.Set{index.getAllKeys()}, func(_ context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {

@@ -8,7 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
+	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 )
 
 // wasErasedBeforeRestore reports whether the database was restored from a backup in which c.keys had lost versions to an erasure.
@@ -19,8 +19,8 @@ func (c *entryCollector) wasErasedBeforeRestore(ctx context.Context) (bool, erro
 		return false, nil
 	}
 	partitions := c.engine.GetReader().Partitions
-	origin, err := directory.LoadOrigin(ctx, partitions.Store, partitions.Directory.Names)
-	return timestamp <= origin.Timestamp, err
+	restoreTimestamp, err := bulk.FindRestoreTimestamp(ctx, partitions.Store, partitions.Directory.Names)
+	return timestamp <= restoreTimestamp, err
 }
 
 // listRestoredTombstonePurges returns a purge of each of indexes that has tombstones from before a restore without history.

@@ -36,6 +36,16 @@ func FindLoadTime(ctx context.Context, client *storeio.Client, id storeio.Databa
 	return 0, nil
 }
 
+// FindRestoreTimestamp returns the timestamp up to which a database may be a copy of another, or 0.
+// Without an origin it is the load time, because earlier releases store none for an export of the second release.
+func FindRestoreTimestamp(ctx context.Context, client *storeio.Client, names storeio.Names) (uint64, error) {
+	origin, err := directory.LoadOrigin(ctx, client, names)
+	if err != nil || origin.Timestamp != 0 {
+		return origin.Timestamp, err
+	}
+	return FindLoadTime(ctx, client, names.ID)
+}
+
 // ReclaimAbandonedLoads overwrites the objects of every load but the one that created the database
 // currentID. The descriptor never names another ID, so those loads can no longer complete.
 func ReclaimAbandonedLoads(ctx context.Context, client *storeio.Client, currentID storeio.DatabaseID) error {

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -11,6 +12,7 @@ import (
 )
 
 // Origin says that a database began as a copy of the database DatabaseID at Timestamp. Any other has the zero Origin.
+// If the ID of the original is unknown, the stored DatabaseID is that of the copy.
 type Origin struct {
 	DatabaseID storeio.DatabaseID
 	Timestamp  uint64
@@ -22,6 +24,7 @@ func StoreOrigin(ctx context.Context, client *storeio.Client, names storeio.Name
 		return nil
 	}
 	var e codec.Encoder
+	origin.DatabaseID = cmp.Or(origin.DatabaseID, names.ID)
 	e.PutFixed(origin.DatabaseID[:])
 	e.PutUint(origin.Timestamp)
 	return client.CreateObject(ctx, names.GetOriginName(), codec.SealEnvelope(codec.KindImport, e.Bytes))
