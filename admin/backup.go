@@ -151,6 +151,9 @@ func (j *backupJob) startPass(ctx context.Context, passIndex int) (start passSta
 	if start.Header, err = createHeader(ctx, j.engine, ExportOptions{History: j.plan.History, Since: ledger.Timestamp(start.Header.Timestamp)}); err == nil {
 		start.ErasedKeys, err = listErasedKeys(ctx, j.engine, start.Header)
 	}
+	if err == nil {
+		start.Lineage, err = loadEncodedLineage(ctx, j.engine)
+	}
 	return start, err
 }
 

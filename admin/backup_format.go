@@ -25,6 +25,8 @@ type passStart struct {
 	ErasedKeys []exportErasedKey `json:"erased_keys,omitempty"`
 	// IsContinuation is exportPass.isContinuation. A call that joins such a pass may need another.
 	IsContinuation bool `json:"is_continuation,omitempty"`
+	// Lineage is the encoded directory.Lineage of the database.
+	Lineage []byte `json:"lineage_base64,omitempty"`
 }
 
 // exportedPart is the export of one part in one pass.

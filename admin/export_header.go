@@ -46,6 +46,12 @@ func (h *exportHeader) getOrigin() (origin directory.Origin) {
 	return origin
 }
 
+func loadEncodedLineage(ctx context.Context, e *engine.Engine) ([]byte, error) {
+	partitions := e.GetReader().Partitions
+	lineage, err := directory.LoadLineage(ctx, partitions.Store, partitions.Directory.Names)
+	return directory.EncodeLineage(lineage), err
+}
+
 // createHeader chooses the timestamp of a pass, and records it in the database.
 func createHeader(ctx context.Context, e *engine.Engine, options ExportOptions) (header exportHeader, err error) {
 	partitions := e.GetReader().Partitions

@@ -30,6 +30,8 @@ type exportPass struct {
 	legacyImports read.LegacyImports
 	erasedKeys    []exportErasedKey
 	progress      *progressCounter
+	// encodedLineage is set in an export. A backup has it in passStart.
+	encodedLineage []byte
 	// repeatedKeys were incomplete in the previous pass, so this one replaces them.
 	repeatedKeys []string
 	// isContinuation means that the previous pass of this call was overtaken.
@@ -86,7 +88,7 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
 	trailer, err := transfer.Export[exportLine]{
-		Header: &exportLine{Header: &p.header}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
+		Header: &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
 		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
 			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
 			return err

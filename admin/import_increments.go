@@ -212,7 +212,7 @@ func (m *incrementMerger) mergeRecords(readEarlier recordSource, wallTime uint64
 	if err := checkContinuation(earlier.onlyHeader, m.bounds.onlyHeader); err != nil {
 		return historyBounds{}, fmt.Errorf("%s: %w: %w", m.name, ledger.ErrInvalidArgument, err)
 	}
-	return historyBounds{floors: earlier.floors.AddFloors(m.bounds.floors...), timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader}, nil
+	return historyBounds{floors: earlier.floors.AddFloors(m.bounds.floors...), timestamp: m.bounds.timestamp, onlyHeader: m.bounds.onlyHeader, lineage: m.bounds.lineage}, nil
 }
 
 // checkContinuation fails if changes may be missing between two exports. They may overlap.

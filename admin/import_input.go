@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
+	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
 )
 
@@ -27,6 +28,8 @@ type historyBounds struct {
 	replaced   []head.HistoryFloor
 	erasedKeys []exportErasedKey
 	trimmed    []trimmedValues
+	// lineage is that of the database of the last export.
+	lineage directory.Lineage
 	// replacesWideErasures means that replaced has all keys that may have lost a version under a floor with IsWideErasure.
 	replacesWideErasures bool
 	// continues means that an increment must follow. lineCount counts the lines that are not blank.
@@ -83,7 +86,7 @@ func (p *inputParser) parseLine(line *exportLine) error {
 	case line.ParentHeader != nil:
 		return fmt.Errorf(`%w: this is the export of one parent, for Group.ImportParent or "ledger table import-parent"`, ledger.ErrInvalidArgument)
 	case line.Header != nil:
-		return p.parseHeader(line.Header)
+		return p.parseHeader(line.Header, line.ValueBase64)
 	case line.Trailer != nil:
 		p.header = nil
 		return nil
@@ -114,8 +117,10 @@ func (p *inputParser) parseErasedKey(line *exportErasedKey) error {
 	return nil
 }
 
-func (p *inputParser) parseHeader(header *exportHeader) error {
-	switch {
+func (p *inputParser) parseHeader(header *exportHeader, encodedLineage []byte) (err error) {
+	switch p.bounds.lineage, err = directory.DecodeLineage(encodedLineage); {
+	case err != nil:
+		return fmt.Errorf("%w: value_base64 beside ledger_export is not a list of ancestors: %s", ledger.ErrInvalidArgument, err.Error())
 	case header.Since != 0 && !p.isIncrement:
 		return fmt.Errorf("%w: the export has only the changes since timestamp %d; import a full export together with its increments, each in a file of its own", ledger.ErrInvalidArgument, header.Since)
 	case !header.History:

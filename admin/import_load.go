@@ -15,7 +15,7 @@ import (
 // loadDatabase builds one partition per namespace. They split under load.
 func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 	if !j.options.SkipTables {
-		load.Origin = j.bounds.onlyHeader.getOrigin()
+		load.Origin, load.Ancestors = j.bounds.onlyHeader.getOrigin(), j.bounds.lineage
 		load.Origin.Timestamp = j.bounds.timestamp // An export without a database ID has one too.
 	}
 	starts := []string{keyrange.IdempotencyNamespace, keyrange.UserNamespace, keyrange.TableNamespace}

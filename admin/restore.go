@@ -38,7 +38,7 @@ func RestoreDatabase(ctx context.Context, store, source objectstore.Store, optio
 		}
 		report.Timestamp = ledger.Timestamp(job.header.Timestamp)
 		return storeio.UseClient(ctx, store, options.DatabaseOptions, func(client *storeio.Client) (err error) {
-			job.load = bulk.Load{Client: client, Digest: sha256.Sum256(fmt.Append(nil, job.plan, job.header.Timestamp, job.passCount)), Origin: job.header.getOrigin()}
+			job.load = bulk.Load{Client: client, Digest: sha256.Sum256(fmt.Append(nil, job.plan, job.header.Timestamp, job.passCount)), Origin: job.header.getOrigin(), Ancestors: job.lineage}
 			report.RecordCount, err = job.buildDatabase(ctx)
 			return err
 		})
@@ -55,6 +55,7 @@ type restoreJob struct {
 	passCount  int
 	header     exportHeader
 	erasedKeys map[removal.KeyDigest]uint64
+	lineage    directory.Lineage
 
 	load  bulk.Load
 	names storeio.Names
@@ -88,6 +89,11 @@ func (j *restoreJob) selectPasses(ctx context.Context) error {
 	}
 	for _, start := range starts[:j.passCount] {
 		addErasedKeys(j.erasedKeys, start.ErasedKeys)
+		if j.lineage == nil { // A pass that an earlier release has started has none.
+			if j.lineage, err = directory.DecodeLineage(start.Lineage); err != nil {
+				return fmt.Errorf("the lineage of the backup: %w", err)
+			}
+		}
 	}
 	if j.plan, err = j.source.getPlanTask().loadResult(ctx, 0); err != nil {
 		return err

@@ -8,10 +8,10 @@ import (
 	"slices"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -110,24 +110,72 @@ func TestTenantRestoresAndRewindsAfterSuccessiveRestores(t *testing.T) {
 }
 
 func TestFeedCursorOutlastsTwoRestores(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "second-restore-refuses-feed-cursor")
+	for name, copyDatabase := range databaseCopiers {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, original, options := t.Context(), openDatabase(t, memstore.NewStore()), admin.ExportOptions{History: true}
+				cursor := putAndReadCursor(t, original, "a")
+				mustPutValue(t, original, "key", []byte("b"))
+				db := copyDatabase(t, original, options)
+				// Both are below the timestamps of all later restores.
+				aheadCursor, siblingCursor := putAndReadCursor(t, original, "lost"), putAndReadCursor(t, copyDatabase(t, original, options), "sibling")
+				time.Sleep(time.Minute)
+				for _, value := range []string{"c", "d"} {
+					mustPutValue(t, db, "key", []byte(value))
+					db = copyDatabase(t, db, options)
+				}
+				until := mustPutValue(t, db, "key", []byte("e")).Timestamp
+				if values, _, err := readFeed(ctx, db, cursor, until); err != nil || values != "bcde" {
+					t.Errorf("values=%q err=%v, expected \"bcde\"", values, err)
+				}
+				if _, _, err := readFeed(ctx, db, aheadCursor, until); !errors.Is(err, ledger.ErrInvalidArgument) {
+					t.Errorf("err=%v, expected ErrInvalidArgument for a cursor beyond the first restore", err)
+				}
+				if _, err := admin.RewindFeedCursor(ctx, db, siblingCursor); !errors.Is(err, ledger.ErrInvalidArgument) {
+					t.Errorf("err=%v, expected ErrInvalidArgument for a cursor of another copy", err)
+				}
+				rewound, err := admin.RewindFeedCursor(ctx, db, aheadCursor)
+				mustSucceed(t, err)
+				if values, _, err := readFeed(ctx, db, rewound, until); err != nil || values != "cde" {
+					t.Errorf("values=%q err=%v after the rewind, expected \"cde\"", values, err)
+				}
+			})
+		})
+	}
+}
+
+func putAndReadCursor(t *testing.T, db *ledger.DB, value string) string {
+	t.Helper()
+	_, cursor, err := readFeed(t.Context(), db, "", mustPutValue(t, db, "key", []byte(value)).Timestamp)
+	mustSucceed(t, err)
+	return cursor
+}
+
+func TestSecondRestoreRefusesCursorWhoseChangesItLacks(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, db := t.Context(), openDatabase(t, memstore.NewStore())
-		checkpoint := mustPutValue(t, db, "key", []byte("a")).Timestamp
-		_, cursor, err := readFeed(ctx, db, "", checkpoint)
+		ctx, db, copyDatabase := t.Context(), openDatabase(t, memstore.NewStore()), databaseCopiers["export"]
+		firstTimestamp := mustPutValue(t, db, "key", []byte("a")).Timestamp
+		cursor := putAndReadCursor(t, db, "b")
+		db = copyDatabase(t, db, admin.ExportOptions{History: true})
+		chain := &exportChain{}
+		chain.addExport(t, db)
+		mustPutValue(t, db, "key", []byte("c"))
+		chain.addExport(t, db)
+
+		_, withoutHistory := importIntoNewStore(t, chain.files...)
+		if _, _, err := readFeed(ctx, withoutHistory, cursor, mustPutValue(t, withoutHistory, "key", []byte("d")).Timestamp); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			t.Errorf("err=%v in a copy without history, expected ErrHistoryUnavailable", err)
+		}
+
+		earlier := copyDatabase(t, db, admin.ExportOptions{History: true, AsOf: firstTimestamp})
+		until := mustPutValue(t, earlier, "key", []byte("d")).Timestamp
+		if _, _, err := readFeed(ctx, earlier, cursor, until); !errors.Is(err, ledger.ErrInvalidArgument) {
+			t.Errorf("err=%v, expected ErrInvalidArgument for a cursor beyond the second restore", err)
+		}
+		rewound, err := admin.RewindFeedCursor(ctx, earlier, cursor)
 		mustSucceed(t, err)
-		for _, value := range []string{"b", "c"} {
-			mustPutValue(t, db, "key", []byte(value))
-			db = databaseCopiers["backup"](t, db, admin.ExportOptions{History: true})
-		}
-		until := mustPutValue(t, db, "key", []byte("d")).Timestamp
-		if changes, err := readChanges(ctx, db, ledger.FeedOptions{After: checkpoint, Until: until}); err != nil || len(changes) != 3 {
-			t.Fatalf("changes=%v err=%v, expected 3 after the checkpoint", changes, err)
-		}
-		if values, _, err := readFeed(ctx, db, cursor, until); errors.Is(err, ledger.ErrInvalidArgument) {
-			bug.Errorf("err=%v, expected the changes after the cursor", err)
-		} else if err != nil || values != "bcd" {
-			t.Errorf("values=%q err=%v, expected \"bcd\"", values, err)
+		if values, _, err := readFeed(ctx, earlier, rewound, until); err != nil || values != "d" {
+			t.Errorf("values=%q err=%v after the rewind, expected \"d\"", values, err)
 		}
 	})
 }

@@ -12,7 +12,7 @@ import (
 // checkSideObjects checks the envelopes of the optional objects that no head references, and on which commits, backups, erasures, retention and feeds depend.
 func (v *verifier) checkSideObjects(ctx context.Context) error {
 	kinds := map[string]codec.Kind{
-		v.names.GetRegistryName(): codec.KindRegistry, v.names.GetOriginName(): codec.KindImport,
+		v.names.GetRegistryName(): codec.KindRegistry, v.names.GetOriginName(): codec.KindImport, v.names.GetAncestorsName(): codec.KindImport,
 		v.names.GetSweepScheduleName(): codec.KindSweepSchedule, v.names.GetClockReportsName(): codec.KindClockReports,
 		v.names.GetClockLagsName(): codec.KindClockReports, v.names.GetOracleName(): codec.KindOracle,
 	}

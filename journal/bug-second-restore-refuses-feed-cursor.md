@@ -1,6 +1,6 @@
 # A feed cursor is refused after two successive restores
 
-**Open.** An independent model-run test of backups gave the lead that `--rewind` misbehaves after earlier restores.
+**Found by** an independent model-run test of backups, which gave the lead that `--rewind` misbehaves after earlier restores.
 
 **How it shows.** A database is restored, and the copy is backed up and restored again. A consumer that has stored no cursor in between gets
 "the feed cursor belongs to another database or query", with or without `--rewind`. Nothing is lost: a feed with `After` set to its checkpoint has the changes.
@@ -10,7 +10,14 @@
 **What was tried.** `TestTenantRestoresAndRewindsAfterSuccessiveRestores` runs four restores with and without history, tenant restores to times before them, and a rewind after each.
 It passed 40 seeds, and the same rewinds passed on the command line. The refusal is the only fault that was found.
 
-**Why it is open.** Exports and backups would have to list all earlier originals, and the third release refuses an unknown field in them and further bytes in `origin`.
-Accepting any foreign cursor with `--rewind` would be a guess: the cursor must be lowered to the first restore, whose timestamp is unknown, or the consumer skips changes.
+**Wrong guess.** The bug first stayed open, because the third release refuses an unknown field in an export and further bytes in `origin`.
+But it ignores a known field beside the header, an unknown field in the start of a backup's pass, and an unknown object.
 
-**Test.** `TestFeedCursorOutlastsTwoRestores` is an expected failure.
+**Fix.** Exports and backups carry the database's lineage in those fields: each ancestor's ID, and the lowest restored timestamp since. The copy stores it in `ancestors`, and a feed accepts or rewinds a cursor of any ancestor.
+
+**Rejected.** Accepting any foreign cursor with `--rewind`. It must be lowered to the first restore, or the consumer skips changes.
+
+**Cost.** One GET per pass, or two in a restored database. A second restore takes one PUT more, and each generation adds 16 bytes.
+An earlier release that makes a later backup or restore drops the lineage, so the older cursors are then still refused.
+
+**Tests.** `TestFeedCursorOutlastsTwoRestores` and `TestSecondRestoreRefusesCursorWhoseChangesItLacks` failed before the fix.

@@ -9,7 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 )
 
-// adoptCursor is decodeCursor that gives a cursor of the original of a restored database the identity of the copy. The two
+// adoptCursor is decodeCursor that gives a cursor of an ancestor of a restored database the identity of the copy. The two
 // have the same changes up to the timestamp of the restore. A cursor beyond that is refused, or with rewinds lowered to it.
 func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor string, rewinds bool) (identity, frontier, error) {
 	names := partitions.Directory.Names
@@ -17,10 +17,11 @@ func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor stri
 	if err != nil || id.database == names.ID {
 		return id, f, err
 	}
-	origin, err := directory.LoadOrigin(ctx, partitions.Store, names)
+	lineage, err := directory.LoadLineage(ctx, partitions.Store, names)
+	origin, isAncestor := lineage.FindOrigin(id.database)
 	switch {
 	case err != nil:
-	case id.database != origin.DatabaseID:
+	case !isAncestor:
 		err = errForeignCursor
 	case f.getMaxTimestamp() > origin.Timestamp && !rewinds:
 		err = fmt.Errorf("%w: the feed cursor is at timestamp %d, and the database was restored to timestamp %d; discard the later changes, and rewind the cursor",

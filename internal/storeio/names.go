@@ -107,6 +107,9 @@ func (n Names) GetLoadPrefix() string { return n.prefix + "load/" }
 // GetOriginName returns the name of the object that says from which database this one was restored.
 func (n Names) GetOriginName() string { return n.prefix + "origin" }
 
+// GetAncestorsName returns the name of the object that says from which databases the original of this one descends.
+func (n Names) GetAncestorsName() string { return n.prefix + "ancestors" }
+
 // GetExportPrefix returns the prefix of the objects that record the timestamps of exports. Only an empty one is valid.
 func (n Names) GetExportPrefix() string { return n.prefix + "exports/" }
 

@@ -36,8 +36,9 @@ func GetStatusStarts(count int) []string {
 type Load struct {
 	Client *storeio.Client
 	Digest [sha256.Size]byte
-	// Origin is set if the input is an export.
-	Origin directory.Origin
+	// Origin is set if the input is an export. Ancestors is the lineage of the exported database.
+	Origin    directory.Origin
+	Ancestors directory.Lineage
 }
 
 // loadRecord fixes the random choices of a Load. Every attempt therefore
@@ -162,6 +163,9 @@ func (l Load) BeginLoad(ctx context.Context) (storeio.Names, error) {
 // FinishLoad makes the database visible, once the partitions at starts are stored.
 func (l Load) FinishLoad(ctx context.Context, names storeio.Names, starts []string) error {
 	if err := directory.StoreOrigin(ctx, l.Client, names, l.Origin); err != nil {
+		return err
+	}
+	if err := directory.StoreAncestors(ctx, l.Client, names, l.Ancestors); err != nil {
 		return err
 	}
 	isStored := map[string]bool{}

@@ -18,6 +18,17 @@ type Origin struct {
 	Timestamp  uint64
 }
 
+func putOrigin(e *codec.Encoder, origin Origin) {
+	e.PutFixed(origin.DatabaseID[:])
+	e.PutUint(origin.Timestamp)
+}
+
+func getOrigin(d *codec.Decoder) (origin Origin) {
+	d.GetFixed(origin.DatabaseID[:])
+	origin.Timestamp = d.GetUint()
+	return origin
+}
+
 // StoreOrigin must precede the creation of the database.
 func StoreOrigin(ctx context.Context, client *storeio.Client, names storeio.Names, origin Origin) error {
 	if origin == (Origin{}) {
@@ -25,8 +36,7 @@ func StoreOrigin(ctx context.Context, client *storeio.Client, names storeio.Name
 	}
 	var e codec.Encoder
 	origin.DatabaseID = cmp.Or(origin.DatabaseID, names.ID)
-	e.PutFixed(origin.DatabaseID[:])
-	e.PutUint(origin.Timestamp)
+	putOrigin(&e, origin)
 	return client.CreateObject(ctx, names.GetOriginName(), codec.SealEnvelope(codec.KindImport, e.Bytes))
 }
 
@@ -41,8 +51,7 @@ func LoadOrigin(ctx context.Context, client *storeio.Client, names storeio.Names
 	}
 	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
 	if err == nil {
-		d.GetFixed(origin.DatabaseID[:])
-		origin.Timestamp = d.GetUint()
+		origin = getOrigin(d)
 		err = d.FinishDecoding()
 	}
 	if err != nil {
