@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -16,6 +17,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -105,4 +107,32 @@ func TestExportHasExpiryThatHeadDoesNotShowYet(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCopyFromThirdReleaseExportReportsExpiry(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "earlier-export-hides-expiry")
+	synctest.Test(t, func(t *testing.T) {
+		db, chain := openDatabase(t, memstore.NewStore()), &exportChain{}
+		overwritten, expired, _ := appendEvent(t, db), appendEvent(t, db), appendEvent(t, db)
+		mustPutValue(t, db, overwritten, []byte("processed"))
+		mustSucceed(t, getError(engine.UnwrapHandle(db).GetRunner().RunTransaction(t.Context(), nil, func(tx *txn.Transaction) error {
+			tx.AddWrite(head.Write{Operation: head.OperationExpire, Key: keyrange.UserNamespace + expired})
+			return nil
+		})))
+		chain.addExport(t, db)
+		mustPutValue(t, db, "other", nil)
+		chain.addExport(t, db)
+		lines := slices.DeleteFunc(slices.Collect(strings.Lines(chain.files[0])), func(line string) bool { return strings.Contains(line, `"removal":"expired"`) })
+		listEvents := func(fullExport string) error {
+			_, imported := importIntoNewStore(t, fullExport, chain.files[1])
+			return getError(imported.GetRange(t.Context(), ledger.Query{Prefix: "log/", After: overwritten}))
+		}
+		if err := listEvents(chain.files[0]); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			t.Fatalf("err=%v with the full export of this release, expected ErrHistoryUnavailable", err)
+		}
+		if err := listEvents(strings.Join(lines, "")); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			mustSucceed(t, err)
+			bug.Errorf("the listing skips the expired append %q, expected ErrHistoryUnavailable", expired)
+		}
+	})
 }
