@@ -59,7 +59,13 @@ func (s *Service) forwardRequest(ctx context.Context, f *forwardedRequest) (resu
 		return result, err
 	}
 	result.Outcome, result.WasNeeded = head.GetOutcome(d), d.GetBool()
-	result.View, err = s.decodeView(d, f.start, sentAt)
+	if result.View, err = s.decodeView(d, f.start, sentAt); errors.Is(err, ErrViewTooLarge) {
+		// If the head has been split or frozen since the owner's revision, the next route handles the request.
+		view, loadErr := s.host.LoadStoredView(ctx, f.start, s.host.RequireFresh())
+		if loadErr == nil && view.IsActive() && view.Keys.ContainsKey(f.request.RoutingKey) && view.Head.FindOutcome(f.request).Code == head.CodeDone {
+			result.View, err = view, nil
+		}
+	}
 	return result, err
 }
 
@@ -90,7 +96,23 @@ func (s *Service) serveRequest(ctx context.Context, d *codec.Decoder, e *codec.E
 	}
 	head.PutOutcome(e, result.Outcome)
 	e.PutBool(result.WasNeeded)
+	if s.omitsView(f, result) {
+		return nil
+	}
 	return s.encodeView(ctx, e, result.View, f.extent)
+}
+
+// omitsView reports whether the reply to f ends before its view, as with isViewTooLarge. Each of an instance's
+// concurrent reads may advance a clock or raise a fence, and would receive all intents or the complete head.
+func (s *Service) omitsView(f *forwardedRequest, result delivery.Result) bool {
+	if result.Code != head.CodeDone || f.request.Kind != head.KindAdvanceClock && f.request.Kind != head.KindRaiseFence {
+		return false
+	}
+	h := result.View.Contents
+	if f.extent != nil {
+		return isViewTooLarge(h, f.extent)
+	}
+	return isViewTooLarge(h, &head.Extent{}) || head.GetEntriesSize(h.Live)+head.GetEntriesSize(h.History) > s.Settings.MaxHeadSize
 }
 
 func (s *Service) applyRequest(ctx context.Context, view *delivery.View, f *forwardedRequest) (delivery.Result, error) {
