@@ -10,6 +10,9 @@ So did a put over `0.00`, `"VIEWER"` or a blank that the type trims, and a chang
 **Fix.** The merge follows the Go type of each value, and probes only a type that has its own decoder, alone, with an invalid string or number. Values that differ only in notation are known. Omitted fields get the same check.
 An array whose bytes equal the written base64 needs no probe.
 
+**Wrong guess.** The first fix passed a huge number to every decoder. An independent test ran out of memory in a list that reads a former count, and got refusals for a bit mask and a boolean. Only integer types get numeric probes now, and two must agree.
+That test also found defaults dropped in an omitted struct and in an array of fixed length, and unknown values lost with the option `string` and in a type that rejects malformed names. `TestPutDetectsEnumValuesByType` has these cases.
+
 **Rejected.** Reverting the refusal alone keeps the stale computed member. Asking whether any value of a member changes the decoding needs a valid name of the enum, which the merge does not have.
 
 **Cost.** A default that an enclosing type sets [is stored](bug-put-stores-overwritten-field.md), as in the third release. A former name of an enum's default cannot be told from an unknown name, and is refused.

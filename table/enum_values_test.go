@@ -2,6 +2,7 @@ package table_test
 
 import (
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -120,5 +121,84 @@ func TestPutAddsNoMapKey(t *testing.T) {
 	checkPutOver(t, "beside the default", `{"owner":9,"viewer":1}`, counts{"viewer": 2}, `{"owner":9,"viewer":2}`)
 	checkPutOver(t, "trimmed key", `{" a":{"Name":"n","x":1}}`, map[trimmedText]namedElement{"a": {"m"}}, `{"a":{"Name":"m","x":1}}`)
 	checkPutOver(t, "joined keys", `{" a":1,"a ":2}`, map[trimmedText]int{"a": 3}, ``)
+	checkPutOver(t, "after the default", `{"viewer":1,"writer":9}`, counts{"viewer": 9}, ``)
+	checkPutOver(t, "shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 1}, `{"v1.2":1}`)
+	checkPutOver(t, "changed shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 2}, ``)
 	checkPutOver(t, "leading zero", `{"07":1}`, map[int]int{7: 2}, `{"7":2}`)
+}
+
+type majorVersion string
+
+func (v *majorVersion) UnmarshalText(text []byte) error {
+	major, _, _ := strings.Cut(string(text), ".")
+	*v = majorVersion(major)
+	return nil
+}
+
+// language rejects a malformed code, and decodes an unsupported one as "".
+type language string
+
+func (l *language) UnmarshalText(text []byte) error {
+	if len(text) != 0 && len(text) != 2 {
+		return errors.New("a language code has two letters")
+	}
+	if string(text) == "en" {
+		*l = "en"
+	}
+	return nil
+}
+
+type permissionMask uint8
+
+func (m *permissionMask) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*uint8)(m))
+	*m &= 7
+	return err
+}
+
+// replicaList also reads its former form, a count, of which it keeps at most 2.
+type replicaList []bool
+
+func (l *replicaList) UnmarshalJSON(data []byte) error {
+	var count int
+	if json.Unmarshal(data, &count) != nil {
+		return json.Unmarshal(data, (*[]bool)(l))
+	}
+	*l = make(replicaList, min(count, 2))
+	return nil
+}
+
+func TestPutDetectsEnumValuesByType(t *testing.T) {
+	type settings struct {
+		Access   struct{ Level accessLevel } `json:",omitzero"`
+		Priority priority                    `json:",string"`
+	}
+	checkPutOver(t, "omitted struct", `{"Access":{"Level":"owner"}}`, settings{}, ``)
+	checkPutOver(t, "quoted number", `{"Priority":"7"}`, settings{Priority: 1}, ``)
+	checkPutOver(t, "fixed length", `["medium","high"]`, [2]rank{false, true}, ``)
+	checkPutOver(t, "validated name", `{"a":"fr"}`, map[string]language{"a": ""}, ``)
+	checkPutOver(t, "bit mask", `{"a":15}`, map[string]permissionMask{"a": 7, "b": 1}, `{"a":15,"b":1}`)
+	checkPutOver(t, "former count", `{"a":2}`, map[string]replicaList{"a": {false, false}}, `{"a":[false,false]}`)
+}
+
+// rank decodes every name but "high" as its zero value, which it writes as "low".
+type rank bool
+
+func (r rank) MarshalText() ([]byte, error) {
+	return []byte(map[rank]string{false: "low", true: "high"}[r]), nil
+}
+
+func (r *rank) UnmarshalText(text []byte) error {
+	*r = string(text) == "high"
+	return nil
+}
+
+func TestPutFindsTypeOfNestedEnum(t *testing.T) {
+	viewer := role("viewer")
+	checkPutOver(t, "pointer", `{"Role":"owner"}`, &struct{ Role *role }{&viewer}, ``)
+	type ignored struct {
+		Level accessLevel `json:"-"`
+	}
+	checkPutOver(t, "ignored field", `{"-":"owner","Level":"owner"}`, ignored{}, `{"-":"owner","Level":"owner"}`)
+	checkPutOver(t, "no default", `{"a":"v1.2"}`, map[string]majorVersion{"a": "v1"}, `{"a":"v1"}`)
 }

@@ -7,8 +7,11 @@ import (
 	"encoding/json"
 	"math/big"
 	"reflect"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 )
 
 // jsonType is the Go type that package json decodes one value of a record into. It is zero if that type is unknown.
@@ -86,19 +89,49 @@ func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
 		return false
 	}
 	encoded := t.reencodeValue(stored)
-	if encoded == nil || known != nil && !bytes.Equal(encoded, known) || isEquivalentScalar(stored, encoded) {
+	switch {
+	case encoded == nil && stored[0] == '"' && t.isInteger(): // The field may have the option "string".
+		return t.isUnknownEnumValue(bytes.Trim(stored, `"`), bytes.Trim(known, `"`))
+	case encoded == nil || known != nil && !bytes.Equal(encoded, known) || isEquivalentScalar(stored, encoded):
 		return false
 	}
-	invalidValues := []string{"9007199254740991", "2147483647", "32767", "255", "127"} // The first that fits the type decides.
+	isDecodedAlike := func(probe string) bool { return bytes.Equal(t.reencodeValue([]byte(probe)), encoded) }
 	if stored[0] == '"' {
-		invalidValues = []string{`"\u0000"`}
+		// A type that rejects malformed names may still decode one of the stored form as zero.
+		wellFormed := upperCaseLetter.ReplaceAllString(lowerCaseLetter.ReplaceAllString(string(stored), "q"), "Q")
+		return isDecodedAlike(`"\u0000"`) || hasKnownPart(nil, encoded) && wellFormed != string(stored) && isDecodedAlike(wellFormed)
 	}
-	for _, invalid := range invalidValues {
-		if defaultValue := t.reencodeValue([]byte(invalid)); defaultValue != nil {
-			return string(stored) != "true" && bytes.Equal(encoded, defaultValue)
+	// Another type may take a number for a size to allocate. A bit mask or a rounding type decodes the two probes differently.
+	if !t.isInteger() || !isJSONNumber(stored) || !isJSONNumber(encoded) {
+		return false
+	}
+	limit := int64(1) << (min(t.goType.Bits(), 54) - 1)
+	return isDecodedAlike(strconv.FormatInt(limit-1, 10)) && isDecodedAlike(strconv.FormatInt(limit/2, 10))
+}
+
+var lowerCaseLetter, upperCaseLetter = regexp.MustCompile("[a-z]"), regexp.MustCompile("[A-Z]")
+
+func isJSONNumber(value json.RawMessage) bool {
+	return value[0] == '-' || unicode.IsDigit(rune(value[0]))
+}
+
+func (t jsonType) isInteger() bool {
+	return reflect.Zero(t.goType).CanInt() || reflect.Zero(t.goType).CanUint()
+}
+
+// hasUnknownEnumValue reports whether the stored member name of a struct is an unknown enum value, or a struct that has one.
+func (t jsonType) hasUnknownEnumValue(name string, member json.RawMessage) bool {
+	if !t.hasKind(reflect.Struct) {
+		return false
+	}
+	memberType := t.getMemberType(name)
+	objects, _ := parseContainers[jsonObject]('{', member)
+	for innerName, innerMember := range objects[0] {
+		if memberType.hasUnknownEnumValue(innerName, innerMember) {
+			return true
 		}
 	}
-	return false
+	return memberType.isUnknownEnumValue(member, nil)
 }
 
 // isEquivalentScalar reports whether two scalars differ only in quotes, escapes, letter case, outer whitespace or the notation of a number.
@@ -125,16 +158,4 @@ func (t jsonType) reencodeKey(name string) (key string, isUnknown bool) {
 		return key, newJSONType(t.goType.Key()).isUnknownEnumValue(quoted, nil)
 	}
 	return name, false
-}
-
-// isKnownZero reports whether stored is a zero value or an empty container, in which the type has every member.
-func (t jsonType) isKnownZero(stored json.RawMessage) bool {
-	objects, _ := parseContainers[jsonObject]('{', stored)
-	for name, member := range objects[0] {
-		if !t.hasKind(reflect.Struct) || !t.getMemberType(name).isKnownZero(member) {
-			return false
-		}
-	}
-	arrays, _ := parseContainers[[]json.RawMessage]('[', stored)
-	return t.goType != nil && len(arrays[0]) == 0 && hasKnownPart(nil, stored)
 }

@@ -137,8 +137,6 @@ type fieldMerge struct {
 	selectValue func(record json.RawMessage) json.RawMessage
 	// omitsReadMembers drops a member that the program reads and does not write, such as a field's former name, if it would override the new value.
 	omitsReadMembers bool
-	// omitsKnownZeros drops a stored zero value of a field that the program has and omits.
-	omitsKnownZeros bool
 	// hasKeptDefault is set when an unknown enum value stays. With replacesDefaults, none does.
 	hasKeptDefault   *bool
 	replacesDefaults bool
@@ -384,7 +382,8 @@ func matchLetterCase(stored, fields, excluded jsonObject) {
 	}
 }
 
-// matchMapKeys renames each key of a stored map to the key as which the program writes it back, unless the map also has that key.
+// matchMapKeys renames each key of a stored map that the program writes in another notation.
+// It fails if the program would write the element of one key under a different key.
 func (m fieldMerge) matchMapKeys(stored, known, next jsonObject) error {
 	renamed := jsonObject{}
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
@@ -392,11 +391,11 @@ func (m fieldMerge) matchMapKeys(stored, known, next jsonObject) error {
 			continue
 		}
 		switch key, isUnknown := m.valueType.reencodeKey(name); {
-		case known[key] == nil || stored[key] != nil:
+		case known[key] == nil || stored[key] != nil && (next[key] == nil || hasKnownPart(stored[key], known[key])):
 		case isUnknown && next[key] != nil && !m.replacesDefaults:
 			*m.hasKeptDefault = true
 			return errDefaultValue
-		case !isUnknown && renamed[key] != nil && next[key] != nil:
+		case !isUnknown && next[key] != nil && (stored[key] != nil || renamed[key] != nil || !isEquivalentScalar([]byte(name), []byte(key))):
 			return errUnreadPart
 		default:
 			renamed[key] = stored[name]
@@ -422,10 +421,12 @@ func (m fieldMerge) mergeObjects(stored, known, next jsonObject) (isChanged bool
 			member = m.enterMember(name).mergeValues(member, known[name], next[name])
 		case known[name] != nil:
 			member, err = m.mergeOmittedMember(next, name, member, known[name])
-		case m.valueType.hasKind(reflect.Struct) && m.valueType.getMemberType(name).isUnknownEnumValue(member, nil):
-			member = m.enterMember(name).mergeScalars(member, nil, nil)
-		case m.omitsReadMembers && m.isMemberRead(next, name, member),
-			m.omitsKnownZeros && m.valueType.hasKind(reflect.Struct) && m.valueType.getMemberType(name).isKnownZero(member):
+		case m.valueType.hasUnknownEnumValue(name, member):
+			if m.replacesDefaults {
+				continue
+			}
+			*m.hasKeptDefault = true
+		case m.omitsReadMembers && m.isMemberRead(next, name, member):
 			continue
 		}
 		if err != nil {
@@ -483,7 +484,8 @@ func (m fieldMerge) hasReplacedElement(stored, knownParts []json.RawMessage) boo
 		return false
 	}
 	for index, part := range knownParts {
-		if bytes.Equal(part, defaultElement) && !hasKnownPart(stored[index], part) && !hasKnownPart(nil, stored[index]) {
+		if bytes.Equal(part, defaultElement) && !hasKnownPart(stored[index], part) && !hasKnownPart(nil, stored[index]) &&
+			!m.valueType.getElementType().isUnknownEnumValue(stored[index], part) {
 			return true
 		}
 	}
@@ -544,29 +546,18 @@ func (m fieldMerge) mergeArrays(stored, knownParts, known, next []json.RawMessag
 			element = known[index]
 		}
 		merged := m.enterElement().mergeValues(stored[index], element, element)
-		isIdentified := knownIndexes[string(knownParts[index])] != nil
 		switch before, after := oldIndexes[string(element)], newIndexes[string(element)]; {
 		case bytes.Equal(merged, element):
-		case isIdentified && len(after) >= len(before):
+		case knownIndexes[string(knownParts[index])] == nil && len(next) > 0:
+			return false, errUnidentifiedElement
+		case knownParts[index] != nil && len(after) >= len(before):
 			rank, _ := slices.BinarySearch(before, index)
 			next[after[rank]], isChanged = merged, true
-		case m.enterElement().hasOnlyOmittedZeros(stored[index], element):
-		case !isIdentified && len(next) > 0:
-			return false, errUnidentifiedElement
 		case len(after) > 0 || hasNewElement && isJSONContainer(string(stored[index])):
 			return false, errAmbiguousElement
 		}
 	}
 	return isChanged, nil
-}
-
-// hasOnlyOmittedZeros reports whether known lacks nothing of stored but zero values of fields that the program has.
-func (m fieldMerge) hasOnlyOmittedZeros(stored, known json.RawMessage) bool {
-	if m.omitsKnownZeros {
-		return false // The caller has made this merge.
-	}
-	m.omitsKnownZeros = true
-	return bytes.Equal(m.mergeValues(stored, known, known), known)
 }
 
 func groupIndexes(elements []json.RawMessage) map[string][]int {

@@ -31,3 +31,16 @@ func TestPutKeepsEnumValueThatItsStructOverwrites(t *testing.T) {
 		bug.Errorf("text=%s, expected %s", text, stored)
 	}
 }
+
+func TestPutChangesElementWithOmittedZeroField(t *testing.T) {
+	type element struct {
+		Name string
+		Note string `json:",omitempty"`
+	}
+	bug, db := knownbug.ExpectFailure(t, "put-refuses-omitted-zero"), ledgertest.OpenDatabase(t)
+	requireSuccess(t, putValue(t, db, accountTexts, `[{"Name":"a","Note":""}]`))
+	if err := putValue(t, db, table.NewTable[string, []element]("accounts"), []element{{Name: "b"}}); err != nil {
+		requireError(t, err, table.ErrSchemaMismatch)
+		bug.Errorf("err=%v, expected nil because the type has every stored field", err)
+	}
+}

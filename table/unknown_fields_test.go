@@ -84,19 +84,13 @@ func TestReplacementDiscardsUnknownFields(t *testing.T) {
 	}
 }
 
-func TestPutChangesElementWithOmittedZeroField(t *testing.T) {
+// A newer release may store a pointer, for which false is not nil.
+func TestPutDropsNoExplicitZeroOfElement(t *testing.T) {
 	type element struct {
-		Name    string
-		Note    string       `json:",omitempty"`
-		Tags    []string     `json:",omitempty"`
-		Options namedElement `json:",omitzero"`
+		Name      string
+		IsEnabled bool `json:",omitempty"`
 	}
-	for _, member := range []string{`"Note":""`, `"Tags":[]`, `"Tags":null`, `"Options":{}`, `"Options":{"Name":""}`} {
-		stored := `[{"Name":"a",` + member + `}]`
-		checkPutOver(t, member, stored, []element{{Name: "b"}}, `[{"Name":"b"}]`)
-		checkPutOver(t, "unchanged "+member, stored, []element{{Name: "a"}}, stored)
-	}
-	for _, member := range []string{`"x":false`, `"Options":{"x":0}`, `"Note":"","x":1`} {
-		checkPutOver(t, member, `[{"Name":"a",`+member+`}]`, []element{{Name: "b"}}, ``)
-	}
+	const stored = `[{"IsEnabled":false,"Name":"a"}]`
+	checkPutOver(t, "unchanged", stored, []element{{Name: "a"}}, stored)
+	checkPutOver(t, "changed", stored, []element{{Name: "b"}}, ``)
 }
