@@ -39,3 +39,15 @@ A search for other readers of the history found it. The undo of a failed import 
 **Fix.** A stub or a gap counts as that change. That was not enough for `Overwrite`: the erasure also failed the search for a change, and the undo then ran without one. It now uses the last change of its check.
 
 **Cost.** After such an erasure, a failed call may skip its undo although nobody has repeated it. Its error then says that the parent may be partly changed.
+
+An independent model-run test of operator tools found the same loss on real processes, in 9 of 9 runs. Its script passed 6 of 6 runs with the fix.
+
+## An erased idempotency record
+
+The same test paused the import after its claim. fa7faaa repeated it, `EraseIdempotencyRecord` succeeded, and the resumed import stored the erased result again.
+
+**Cause.** The transactions that create keys left idempotency records out of their search for later versions.
+
+**Fix.** A stub of such a record since the check gives `ErrParentChanged`. That costs one scan of recent versions in each transaction that writes idempotency records.
+
+**Test.** `TestResumedImportKeepsErasureOfIdempotencyRecord` failed before the fix.

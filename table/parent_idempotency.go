@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
@@ -80,4 +81,21 @@ func (j *parentRestore) checkStoredRecords(ctx context.Context, batch []tableCha
 		}
 		return err
 	})
+}
+
+// requireUnerasedRecords returns errLaterRemoval if an idempotency record of batch, whose keys ascend, has been written and erased since the check.
+func (c *parentClaim) requireUnerasedRecords(ctx context.Context, batch []tableChange) error {
+	idempotencyKeys := c.parent.getIdempotencyKeys()
+	keys := slices.DeleteFunc(listChangedKeys(batch), func(key string) bool { return !idempotencyKeys.ContainsKey(key) })
+	if len(keys) == 0 {
+		return nil
+	}
+	span := keyrange.ForKey(keys[0]).ExtendRange(keyrange.ForKey(keys[len(keys)-1]))
+	isErased, err := c.HasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
+		return version.Flags&head.FlagErased != 0 && slices.Contains(keys, version.Key)
+	})
+	if err == nil && isErased {
+		return errLaterRemoval
+	}
+	return err
 }

@@ -355,6 +355,9 @@ func (w *parentWriter) writeBatch(state *runState, batch []tableChange) error {
 	if err != nil {
 		return err
 	}
+	if err := w.claim.requireUnerasedRecords(state.Context, batch); err != nil {
+		return err
+	}
 	isRecreated, err := w.claim.findRecreatedKeys(state.Context, batch)
 	if err != nil {
 		return err

@@ -371,6 +371,32 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 	})
 }
 
+// The import stalls in its only transaction, while another call stores the idempotency record and an erasure removes it.
+func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		source := d.createOtherDatabase()
+		options := []ledger.TransactionOption{ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")}
+		runCall := func(db *ledger.DB) ledger.Commit {
+			commit, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				members.PutRecord(tx, stalledMember, member{Email: "imported"})
+				return nil
+			}, options...)
+			d.requireError(err, nil)
+			return commit
+		}
+		runCall(source.db)
+		tables := declareInterruptedMembers("imported", func() {
+			runCall(d.db)
+			d.requireError(d.db.EraseIdempotencyRecord(t.Context(), options...), nil)
+		})
+		_, err := orgs.ImportParent(t.Context(), d.OpenInstance().DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{Tables: tables})
+		if runCall(d.db).IsReplay {
+			t.Fatalf("IsReplay=true err=%v, expected a new commit after the erasure", err)
+		}
+		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
 func newImportCall(t *testing.T, export string) func(*ledger.DB) error {
 	return func(db *ledger.DB) error {
 		_, err := orgs.ImportParent(t.Context(), db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
