@@ -41,7 +41,7 @@ func (r Reader) ListPage(ctx context.Context, scan Scan, cursor string, options 
 		if err != nil {
 			return Page{}, err
 		}
-		options.AsOf, scan.Keys = snapshot, scan.Keys.GetRemainder(lastKey, scan.Reverse)
+		options.AsOf, scan.Keys, scan.firstPageStart = snapshot, scan.Keys.GetRemainder(lastKey, scan.Reverse), scan.Keys.Start
 	}
 	expected := scan
 	if options.CountEntries != nil { // The first reply of a peer then has the whole page.

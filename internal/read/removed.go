@@ -125,20 +125,20 @@ func (s *Session) findHistoryGap(ctx context.Context, p *pin, key string) ([]tre
 	return []tree.Entry{gap}, err
 }
 
-// checkFeedPosition returns ErrHistoryUnavailable if keys start just after an append, and a later
-// append of its prefix has expired, or the append itself has been erased with its range. A removal
-// does not count if an import has written that append again since.
-func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry) error {
-	lastKey, isContinuation := strings.CutSuffix(keys.Start, "\x00")
-	_, timestamp, isAppend := head.ParseAppendKey(lastKey)
-	if !isContinuation || !isAppend || s.reader.AcceptsErasures {
+// checkFeedPosition returns ErrHistoryUnavailable if start is just after an append, and a later
+// append of its prefix in keys has expired, or the append itself has been erased with its range. A removal
+// does not count if an import has written that event of a log again since. Any put can rewrite a raw key, so that proves no import.
+func (s *Session) checkFeedPosition(ctx context.Context, p *pin, start string, keys keyrange.Range, committed []tree.Entry) error {
+	lastKey, isContinuation := strings.CutSuffix(start, "\x00")
+	prefix, timestamp, isAppend := head.ParseAppendKey(lastKey)
+	if !isContinuation || !isAppend || s.reader.AcceptsErasures || !strings.HasPrefix(keys.Start, prefix+"@") {
 		return nil
 	}
-	removalErr := s.checkRemovalsAfter(ctx, p, keys, committed, 0)
+	removalErr := s.checkRemovalsAfter(ctx, p, lastKey, keys, committed, 0)
 	if removalErr == nil && p.view.HistoryFloors.MayHideRemoval(lastKey, timestamp) {
 		return s.requireStoredAppend(ctx, lastKey, timestamp)
 	}
-	if !errors.Is(removalErr, failure.ErrHistoryUnavailable) {
+	if !errors.Is(removalErr, failure.ErrHistoryUnavailable) || !strings.HasPrefix(lastKey, keyrange.TableNamespace) {
 		return removalErr
 	}
 	var value tree.Entry
@@ -149,7 +149,7 @@ func (s *Session) checkFeedPosition(ctx context.Context, p *pin, keys keyrange.R
 	if err != nil || !HasValue(&value) || value.Timestamp <= timestamp {
 		return cmp.Or(err, removalErr)
 	}
-	return s.checkRemovalsAfter(ctx, p, keys, committed, value.Timestamp)
+	return s.checkRemovalsAfter(ctx, p, lastKey, keys, committed, value.Timestamp)
 }
 
 // requireStoredAppend returns ErrHistoryUnavailable unless key, an append at timestamp, has a version. Appends
@@ -165,9 +165,8 @@ func (s *Session) requireStoredAppend(ctx context.Context, key string, timestamp
 	return cmp.Or(err, missingErr)
 }
 
-// checkRemovalsAfter is checkFeedPosition for the removals after writeTimestamp. keys start just after an append.
-func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, keys keyrange.Range, committed []tree.Entry, writeTimestamp uint64) error {
-	lastKey := strings.TrimSuffix(keys.Start, "\x00")
+// checkRemovalsAfter is checkFeedPosition for the removals after writeTimestamp. lastKey is the append before the start.
+func (s *Session) checkRemovalsAfter(ctx context.Context, p *pin, lastKey string, keys keyrange.Range, committed []tree.Entry, writeTimestamp uint64) error {
 	prefix, timestamp, _ := head.ParseAppendKey(lastKey)
 	if max(timestamp, writeTimestamp) < p.view.HistoryFloors.GetRemovalTimestamp(lastKey, head.RemovalErased) {
 		return fmt.Errorf("%w: the appends around timestamp %d have been erased", failure.ErrHistoryUnavailable, timestamp)

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -24,6 +25,8 @@ type Scan struct {
 	OmitsValues bool
 	// RequiredInfix is head.FloorFilter.Infix. If it is set, a scan at a timestamp may lack keys of other collections.
 	RequiredInfix string
+	// firstPageStart is Keys.Start before a cursor has advanced it. Only that can be a consumer's position.
+	firstPageStart string
 }
 
 func (scan Scan) getExtent() head.Extent {
@@ -49,6 +52,7 @@ func (s *Session) GetRange(ctx context.Context, scan Scan) ([]tree.Entry, error)
 // visitRange passes the entries of scan to visit, head by head, until that
 // returns false. It records exactly the keys that it has passed over as read.
 func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Entry) bool) error {
+	scan.firstPageStart = cmp.Or(scan.firstPageStart, scan.Keys.Start)
 	walk := &rangeWalk{session: s, rest: scan, visit: visit, isDone: scan.Keys.IsEmpty()}
 	for headCount := 0; !walk.isDone; headCount++ {
 		if headCount > 0 {
@@ -142,7 +146,7 @@ func (w *rangeWalk) visitHead(ctx context.Context, p *pin) error {
 	if err != nil {
 		return err
 	}
-	if err := s.checkFeedPosition(ctx, p, keys, committed); err != nil {
+	if err := s.checkFeedPosition(ctx, p, w.rest.firstPageStart, keys, committed); err != nil {
 		return err
 	}
 	entries.addEntries(committed)
