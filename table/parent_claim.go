@@ -143,6 +143,12 @@ func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) e
 	if err != nil {
 		return err
 	}
+	// A repetition by any release first advances the clocks of all these heads to their last commit.
+	parentTimestamp, err := r.LoadMaxCommitTimestamp(ctx, keyrange.Set{r.keys})
+	if err != nil {
+		return err
+	}
+	startTimestamp := max(bounds.Max, start.LimitTimestamp(parentTimestamp))
 	// This read is not timed, because it may load many nodes. A claim that is written meanwhile is above observedTimestamp.
 	claim, err := r.newParentClaim(ctx)
 	if err != nil {
@@ -151,7 +157,7 @@ func (r *recordRange) runWithClaim(ctx context.Context, run func(*parentClaim) e
 	if claim.initialTimestamp > bounds.Min {
 		return errSuperseded
 	}
-	claim.start = start
+	claim.start, claim.startTimestamp = start, startTimestamp
 	if err = run(claim); errors.Is(err, errOutdatedCheck) {
 		err = run(claim)
 	}

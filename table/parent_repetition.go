@@ -28,11 +28,11 @@ var (
 // minGapTimestamp replaces the timestamp 0 of a partition without commits, after which a scan reports no gaps.
 const minGapTimestamp = 1
 
-// loadCheckTimestamp returns the timestamp of the state that a run of the operation checks. Its first call sets c.startTimestamp.
+// loadCheckTimestamp returns the timestamp of the state that a run of the operation checks. Its first call may raise c.startTimestamp.
 func (c *parentClaim) loadCheckTimestamp(ctx context.Context) (uint64, error) {
 	timestamp, err := c.getCurrentTimestamp(ctx)
 	if c.checkedTimestamp = timestamp; err == nil && !c.wasAcquired {
-		c.startTimestamp = c.start.LimitTimestamp(timestamp)
+		c.startTimestamp = max(c.startTimestamp, c.start.LimitTimestamp(timestamp))
 	}
 	return timestamp, err
 }
