@@ -1,9 +1,26 @@
-# Rare simulation failures without a known cause
+# Rare simulation failures
 
-A seed does not replay exactly under a plain `go test`, so each of these shows in only some runs of its seed. None has a scripted test or a fix.
+A seed does not replay exactly under a plain `go test`, and none of these runs had a trace. Each symptom now has a scripted test and a fix.
+No run of the simulation has shown one again, before or after its fix, so the causes of the original runs are inferred.
 
-| Seed | Failure | What was tried |
+| Seed | Failure | Cause that gives this symptom |
 | --- | --- | --- |
-| `TestLifecycle` 1043, peers | After an erasure had returned, a head of the unique index held an erased value. It showed in one of about 1,000 runs, which had no trace | A [late intent or aborted status](bug-late-upload.md) would explain it. A temporary check of every head PUT for values whose erasure had returned found none |
-| `TestTenants` 31 | `EraseRecord` returned `ErrInvalidArgument`, for a timestamp that was 4 s in the future | The guess was a backward step of the wall clock while `Deletion.FinishCall` advances the clocks. Scripted steps of 3 to 60 s in each phase of an erasure did not reproduce it |
-| `TestTenants` 1028, peers | A restore was refused with "this call would replace only commits that have followed its start" | Nothing. `loadCheckTimestamp` dates the start by the instance's clock once 500 ms have passed, even if the first read was timely, so a clock that is behind may [refuse it](bug-slow-store-clock-refuses-removal.md) |
+| `TestLifecycle` 1043, peers | After an erasure had returned, a head of the unique index held an erased value, in one of about 1,000 runs | [The cursor of a trim](bug-compaction-cursor-keeps-erased-key.md). A [late intent](bug-late-upload.md), which is open, would explain it too |
+| `TestTenants` 31 | `EraseRecord` returned `ErrInvalidArgument`, for a timestamp that was 4 s in the future | [A backward step of the clock](bug-own-timestamp-is-in-future.md) |
+| `TestTenants` 1028, peers | A restore was refused with "this call would replace only commits that have followed its start" | [A start that the instance's clock dated](bug-timely-restore-is-refused.md) |
+
+## Runs
+
+To widen the window of the first failure, a temporary check searched every revision of the index heads for erased values, from the end of an erasure's sweep of the indexes.
+
+| Code | Runs | Result |
+| --- | --- | --- |
+| Before the fixes | `TestLifecycle` with peers and that check, 300 seeds from 1040 | No violation. The check matched only in the purges of 10 seeds. In the four that were read, a repetition of the erasure had listed the keys again |
+| Before the fixes | `TestTenants`, 300 seeds from 1000 | No failure |
+| After the fixes | `TestLifecycle` with peers and that check, which now ignored repetitions, 700 seeds from 20000 | No failure and no match |
+| After the fixes | `TestTenants` 31, and 1028 with peers, 30 runs each | No failure |
+| After the fixes | `TestSimulation`, `TestRemovals` and `TestOutcomes`, 1,000 seeds each from 730000 | No failure |
+
+At c2de9258, both seeds of `TestTenants` failed in another way: a call was [refused after a slow first read](bug-slow-store-clock-refuses-removal.md), even after the faults had ended.
+In seed 1028, that read included the nodes of the claim, which are no longer timed. In seed 31, `DeleteParent` read about ten heads one after another, which took over 500 ms.
+Nothing has changed that, so without a store time a repetition may not help.
