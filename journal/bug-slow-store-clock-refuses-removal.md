@@ -16,3 +16,6 @@
 That refusal is new, and replaces a lost commit. `TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime` is an expected failure.
 
 A slow drop is also refused if its table or index was created at a clock ahead of the caller's, because that looks like a creation after its start. `TestSlowDropFollowsCreationWithClockAhead` is an expected failure.
+
+So is a tenant import or restore with a slow first read, if the commits that it would replace are ahead of its clock. They look like commits after a repetition by an earlier release.
+`TestParentOperationWithSlowFirstReadReplacesEarlierCommit` is an expected failure. With [timely reads](bug-timely-restore-is-refused.md), the call succeeds.
