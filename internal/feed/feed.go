@@ -91,6 +91,7 @@ type follower struct {
 	available              atomicmax.Uint64
 	chunks                 chan chunk
 	workerSlots, scanSlots *semaphore.Weighted
+	lastProtection         atomic.Pointer[protectionRequest]
 
 	segments    []*segment
 	workers     sync.WaitGroup
@@ -179,6 +180,7 @@ func (f *follower) startFeed(ctx context.Context) (err error) {
 		f.segments = append(f.segments, &segment{keys: keys})
 	}
 	f.planProtection()(ctx)
+	f.reader.Tasks.StartGoroutine(func(instanceContext context.Context) { f.repeatProtection(instanceContext, ctx.Done()) })
 	return f.deliverBatch(ctx, nil)
 }
 
@@ -277,6 +279,10 @@ func (f *follower) planCheckpoint(checkpoint uint64) {
 		f.requiredWallTime.Store(settled)
 	}
 	f.pending, f.pendingAt = f.newest, time.Now()
+	if f.options.IsOrdered && time.Since(f.deliveredAt) >= policy.ProtectionRenewalInterval {
+		// An ordered cursor is the checkpoint. Retention cannot pass it, so it must follow the commits of other keys too.
+		f.pending = max(f.pending, f.scanned.getMaxTimestamp())
+	}
 }
 
 // getRequiredTimestamp returns the next checkpoint. The wall clock may have stepped back since that was planned.

@@ -5,9 +5,16 @@ import (
 	"context"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/registry"
 )
+
+// protectionRequest is a result of planProtection. Its timestamp also covers every later cursor of the feed.
+type protectionRequest struct {
+	plannedAt   time.Time
+	sendRequest func(context.Context)
+}
 
 func (f *follower) getRegistry() registry.Registry {
 	return registry.NewRegistry(f.reader.Store, f.reader.Partitions.Directory.Names)
@@ -38,11 +45,13 @@ func (f *follower) planProtection() (sendRequest func(context.Context)) {
 	timestamp, isRecent := f.getNeededTimestamp()
 	f.protectedAt, f.protectsBacklog, f.protectionID = time.Now(), !isRecent, cmp.Or(f.protectionID, f.getRegistry().NewProtectionID())
 	id := f.protectionID
-	return func(ctx context.Context) {
+	sendRequest = func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, f.reader.Settings.OperationTimeout)
 		defer cancel()
 		f.reader.Telemetry.ReportFailure(ctx, "protect timestamp", f.getRegistry().ProtectFeed(ctx, id, f.selection.Keys, timestamp, isRecent))
 	}
+	f.lastProtection.Store(&protectionRequest{f.protectedAt, sendRequest})
+	return sendRequest
 }
 
 // isProtectionDue is also true as soon as a backlog has been delivered.
@@ -57,5 +66,15 @@ func (f *follower) isProtectionDue() (isDue bool) {
 func (f *follower) renewProtection() {
 	if f.isProtectionDue() {
 		f.reader.Tasks.StartTask(f.reader.Settings.OperationTimeout, f.planProtection())
+	}
+}
+
+// repeatProtection repeats the last request while the consumer's goroutine is blocked and plans no other.
+// It returns when ctx ends or feedDone is closed.
+func (f *follower) repeatProtection(ctx context.Context, feedDone <-chan struct{}) {
+	for background.SleepUnless(ctx, policy.FeedProtectionInterval, feedDone) == nil && !background.IsClosed(feedDone) {
+		if last := f.lastProtection.Load(); last != nil && time.Since(last.plannedAt) > policy.FeedProtectionInterval+f.reader.Settings.PollInterval {
+			last.sendRequest(ctx)
+		}
 	}
 }
