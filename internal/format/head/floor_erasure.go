@@ -17,7 +17,7 @@ import (
 const (
 	// fullFingerprint matches every key.
 	fullFingerprint = math.MaxUint64
-	// A head has up to maxFloorCount floors, and up to maxFingerprintCount of them in one index.
+	// A head has up to maxFloorCount floors of erasures, and up to maxFingerprintCount of them in one index.
 	maxFloorCount       = 256
 	maxFingerprintCount = 8
 )
@@ -102,11 +102,12 @@ func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
 	return marked.limitFloors()
 }
 
-// limitFloors joins neighbors until the limits on their count hold.
+// limitFloors joins neighboring erasures until the limits on their count hold. It joins no other floors, because that would
+// hide the history of the keys between two policies. Their count follows that of the policies, tables and indexes.
 func (floors HistoryFloors) limitFloors() HistoryFloors {
 	for {
 		first, second, found := floors.findOldestFingerprints()
-		if !found && len(floors) <= maxFloorCount {
+		if !found && floors.countErasures() <= maxFloorCount {
 			return floors
 		}
 		if !found {
@@ -114,6 +115,15 @@ func (floors HistoryFloors) limitFloors() HistoryFloors {
 		}
 		floors = slices.Concat(floors[:first], floors[first+1:second], floors[second+1:]).AddFloors(floors[first].joinFloor(floors[second]))
 	}
+}
+
+func (floors HistoryFloors) countErasures() (count int) {
+	for _, floor := range floors {
+		if floor.IsErasure() {
+			count++
+		}
+	}
+	return count
 }
 
 // findOldestFingerprints returns the two oldest floors of an index that has too many.
@@ -131,29 +141,31 @@ func (floors HistoryFloors) findOldestFingerprints() (first, second int, found b
 	return 0, 0, false
 }
 
-// findClosestNeighbors returns two successive erasures, or two successive other floors, with the longest common
+// findClosestNeighbors returns two successive erasures with the longest common
 // prefix, and the oldest of those. So the floors of one tenant are joined before any that enclose another tenant.
 func (floors HistoryFloors) findClosestNeighbors() (first, second int) {
-	maxLength, minTimestamp, previousIndexes := -1, uint64(0), map[bool]int{}
+	maxLength, minTimestamp, previous := -1, uint64(0), -1
 	for index, floor := range floors {
-		if previous, found := previousIndexes[floor.IsErasure()]; found {
+		if !floor.IsErasure() {
+			continue
+		}
+		if previous >= 0 {
 			length := len(keyrange.FindSeparator(floors[previous].Keys.Start, floor.Keys.Start+"\x00"))
 			if timestamp := max(floors[previous].Timestamp, floor.Timestamp); length > maxLength || length == maxLength && timestamp < minTimestamp {
 				first, second, maxLength, minTimestamp = previous, index, length, timestamp
 			}
 		}
-		previousIndexes[floor.IsErasure()] = index
+		previous = index
 	}
 	return first, second
 }
 
-// joinFloor returns a floor that covers f, other and the keys between them. Those were not erased, so it is RemovalTrimmed.
+// joinFloor returns a floor that covers the erasures f and other, and the keys between them. Those were not erased, so it is RemovalTrimmed.
 func (f HistoryFloor) joinFloor(other HistoryFloor) HistoryFloor {
 	joined := HistoryFloor{Keys: f.Keys.ExtendRange(other.Keys), Removal: RemovalTrimmed}.RaiseFloor(f).RaiseFloor(other)
-	switch {
-	case f.Keys == other.Keys && f.getFingerprint() != 0 && other.getFingerprint() != 0:
+	if f.Keys == other.Keys && f.getFingerprint() != 0 && other.getFingerprint() != 0 {
 		joined.Removal, joined.Pattern.Offset = min(f.Removal, other.Removal), f.getFingerprint()|other.getFingerprint()
-	case f.IsErasure() && other.IsErasure():
+	} else {
 		joined.Pattern.Offset = fullFingerprint
 	}
 	return joined

@@ -24,8 +24,8 @@ func TestJoinedFloorsCoverTheirErasuresAndNoOtherTenant(t *testing.T) {
 		}
 	}
 	neighbor, accepted := floors.GetMinTimestamp(keyrange.ForPrefix("kb/"), FloorFilter{}), floors.GetMinTimestamp(keyrange.Range{}, FloorFilter{AcceptsErasures: true})
-	if len(floors) > maxFloorCount || neighbor != 0 || accepted != trimmed.Timestamp {
-		t.Fatalf("floorCount=%d neighborTimestamp=%d acceptedTimestamp=%d, expected at most %d, 0 and %d", len(floors), neighbor, accepted, maxFloorCount, trimmed.Timestamp)
+	if len(floors) != maxFloorCount+1 || neighbor != 0 || accepted != trimmed.Timestamp {
+		t.Fatalf("floorCount=%d neighborTimestamp=%d acceptedTimestamp=%d, expected %d, 0 and %d", len(floors), neighbor, accepted, maxFloorCount+1, trimmed.Timestamp)
 	}
 }
 
