@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -62,6 +63,10 @@ func (p *Policy) getIdentity() string {
 type declarations struct {
 	mutex    sync.Mutex
 	policies []*Policy
+	// applyCallCount counts the running calls of ApplyPolicies.
+	applyCallCount atomic.Int64
+	// admittedAt is when admitBackgroundPass last returned true.
+	admittedAt time.Time
 }
 
 // DeclarePolicy stores policy in the background, and makes the instance take part in applying it until it is closed.
@@ -141,6 +146,9 @@ func (r Remover) ShortenPolicies(ctx context.Context) error {
 // ApplyPolicies runs the due sweeps of erasures, and one pass of each declared policy. The failure of one does not stop the others.
 func (r Remover) ApplyPolicies(ctx context.Context) error {
 	_, err := r.engine.GetSweepScheduler().RunDueSweeps(ctx)
+	declared := engine.GetExtensionState[declarations](r.engine)
+	declared.applyCallCount.Add(1)
+	defer declared.applyCallCount.Add(-1)
 	for _, policy := range r.listPolicies() {
 		err = errors.Join(err, r.ApplyPolicy(ctx, policy))
 	}

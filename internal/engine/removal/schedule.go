@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -69,6 +70,18 @@ func (r Remover) schedulePasses(ctx context.Context, retention *Policy, isStored
 	}
 }
 
+// admitBackgroundPass reports whether a background pass may start. Beside ApplyPolicies, one may per policy.MinRetentionInterval.
+// Otherwise each pass of that call would compete with those of all other policies, for the registry and for the heads.
+func (d *declarations) admitBackgroundPass() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.applyCallCount.Load() > 0 && time.Since(d.admittedAt) < policy.MinRetentionInterval {
+		return false
+	}
+	d.admittedAt = time.Now()
+	return true
+}
+
 // runDuePass runs a pass if one is due, and otherwise returns the time until then.
 func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule) (time.Duration, error) {
 	dueTime, err := s.readDueTime(ctx)
@@ -78,6 +91,9 @@ func (r Remover) runDuePass(ctx context.Context, retention *Policy, s *schedule)
 	// A later time is from a wrong clock, or from a policy with a longer age.
 	if delay := dueTime.Sub(s.store.Settings.GetWallTime()); delay > 0 && delay <= retention.getPassInterval()+2*policy.RetentionLeaseDuration {
 		return min(delay, retention.getPassInterval()), nil
+	}
+	if !engine.GetExtensionState[declarations](r.engine).admitBackgroundPass() {
+		return policy.MinRetentionInterval, nil
 	}
 	if isOwn, err := s.postponePass(ctx, policy.RetentionLeaseDuration); !isOwn {
 		return 0, err
