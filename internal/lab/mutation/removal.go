@@ -39,6 +39,13 @@ var removalMutations = []Mutation{
 	}},
 	{"feed-renews-no-protection", removalTests, "TestCursorOutlastsRetentionOnlyWhileItIsProtected", []Edit{
 		{"internal/feed/protection.go", `if f.isProtectionDue() {`, `if false {`},
+		{"internal/feed/protection.go", `last.sendRequest(ctx)`, ``},
+	}},
+	{"feed-keeps-first-protection", removalTests, "TestOrderedFeedWithoutChangesDoesNotStopRetention", []Edit{
+		{"internal/feed/protection.go", `if f.isProtectionDue() {`, `if false {`},
+	}},
+	{"blocked-feed-loses-protection", removalTests, "TestFeedKeepsProtectionWhileConsumerIsBlocked", []Edit{
+		{"internal/feed/protection.go", `last.sendRequest(ctx)`, ``},
 	}},
 	{"feed-accepts-cursor-of-lost-state", removalTests, "TestFeedRefusesCursorThatIsAheadOfCopiedDatabase", []Edit{
 		{"internal/feed/start.go", `view.Clock >= timestamp`, `true`},
