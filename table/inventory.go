@@ -230,7 +230,9 @@ func (s *collectionSearch) listErasedPrefixes(ctx context.Context, prefix string
 	segments, err := partitions.LoadRange(ctx, keyrange.ForPrefix(prefix), partitions.RequireFresh())
 	for _, segment := range segments {
 		for _, floor := range segment.View.HistoryFloors {
-			if floor.IsErasure() && strings.HasPrefix(floor.Keys.Start, prefix) {
+			// Any other floor starts at the boundary of a merge.
+			startsAtPrefix := floor.IsJoinedErasure() || keyrange.ForPrefix(floor.Keys.Start).ContainsRange(floor.Keys)
+			if floor.IsErasure() && startsAtPrefix && strings.HasPrefix(floor.Keys.Start, prefix) {
 				prefixes = append(prefixes, floor.Keys.Start)
 			}
 		}

@@ -95,6 +95,29 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 	return union
 }
 
+// mergeFloors returns the floors of a head that joins two neighbors at boundary. A trimmed floor has the whole scope of its
+// purge, although only its own head has lost versions. It stays on its side, unless that brings the count near maxFloorCount.
+func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
+	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
+		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
+	if len(restricted) > maxFloorCount/2 {
+		return lower.AddFloors(upper...)
+	}
+	return restricted
+}
+
+// restrictTrimmedFloors limits to keys each trimmed floor that none of neighborFloors implies. An erasure keeps its bounds, which identify it.
+func (floors HistoryFloors) restrictTrimmedFloors(keys keyrange.Range, neighborFloors HistoryFloors) (restricted []HistoryFloor) {
+	for _, floor := range floors {
+		isImplied := slices.ContainsFunc(neighborFloors, func(other HistoryFloor) bool { return other.impliesFloor(floor) })
+		if floor.Removal == RemovalTrimmed && !floor.IsErasure() && !isImplied && floor.Keys.OverlapsRange(keys) {
+			floor.Keys = floor.Keys.IntersectRange(keys)
+		}
+		restricted = append(restricted, floor)
+	}
+	return restricted
+}
+
 func compareFloors(first, second HistoryFloor) int {
 	return cmp.Or(cmp.Compare(first.Keys.Start, second.Keys.Start), cmp.Compare(first.Timestamp, second.Timestamp))
 }

@@ -74,7 +74,7 @@ func (h *Head) absorbNeighbor(upper *Head, wallTime uint64) {
 	h.TreeVersion = max(h.TreeVersion, upper.TreeVersion)
 	h.Clock = max(h.Clock, upper.Clock)
 	h.FlushedStatusBound = max(h.FlushedStatusBound, upper.FlushedStatusBound)
-	h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)
+	h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start)
 	h.RangeDeletions, h.Purges = slices.Concat(h.RangeDeletions, upper.RangeDeletions), slices.Concat(h.Purges, upper.Purges)
 	h.MaxPurgedTimestamp, h.MaxExpiredTimestamp = max(h.MaxPurgedTimestamp, upper.MaxPurgedTimestamp), max(h.MaxExpiredTimestamp, upper.MaxExpiredTimestamp)
 	h.Garbage = append(h.Garbage, upper.Garbage...)

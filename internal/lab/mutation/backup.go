@@ -42,7 +42,7 @@ var backupMutations = []Mutation{
 		{"admin/export_pass.go", `merged.Floors.AddFloors(floors...)`, `floors[:0]`},
 	}},
 	{"merge-drops-history-floors", "admin", "TestKeyFloorSurvivesSplitMergeAndExport", []Edit{
-		{"internal/format/head/merge.go", `h.HistoryFloors = h.HistoryFloors.AddFloors(upper.HistoryFloors...)`, ``},
+		{"internal/format/head/merge.go", `h.HistoryFloors = mergeFloors(h.HistoryFloors, upper.HistoryFloors, upper.Keys.Start)`, ``},
 	}},
 	{"restored-clock-below-export", "admin", "TestExportFromClockAheadRestoresAndStaysWritable", []Edit{
 		{"internal/partition/bulk/load.go", `w.head.Clock = max(w.head.Clock, timestamp)`, ``},

@@ -1,0 +1,18 @@
+# A merge ended a feed that had missed nothing
+
+**Found by** an independent model-run test of feeds and retention. The third release (fa7faaa) has it too.
+
+**Symptom.** A feed of an idle partition got `ErrHistoryUnavailable` once that partition merged with a neighbour that had been trimmed later. So did earlier reads of its keys.
+
+**Cause.** A floor has the whole scope of its policy, and only its head's range limits it. A merge kept the floor and widened that range. A feed's position does not rise in an idle partition, so it was below the neighbour's floor.
+
+**Fix.** A merge restricts each trimmed floor to its side of the boundary. Each key so keeps the floors that it had. An erasure can copy such a bound, so the search for erased logs now ignores a floor that does not start at a prefix.
+
+**Rejected.** Raising the position of an idle partition needs a PUT for each. The floors of erasures are not restricted, because their bounds name the erased range, and their fingerprints are joined by equal bounds.
+
+**Limits.** Within one head a floor still covers the policy's whole scope, so a pass after the merge can overtake a cursor that has not been resumed since.
+A merge by an earlier release restricts nothing. Nor does one that would leave over 128 floors, since a join above 256 would hide more.
+
+**Cost.** More floors in a merged head, until later passes cover them. An export with history has their bounds, and thus a former start key. The format is unchanged.
+
+**Tests.** `TestMergeKeepsFloorFromKeysOfNeighbor` and `TestFloorAtMergeBoundaryGivesLogNoSchema` failed before the fix.
