@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 var (
@@ -49,7 +50,9 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return err
 	}
 	if unmade.Key == "" {
-		unmade = w.lastCheckedChange
+		if unmade, err = w.findFallbackChange(ctx, err); err != nil {
+			return err
+		}
 	}
 	job := &parentRestore{claim: w.claim, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
@@ -79,4 +82,20 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return errIncompleteUndo
 	}
 	return err
+}
+
+// findFallbackChange replaces the result of a findUnmadeChange that has failed with sourceErr. A change that w has made shows
+// no repetition, so the key is then empty. The exception is a removal of versions, which may have followed a repetition.
+func (w *parentWriter) findFallbackChange(ctx context.Context, sourceErr error) (tree.Entry, error) {
+	change := w.lastCheckedChange
+	if change.Key == "" || errors.Is(sourceErr, ledger.ErrHistoryUnavailable) {
+		return change, nil
+	}
+	isOwnChange, err := w.HasVersionAfter(ctx, keyrange.ForKey(change.Key), w.claim.checkedTimestamp, func(version *tree.Entry) bool {
+		return w.claim.isOwnVersion(version) && hasSameValue(version, &change)
+	})
+	if isOwnChange {
+		return tree.Entry{}, err
+	}
+	return change, err
 }

@@ -191,6 +191,23 @@ func TestImportOfReplacedInputIsUndone(t *testing.T) {
 	}, withSmallBatches)
 }
 
+// The import commits all of its checked changes before it detects the replacement.
+func TestImportOfExtendedInputIsUndone(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putMember(memberKey{"acme", -1}, member{Email: "checked"})
+		checked := d.exportParent("acme", table.ExportOptions{})
+		d.putProfiles("new")
+		target := d.createOtherDatabase()
+		target.putMember(memberKey{"acme", -1}, member{Email: "earlier"})
+		expected := target.exportParent("acme", table.ExportOptions{})
+		_, err := orgs.ImportParent(t.Context(), target.db, "acme", replacedInput{strings.NewReader(checked), d.exportParent("acme", table.ExportOptions{})}, table.ImportOptions{Overwrite: true})
+		if d.requireError(err, ledger.ErrInvalidArgument); strings.Contains(err.Error(), "partly changed") {
+			t.Errorf("err=%v, expected a complete undo", err)
+		}
+		target.requireParent("acme", expected)
+	}, withSmallBatches)
+}
+
 func TestRefusedImportWithIdempotencyRecordIsUndone(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		empty := d.exportParent("acme", table.ExportOptions{})
