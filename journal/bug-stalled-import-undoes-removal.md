@@ -51,3 +51,5 @@ The same test paused the import after its claim. fa7faaa repeated it, `EraseIdem
 **Fix.** A stub of such a record since the check gives `ErrParentChanged`. That costs one scan of recent versions in each transaction that writes idempotency records.
 
 **Test.** `TestResumedImportKeepsErasureOfIdempotencyRecord` failed before the fix.
+
+A [deletion before the purge](bug-import-overlaps-call-erasure.md) needed a second fix, and the undo's last change caused [a regression](bug-import-skips-undo-of-changed-input.md).

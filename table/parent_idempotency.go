@@ -84,6 +84,7 @@ func (j *parentRestore) checkStoredRecords(ctx context.Context, batch []tableCha
 }
 
 // requireUnerasedRecords returns errLaterRemoval if an idempotency record of batch, whose keys ascend, has been written and erased since the check.
+// Another call's deletion counts too, because an erasure deletes the record before it purges it.
 func (c *parentClaim) requireUnerasedRecords(ctx context.Context, batch []tableChange) error {
 	idempotencyKeys := c.parent.getIdempotencyKeys()
 	keys := slices.DeleteFunc(listChangedKeys(batch), func(key string) bool { return !idempotencyKeys.ContainsKey(key) })
@@ -92,7 +93,8 @@ func (c *parentClaim) requireUnerasedRecords(ctx context.Context, batch []tableC
 	}
 	span := keyrange.ForKey(keys[0]).ExtendRange(keyrange.ForKey(keys[len(keys)-1]))
 	isErased, err := c.HasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
-		return version.Flags&head.FlagErased != 0 && slices.Contains(keys, version.Key)
+		isDeleted := version.IsTombstone() && version.Flags&head.FlagExpired == 0 && !c.isOwnVersion(version)
+		return (isDeleted || version.Flags&head.FlagErased != 0) && slices.Contains(keys, version.Key)
 	})
 	if err == nil && isErased {
 		return errLaterRemoval

@@ -371,11 +371,27 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 	})
 }
 
-// The import stalls in its only transaction, while another call stores the idempotency record and an erasure removes it.
 func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
+	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption) {
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+	})
+}
+
+// An erasure has deleted the record, and has not purged it yet.
+func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
+	checkRemovalOfImportedCall(t, func(d *database, _ []ledger.TransactionOption) {
+		key := d.listStoredEntries(keyrange.TableNamespace+"g", "")[0].Key // In a parent, idempotency records precede the tables.
+		d.commitWrites(func(tx *ledger.Tx) {
+			engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+		})
+	})
+}
+
+// checkRemovalOfImportedCall stalls an import in its only transaction, while another call stores its idempotency record and removeRecord runs.
+func checkRemovalOfImportedCall(t *testing.T, removeRecord func(*database, []ledger.TransactionOption)) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		source := d.createOtherDatabase()
-		options := []ledger.TransactionOption{ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")}
+		options := []ledger.TransactionOption{ledger.WithIdempotencyKey("imported-call"), orgs.WithIdempotencyParent("acme")}
 		runCall := func(db *ledger.DB) ledger.Commit {
 			commit, err := db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				members.PutRecord(tx, stalledMember, member{Email: "imported"})
@@ -387,7 +403,7 @@ func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
 		runCall(source.db)
 		tables := declareInterruptedMembers("imported", func() {
 			runCall(d.db)
-			d.requireError(d.db.EraseIdempotencyRecord(t.Context(), options...), nil)
+			removeRecord(d, options)
 		})
 		_, err := orgs.ImportParent(t.Context(), d.OpenInstance().DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{Tables: tables})
 		if runCall(d.db).IsReplay {
