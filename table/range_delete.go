@@ -163,16 +163,23 @@ func (r *recordRange) deleteRecords(ctx context.Context, excluded ...keyrange.Ra
 
 // deleteInBatches cuts keys into batches with a scan of r.keys. Each batch reads its records again.
 // The batches commit in key order, and each only while the keys of the earlier ones have no value.
+//
+// r.deletion skips a batch without a pending key. A full batch is therefore extended to the next value that precedes
+// the call. If there is none within the size of another batch, it gives errRecordsRemain instead of committing.
 func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) (err error) {
 	r.hasStartedBatches = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1)
 	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
-	startBatch := func(end string) {
+	isExtended := false
+	startBatch := func(end string, dividesLaterValues bool) {
 		batch := keyrange.Range{Start: rest.Start, End: end}
-		rest.Start, readSize, entrySize = end, 0, 0
+		rest.Start, readSize, entrySize, isExtended = end, 0, 0, false
 		group.Go(func() error {
 			return r.deleteAndRevokeClaim(ctx, keys.IntersectRange(batch), func(run *engine.Run, batchKeys keyrange.Set) error {
+				if dividesLaterValues {
+					return errRecordsRemain
+				}
 				if err := requireNoValue(run, keys.IntersectRange(keyrange.Range{Start: r.keys.Start, End: batch.Start})); err != nil {
 					return err
 				}
@@ -181,6 +188,8 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyr
 		})
 	}
 	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {
+		isFull := readSize >= maxBatchReadSize || entrySize >= r.engine.GetResolver().Settings.MaxHeadSize/headSizeRatio
+		isLater := entry.Timestamp > r.deletion.GetStartTimestamp()
 		// The transaction of the batch reports errors.
 		if table, _ := finder.findTable(entry.Key); table != nil && table.isManifestKey(entry.Key) {
 			keysByIndex, _ := table.listManifestKeys(entry)
@@ -189,14 +198,16 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyr
 					entrySize += (&tree.Entry{Key: key}).GetSize()
 				}
 			}
-		} else if readSize >= maxBatchReadSize || entrySize >= r.engine.GetResolver().Settings.MaxHeadSize/headSizeRatio {
-			startBatch(strings.Clone(entry.Key))
+		} else if isFull && isLater && !isExtended {
+			readSize, entrySize, isExtended = 0, 0, true
+		} else if isFull || isExtended && !isLater {
+			startBatch(strings.Clone(entry.Key), isLater)
 		}
 		readSize += entry.GetSize()
 		return true
 	})
 	if err == nil {
-		startBatch(rest.End)
+		startBatch(rest.End, false)
 	}
 	return cmp.Or(group.Wait(), err)
 }

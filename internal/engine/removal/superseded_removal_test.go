@@ -178,6 +178,50 @@ func TestDeletionKeepsRecordsOfRunningUnclaimedRestore(t *testing.T) {
 	})
 }
 
+// importDuringRemoval pauses call before its first commit, and extends the wide members from initialCount to totalCount without a claim.
+func (d *database) importDuringRemoval(call removalCall, initialCount, totalCount int) error {
+	putMembers := func(start, end int) {
+		for id := start; id < end; id++ {
+			d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint("old", id), Team: strings.Repeat(".", 900)})
+		}
+	}
+	putMembers(0, initialCount)
+	resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error { return call(d.t.Context(), db) }, nil, func() { time.Sleep(400 * time.Millisecond) })
+	d.db = d.OpenInstance().DB // Its requests take no time, so no step of the removal times out.
+	time.Sleep(time.Second)
+	putMembers(initialCount, totalCount)
+	return resume()
+}
+
+func TestResumedRemovalDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
+	for _, name := range []string{"DeleteParent", "EraseParent"} {
+		for totalCount := 4; totalCount <= profileCount; totalCount += 8 {
+			t.Run(fmt.Sprintf("%s/totalCount=%d", name, totalCount), func(t *testing.T) {
+				runInDatabase(t, func(t *testing.T, d *database) {
+					if err := d.importDuringRemoval(recordRemovals[name], 3, totalCount); err != nil {
+						d.requireError(err, ledger.ErrConcurrentWrite)
+						d.requireIntact(totalCount)
+						d.requireError(recordRemovals[name](t.Context(), d.db), nil)
+					}
+					d.requireIntact(0)
+				}, withSmallBatches)
+			})
+		}
+	}
+}
+
+// The deletion commits a batch before its scan reaches the imported records.
+func TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "removal-skips-imported-batches")
+	runInDatabase(t, func(_ *testing.T, d *database) {
+		err := d.importDuringRemoval(recordRemovals["DeleteParent"], profileCount, 2*profileCount)
+		if memberCount := d.countMembers(d.db); memberCount != 0 && memberCount != 2*profileCount {
+			d.requireError(err, ledger.ErrConcurrentWrite)
+			bug.Errorf("memberCount=%d err=%v, expected 0 or %d", memberCount, err, 2*profileCount)
+		}
+	}, withSmallBatches)
+}
+
 // The events take five transactions of an erasure.
 func TestResumedErasureOfStreamKeepsRestoredEvents(t *testing.T) {
 	const eventCount, eventSize = 72, 500 << 10
