@@ -85,6 +85,8 @@ func (c *call) newAttempt() *attempt {
 	a.maxWallTime, a.minTimestamp = c.partitions.GetMaxWallMicros(), c.maxAcknowledged.GetValue()+1
 	if c.Settings.FillRandom(a.owner.ID[:]); c.queue.key != "" && c.partitions.Peers == nil {
 		c.setTicket(&a.owner.ID)
+	} else {
+		clearTicketMarker(&a.owner.ID)
 	}
 	return a
 }

@@ -45,6 +45,13 @@ func (c *call) setTicket(id *tree.TransactionID) {
 	binary.BigEndian.PutUint32(id[:], ticketMarker*ticketModulus+uint32(ticket%ticketModulus))
 }
 
+// clearTicketMarker changes a random id that starts with ticketMarker, so that no reader decodes a ticket from it.
+func clearTicketMarker(id *tree.TransactionID) {
+	if id[0] == ticketMarker {
+		id[0]--
+	}
+}
+
 // getWinnerQueueTime returns for how long the writer of version has waited, or 0. A timestamp can be
 // ahead of wallMicros. If that lead counted, each winner would pass on a longer wait than its own.
 func getWinnerQueueTime(version *tree.Entry, wallMicros uint64) time.Duration {
