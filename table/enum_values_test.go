@@ -1,8 +1,11 @@
 package table_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,7 +45,7 @@ func (r *role) UnmarshalText(text []byte) error {
 type priority int8
 
 func (p *priority) UnmarshalJSON(data []byte) error {
-	err := json.Unmarshal(data, (*int8)(p))
+	err := json.Unmarshal(bytes.Trim(data, `"`), (*int8)(p)) // Go 1.27 passes the quotes of the option "string".
 	if *p > 3 {
 		*p = 1
 	}
@@ -121,6 +124,7 @@ func TestPutAddsNoMapKey(t *testing.T) {
 	checkPutOver(t, "beside the default", `{"owner":9,"viewer":1}`, counts{"viewer": 2}, `{"owner":9,"viewer":2}`)
 	checkPutOver(t, "trimmed key", `{" a":{"Name":"n","x":1}}`, map[trimmedText]namedElement{"a": {"m"}}, `{"a":{"Name":"m","x":1}}`)
 	checkPutOver(t, "joined keys", `{" a":1,"a ":2}`, map[trimmedText]int{"a": 3}, ``)
+	checkPutOver(t, "removed default", `{"owner":9,"viewer":1}`, counts{}, ``)
 	checkPutOver(t, "after the default", `{"viewer":1,"writer":9}`, counts{"viewer": 9}, ``)
 	checkPutOver(t, "shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 1}, `{"v1.2":1}`)
 	checkPutOver(t, "changed shortened key", `{"v1.2":1}`, map[majorVersion]int{"v1": 2}, ``)
@@ -139,8 +143,8 @@ func (v *majorVersion) UnmarshalText(text []byte) error {
 type language string
 
 func (l *language) UnmarshalText(text []byte) error {
-	if len(text) != 0 && len(text) != 2 {
-		return errors.New("a language code has two letters")
+	if !slices.Contains([]string{"", "en", "fr"}, string(text)) {
+		return errors.New("the language code is not registered")
 	}
 	if string(text) == "en" {
 		*l = "en"
@@ -177,6 +181,8 @@ func TestPutDetectsEnumValuesByType(t *testing.T) {
 	checkPutOver(t, "quoted number", `{"Priority":"7"}`, settings{Priority: 1}, ``)
 	checkPutOver(t, "fixed length", `["medium","high"]`, [2]rank{false, true}, ``)
 	checkPutOver(t, "validated name", `{"a":"fr"}`, map[string]language{"a": ""}, ``)
+	checkPutOver(t, "wrapped number", `{"a":7}`, map[string]wrappedPriority{"a": {1}}, ``)
+	checkPutOver(t, "known wrapped number", `{"a":1}`, map[string]wrappedPriority{"a": {1}}, `{"a":"P1"}`)
 	checkPutOver(t, "bit mask", `{"a":15}`, map[string]permissionMask{"a": 7, "b": 1}, `{"a":15,"b":1}`)
 	checkPutOver(t, "former count", `{"a":2}`, map[string]replicaList{"a": {false, false}}, `{"a":[false,false]}`)
 }
@@ -201,4 +207,15 @@ func TestPutFindsTypeOfNestedEnum(t *testing.T) {
 	}
 	checkPutOver(t, "ignored field", `{"-":"owner","Level":"owner"}`, ignored{}, `{"-":"owner","Level":"owner"}`)
 	checkPutOver(t, "no default", `{"a":"v1.2"}`, map[string]majorVersion{"a": "v1"}, `{"a":"v1"}`)
+}
+
+// wrappedPriority is written as a name, and also reads a number.
+type wrappedPriority struct{ Value priority }
+
+func (w wrappedPriority) MarshalJSON() ([]byte, error) {
+	return fmt.Appendf(nil, `"P%d"`, w.Value), nil
+}
+
+func (w *wrappedPriority) UnmarshalJSON(data []byte) error {
+	return w.Value.UnmarshalJSON(bytes.Trim(data, `"P`))
 }

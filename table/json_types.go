@@ -5,13 +5,12 @@ import (
 	"cmp"
 	"encoding"
 	"encoding/json"
+	"math"
 	"math/big"
 	"reflect"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
-	"unicode"
 )
 
 // jsonType is the Go type that package json decodes one value of a record into. It is zero if that type is unknown.
@@ -88,35 +87,32 @@ func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
 	if t.goType == nil || t.goType.Size() == 0 || !hasOwnDecoder(t.goType) || isJSONContainer(string(stored)) || hasKnownPart(nil, stored) {
 		return false
 	}
+	number, numberErr := strconv.ParseInt(strings.Trim(string(stored), `"`), 10, 64)
+	if numberErr == nil && stored[0] == '"' && t.isUnknownEnumValue(bytes.Trim(stored, `"`), known) {
+		return true // The field may have the option "string".
+	}
 	encoded := t.reencodeValue(stored)
 	switch {
-	case encoded == nil && stored[0] == '"' && t.isInteger(): // The field may have the option "string".
-		return t.isUnknownEnumValue(bytes.Trim(stored, `"`), bytes.Trim(known, `"`))
-	case encoded == nil || known != nil && !bytes.Equal(encoded, known) || isEquivalentScalar(stored, encoded):
+	case encoded == nil || known != nil && !isEquivalentScalar(encoded, known) || isEquivalentScalar(stored, encoded):
 		return false
+	case stored[0] == '"': // A type that rejects malformed names may still discard an unknown one.
+		return string(encoded) == `""` || isJSONNull(encoded) || bytes.Equal(t.reencodeValue([]byte(`"\u0000"`)), encoded)
 	}
-	isDecodedAlike := func(probe string) bool { return bytes.Equal(t.reencodeValue([]byte(probe)), encoded) }
-	if stored[0] == '"' {
-		// A type that rejects malformed names may still decode one of the stored form as zero.
-		wellFormed := upperCaseLetter.ReplaceAllString(lowerCaseLetter.ReplaceAllString(string(stored), "q"), "Q")
-		return isDecodedAlike(`"\u0000"`) || hasKnownPart(nil, encoded) && wellFormed != string(stored) && isDecodedAlike(wellFormed)
-	}
-	// Another type may take a number for a size to allocate. A bit mask or a rounding type decodes the two probes differently.
-	if !t.isInteger() || !isJSONNumber(stored) || !isJSONNumber(encoded) {
-		return false
-	}
-	limit := int64(1) << (min(t.goType.Bits(), 54) - 1)
-	return isDecodedAlike(strconv.FormatInt(limit-1, 10)) && isDecodedAlike(strconv.FormatInt(limit/2, 10))
+	return numberErr == nil && !isJSONContainer(string(encoded)) && string(encoded) != "true" && t.isDefaultOfNumbers(number, encoded)
 }
 
-var lowerCaseLetter, upperCaseLetter = regexp.MustCompile("[a-z]"), regexp.MustCompile("[A-Z]")
-
-func isJSONNumber(value json.RawMessage) bool {
-	return value[0] == '-' || unicode.IsDigit(rune(value[0]))
-}
-
-func (t jsonType) isInteger() bool {
-	return reflect.Zero(t.goType).CanInt() || reflect.Zero(t.goType).CanUint()
+// isDefaultOfNumbers reports whether the type writes encoded for a neighbor of number, and for the largest probe that it can decode.
+// The neighbor comes first, because a type that distinguishes it may take a large number for a size to allocate.
+func (t jsonType) isDefaultOfNumbers(number int64, encoded []byte) bool {
+	isDecodedAlike := func(probes ...int64) bool {
+		for _, probe := range probes {
+			if result := t.reencodeValue(strconv.AppendInt(nil, probe, 10)); result != nil {
+				return bytes.Equal(result, encoded)
+			}
+		}
+		return false
+	}
+	return isDecodedAlike(number+1, number-1) && isDecodedAlike(1<<53-1, math.MaxInt32, math.MaxInt16, math.MaxUint8, math.MaxInt8)
 }
 
 // hasUnknownEnumValue reports whether the stored member name of a struct is an unknown enum value, or a struct that has one.

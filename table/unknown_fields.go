@@ -383,7 +383,7 @@ func matchLetterCase(stored, fields, excluded jsonObject) {
 }
 
 // matchMapKeys renames each key of a stored map that the program writes in another notation.
-// It fails if the program would write the element of one key under a different key.
+// It fails if the program would write or remove the element of one key as that of a different key.
 func (m fieldMerge) matchMapKeys(stored, known, next jsonObject) error {
 	renamed := jsonObject{}
 	for _, name := range slices.Sorted(maps.Keys(stored)) {
@@ -391,7 +391,10 @@ func (m fieldMerge) matchMapKeys(stored, known, next jsonObject) error {
 			continue
 		}
 		switch key, isUnknown := m.valueType.reencodeKey(name); {
-		case known[key] == nil || stored[key] != nil && (next[key] == nil || hasKnownPart(stored[key], known[key])):
+		case known[key] == nil:
+		case stored[key] != nil && next[key] == nil && !isEquivalentScalar([]byte(name), []byte(key)):
+			return errUnreadPart
+		case stored[key] != nil && (next[key] == nil || hasKnownPart(stored[key], known[key])):
 		case isUnknown && next[key] != nil && !m.replacesDefaults:
 			*m.hasKeptDefault = true
 			return errDefaultValue

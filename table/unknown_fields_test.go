@@ -88,9 +88,17 @@ func TestReplacementDiscardsUnknownFields(t *testing.T) {
 func TestPutDropsNoExplicitZeroOfElement(t *testing.T) {
 	type element struct {
 		Name      string
-		IsEnabled bool `json:",omitempty"`
+		IsEnabled bool         `json:",omitempty"`
+		Note      string       `json:",omitempty"`
+		Tags      []string     `json:",omitempty"`
+		Options   namedElement `json:",omitzero"`
 	}
-	const stored = `[{"IsEnabled":false,"Name":"a"}]`
-	checkPutOver(t, "unchanged", stored, []element{{Name: "a"}}, stored)
-	checkPutOver(t, "changed", stored, []element{{Name: "b"}}, ``)
+	for _, members := range []string{
+		`"IsEnabled":false,"Name":"a"`, `"Name":"a","Note":""`, `"Name":"a","Tags":[]`, `"Name":"a","Tags":null`, `"Name":"a","Options":{}`,
+		`"Name":"a","Options":{"Name":""}`, `"Name":"a","x":false`, `"Name":"a","Options":{"x":0}`, `"Name":"a","Note":"","x":1`,
+	} {
+		stored := "[{" + members + "}]"
+		checkPutOver(t, "unchanged "+members, stored, []element{{Name: "a"}}, stored)
+		checkPutOver(t, "changed "+members, stored, []element{{Name: "b"}}, ``)
+	}
 }
