@@ -84,7 +84,7 @@ func (j *parentRestore) checkStoredRecords(ctx context.Context, batch []tableCha
 }
 
 // requireUnerasedRecords returns errLaterRemoval if an idempotency record of batch, whose keys ascend, has been written and erased since the check.
-// Another call's deletion counts too, because an erasure deletes the record before it purges it.
+// Another call's deletion counts too, because an erasure deletes the record before it purges it. So does a history gap, which may hide both.
 func (c *parentClaim) requireUnerasedRecords(ctx context.Context, batch []tableChange) error {
 	idempotencyKeys := c.parent.getIdempotencyKeys()
 	keys := slices.DeleteFunc(listChangedKeys(batch), func(key string) bool { return !idempotencyKeys.ContainsKey(key) })
@@ -92,11 +92,12 @@ func (c *parentClaim) requireUnerasedRecords(ctx context.Context, batch []tableC
 		return nil
 	}
 	span := keyrange.ForKey(keys[0]).ExtendRange(keyrange.ForKey(keys[len(keys)-1]))
-	isErased, err := c.HasVersionAfter(read.WithoutValues(ctx), span, c.checkedTimestamp, func(version *tree.Entry) bool {
+	isErased, gaps, err := c.FindVersionAfter(read.WithoutValues(ctx), span, max(c.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
 		isDeleted := version.IsTombstone() && version.Flags&head.FlagExpired == 0 && !c.isOwnVersion(version)
 		return (isDeleted || version.Flags&head.FlagErased != 0) && slices.Contains(keys, version.Key)
 	})
-	if err == nil && isErased {
+	hasGap := slices.ContainsFunc(keys, func(key string) bool { return head.HistoryFloors(gaps).GetRemovalTimestamp(key, head.RemovalNone) != 0 })
+	if err == nil && (isErased || hasGap) {
 		return errLaterRemoval
 	}
 	return err

@@ -372,14 +372,14 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 }
 
 func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
-	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption) {
+	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, _ func()) {
 		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
 	})
 }
 
 // An erasure has deleted the record, and has not purged it yet.
 func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
-	checkRemovalOfImportedCall(t, func(d *database, _ []ledger.TransactionOption) {
+	checkRemovalOfImportedCall(t, func(d *database, _ []ledger.TransactionOption, _ func()) {
 		key := d.listStoredEntries(keyrange.TableNamespace+"g", "")[0].Key // In a parent, idempotency records precede the tables.
 		d.commitWrites(func(tx *ledger.Tx) {
 			engine.UnwrapHandle(tx).GetTransaction().AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
@@ -387,8 +387,21 @@ func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
 	})
 }
 
+// The protection of the import lapses, and retention trims the stub.
+func TestResumedImportKeepsTrimmedErasureOfIdempotencyRecord(t *testing.T) {
+	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, disconnectImport func()) {
+		disconnectImport()
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+		d.requireError(orgs.DeclareIdempotencyRetention(d.db, time.Minute), nil)
+		for range 4 {
+			time.Sleep(8 * time.Minute)
+			d.requireError(d.db.ApplyRetention(d.t.Context()), nil)
+		}
+	})
+}
+
 // checkRemovalOfImportedCall stalls an import in its only transaction, while another call stores its idempotency record and removeRecord runs.
-func checkRemovalOfImportedCall(t *testing.T, removeRecord func(*database, []ledger.TransactionOption)) {
+func checkRemovalOfImportedCall(t *testing.T, removeRecord func(d *database, options []ledger.TransactionOption, disconnectImport func())) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		source := d.createOtherDatabase()
 		options := []ledger.TransactionOption{ledger.WithIdempotencyKey("imported-call"), orgs.WithIdempotencyParent("acme")}
@@ -401,15 +414,39 @@ func checkRemovalOfImportedCall(t *testing.T, removeRecord func(*database, []led
 			return commit
 		}
 		runCall(source.db)
+		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour })
 		tables := declareInterruptedMembers("imported", func() {
 			runCall(d.db)
-			removeRecord(d, options)
+			removeRecord(d, options, stalled.DisconnectStore)
+			stalled.ReconnectStore()
 		})
-		_, err := orgs.ImportParent(t.Context(), d.OpenInstance().DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{Tables: tables})
+		_, err := orgs.ImportParent(t.Context(), stalled.DB, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), table.ImportOptions{Tables: tables})
 		if runCall(d.db).IsReplay {
 			t.Fatalf("IsReplay=true err=%v, expected a new commit after the erasure", err)
 		}
 		d.requireError(err, table.ErrParentChanged)
+	})
+}
+
+// The protection of the import holds, so retention leaves no gap above its check.
+func TestImportOfIdempotencyRecordSucceedsDuringRetention(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		source := d.createOtherDatabase()
+		source.commitWrites(func(tx *ledger.Tx) { members.PutRecord(tx, stalledMember, member{Email: "imported"}) }, ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"))
+		d.requireError(orgs.DeclareIdempotencyRetention(d.db, time.Minute), nil)
+		expireCalls := func() {
+			for _, org := range []string{"acme", "abc", "globex", "acme"} {
+				d.commitWrites(func(*ledger.Tx) {}, ledger.WithIdempotencyKey("other"), orgs.WithIdempotencyParent(org))
+				time.Sleep(2 * time.Minute)
+				d.requireError(d.db.ApplyRetention(t.Context()), nil)
+			}
+		}
+		expireCalls()
+		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
+		options := table.ImportOptions{Tables: declareInterruptedMembers("imported", expireCalls)}
+		_, err := orgs.ImportParent(t.Context(), stalled, "acme", strings.NewReader(source.exportParent("acme", table.ExportOptions{})), options)
+		d.requireError(err, nil)
+		d.requireIntact(1)
 	})
 }
 
