@@ -7,6 +7,8 @@ const (
 	// RosterPollInterval is the mean time between GETs of the roster while no peer reports a change.
 	// It sets the cost of membership, so it does not depend on the store.
 	RosterPollInterval = 4 * time.Second
+	// maxRosterPollInterval includes the jitter.
+	maxRosterPollInterval = RosterPollInterval * 3 / 2
 	// MinRosterRefreshInterval bounds the GETs that peers and unauthenticated callers can cause, and the LISTs of join records.
 	MinRosterRefreshInterval = 100 * time.Millisecond
 	// RosterCheckInterval is the mean time between checks for members to suspect or evict.
@@ -14,10 +16,18 @@ const (
 	// RosterChangeTimeout is the time that a member gets to change the roster, lost races included. Another one then takes over.
 	RosterChangeTimeout = Timeout(time.Second)
 	// EvictionDelay lets a live suspect poll the roster and clear the suspicion.
-	EvictionDelay = Timeout(RosterPollInterval*3/2) + JoinTimeout
+	EvictionDelay = RosterPollTimeout(maxRosterPollInterval) + RosterPollTimeout(JoinTimeout)
 	// MaxSuspicionDelay bounds the backoff for a member that is alive but unreachable.
 	MaxSuspicionDelay = 10 * time.Minute
 )
+
+// RosterPollTimeout is a Timeout that includes one interval between polls of the roster. That part does not grow on a slower store.
+type RosterPollTimeout time.Duration
+
+// GetDuration implements Delay.
+func (t RosterPollTimeout) GetDuration(roundTrip time.Duration) time.Duration {
+	return maxRosterPollInterval + (Timeout(t) - Timeout(maxRosterPollInterval)).GetDuration(roundTrip)
+}
 
 // A member proves every ProofInterval that it can still write the store, which costs one PUT and two GETs.
 // It becomes a suspect after ProofAttemptCount failures in a row.

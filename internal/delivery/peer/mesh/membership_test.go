@@ -63,6 +63,23 @@ func TestKilledFleetsAreEvicted(t *testing.T) {
 	})
 }
 
+func TestSlowStoreEvictsKilledMemberInTimeAndRetainsIsolatedMember(t *testing.T) {
+	runFleet(t, 5, func(t *testing.T, f *testFleet) {
+		for _, member := range f.instances {
+			member.storeDelay.Store(int64(320 * time.Millisecond))
+		}
+		time.Sleep(10 * time.Minute) // The latency estimates adapt.
+		f.instances[0].killInstance()
+		t.Log(f.waitForRoster(f.instances[1:], 30*time.Second))
+		f.instances[1].node.SetCut(true, true)
+		for range 3000 {
+			if time.Sleep(100 * time.Millisecond); f.instances[2].GetMemberCount() != 4 {
+				t.Fatalf("memberCount=%d, expected 4", f.instances[2].GetMemberCount())
+			}
+		}
+	})
+}
+
 func TestJoinSlotsAreReusedEvenIfCorrupt(t *testing.T) {
 	runFleet(t, 0, func(t *testing.T, f *testFleet) {
 		for slot := range joinSlotCount {

@@ -1,0 +1,14 @@
+# A slow store delayed evictions more than necessary
+
+**Found by** an independent model-run check of recorded requests.
+
+**Symptom.** A killed member became a suspect within 5 s, but was still in the roster after 22 s on a busy machine, and after 35 s on a store that took up to 400 ms.
+
+**Cause.** A suspect gets 6 s to poll the roster and 3 s to clear its mark. All 9 s grew with the store's round trip, although the poll interval does not.
+
+**Fix.** Only the 3 s grow. With a round trip of 400 ms, the delay is 21 s instead of 45 s, and the whole eviction takes 24 to 26 s in virtual time.
+That still exceeds 12 s, because a live suspect needs its round trips. The runs on real processes were not repeated.
+
+**Test.** `TestSlowStoreEvictsKilledMemberInTimeAndRetainsIsolatedMember` failed 10 of 10 runs before the fix, and passed 30 of 30 after it.
+
+**Cost.** On a slow store, a shorter pause evicts a member, which then joins again.
