@@ -61,3 +61,18 @@ No further attempt was made. `TestBurstOfWaitsOnTwoPartitionsEndsWithinTwoSecond
 The bold real runs probably have the same cause: their faults leave no stale agent in virtual time, and the queue drained in the longer run. A CPU profile showed no dominant function.
 No fix was attempted. `TestWaitsAreCurrentOnInstancesWithoutSpareCPU` is the expected failure: with 0.004 cores per instance about 4,300 of 4,500 agents are stale, and none with 0.1.
 Its instances fail their other calls too. I found no CPU limit at which only the waits fail.
+
+**A wait whose run takes seconds is restarted while other waits use all slots.** An independent model-run check of recorded requests saw range waits that were 10 s late,
+with at most 600 waits per instance, peer cuts, and a load of up to 120 on 32 cores. In a build that traced each wait, the late waits that I examined were not idle: no wake-up was lost.
+A read transaction over busy partitions took seconds. It was cancelled after about 1, 2 and 4 s, and slept for up to 2 s each time. Members also refused its calls, which have the lowest priority.
+`TestSlowWaitsAreNotRestartedWhileOthersUseAllSlots` is the expected failure: a run of 5 s ends after 25 s.
+
+**Failed attempt.** Up to 64 slow steps released their slot and continued. That test passed, but the worst real runs got worse, so I removed the change.
+
+| Build | Waits that were 10 s late, in each run of 60 s with 6 members. The machine's load varied from 30 to 130 |
+| --- | --- |
+| With cancellation | 1, 0, 0, 6, 0, 0, 0, 0 |
+| With 64 steps that continue | 0, 79, 0, 49, 0, 0, 0, 0 |
+
+The last five pairs ran at the same time. Without cancellation, single steps made no progress for over 12 s, while plain reads took at most about 300 ms at the median. The cause is not established.
+More running steps may deepen the overload of the members, or the cancellation may hide a call that stalls. Nothing has run on an idle machine.
