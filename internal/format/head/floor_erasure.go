@@ -91,15 +91,21 @@ func (f HistoryFloor) mayHideEntries(keys keyrange.Range) bool {
 // markTrimmedAsErased gives an erasure a floor for the versions of its keys that were trimmed before it. An
 // earlier export may have those, and the next increment passes the floor on. No further state becomes unreadable.
 func (floors HistoryFloors) markTrimmedAsErased(purge Purge) HistoryFloors {
-	marked := floors
+	var marked []HistoryFloor
 	for _, floor := range floors {
 		if purge.Removal == RemovalErased && floor.Removal == RemovalTrimmed && !floor.IsErasure() && slices.ContainsFunc(purge.Ranges, floor.OverlapsRange) {
-			marked = marked.AddFloors(HistoryFloor{
+			marked = append(marked, HistoryFloor{
 				Keys: floor.Keys.IntersectRange(purge.Scope), Pattern: floor.Pattern, Timestamp: min(floor.Timestamp, purge.MaxEndTimestamp), Removal: RemovalErased,
 			})
 		}
 	}
-	return marked.limitFloors()
+	if len(marked) > maxFloorCount { // limitFloors would sort all floors for each join.
+		for _, floor := range marked[1:] {
+			marked[0] = marked[0].joinFloor(floor)
+		}
+		marked = marked[:1]
+	}
+	return floors.AddFloors(marked...).limitFloors()
 }
 
 // limitFloors joins neighboring erasures until the limits on their count hold. It joins no other floors, because that would
