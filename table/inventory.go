@@ -92,7 +92,7 @@ func ListCollections(ctx context.Context, db *ledger.DB, options InventoryOption
 func HasCollections(ctx context.Context, db *ledger.DB) (bool, error) {
 	return runRead(ctx, db, nil, func(tx *ledger.ReadTx) (bool, error) {
 		run := engine.UnwrapHandle(tx).GetRun()
-		first, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(keyrange.TableNamespace), Limit: 1})
+		first, err := run.Source.GetRange(run.Context, read.Scan{Keys: keyrange.ForPrefix(keyrange.TableNamespace), Limit: 1, OmitsValues: true})
 		return len(first) > 0, err
 	})
 }
@@ -205,7 +205,7 @@ func (s *collectionSearch) newSession() *read.Session {
 // getFirstEntry returns a version of the first of keys, or none.
 func (s *collectionSearch) getFirstEntry(ctx context.Context, session *read.Session, keys keyrange.Range) (first []tree.Entry, err error) {
 	if !s.includesHistory {
-		return session.GetRange(ctx, read.Scan{Keys: keys, Limit: 1})
+		return session.GetRange(ctx, read.Scan{Keys: keys, Limit: 1, OmitsValues: true})
 	}
 	_, err = s.engine.GetReader().ScanVersions(ctx, keys, s.snapshot.Timestamp, func(version tree.Entry) bool {
 		first = []tree.Entry{version}
