@@ -51,8 +51,13 @@ func (o ListObject[Item]) readObject(ctx context.Context) (items []Item, eTag ob
 // UpdateItems calls edit with the stored list until that changes nothing, or its result is stored. It returns that result.
 // edit must be idempotent: a PUT that another has replaced may have been applied.
 func (o ListObject[Item]) UpdateItems(ctx context.Context, edit func([]Item) []Item) ([]Item, error) {
+	return o.UpdateItemsPerAttempt(ctx, func() func([]Item) []Item { return edit })
+}
+
+// UpdateItemsPerAttempt is UpdateItems that calls selectEdit before the GET of each attempt.
+func (o ListObject[Item]) UpdateItemsPerAttempt(ctx context.Context, selectEdit func() func([]Item) []Item) ([]Item, error) {
 	for lossCount := 1; ; lossCount++ {
-		startedAt := time.Now()
+		startedAt, edit := time.Now(), selectEdit()
 		items, eTag, err := o.readObject(ctx)
 		if err != nil {
 			return nil, err

@@ -38,6 +38,11 @@ var presentReads = map[string]func(ctx context.Context, db *ledger.DB) (ledger.T
 // startPassingClaim makes writers hold a claim in turn, each in its own partition. A
 // writer inserts its claim only after the deletion of the previous one was acknowledged.
 func startPassingClaim(writers ...*instance) (stopPassing func()) {
+	return startPassingClaimWithHandler(func(err error) { writers[0].t.Error(err) }, writers...)
+}
+
+// startPassingClaimWithHandler is startPassingClaim that passes the first failed commit to handleError.
+func startPassingClaimWithHandler(handleError func(error), writers ...*instance) (stopPassing func()) {
 	t := writers[0].t
 	isRunning, stop := context.WithCancel(t.Context())
 	var group sync.WaitGroup
@@ -46,7 +51,7 @@ func startPassingClaim(writers ...*instance) (stopPassing func()) {
 			index := step / 2 % len(writers)
 			pair := fmt.Sprintf("%c=%s", 'a'+index, []string{"claim", absent}[step%2])
 			if _, err := writers[index].RunTransaction(t.Context(), putValues(pair)); err != nil {
-				t.Errorf("RunTransaction(%s): %v", pair, err)
+				handleError(fmt.Errorf("RunTransaction(%s): %w", pair, err))
 				return
 			}
 		}

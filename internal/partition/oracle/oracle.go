@@ -32,6 +32,7 @@ type Oracle struct {
 	observedVersion atomicmax.Uint64
 	// All rounds up to endedVersion have ended at or below floor, which is raised first.
 	endedVersion, floor atomicmax.Uint64
+	roundEdits          editQueue
 }
 
 // Bounds are the timestamps (Floor, Ceiling]. Neither ever decreases in the store.
@@ -67,7 +68,7 @@ func (s *state) raiseCeiling(ceiling uint64) {
 
 // NewOracle returns the Oracle of the database that has names.
 func NewOracle(client *storeio.Client, names storeio.Names) *Oracle {
-	return &Oracle{object: newStateObject(client, names)}
+	return &Oracle{object: newStateObject(client, names), roundEdits: editQueue{leaderLock: make(chan struct{}, 1)}}
 }
 
 // ObserveVersion records the GetOracleVersion of a head.
@@ -82,15 +83,18 @@ func (o *Oracle) GetEndedVersion() (version, floor uint64, isCurrent bool) {
 // IsFenced reports whether a known head refuses the requests that declare version.
 func (o *Oracle) IsFenced(version uint64) bool { return version < o.observedVersion.GetValue() }
 
-// updateState returns the stored result of edit, which must be idempotent.
-func (o *Oracle) updateState(ctx context.Context, edit func(*state)) (stored state, err error) {
+// updateState returns the stored result of an idempotent edit. It calls selectEdit before the GET of each attempt.
+func (o *Oracle) updateState(ctx context.Context, selectEdit func() func(*state)) (stored state, err error) {
 	observedVersion := o.observedVersion.GetValue()
-	_, err = o.object.UpdateItems(ctx, func(states []state) []state {
-		stored = append(states, state{})[0]
-		// A copy of the bucket can have later heads than its oracle. Their fences must not refuse writers for ever.
-		stored.lastVersion = max(stored.lastVersion, observedVersion)
-		edit(&stored)
-		return []state{stored}
+	_, err = o.object.UpdateItemsPerAttempt(ctx, func() func([]state) []state {
+		edit := selectEdit()
+		return func(states []state) []state {
+			stored = append(states, state{})[0]
+			// A copy of the bucket can have later heads than its oracle. Their fences must not refuse writers for ever.
+			stored.lastVersion = max(stored.lastVersion, observedVersion)
+			edit(&stored)
+			return []state{stored}
+		}
 	})
 	if err != nil {
 		return state{}, err
@@ -105,11 +109,13 @@ func (o *Oracle) updateState(ctx context.Context, edit func(*state)) (stored sta
 
 // LoadBounds returns the stored bounds. If their ceiling is below required, it first raises that to target.
 func (o *Oracle) LoadBounds(ctx context.Context, required, target uint64) (Bounds, error) {
-	stored, err := o.updateState(ctx, func(s *state) {
+	edit := func(s *state) {
 		if required > 0 && s.Ceiling < max(required, s.Floor+1) {
 			s.raiseCeiling(max(target, s.Ceiling+MinWidth))
 		}
-	})
+	}
+	// A commit does not join roundEdits, whose leader may be in a backoff.
+	stored, err := o.updateState(ctx, func() func(*state) { return edit })
 	return stored.Bounds, err
 }
 
@@ -121,7 +127,7 @@ const MinWidth = 500
 // expires once the ceiling is lifetime above both its current value and timestamp.
 func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
 	id := o.object.Client.Settings.GetRandom()
-	stored, err := o.updateState(ctx, func(s *state) {
+	stored, err := o.submitEdit(ctx, func(s *state) {
 		if s.findRound(id) < 0 {
 			s.lastVersion++
 			s.rounds = append(s.rounds, Round{s.lastVersion, id, max(s.Ceiling, timestamp) + uint64(lifetime.Microseconds())})
@@ -135,14 +141,13 @@ func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time
 
 // SelectTimestamp returns the timestamp of the snapshot, which is at least minTimestamp. Any higher ceiling then ends round.
 func (o *Oracle) SelectTimestamp(ctx context.Context, round Round, minTimestamp uint64) (uint64, error) {
-	index := -1
-	stored, err := o.updateState(ctx, func(s *state) {
-		if index = s.findRound(round.id); index >= 0 {
+	stored, err := o.submitEdit(ctx, func(s *state) {
+		if index := s.findRound(round.id); index >= 0 {
 			s.rounds[index].expiry = max(s.Ceiling, minTimestamp)
 			s.raiseCeiling(minTimestamp)
 		}
 	})
-	if err == nil && index < 0 {
+	if err == nil && stored.findRound(round.id) < 0 {
 		return 0, ErrRoundLost
 	}
 	return stored.Ceiling, err
@@ -150,7 +155,7 @@ func (o *Oracle) SelectTimestamp(ctx context.Context, round Round, minTimestamp 
 
 // EndRound sets the floor to the ceiling, unless round has already ended.
 func (o *Oracle) EndRound(ctx context.Context, round Round) error {
-	_, err := o.updateState(ctx, func(s *state) {
+	_, err := o.submitEdit(ctx, func(s *state) {
 		if index := s.findRound(round.id); index >= 0 {
 			s.rounds, s.Floor = slices.Delete(s.rounds, index, index+1), s.Ceiling
 		}

@@ -1,0 +1,90 @@
+package oracle
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/storeio"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+func runWithOracle(t *testing.T, script func(*testing.T, *Oracle, *scenario.Connection)) {
+	synctest.Test(t, func(t *testing.T) {
+		connection := scenario.NewConnection(memstore.NewStore())
+		client, err := storeio.NewClient(connection, config.NewConfig())
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer client.Close(t.Context())
+		script(t, NewOracle(client, storeio.NewNames(storeio.DatabaseID{1})), connection)
+	})
+}
+
+// Each selection ends the round of the previous one, whose timestamp must be the ceiling before that.
+func TestBatchReturnsCeilingAfterEachEdit(t *testing.T) {
+	runWithOracle(t, func(t *testing.T, o *Oracle, connection *scenario.Connection) {
+		var rounds []Round
+		for range 3 {
+			round, err := o.BeginRound(t.Context(), 0, time.Hour)
+			if rounds = append(rounds, round); err != nil {
+				t.Fatal(err)
+			}
+		}
+		connection.ClearRequests()
+		var callers sync.WaitGroup
+		o.roundEdits.leaderLock <- struct{}{}
+		for index, round := range rounds {
+			callers.Go(func() {
+				expected := uint64(1000 * (index + 1))
+				if timestamp, err := o.SelectTimestamp(t.Context(), round, expected); err != nil || timestamp != expected {
+					t.Errorf("timestamp=%d err=%v, expected %d", timestamp, err, expected)
+				}
+			})
+			synctest.Wait()
+		}
+		<-o.roundEdits.leaderLock
+		callers.Wait()
+		puts := connection.GetRequests(func(request scenario.Request) bool { return request.Method == scenario.MethodPut })
+		if bounds, err := o.LoadBounds(t.Context(), 0, 0); err != nil || bounds != (Bounds{2000, 3000}) || len(puts) != 1 {
+			t.Errorf("bounds=%v putCount=%d err=%v, expected {2000 3000} after 1 PUT", bounds, len(puts), err)
+		}
+	})
+}
+
+func TestCancelledCallerFailsNoOtherEdit(t *testing.T) {
+	for name, cancelledIndex := range map[string]int{"leader": 0, "waiter": 1} {
+		t.Run(name, func(t *testing.T) {
+			runWithOracle(t, func(t *testing.T, o *Oracle, connection *scenario.Connection) {
+				rule := connection.SuspendRequests(scenario.MatchAll)
+				cancellable, cancel := context.WithCancel(t.Context())
+				errs := make(chan error, 3)
+				for index := range cap(errs) {
+					ctx := t.Context()
+					if index == cancelledIndex {
+						ctx = cancellable
+					}
+					go func() {
+						_, err := o.BeginRound(ctx, 0, time.Hour)
+						errs <- err
+					}()
+					synctest.Wait()
+				}
+				cancel()
+				cancelledErr := <-errs
+				rule.ReleaseRequests()
+				if err := errors.Join(<-errs, <-errs); err != nil || !errors.Is(cancelledErr, context.Canceled) {
+					t.Fatalf("err=%v cancelledErr=%v, expected nil and context.Canceled", err, cancelledErr)
+				}
+				if states, err := o.object.ReadItems(t.Context()); err != nil || len(states[0].rounds) != 2 {
+					t.Errorf("states=%v err=%v, expected 2 rounds", states, err)
+				}
+			})
+		})
+	}
+}
