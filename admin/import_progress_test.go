@@ -1,15 +1,12 @@
 package admin_test
 
 import (
-	"bytes"
 	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 
@@ -19,7 +16,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/read"
@@ -119,91 +115,20 @@ func TestImportStoresProgressOfThirdRelease(t *testing.T) {
 	}
 }
 
-func interruptImportAtDescriptor(t *testing.T, store objectstore.Store, files ...string) {
-	t.Helper()
-	interrupted := scenario.NewConnection(store)
-	interrupted.FailRequests(func(request scenario.Request) bool {
-		return request.Method == scenario.MethodPut && request.Name == directory.DescriptorName
-	}, objectstore.ErrRejected)
-	if err := importFiles(t.Context(), interrupted, admin.ImportOptions{}, files...); !errors.Is(err, objectstore.ErrRejected) {
-		t.Fatalf("err=%v, expected the refusal of the descriptor", err)
-	}
-}
-
-// requireFinishedLoad checks that store has the result of testCase, and that no release would import it again.
-func requireFinishedLoad(t *testing.T, store objectstore.Store, testCase progressCase) *ledger.DB {
-	t.Helper()
-	db := openDatabase(t, store)
-	digest, _, _ := strings.Cut(testCase.expectedProgress, "=")
-	record, err := store.GetObject(t.Context(), "imports/"+digest, "")
-	if id := engine.UnwrapHandle(db).GetReader().Partitions.Directory.Names.ID; err != nil || !bytes.Contains(record.Body, id[:]) {
-		t.Errorf("record=%x err=%v, expected the database ID %x", record.Body, err, id)
-	}
-	mustPutValue(t, db, "a", []byte("later"))
-	mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{Overwrite: true}, testCase.files...))
-	var values []string
-	for _, entry := range readHistory(t, db, "a") {
-		if entry.Removal != ledger.RemovalGap {
-			values = append(values, string(entry.Value))
-		}
-	}
-	if expected := append(slices.Clone(testCase.expectedValues), "later"); !slices.Equal(values, expected) {
-		t.Errorf("values=%q, expected %q", values, expected)
-	}
-	return db
-}
-
-// Both inputs have one digest. Each interrupted import has stored its heads, and no descriptor.
+// Both inputs have one digest. The first import has stored its heads, and no descriptor.
 func TestResumedBulkLoadKeepsNoHeadOfOtherRecords(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store, trim := memstore.NewStore(), listProgressCases()["trim"]
-		for _, fileCount := range []int{1, 2, 1} {
-			interruptImportAtDescriptor(t, store, trim.files[:fileCount]...)
+		store, files := memstore.NewStore(), listProgressCases()["trim"].files
+		interrupted := scenario.NewConnection(store)
+		interrupted.FailRequests(func(request scenario.Request) bool {
+			return request.Method == scenario.MethodPut && request.Name == directory.DescriptorName
+		}, objectstore.ErrRejected)
+		if err := importFiles(t.Context(), interrupted, admin.ImportOptions{}, files[0]); !errors.Is(err, objectstore.ErrRejected) {
+			t.Fatalf("err=%v, expected the refusal of the descriptor", err)
 		}
-		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, trim.files...))
-		mustSucceed(t, getError(admin.CollectGarbage(t.Context(), requireFinishedLoad(t, store, trim), admin.GCOptions{Full: true})))
-		if found, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile("ended")); err != nil || len(found.ObjectNames) > 0 {
-			t.Errorf("objects=%v err=%v, expected none with the trimmed value", found.ObjectNames, err)
+		if err := importFiles(t.Context(), store, admin.ImportOptions{}, files...); !errors.Is(err, ledger.ErrInvalidArgument) {
+			t.Fatalf("err=%v, expected a refusal of the heads that have the trimmed value", err)
 		}
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, files[0]))
 	})
-}
-
-func TestSupersededBulkLoadThatFinishesFirstIsNotImportedAgain(t *testing.T) {
-	for _, isRestartInterrupted := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRestartInterrupted=", isRestartInterrupted), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				store, first, second := memstore.NewStore(), listProgressCases()["historyWithoutFloors"], listProgressCases()["trim"]
-				importWithHook := func(files []string, beforeDescriptor func() error) error {
-					return importFiles(t.Context(), &interceptedStore{Store: store, beforePut: func(name string, _ []byte) error {
-						if name == directory.DescriptorName {
-							return beforeDescriptor()
-						}
-						return nil
-					}}, admin.ImportOptions{}, files...)
-				}
-				paused, resumed, finished := make(chan struct{}), make(chan struct{}), make(chan error)
-				reportPause := sync.OnceFunc(func() { close(paused) })
-				go func() {
-					finished <- importWithHook(first.files, func() error {
-						reportPause()
-						<-resumed
-						return nil
-					})
-				}()
-				<-paused
-				finishFirst := sync.OnceValue(func() error {
-					close(resumed)
-					return <-finished
-				})
-				if isRestartInterrupted {
-					interruptImportAtDescriptor(t, store, second.files...)
-					mustSucceed(t, finishFirst())
-					mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, second.files...))
-				} else if err := importWithHook(second.files, finishFirst); !errors.Is(err, ledger.ErrRetryable) {
-					t.Fatalf("err=%v, expected ErrRetryable", err)
-				}
-				requireFinishedLoad(t, store, first)
-			})
-		})
-	}
 }

@@ -8,6 +8,6 @@
 
 **Fix.** It compares the stored head with its own, and refuses one with other versions. A name for the loaded records was rejected: the third release would not recognize the finished load, and would import it again.
 
-**Cost.** The refusal also hit harmless differences. An import now [starts again under a new database ID](bug-resumed-load-refuses-third-release.md) instead.
+**Cost.** Such an import needs its first input and release, or an empty location. So does one whose settings give its trees another shape. The heads are stored just before the end of a load.
 
 **Test.** `TestResumedBulkLoadKeepsNoHeadOfOtherRecords` failed before the fix.

@@ -1,20 +1,23 @@
-# An import of the third release could not be resumed
+# An import of the third release cannot always be resumed
 
-**Found by** an independent model-run test of 0c3a44b0, before any release had it.
+**Open. Found by** an independent model-run test of 0c3a44b0.
 
-**How it showed.** fa7faaa was killed while it imported an export and an increment with one deletion, without history. This release refused the same command at 7 of 10 kill points.
+**How it shows.** fa7faaa was killed while it imported an export and an increment with one deletion, without history. This release refused the same command with `ErrInvalidArgument` at 7 of 10 kill points.
+Nothing is lost: repeat the command with fa7faaa, or import into an empty location.
 
-**Cause.** fa7faaa loads the tombstone, and this release omits it. 0c3a44b0 refused every stored head with other versions, to keep [trimmed values](bug-resumed-load-keeps-trimmed-value.md) out.
+**Cause.** fa7faaa loads the tombstone, and this release omits it. 0c3a44b0 refuses every stored head with other versions, to keep [trimmed values](bug-resumed-load-keeps-trimmed-value.md) out.
 
-**Fix.** After such a mismatch, the load starts again under a new database ID. It copies the old record to `imports/DIGEST-ID`, so that sweeps and erasures reclaim those objects,
-and replaces `imports/DIGEST`, so that fa7faaa resumes or recognizes the new attempt. If the superseded attempt was only paused and stores the descriptor first, its record is put back.
+**Failed attempt.** In f5a2ec5c, the load started again under a new database ID. It copied the old record to `imports/DIGEST-ID`, so that sweeps and erasures reclaimed those objects,
+and replaced `imports/DIGEST`. If the superseded attempt stored the descriptor first, its record was put back. An independent model-run test of restores found two regressions, each worse than the refusal, so it was reverted.
+
+- Putting the record back dropped the only reference to the second attempt's ID. Its full copy then survived `erase` and `gc --full`: in 5 of 5 runs with a stall, and in 2 of 5 in which the two releases only overlapped.
+- The restart replaced the record of a load that fa7faaa had already completed. After a SIGINT, fa7faaa's repetition applied the import again, and an erased key was readable: in 3 of 3 runs.
+
+Another copy of the record would fix the first. A check for a descriptor only narrows the second: the record and the descriptor are two objects,
+a paused attempt can store the descriptor after any check, and fa7faaa recognizes a finished load only by `imports/DIGEST`.
 
 **Rejected.**
 - Accepting heads that differ only in tombstones. Those can hold [index keys](bug-erasure-after-restore-leaves-index-keys.md), and the check would have to read both trees.
 - Replacing the heads. A paused attempt can make the database visible between two replacements.
 
-**Cost.** Such an import reads its input once more and uploads it again. The first attempt's objects stay until a sweep, an erasure or `gc --full`.
-If the superseded attempt wins and its successor is killed too, fa7faaa does not recognize the load until this release has repeated the command.
-
-**Tests.** `TestResumedBulkLoadKeepsNoHeadOfOtherRecords` expected the refusal, and now expects a database without the trimmed value. It and
-`TestSupersededBulkLoadThatFinishesFirstIsNotImportedAgain` failed before the fix.
+**Tests.** `TestImportResumesBulkLoadOfThirdRelease` is expected to fail. `TestResumedBulkLoadKeepsNoHeadOfOtherRecords` requires the refusal of heads that have a trimmed value.

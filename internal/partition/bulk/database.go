@@ -1,7 +1,6 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -46,7 +45,6 @@ type Load struct {
 type loadRecord struct {
 	databaseID storeio.DatabaseID
 	loadTime   uint64
-	eTag       objectstore.ETag
 }
 
 // RecordPrefix starts the name of the record of each load.
@@ -62,7 +60,7 @@ func readRecord(ctx context.Context, client *storeio.Client, name string) (recor
 	d, err := codec.OpenEnvelope(codec.KindImport, object.Body)
 	if err == nil {
 		d.GetFixed(record.databaseID[:])
-		record.loadTime, record.eTag = d.GetUint(), object.ETag
+		record.loadTime = d.GetUint()
 		err = d.FinishDecoding()
 	}
 	if err != nil {
@@ -71,15 +69,11 @@ func readRecord(ctx context.Context, client *storeio.Client, name string) (recor
 	return record, nil
 }
 
-func encodeRecord(databaseID storeio.DatabaseID, loadTime uint64) []byte {
+func storeRecord(ctx context.Context, client *storeio.Client, name string, databaseID storeio.DatabaseID) error {
 	var e codec.Encoder
 	e.PutFixed(databaseID[:])
-	e.PutUint(loadTime)
-	return codec.SealEnvelope(codec.KindImport, e.Bytes)
-}
-
-func storeRecord(ctx context.Context, client *storeio.Client, name string, databaseID storeio.DatabaseID) error {
-	return client.CreateObject(ctx, name, encodeRecord(databaseID, client.Settings.GetWallMicros()))
+	e.PutUint(client.Settings.GetWallMicros())
+	return client.CreateObject(ctx, name, codec.SealEnvelope(codec.KindImport, e.Bytes))
 }
 
 // createRecord returns the record of the first attempt.
@@ -95,7 +89,7 @@ func (l Load) createRecord(ctx context.Context) (loadRecord, error) {
 	return readRecord(ctx, l.Client, l.getRecordName())
 }
 
-// HasCreatedDatabase reports whether the existing database is the result of l. The record of l then has its ID.
+// HasCreatedDatabase reports whether the existing database is the result of l.
 func (l Load) HasCreatedDatabase(ctx context.Context) (bool, error) {
 	record, err := readRecord(ctx, l.Client, l.getRecordName())
 	if errors.Is(err, objectstore.ErrNotFound) {
@@ -105,35 +99,16 @@ func (l Load) HasCreatedDatabase(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	dir, err := directory.OpenDirectory(ctx, l.Client)
-	if err != nil || dir.Names.ID == record.databaseID {
-		return err == nil, err
-	}
-	return l.revertRestart(ctx, record, dir.Names.ID)
+	return err == nil && dir.Names.ID == record.databaseID, err
 }
 
 // CreateDatabase passes a Writer for each of starts, which ascend from the idempotency namespace, to addVersions.
 // It stores no head unless that succeeds. It returns ErrKeyExists if the store holds another database by then.
-// If an earlier attempt has stored other versions, it calls addVersions again, for a new database ID.
 func (l Load) CreateDatabase(ctx context.Context, starts []string, addVersions func(writers []*Writer, loadTime uint64) error) error {
 	record, err := l.createRecord(ctx)
 	if err != nil {
 		return err
 	}
-	if err := l.runAttempt(ctx, record, starts, addVersions); !errors.Is(err, errHeadMismatch) {
-		return err
-	}
-	if record, err = l.restartLoad(ctx, record); err != nil {
-		return err
-	}
-	err = l.runAttempt(ctx, record, starts, addVersions)
-	if errors.Is(err, failure.ErrKeyExists) {
-		_, revertErr := l.HasCreatedDatabase(ctx)
-		return cmp.Or(revertErr, err)
-	}
-	return err
-}
-
-func (l Load) runAttempt(ctx context.Context, record loadRecord, starts []string, addVersions func(writers []*Writer, loadTime uint64) error) error {
 	names, writers := storeio.NewNames(record.databaseID), make([]*Writer, len(starts))
 	for index, end := range slices.Concat(starts[1:], []string{""}) {
 		writers[index] = NewWriter(ctx, l.Client, names, keyrange.Range{Start: starts[index], End: end})

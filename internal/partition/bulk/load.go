@@ -243,7 +243,7 @@ func (w *Writer) checkEarlierHead(body []byte) error {
 	}
 	hasSameID := func(first, second tree.Pointer) bool { return first.ID == second.ID }
 	if !slices.EqualFunc(stored.LiveRoot, w.head.LiveRoot, hasSameID) || !slices.EqualFunc(stored.HistoryRoot, w.head.HistoryRoot, hasSameID) || !slices.Equal(stored.Live, w.head.Live) {
-		return errHeadMismatch
+		return fmt.Errorf("%w: an interrupted load has stored other versions here; repeat it with its own input and release, or load into an empty location", failure.ErrInvalidArgument)
 	}
 	return nil
 }
