@@ -114,7 +114,9 @@ func TestFeedCursorOutlastsTwoRestores(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				ctx, original, options := t.Context(), openDatabase(t, memstore.NewStore()), admin.ExportOptions{History: true}
-				cursor := putAndReadCursor(t, original, "a")
+				checkpoint := mustPutValue(t, original, "key", []byte("a")).Timestamp
+				_, cursor, err := readFeed(ctx, original, "", checkpoint)
+				mustSucceed(t, err)
 				mustPutValue(t, original, "key", []byte("b"))
 				db := copyDatabase(t, original, options)
 				// Both are below the timestamps of all later restores.
@@ -125,6 +127,9 @@ func TestFeedCursorOutlastsTwoRestores(t *testing.T) {
 					db = copyDatabase(t, db, options)
 				}
 				until := mustPutValue(t, db, "key", []byte("e")).Timestamp
+				if changes, err := readChanges(ctx, db, ledger.FeedOptions{After: checkpoint, Until: until}); err != nil || len(changes) != 4 {
+					t.Fatalf("changes=%v err=%v, expected 4 after the checkpoint", changes, err)
+				}
 				if values, _, err := readFeed(ctx, db, cursor, until); err != nil || values != "bcde" {
 					t.Errorf("values=%q err=%v, expected \"bcde\"", values, err)
 				}
