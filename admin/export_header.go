@@ -46,9 +46,14 @@ func (h *exportHeader) getOrigin() (origin directory.Origin) {
 	return origin
 }
 
+// loadEncodedLineage logs a damaged object and omits the ancestors that depend on it. The copy then refuses their feed cursors.
 func loadEncodedLineage(ctx context.Context, e *engine.Engine) ([]byte, error) {
 	partitions := e.GetReader().Partitions
 	lineage, err := directory.LoadLineage(ctx, partitions.Store, partitions.Directory.Names)
+	if errors.Is(err, ledger.ErrCorrupt) {
+		partitions.Settings.Logger.WarnContext(ctx, "ledger: the list of this database's ancestors is damaged; a database restored from this export or backup will refuse feed cursors of the omitted ancestors", "error", err)
+		err = nil
+	}
 	return directory.EncodeLineage(lineage), err
 }
 

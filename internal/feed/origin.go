@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -17,12 +18,11 @@ func adoptCursor(ctx context.Context, partitions *partition.Manager, cursor stri
 	if err != nil || id.database == names.ID {
 		return id, f, err
 	}
-	lineage, err := directory.LoadLineage(ctx, partitions.Store, names)
+	lineage, lineageErr := directory.LoadLineage(ctx, partitions.Store, names)
 	origin, isAncestor := lineage.FindOrigin(id.database)
 	switch {
-	case err != nil:
 	case !isAncestor:
-		err = errForeignCursor
+		err = cmp.Or(lineageErr, errForeignCursor)
 	case f.getMaxTimestamp() > origin.Timestamp && !rewinds:
 		err = fmt.Errorf("%w: the feed cursor is at timestamp %d, and the database was restored to timestamp %d; discard the later changes, and rewind the cursor",
 			failure.ErrInvalidArgument, f.getMaxTimestamp(), origin.Timestamp)

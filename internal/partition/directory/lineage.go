@@ -55,21 +55,21 @@ func StoreAncestors(ctx context.Context, client *storeio.Client, names storeio.N
 	return client.CreateObject(ctx, names.GetAncestorsName(), EncodeLineage(ancestors))
 }
 
-// LoadLineage returns the ancestors of a database whose IDs are known.
+// LoadLineage returns the ancestors of a database whose IDs are known. With an error, it returns those that it has read.
 func LoadLineage(ctx context.Context, client *storeio.Client, names storeio.Names) (Lineage, error) {
 	origin, err := LoadOrigin(ctx, client, names)
 	if err != nil || origin == (Origin{}) || origin.DatabaseID == names.ID {
 		return nil, err
 	}
+	lineage := Lineage{origin}
 	object, err := client.GetObject(ctx, names.GetAncestorsName(), objectstore.NoETag)
 	if err != nil && !errors.Is(err, objectstore.ErrNotFound) {
-		return nil, err
+		return lineage, err
 	}
 	ancestors, err := DecodeLineage(object.Body)
 	if err != nil {
-		return nil, &failure.ObjectError{Name: names.GetAncestorsName(), Err: err}
+		return lineage, &failure.ObjectError{Name: names.GetAncestorsName(), Err: err}
 	}
-	lineage := Lineage{origin}
 	for _, ancestor := range ancestors {
 		lineage = append(lineage, Origin{ancestor.DatabaseID, min(ancestor.Timestamp, origin.Timestamp)})
 	}
