@@ -10,9 +10,14 @@
 
 **Rejected.** Raising the position of an idle partition needs a PUT for each. The floors of erasures are not restricted, because their bounds name the erased range, and their fingerprints are joined by equal bounds.
 
-**Limits.** Within one head a floor still covers the policy's whole scope, so a pass after the merge can overtake a cursor that has not been resumed since.
-A merge by an earlier release restricts nothing. Nor does one that would leave over 128 floors, since a join above 256 would hide more.
+**Second fix.** The first one restricted nothing above 128 floors, since a join above 256 would hide more. An independent model-run test of merges
+reached that with 130 range erasures in the neighbour. The reason was obsolete, because only erasures are joined now. But the limit also keeps successive merges
+from adding a floor each: without it, 1,000 merges left 1,000 floors. So it stays, and no longer counts erasures. It does not reduce the floors that both heads already have.
+
+**Still open.** A merge that would leave over 128 floors other than erasures restricts nothing (`TestMergeKeepsFloorFromNeighborWithManyPolicies`, expected to fail). Nor does one by an earlier release.
+[A pass after the merge](bug-pass-after-merge-ends-reader.md) and [an import](bug-import-spreads-trimmed-floor.md) spread a floor too.
 
 **Cost.** More floors in a merged head, until later passes cover them. An export with history has their bounds, and thus a former start key. The format is unchanged.
 
 **Tests.** `TestMergeKeepsFloorFromKeysOfNeighbor` and `TestFloorAtMergeBoundaryGivesLogNoSchema` failed before the fix.
+`TestMergeKeepsFloorFromNeighborAfterManyErasures` failed before the second fix, and `TestSuccessiveMergesLimitTrimmedFloorCount` fails without the limit.

@@ -96,11 +96,12 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 }
 
 // mergeFloors returns the floors of a head that joins two neighbors at boundary. A trimmed floor has the whole scope of its
-// purge, although only its own head has lost versions. It stays on its side, unless that brings the count near maxFloorCount.
+// purge, although only its own head has lost versions. It stays on its side, up to a limit on the floors other than erasures:
+// each merge can add one for each policy, and limitFloors joins none of them.
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
 		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
-	if len(restricted) > maxFloorCount/2 {
+	if len(restricted)-restricted.countErasures() > maxFloorCount/2 {
 		return lower.AddFloors(upper...)
 	}
 	return restricted

@@ -1,0 +1,126 @@
+package removal_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
+)
+
+// createIdleAndBusyPartitions returns the last commit of the idle one. Only the busy one, from "jobs/m", has an ended version.
+func (d *database) createIdleAndBusyPartitions() (position ledger.Timestamp) {
+	d.putKey("jobs/b1")
+	d.putKey("jobs/n")
+	d.splitAt("jobs/m")
+	position = d.putKey("jobs/b2")
+	time.Sleep(time.Minute)
+	d.putKey("jobs/n")
+	return position
+}
+
+func (d *database) trimJobs() {
+	d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+	time.Sleep(2 * time.Hour)
+}
+
+// followIdleKeys commits one change of an idle key. It returns the ErrHistoryUnavailable of a feed that does not deliver it.
+func (d *database) followIdleKeys(position ledger.Timestamp) error {
+	d.t.Helper()
+	count, err := d.countChanges("jobs/b", ledger.FeedOptions{After: position, Until: d.putKey("jobs/b3")})
+	if !errors.Is(err, ledger.ErrHistoryUnavailable) && (count != 1 || err != nil) {
+		d.t.Fatalf("count=%d err=%v, expected 1 change", count, err)
+	}
+	return err
+}
+
+func TestMergeKeepsFloorFromNeighborAfterManyErasures(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		position := d.createIdleAndBusyPartitions()
+		for index := range 130 {
+			prefix := fmt.Sprintf("jobs/t%03d/", index)
+			d.putKey(prefix + "key")
+			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: prefix}), nil)
+		}
+		d.trimJobs()
+		d.mergeAt("jobs/m")
+		d.requireError(d.followIdleKeys(position), nil)
+	})
+}
+
+func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "pass-after-merge-ends-reader")
+		position := d.createIdleAndBusyPartitions()
+		d.mergeAt("jobs/m")
+		d.trimJobs()
+		if err := d.followIdleKeys(position); err != nil {
+			bug.Errorf("FollowChanges: %v, expected 1 change", err)
+		}
+		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
+		d.requireError(err, ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "import-spreads-trimmed-floor")
+		position := d.createIdleAndBusyPartitions()
+		d.trimJobs()
+		var export bytes.Buffer
+		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
+		d.requireError(err, nil)
+		d.requireError(d.followIdleKeys(position), nil)
+
+		store, imported := memstore.NewStore(), &database{t: t}
+		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{})
+		d.requireError(err, nil)
+		imported.db, err = ledger.OpenDatabase(t.Context(), store)
+		d.requireError(err, nil)
+		defer func() { d.requireError(imported.db.Close(t.Context()), nil) }()
+		if err := imported.followIdleKeys(position); err != nil {
+			bug.Errorf("FollowChanges after the import: %v, expected 1 change", err)
+		}
+	})
+}
+
+func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "merge-ends-current-feed")
+		position := d.createIdleAndBusyPartitions()
+		prefixes := []string{"jobs/"}
+		for index := range 130 {
+			prefix := fmt.Sprintf("logs%03d/", index)
+			prefixes = append(prefixes, prefix)
+			d.putKey(prefix + "key")
+			d.putKey(prefix + "key")
+		}
+		time.Sleep(2 * time.Hour)
+		for _, prefix := range prefixes {
+			d.requireError(d.db.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Hour}), nil)
+		}
+		d.requireError(d.db.ApplyRetention(t.Context()), nil)
+		d.mergeAt("jobs/m")
+		if err := d.followIdleKeys(position); err != nil {
+			bug.Errorf("FollowChanges: %v, expected 1 change", err)
+		}
+	})
+}
+
+// A floor that is narrower than its policy must not keep a key as its bound.
+func TestRangeErasureLeavesNoTrimmedKeyInMergedHead(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.createIdleAndBusyPartitions()
+		d.putKey("jobs/t/secret@test")
+		d.putKey("jobs/t/secret@test")
+		d.mergeAt("jobs/m")
+		d.trimJobs()
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}), nil)
+		d.requireSecretCount(0)
+	})
+}

@@ -1,0 +1,18 @@
+# A retention pass after a merge ends a feed or page cursor that has missed nothing
+
+**Open. Found by** an independent model-run test of merges. The third release (fa7faaa) has it too.
+
+**Symptom.** A reader's idle partition merges, and a pass trims the neighbour's keys before the reader continues. It gets `ErrHistoryUnavailable`,
+although none of its keys has lost a version. With a `HistoryAge` of 200 s, that ended a running feed after a pause of 185 s, and a page cursor after about 142 s. It ended a stopped feed's cursor too.
+
+**Cause.** The pass's floor has the policy's scope (`raiseFloor` in `internal/format/compaction`), and so covers both sides of the merged head.
+The reader's timestamp is that of its partition's last commit, which may be much older than its last call. A feed does not protect an idle position (`getNeededTimestamp`).
+
+**Options.** Raising the position of an idle partition needs a PUT for each, and protecting it would stop retention for as long as the feed runs.
+
+**Failed attempts.** In a merged head, the floor covered only the span of the keys that had lost an item. That still ended the feed, because the pass also removes the commit records of the idle keys.
+With the span of the removed versions alone, and a second floor for commit records, the feed continued. But the floor's bounds are keys, and the head kept one after
+its range was erased (`TestRangeErasureLeavesNoTrimmedKeyInMergedHead`). The span also covers idle keys between two trimmed ones.
+A floor that is too narrow gives wrong answers, where the present one only refuses.
+
+**Test.** `TestPassAfterMergeKeepsFeedOfUntrimmedKeys` is expected to fail.
