@@ -9,7 +9,9 @@
 **Why no fix can serve both.** `if r.Role != "editor" { r.Role = "viewer" }` and `if r.Schema != "v3" { r.Schema = "v2" }` are one function but for their constants. The first put must be refused and the second must succeed, and nothing in the types or the record says which is which.
 The refusal therefore applies only where the type of the field itself decodes the default.
 
-Two kinds of such a type go unnoticed as well. An unknown `M` with the default `m` looks like `VIEWER` in an enum that ignores letter case.
-An enum that rejects malformed names and has a default other than zero looks like a type that strips letters from its input.
+Three kinds of such a type go unnoticed as well. An unknown `M` with the default `m` looks like `VIEWER` in an enum that ignores letter case.
+An enum that rejects malformed names and writes its default as neither `""` nor `null` looks like a type that strips letters from its input.
+
+In an enum that reads numbers and writes strings, an unknown number just below a known one looks like the number of the default.
 
 **Test.** `TestPutKeepsEnumValueThatItsStructOverwrites` is an expected failure.

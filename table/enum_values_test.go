@@ -219,3 +219,19 @@ func (w wrappedPriority) MarshalJSON() ([]byte, error) {
 func (w *wrappedPriority) UnmarshalJSON(data []byte) error {
 	return w.Value.UnmarshalJSON(bytes.Trim(data, `"P`))
 }
+
+// sparseCode knows 1 and 4, and decodes other numbers as 1.
+type sparseCode int
+
+func (c *sparseCode) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*int)(c))
+	if *c != 4 {
+		*c = 1
+	}
+	return err
+}
+
+func TestPutRefusesDefaultOverNumberBetweenKnownOnes(t *testing.T) {
+	checkPutOver(t, "unknown", `{"a":3}`, map[string]sparseCode{"a": 1}, ``)
+	checkPutOver(t, "known", `{"a":4}`, map[string]sparseCode{"a": 1}, `{"a":1}`)
+}

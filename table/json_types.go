@@ -101,18 +101,18 @@ func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
 	return numberErr == nil && !isJSONContainer(string(encoded)) && string(encoded) != "true" && t.isDefaultOfNumbers(number, encoded)
 }
 
-// isDefaultOfNumbers reports whether the type writes encoded for a neighbor of number, and for the largest probe that it can decode.
-// The neighbor comes first, because a type that distinguishes it may take a large number for a size to allocate.
+// isDefaultOfNumbers reports whether the type writes encoded for two successive numbers that are far from number.
+// They stay proportional to it, because a type may take a number for a size to allocate.
 func (t jsonType) isDefaultOfNumbers(number int64, encoded []byte) bool {
-	isDecodedAlike := func(probes ...int64) bool {
-		for _, probe := range probes {
-			if result := t.reencodeValue(strconv.AppendInt(nil, probe, 10)); result != nil {
-				return bytes.Equal(result, encoded)
-			}
-		}
-		return false
+	if next := t.reencodeValue(strconv.AppendInt(nil, number+1, 10)); encoded[0] == '"' && next != nil && !bytes.Equal(next, encoded) {
+		return false // encoded may be the name of number.
 	}
-	return isDecodedAlike(number+1, number-1) && isDecodedAlike(1<<53-1, math.MaxInt32, math.MaxInt16, math.MaxUint8, math.MaxInt8)
+	for _, probe := range []int64{2*number + 1000, math.MaxUint8, math.MaxInt8} { // The first that fits the type decides.
+		if result := t.reencodeValue(strconv.AppendInt(nil, probe, 10)); result != nil {
+			return bytes.Equal(result, encoded) && bytes.Equal(t.reencodeValue(strconv.AppendInt(nil, probe-1, 10)), encoded)
+		}
+	}
+	return false
 }
 
 // hasUnknownEnumValue reports whether the stored member name of a struct is an unknown enum value, or a struct that has one.
