@@ -16,7 +16,7 @@ An unlimited extension was rejected, because it has no bound on memory. So was d
 
 ## What is open
 
-If the data already took several batches, the earlier ones commit before the scan reaches the imported values. The call returns `ErrConcurrentWrite`, and has deleted a part of what the import kept.
+If the data already took several batches, or the import writes more than a batch between its keys, the earlier batches commit before the scan reaches the imported values. The call returns `ErrConcurrentWrite`, and has deleted a part of what the import kept.
 `TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport` is an expected failure.
 
 Finishing the scan before the first commit would refuse in time. That was not built, because a call whose scan exceeds its timeout would then never delete anything.

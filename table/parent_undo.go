@@ -8,7 +8,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 var (
@@ -50,9 +49,7 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return err
 	}
 	if unmade.Key == "" {
-		if unmade, err = w.findFallbackChange(ctx, err); err != nil {
-			return err
-		}
+		unmade = w.lastCheckedChange
 	}
 	job := &parentRestore{claim: w.claim, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
@@ -82,20 +79,4 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return errIncompleteUndo
 	}
 	return err
-}
-
-// findFallbackChange replaces the result of a findUnmadeChange that has failed with sourceErr. A change that w has made shows
-// no repetition, so the key is then empty. The exception is a removal of versions, which may have followed a repetition.
-func (w *parentWriter) findFallbackChange(ctx context.Context, sourceErr error) (tree.Entry, error) {
-	change := w.lastCheckedChange
-	if change.Key == "" || errors.Is(sourceErr, ledger.ErrHistoryUnavailable) {
-		return change, nil
-	}
-	isOwnChange, err := w.HasVersionAfter(ctx, keyrange.ForKey(change.Key), w.claim.checkedTimestamp, func(version *tree.Entry) bool {
-		return w.claim.isOwnVersion(version) && hasSameValue(version, &change)
-	})
-	if isOwnChange {
-		return tree.Entry{}, err
-	}
-	return change, err
 }
