@@ -44,7 +44,7 @@ func DrainMember(ctx context.Context, db *ledger.DB, member string) error {
 // ResumeMember undoes [DrainMember]. The member gets work again where that evens out the load.
 func ResumeMember(ctx context.Context, db *ledger.DB, member string) error {
 	instance := engine.UnwrapHandle(db)
-	return instance.RunUnboundedOperation(ctx, "drain", func(ctx context.Context) error {
+	return instance.RunOperation(ctx, "drain", func(ctx context.Context) error {
 		_, err := storeDrain(ctx, instance.GetResolver().Partitions, member, false)
 		return err
 	})

@@ -60,7 +60,7 @@ const (
 // head and contacts no member, so it takes a few round trips to the store at any database size.
 func InspectMembers(ctx context.Context, db *ledger.DB) (membership Membership, err error) {
 	instance := engine.UnwrapHandle(db)
-	err = instance.RunUnboundedOperation(ctx, "inspect", func(ctx context.Context) error {
+	err = instance.RunOperation(ctx, "inspect", func(ctx context.Context) error {
 		owners, err := loadOwners(ctx, instance.GetResolver().Partitions)
 		if err != nil {
 			return err

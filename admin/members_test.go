@@ -58,3 +58,26 @@ func TestInspectionShowsMembersAndOwners(t *testing.T) {
 		}
 	})
 }
+
+func TestShortAdminCallsTimeOutInStoreOutage(t *testing.T) {
+	const timeout = 5 * time.Second
+	for name, call := range map[string]func(context.Context, *ledger.DB) error{
+		"InspectMembers": func(ctx context.Context, db *ledger.DB) error {
+			_, err := admin.InspectMembers(ctx, db)
+			return err
+		},
+		"ResumeMember": func(ctx context.Context, db *ledger.DB) error { return admin.ResumeMember(ctx, db, "member") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				operator := ledgertest.NewDatabase(t).OpenInstance(ledger.WithOperationTimeout(timeout))
+				operator.DisconnectStore()
+				ctx, cancel := context.WithCancel(t.Context())
+				defer time.AfterFunc(2*timeout, cancel).Stop()
+				if err := call(ctx, operator.DB); !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, ledger.ErrRetryable) {
+					t.Errorf("err=%v, expected a retryable timeout after %v", err, timeout)
+				}
+			})
+		})
+	}
+}
