@@ -3,6 +3,7 @@ package table_test
 import (
 	"encoding/json"
 	"testing"
+	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -43,4 +44,55 @@ func TestPutChangesElementWithOmittedZeroField(t *testing.T) {
 		requireError(t, err, table.ErrSchemaMismatch)
 		bug.Errorf("err=%v, expected nil because the type has every stored field", err)
 	}
+}
+
+// clampedLevel writes names. It also reads its former numbers, of which 1 is the highest.
+type clampedLevel struct{ rank }
+
+func (l *clampedLevel) UnmarshalJSON(data []byte) error {
+	var number int
+	if json.Unmarshal(data, &number) != nil {
+		return json.Unmarshal(data, &l.rank)
+	}
+	l.rank = number >= 1
+	return nil
+}
+
+// optionalDate writes its zero value as null.
+type optionalDate struct{ time.Time }
+
+func (o optionalDate) MarshalJSON() ([]byte, error) {
+	if o.IsZero() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(o.Format(time.DateOnly))
+}
+
+func (o *optionalDate) UnmarshalJSON(data []byte) (err error) {
+	if string(data) != "null" {
+		o.Time, err = time.Parse(`"`+time.DateOnly+`"`, string(data))
+	}
+	return err
+}
+
+// checkPutAccepted puts value over a stored text that its type reads without loss.
+func checkPutAccepted[V any](t *testing.T, name, stored string, value V) {
+	t.Run(name, func(t *testing.T) {
+		bug, db := knownbug.ExpectFailure(t, "put-refuses-former-notation"), ledgertest.OpenDatabase(t)
+		requireSuccess(t, putValue(t, db, accountTexts, stored))
+		if err := putValue(t, db, table.NewTable[string, V]("accounts"), value); err != nil {
+			requireError(t, err, table.ErrSchemaMismatch)
+			bug.Errorf("err=%v, expected nil because the type knows the stored value", err)
+		}
+	})
+}
+
+func TestPutAcceptsKnownValueInFormerNotation(t *testing.T) {
+	type task struct {
+		Due   optionalDate
+		Title string
+	}
+	checkPutAccepted(t, "highest number", `{"a":1}`, map[string]clampedLevel{"a": {true}, "b": {}})
+	checkPutAccepted(t, "zero date", `{"Due":"0001-01-01","Title":"a"}`, task{Title: "b"})
+	checkPutAccepted(t, "rewritten map key", `{"v1.0":1}`, map[majorVersion]int{"v1": 2})
 }
