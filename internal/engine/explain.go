@@ -115,8 +115,10 @@ func (e *Engine) newDelayError(call observedCall, err error) error {
 		subject = "waiting for admission in this instance"
 	case d.cause == failure.CauseOverloadedInstance:
 		subject = fmt.Sprintf("in this instance, whose goroutines wait %v for a CPU", c.lag.Round(time.Millisecond))
+	case call.reported.Operation == "transaction", call.reported.Operation == "read_transaction":
+		subject = "outside requests, as in the closure or a backoff"
 	default:
-		subject = "outside requests, as in the closure"
+		subject = "outside requests, as in a backoff"
 	}
 	if d.step.HasHead() {
 		subject += fmt.Sprintf(" (step %s, partition %s)", d.step.Kind, GetPartitionID(d.step.HeadStart))

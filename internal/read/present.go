@@ -85,6 +85,7 @@ func (r Reader) confirmLastCommit(ctx context.Context, keys keyrange.Set, first 
 func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, lifetime time.Duration) (timestamp uint64, err error) {
 	round, err := r.Partitions.Oracle.BeginRound(ctx, max(minTimestamp, r.Settings.GetWallMicros()), lifetime)
 	if err != nil {
+		r.abandonOracleRound(round)
 		return 0, err
 	}
 	fenced, err := r.scanCommits(ctx, keys, []head.Fence{head.NewOracleFence(round.Version)})
@@ -99,9 +100,7 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 		timestamp, err = r.endOracleRound(ctx, round, minTimestamp)
 	}
 	if err != nil {
-		r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-			_ = r.Partitions.Oracle.EndRound(ctx, round) // After a failure the round expires.
-		})
+		r.abandonOracleRound(round)
 		return 0, err
 	}
 	// An attempt whose intents precede the fence knows no ceiling, and may have flipped before the end of the round.
@@ -109,6 +108,13 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 		err = errChanged
 	}
 	return timestamp, err
+}
+
+// abandonOracleRound ends round in the background, so that writers stop reading the oracle.
+func (r Reader) abandonOracleRound(round oracle.Round) {
+	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
+		_ = r.Partitions.Oracle.EndRound(ctx, round) // After a failure the round expires.
+	})
 }
 
 // endOracleRound returns the timestamp of the snapshot. It stores no floor in the future, for which writers would wait.

@@ -1,8 +1,10 @@
 package scenario_test
 
 import (
+	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,15 +14,19 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
+// openSlowReader returns an instance whose snapshots need a round of the oracle beside startPassingClaim.
+func (c *cluster) openSlowReader(options ...ledger.Option) *instance {
+	reader := c.openInstance(append(options, withCombining)...)
+	reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 4*scenario.RoundTrip)
+	return reader
+}
+
 // runSnapshotLoops calls OpenSnapshot callCount times in callerCount goroutines of each instance, beside
 // writers whose clocks differ. It requires at most one claim in each snapshot, and returns the errors of snapshots and commits.
 func (c *cluster) runSnapshotLoops(instanceCount, callerCount, callCount int) (errs []error) {
 	var readers []*instance
 	for range instanceCount {
-		reader := c.openInstance(withCombining)
-		// A commit arrives during this delay, so a call needs a round of the oracle.
-		reader.DelayReplies(c.matchHead(scenario.MethodGet, "b"), 4*scenario.RoundTrip)
-		readers = append(readers, reader)
+		readers = append(readers, c.openSlowReader())
 	}
 	var mutex sync.Mutex
 	recordError := func(err error) {
@@ -70,4 +76,59 @@ func TestConcurrentSnapshotsOfManyInstancesSucceed(t *testing.T) {
 			bug.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
 		}
 	})
+}
+
+// The deadline of one call passes while its own PUT, or that of another call, begins its round.
+func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
+	for name, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, threePartitions, func(c *cluster) {
+				reader := c.openSlowReader()
+				defer startPassingClaim(c.openInstance(withCombining))()
+				time.Sleep(time.Second)
+				var callers sync.WaitGroup
+				if isWaiter {
+					// Until this call times out, the next two wait for the same batch.
+					get := reader.SuspendRequests(matchOracle)
+					callers.Go(func() {
+						reader.requireSnapshotTimeout(2 * time.Second)
+						get.ReleaseRequests()
+					})
+					<-get.GetMatched()
+					callers.Go(func() { reader.openSnapshot() })
+					time.Sleep(4 * scenario.RoundTrip)
+				}
+				put := reader.SuspendReplies(scenario.MatchAfter(matchOraclePut, matchOracle))
+				callers.Go(func() {
+					reader.requireSnapshotTimeout(3 * time.Second)
+					put.ReleaseRequests()
+				})
+				<-put.GetMatched()
+				callers.Wait()
+				time.Sleep(3 * time.Second)
+				c.requireNoOpenRound()
+			})
+		})
+	}
+}
+
+func matchOraclePut(request scenario.Request) bool { return matchPut(request) && matchOracle(request) }
+
+func (i *instance) requireSnapshotTimeout(timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(i.t.Context(), timeout)
+	defer cancel()
+	_, err := i.OpenSnapshot(ctx)
+	if !errors.Is(err, ledger.ErrRetryable) || !errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "closure") {
+		i.t.Errorf("err=%v, expected a retryable timeout that names no closure", err)
+	}
+}
+
+// requireNoOpenRound fails if an open round would keep sending writers to the oracle after a later one has ended.
+func (c *cluster) requireNoOpenRound() {
+	c.t.Helper()
+	oracle := c.operator.getResolver().Partitions.Oracle
+	round, err := oracle.BeginRound(c.t.Context(), 0, time.Hour)
+	requireNoError(c.t, errors.Join(err, oracle.EndRound(c.t.Context(), round)))
+	endedVersion, _, _ := oracle.GetEndedVersion()
+	requireEqual(c.t, "endedVersion", endedVersion, round.Version)
 }

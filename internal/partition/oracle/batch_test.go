@@ -88,3 +88,26 @@ func TestCancelledCallerFailsNoOtherEdit(t *testing.T) {
 		})
 	}
 }
+
+// The heads are later than the oracle, as in a copy of the bucket. The second caller joins the retry of the first.
+func TestJoinedRoundIsAboveObservedFence(t *testing.T) {
+	runWithOracle(t, func(t *testing.T, o *Oracle, connection *scenario.Connection) {
+		const fenceVersion = 100
+		var callers sync.WaitGroup
+		beginRoundAbove := func(o *Oracle, version uint64) {
+			if round, err := o.BeginRound(t.Context(), 0, time.Hour); err != nil || round.Version <= version {
+				t.Errorf("version=%d err=%v, expected a version above %d", round.Version, err, version)
+			}
+		}
+		put := connection.SuspendRequests(func(request scenario.Request) bool { return request.Method == scenario.MethodPut })
+		callers.Go(func() { beginRoundAbove(o, 0) })
+		<-put.GetMatched()
+		put.StopMatching()
+		beginRoundAbove(NewOracle(o.object.Client, storeio.NewNames(storeio.DatabaseID{1})), 0)
+		o.ObserveVersion(fenceVersion)
+		callers.Go(func() { beginRoundAbove(o, fenceVersion) })
+		synctest.Wait()
+		put.ReleaseRequests()
+		callers.Wait()
+	})
+}

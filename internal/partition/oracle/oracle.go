@@ -85,9 +85,9 @@ func (o *Oracle) IsFenced(version uint64) bool { return version < o.observedVers
 
 // updateState returns the stored result of an idempotent edit. It calls selectEdit before the GET of each attempt.
 func (o *Oracle) updateState(ctx context.Context, selectEdit func() func(*state)) (stored state, err error) {
-	observedVersion := o.observedVersion.GetValue()
 	_, err = o.object.UpdateItemsPerAttempt(ctx, func() func([]state) []state {
 		edit := selectEdit()
+		observedVersion := o.observedVersion.GetValue() // After selectEdit, it covers the heads that each caller has read.
 		return func(states []state) []state {
 			stored = append(states, state{})[0]
 			// A copy of the bucket can have later heads than its oracle. Their fences must not refuse writers for ever.
@@ -125,6 +125,7 @@ const MinWidth = 500
 
 // BeginRound stores a new round, whose version is above the fences of all heads that the instance has read. It
 // expires once the ceiling is lifetime above both its current value and timestamp.
+// After an error the round may be stored, and the result is valid for EndRound.
 func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
 	id := o.object.Client.Settings.GetRandom()
 	stored, err := o.submitEdit(ctx, func(s *state) {
@@ -134,7 +135,7 @@ func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time
 		}
 	})
 	if err != nil {
-		return Round{}, err
+		return Round{id: id}, err
 	}
 	return stored.rounds[stored.findRound(id)], nil
 }
