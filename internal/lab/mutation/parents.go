@@ -19,6 +19,12 @@ var parentMutations = []Mutation{
 	{"undo-ignores-unclaimed-repetition", removalTests, "TestResumedUndoKeepsResultOfUnclaimedRepetition", []Edit{
 		{"table/parent_repetition.go", `err == nil && len(unmade) == 0`, `false && len(unmade) == 0`},
 	}},
+	{"undo-ignores-history-gap", removalTests, "TestResumedUndoKeepsUnclaimedRepetitionAfterErasureOfStream", []Edit{
+		{"table/parent_repetition.go", `isMade[change.Key] || head`, `isMade[change.Key] || false && head`},
+	}},
+	{"stream-erasure-starts-below-acquisition", removalTests, "TestErasureOfStreamSucceedsAfterRestoreInOtherPartition", []Edit{
+		{"table/range_delete.go", `r.parent == nil && r.acquisitionKey != ""`, `false`},
+	}},
 	{"deletion-ignores-later-restore", removalTests, "TestResumedDeletionKeepsParentAfterRestoreWithoutChange", []Edit{
 		{"table/parent_claim.go", `err == nil && wasAcquired`, `false && wasAcquired`},
 	}},
