@@ -14,9 +14,30 @@ An unlimited extension was rejected, because it has no bound on memory. So was d
 
 **Test.** `TestResumedRemovalDeletesAllOrNoneOfUnclaimedImport` failed before the fix.
 
+## The refusal came too late
+
+**Found by** a second independent model-run test. A tenant had 3 rows, and fa7faaa imported 97 between and after them. The removal returned `ErrConcurrentWrite`, and left 50.
+
+**Cause.** The earlier batches committed before the scan reached the values that it refused. The scan also counted the idempotency records, which a deletion keeps.
+
+**Fix.** At its first batch boundary, the removal adds up the values that were written since its start. If they would fill a batch, it finishes the scan before its first commit, and keeps only the boundaries in memory.
+Always finishing the scan first was rejected: a call whose scan exceeds its timeout would never delete anything. `TestDeletionBesideWriterCommitsBeforeEndOfScan` fails with that variant.
+
+**Cost.** A removal of several batches scans the versions since its start once. If those fill a batch, its timeout must cover the whole scan.
+`DeleteParent` of 40,000 records with two indexes and forced batches succeeded in one call in each case. One run each, in virtual time with the standard latency:
+
+| Writer of that tenant | Before | After |
+| --- | --- | --- |
+| None | 10.7 s | 10.2 s |
+| Keeps adding records at the end | 10.9 s | 11.2 s |
+| Keeps writing the last record | 11.7 s | 11.5 s |
+| Writes 200 scattered records with wide index values, once | 10.9 s | 11.1 s |
+
+**Tests.** `TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport`, `TestResumedDeletionDeletesAllOrNoneOfInterleavedImport` and `TestResumedDeletionIgnoresSizeOfIdempotencyRecords` failed before the fix.
+
 ## What is open
 
-If the data already took several batches, or the import writes more than a batch between its keys, the earlier batches commit before the scan reaches the imported values. The call returns `ErrConcurrentWrite`, and has deleted a part of what the import kept.
-`TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport` is an expected failure.
+A removal of several batches is paused after the snapshot of its scan. An overwriting import or a restore by fa7faaa keeps records of the next batch, deletes every record of a later one, and adds others to that.
+The removal deletes the kept records, skips the added ones, and a tenant's returns `ErrConcurrentWrite`. `TestResumedDeletionDeletesAllOrNoneOfOverwritingImport` is an expected failure.
 
-Finishing the scan before the first commit would refuse in time. That was not built, because a call whose scan exceeds its timeout would then never delete anything.
+The added records cannot be deleted, because a repetition and a later client's writes leave the same versions in that batch.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -161,25 +162,92 @@ func (r *recordRange) deleteRecords(ctx context.Context, excluded ...keyrange.Ra
 	return r.deleteInBatches(ctx, c, keys)
 }
 
+// batchSize is the size of the values that one transaction deletes, and that of their index entries.
+type batchSize struct{ readSize, entrySize int }
+
+// measureValue returns the size that value adds to a batch. The transaction of that batch reports errors.
+func (f *tableFinder) measureValue(value *tree.Entry) (size batchSize, isManifest bool) {
+	size.readSize = value.GetSize()
+	table, _ := f.findTable(value.Key)
+	if table == nil || !table.isManifestKey(value.Key) {
+		return size, false
+	}
+	keysByIndex, _ := table.listManifestKeys(*value)
+	for _, keys := range keysByIndex {
+		for _, key := range keys {
+			size.entrySize += (&tree.Entry{Key: key}).GetSize()
+		}
+	}
+	return size, true
+}
+
+func (s *batchSize) addSize(other batchSize) {
+	s.readSize += other.readSize
+	s.entrySize += other.entrySize
+}
+
+func (r *recordRange) isBatchFull(size batchSize) bool {
+	return size.readSize >= maxBatchReadSize || size.entrySize >= r.engine.GetResolver().Settings.MaxHeadSize/headSizeRatio
+}
+
+// hasLaterBatch reports whether the values that were written to keys since the start of the call would fill a batch.
+func (r *recordRange) hasLaterBatch(ctx context.Context, c *catalog, keys keyrange.Set) (bool, error) {
+	finder, size := tableFinder{catalog: c}, batchSize{}
+	return r.HasVersionAfter(ctx, r.keys, r.deletion.GetStartTimestamp(), func(version *tree.Entry) bool {
+		if !version.IsTombstone() && keys.ContainsKey(version.Key) {
+			valueSize, _ := finder.measureValue(version)
+			size.addSize(valueSize)
+		}
+		return r.isBatchFull(size)
+	})
+}
+
+// errAdjacentLaterValues means that no batch with a pending key can include all adjacent values that follow the start of the call.
+var errAdjacentLaterValues = errors.New("adjacent values that were written during the removal exceed a batch")
+
+// scanBatchBoundaries passes the first key of each batch of keys, except that of the first batch, to visit.
+//
+// r.deletion skips a batch without a pending key. A full batch is therefore extended to the next value
+// that precedes the call. If there is none within the size of another batch, it returns errAdjacentLaterValues.
+func (r *recordRange) scanBatchBoundaries(ctx context.Context, c *catalog, keys keyrange.Set, visit func(key string) error) error {
+	finder, size, isExtended := tableFinder{catalog: c}, batchSize{}, false
+	return consumeEntries(func(yield func(tree.Entry) bool) error {
+		return r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, yield)
+	}, func(entry tree.Entry) (_ bool, err error) {
+		if !keys.ContainsKey(entry.Key) {
+			return true, nil
+		}
+		isFull, isLater := r.isBatchFull(size), entry.Timestamp > r.deletion.GetStartTimestamp()
+		valueSize, isManifest := finder.measureValue(&entry)
+		switch {
+		case isManifest:
+		case isFull && isLater && isExtended:
+			err = errAdjacentLaterValues
+		case isFull && isLater:
+			size, isExtended = batchSize{}, true
+		case isFull || isExtended && !isLater:
+			size, isExtended, err = batchSize{}, false, visit(strings.Clone(entry.Key))
+		}
+		size.addSize(valueSize)
+		return true, err
+	})
+}
+
 // deleteInBatches cuts keys into batches with a scan of r.keys. Each batch reads its records again.
 // The batches commit in key order, and each only while the keys of the earlier ones have no value.
 //
-// r.deletion skips a batch without a pending key. A full batch is therefore extended to the next value that precedes
-// the call. If there is none within the size of another batch, it gives errRecordsRemain instead of committing.
-func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) (err error) {
+// If the scan may end with errAdjacentLaterValues, no batch starts before its end, so that a refusal deletes nothing.
+// Otherwise they run beside the scan, so that a call with a timeout shorter than the scan makes progress.
+func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) error {
 	r.hasStartedBatches = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(1)
-	finder, rest, readSize, entrySize := tableFinder{catalog: c}, r.keys, 0, 0
-	isExtended := false
-	startBatch := func(end string, dividesLaterValues bool) {
+	rest := r.keys
+	startBatch := func(end string) {
 		batch := keyrange.Range{Start: rest.Start, End: end}
-		rest.Start, readSize, entrySize, isExtended = end, 0, 0, false
+		rest.Start = end
 		group.Go(func() error {
 			return r.deleteAndRevokeClaim(ctx, keys.IntersectRange(batch), func(run *engine.Run, batchKeys keyrange.Set) error {
-				if dividesLaterValues {
-					return errRecordsRemain
-				}
 				if err := requireNoValue(run, keys.IntersectRange(keyrange.Range{Start: r.keys.Start, End: batch.Start})); err != nil {
 					return err
 				}
@@ -187,27 +255,29 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyr
 			})
 		})
 	}
-	err = r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, func(entry tree.Entry) bool {
-		isFull := readSize >= maxBatchReadSize || entrySize >= r.engine.GetResolver().Settings.MaxHeadSize/headSizeRatio
-		isLater := entry.Timestamp > r.deletion.GetStartTimestamp()
-		// The transaction of the batch reports errors.
-		if table, _ := finder.findTable(entry.Key); table != nil && table.isManifestKey(entry.Key) {
-			keysByIndex, _ := table.listManifestKeys(entry)
-			for _, keys := range keysByIndex {
-				for _, key := range keys {
-					entrySize += (&tree.Entry{Key: key}).GetSize()
-				}
-			}
-		} else if isFull && isLater && !isExtended {
-			readSize, entrySize, isExtended = 0, 0, true
-		} else if isFull || isExtended && !isLater {
-			startBatch(strings.Clone(entry.Key), isLater)
+	// The first call follows the snapshot of the scan, so it covers all values in that.
+	defersBatches := sync.OnceValues(func() (bool, error) { return r.hasLaterBatch(ctx, c, keys) })
+	var deferredEnds []string
+	err := r.scanBatchBoundaries(ctx, c, keys, func(end string) error {
+		isDeferred, err := defersBatches()
+		if isDeferred {
+			deferredEnds = append(deferredEnds, end)
+		} else if err == nil {
+			startBatch(end)
 		}
-		readSize += entry.GetSize()
-		return true
+		return err
 	})
-	if err == nil {
-		startBatch(rest.End, false)
+	if errors.Is(err, errAdjacentLaterValues) {
+		// This succeeds if a repetition has left no pending key.
+		group.Go(func() error {
+			return r.deleteAndRevokeClaim(ctx, keys, func(*engine.Run, keyrange.Set) error { return errRecordsRemain })
+		})
+		return group.Wait()
+	}
+	for _, end := range append(deferredEnds, rest.End) {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
+			startBatch(end)
+		}
 	}
 	return cmp.Or(group.Wait(), err)
 }

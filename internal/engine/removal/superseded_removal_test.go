@@ -210,15 +210,14 @@ func TestResumedRemovalDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
 	}
 }
 
-// The deletion commits a batch before its scan reaches the imported records.
+// Several batches precede the imported records.
 func TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "removal-skips-imported-batches")
-	runInDatabase(t, func(_ *testing.T, d *database) {
+	runInDatabase(t, func(t *testing.T, d *database) {
 		err := d.importDuringRemoval(recordRemovals["DeleteParent"], profileCount, 2*profileCount)
-		if memberCount := d.countMembers(d.db); memberCount != 0 && memberCount != 2*profileCount {
-			d.requireError(err, ledger.ErrConcurrentWrite)
-			bug.Errorf("memberCount=%d err=%v, expected 0 or %d", memberCount, err, 2*profileCount)
-		}
+		d.requireIntact(2 * profileCount)
+		d.requireError(err, ledger.ErrConcurrentWrite)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireIntact(0)
 	}, withSmallBatches)
 }
 
