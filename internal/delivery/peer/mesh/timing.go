@@ -79,6 +79,8 @@ func (m *Mesh) recordRoundTrip(id MemberID, roundTrip time.Duration) {
 	}
 	if p.roundTrip, p.measuredAt = roundTrip, time.Now(); roundTrip > max(confirmed, m.getPingTimeout()) && p.flags == 0 {
 		m.requestCheckLocked(p)
+	} else if p.flags != 0 || time.Since(m.isolation.reconnectedAt) < roundTrip {
+		p.roundTrip = confirmed // No ping follows. If either network flaps, the next outage may delay the next sample too.
 	}
 }
 
