@@ -7,6 +7,12 @@ The feed's partition was idle while its policy trimmed another. A copy by `ledge
 
 **Cause,** by reading. A trimmed floor has the policy's scope, and only its head's range limits it. `visitVersions` in `internal/read` collects the floors without that range.
 
-**Options.** No fix has been tried. An export could restrict each floor to its head. It would then hold the source's start keys, and a floor for each policy in each partition.
+**Failed attempt.** The export restricted each trimmed floor that is no erasure to the range of its partition. The copy then accepted the cursor.
+But the bounds are the source's start keys, and the copy's head had an erased identifier as such a bound (`TestImportedFloorHasNoErasedStartKey` fails with the attempt).
+An export and an import are the only way to remove [such a start key](bug-start-key-keeps-identifier.md), so that is worse than a refused cursor.
+
+**Rejected,** by reasoning. A bound from an exported key would [outlast that key's erasure](bug-pass-after-merge-ends-reader.md) in the copy.
+A bound that is too short to identify anybody cannot separate partitions with a longer common prefix.
+Each variant also gives the copy a floor for each policy in each of the source's partitions, and nothing joins those.
 
 **Test.** `TestImportKeepsFloorFromKeysOfOtherPartitions` is expected to fail.

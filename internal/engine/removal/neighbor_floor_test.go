@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -122,5 +123,28 @@ func TestRangeErasureLeavesNoTrimmedKeyInMergedHead(t *testing.T) {
 		d.trimJobs()
 		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}), nil)
 		d.requireSecretCount(0)
+	})
+}
+
+// An export and an import remove a start key with an erased identifier, so no exported floor may have it as a bound.
+func TestImportedFloorHasNoErasedStartKey(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		const erasedKey = "jobs/secret@test"
+		for _, key := range []string{"jobs/b", erasedKey, "jobs/t"} {
+			d.putKey(key)
+		}
+		d.splitAt(erasedKey)
+		d.putKey("jobs/t")
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}), nil)
+		d.trimJobs()
+		var export bytes.Buffer
+		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
+		d.requireError(err, nil)
+		store := memstore.NewStore()
+		_, err = admin.ImportRecords(t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{})
+		d.requireError(err, nil)
+		if report, err := remnants.SearchStore(t.Context(), store, secretPattern); err != nil || len(report.ObjectNames) > 0 {
+			t.Errorf("secrets=%v err=%v, expected none in the imported database", report.ObjectNames, err)
+		}
 	})
 }
