@@ -1,12 +1,25 @@
 # A tenant import kept the writes of a changed input
 
-**Open.** **Found by** an independent model-run test of the recent fixes of removals. It is a regression of 8f3adc89.
+**Found by** an independent model-run test of the recent fixes of removals. It was a regression of 8f3adc89. One case is still open.
 
 **How it showed.** A longer export overwrote the file of a running `import-parent --overwrite`. The import failed, kept 15,900 records, and blamed another call, which did not exist.
 
-**Cause.** After any error of its source, the undo watched the last checked change as the sign of a repetition. The import had written that change itself.
+**Cause.** The import compared one digest at the end of its input, and had committed the unchecked content by then.
+Its undo watched the last checked change as the sign of a repetition, and the import had written that change itself.
 
-**Attempt.** With ba7628ad, the undo did not watch a change that its own call had made. It then had no sign of a repetition by an earlier release, and in an independent test it deleted 12,180 of that repetition's 24,000 records.
-That is worse than an error which says that the tenant may be partly changed, so the attempt was undone. Removing the fallback would lose [a repetition's result after an erasure](bug-stalled-import-undoes-removal.md).
+**Failed attempt.** With ba7628ad, the undo did not watch a change that its own call had made. It then had no sign of a repetition by an earlier release, and in an independent test it deleted 12,180 of that repetition's 24,000 records.
+Removing the fallback would lose [a repetition's result after an erasure](bug-stalled-import-undoes-removal.md).
 
-**Test.** `TestImportOfExtendedInputIsUndone` is an expected failure.
+**Fix.** The import compares a digest for each 32 KiB before it parses them, so it commits only checked changes. A repetition may read either content.
+The undo therefore watches both the last checked change and an unmade change of the current content, and stops at either.
+
+**Rejected.** Skipping the undo after any other call's write in the tenant. An import into a busy tenant would never be undone.
+
+**Still open.** If the last checked change fills a transaction, and the input differs only after it, the import has made all its changes when it fails.
+The tenant then equals the checked export, and the error says that it may be partly changed. A repetition by an earlier release would succeed without a write, so no undo could tell whether it takes back a confirmed result.
+
+**Cost.** 8 bytes of memory for each 32 KiB of input.
+
+**Tests.** `TestImportOfExtendedInputIsUndone`, `TestImportOfPartlyReplacedInputIsUndoneBesideWriter` and `TestUndoKeepsUnclaimedRepetitionWithEitherInput` failed before the fix.
+The last also fails with the failed attempt, and without either watched change. `TestImportOfInputChangedAfterLastChangeIsUndone` is the expected failure.
+With real processes, the first case is undone, and a repetition by fa7faaa kept all 24,000 records at four pauses between 265 and 10,070 imported ones.

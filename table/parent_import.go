@@ -10,8 +10,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -39,7 +37,7 @@ func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, in
 	job := &parentImport{overwrites: options.Overwrite}
 	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) (err error) {
 		// This follows the start time of the operation, because input.Seek can stall.
-		if job.input, err = transfer.NewInput(input); err != nil {
+		if job.input.source, err = transfer.NewInput(input); err != nil {
 			return err
 		}
 		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
@@ -69,13 +67,11 @@ func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent 
 
 // parentImport compares an export with the current state of a parent.
 type parentImport struct {
-	input      *transfer.Input
+	input      verifiedInput
 	overwrites bool
 	current    *parentSnapshot
 	writer     *parentWriter
 	selected   keyrange.Set
-	// inputDigest is that of the first complete pass over input, or 0.
-	inputDigest uint64
 }
 
 func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []Declaration) (report ChangeReport, err error) {
@@ -88,7 +84,7 @@ func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, ta
 	}
 	defer j.current.protection.Release(ctx)
 	j.writer = newParentWriter(j.current, claim, tables)
-	j.writer.resolveConflict = j.refuseConflict
+	j.writer.resolveConflict, j.writer.replacementSource = j.refuseConflict, j.visitReplacementChanges
 	checked, err := j.writer.checkChanges(ctx, j.visitChanges)
 	if errors.Is(err, ledger.ErrKeyExists) {
 		return report, fmt.Errorf("%w; nothing was changed", err)
@@ -115,14 +111,14 @@ func (j *parentImport) refuseConflict(change, stored *tree.Entry) (isWritten boo
 
 // readInput passes the input to parser. It fails if that differs from the input that was checked.
 func (j *parentImport) readInput(parser *parentParser) error {
-	digest := xxhash.New()
-	if err := parser.readInput(io.TeeReader(j.input.NewReader(), digest)); err != nil {
-		return err
-	}
-	if j.inputDigest = cmp.Or(j.inputDigest, digest.Sum64()); j.inputDigest != digest.Sum64() {
-		return newInputError("the input has changed during the import")
-	}
-	return nil
+	return parser.readInput(j.input.newReader())
+}
+
+// visitReplacementChanges is visitChanges for the current content of the input, which has not been checked.
+func (j *parentImport) visitReplacementChanges(ctx context.Context, visit func(parentRecord) error) error {
+	replacement := *j
+	replacement.input.blockDigests = nil
+	return replacement.visitChanges(ctx, visit)
 }
 
 // visitChanges is a changeSource.

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
 
 var (
@@ -43,13 +45,9 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	if err := w.claim.invalidateAttempts(ctx, w.parent.getUndoKey()); err != nil {
 		return err
 	}
-	// Any other error is one of source, and has probably caused the undo.
-	unmade, err := w.findUnmadeChange(ctx, source)
-	if errors.Is(err, errChangesMade) || errors.Is(err, ledger.ErrRetryable) {
+	watched, err := w.findWatchedChanges(ctx, source)
+	if err != nil {
 		return err
-	}
-	if unmade.Key == "" {
-		unmade = w.lastCheckedChange
 	}
 	job := &parentRestore{claim: w.claim, isUndo: true}
 	if job.currentTimestamp, err = w.getCurrentTimestamp(ctx); err != nil {
@@ -64,7 +62,8 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	}
 	writer := job.newWriter(w.tables, job.checkStoredValues)
 	job.declared, writer.resolveConflict = writer.declared, job.skipChange
-	if validateBatch := writer.validateBatch; unmade.Key != "" {
+	for _, unmade := range watched {
+		validateBatch := writer.validateBatch
 		writer.validateBatch = func(run *engine.Run, batch []tableChange) error {
 			if err := w.claim.requireUnmadeChange(run, unmade); err != nil {
 				return err
@@ -79,4 +78,23 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return errIncompleteUndo
 	}
 	return err
+}
+
+// findWatchedChanges returns the changes that show a repetition. If the input has changed, a
+// repetition may read either its checked content or its current one, so there is a change of each.
+func (w *parentWriter) findWatchedChanges(ctx context.Context, source changeSource) ([]tree.Entry, error) {
+	unmade, err := w.findUnmadeChange(ctx, source)
+	if unmade.Key == "" {
+		unmade = w.lastCheckedChange
+	}
+	watched := []tree.Entry{unmade}
+	if errors.Is(err, errInputChanged) {
+		unmade, err = w.findUnmadeChange(ctx, w.replacementSource)
+		watched = append(watched, unmade)
+	}
+	// Any other error is one of a source, and has probably caused the undo.
+	if errors.Is(err, errChangesMade) || errors.Is(err, ledger.ErrRetryable) {
+		return nil, err
+	}
+	return slices.DeleteFunc(watched, func(change tree.Entry) bool { return change.Key == "" }), nil
 }

@@ -53,6 +53,8 @@ type parentWriter struct {
 	resolveConflict func(change, stored *tree.Entry) (isWritten bool, err error)
 	// lastCheckedChange is the last change of checkChanges that is no idempotency record. Without one, its key is empty.
 	lastCheckedChange tree.Entry
+	// replacementSource has the changes that a repetition would make after errInputChanged. Only an import sets it.
+	replacementSource changeSource
 
 	dependencies dependencyGraph
 	mutex        sync.Mutex

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -192,9 +191,8 @@ func TestImportOfReplacedInputIsUndone(t *testing.T) {
 	}, withSmallBatches)
 }
 
-// The import commits all of its checked changes before it detects the replacement.
+// The replacement starts with all of the checked changes.
 func TestImportOfExtendedInputIsUndone(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "import-skips-undo-of-changed-input")
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(memberKey{"acme", -1}, member{Email: "checked"})
 		checked := d.exportParent("acme", table.ExportOptions{})
@@ -204,8 +202,7 @@ func TestImportOfExtendedInputIsUndone(t *testing.T) {
 		expected := target.exportParent("acme", table.ExportOptions{})
 		_, err := orgs.ImportParent(t.Context(), target.db, "acme", replacedInput{strings.NewReader(checked), d.exportParent("acme", table.ExportOptions{})}, table.ImportOptions{Overwrite: true})
 		if d.requireError(err, ledger.ErrInvalidArgument); strings.Contains(err.Error(), "partly changed") {
-			bug.Errorf("err=%v, expected a complete undo", err)
-			return
+			t.Errorf("err=%v, expected a complete undo", err)
 		}
 		target.requireParent("acme", expected)
 	}, withSmallBatches)
