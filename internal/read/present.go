@@ -25,6 +25,12 @@ const (
 	minRoundLifetime    = 10 * time.Second
 	roundLifetimeFactor = 8
 	maxOracleRoundCount = 6
+
+	// A faster reader can end a shared round too early. A call therefore tries at most maxSharedRoundCount of them before its own rounds,
+	// and only while sharedRoundPassCount more passes over its heads would end within sharedRoundTimeout of its start.
+	maxSharedRoundCount  = 6
+	sharedRoundPassCount = 4
+	sharedRoundTimeout   = 15 * time.Second
 )
 
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
@@ -36,15 +42,21 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 	if err != nil {
 		return 0, err
 	}
-	timestamp, lifetime := max(first.last.GetValue(), minTimestamp), minRoundLifetime+roundLifetimeFactor*time.Since(startedAt)
+	passDuration := time.Since(startedAt)
+	timestamp, lifetime := max(first.last.GetValue(), minTimestamp), minRoundLifetime+roundLifetimeFactor*passDuration
 	if err := r.Partitions.WaitUntilReached(ctx, minTimestamp); err != nil {
 		return 0, err
 	}
 	if err := r.confirmLastCommit(ctx, keys, first, timestamp); !errors.Is(err, errChanged) {
 		return timestamp, err
 	}
-	for lossCount := range maxOracleRoundCount {
-		selected, err := r.runOracleRound(ctx, keys, timestamp, lifetime<<lossCount)
+	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
+		options := roundOptions{lifetime: lifetime << ownRoundCount, isRetry: roundIndex > 0}
+		options.isShared = roundIndex < maxSharedRoundCount && time.Since(startedAt)+sharedRoundPassCount*passDuration < sharedRoundTimeout
+		if !options.isShared {
+			ownRoundCount++
+		}
+		selected, err := r.runOracleRound(ctx, keys, timestamp, options)
 		if err == nil {
 			r.Partitions.AcceptTimestamp(selected)
 			return selected, r.Partitions.VisitCachedHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
@@ -81,9 +93,18 @@ func (r Reader) confirmLastCommit(ctx context.Context, keys keyrange.Set, first 
 	return r.Partitions.VisitHeads(ctx, keys, visitHead)
 }
 
+type roundOptions struct {
+	lifetime          time.Duration
+	isShared, isRetry bool
+}
+
 // runOracleRound is the reader's part in the protocol of package oracle.
-func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, lifetime time.Duration) (timestamp uint64, err error) {
-	round, err := r.Partitions.Oracle.BeginRound(ctx, max(minTimestamp, r.Settings.GetWallMicros()), lifetime)
+func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimestamp uint64, options roundOptions) (timestamp uint64, err error) {
+	openRound := r.Partitions.Oracle.BeginRound
+	if options.isShared {
+		openRound = r.Partitions.Oracle.JoinRound
+	}
+	round, err := openRound(ctx, max(minTimestamp, r.Settings.GetWallMicros()), options.lifetime)
 	if err != nil {
 		r.abandonOracleRound(round)
 		return 0, err
@@ -92,15 +113,21 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 	if err == nil {
 		err = r.reloadPending(ctx, fenced)
 	}
-	if minTimestamp = max(minTimestamp, fenced.last.GetValue()); len(fenced.pending) > 0 {
+	var proposed uint64
+	switch minTimestamp = max(minTimestamp, fenced.last.GetValue()); {
+	case options.isShared && (options.isRetry || len(fenced.pending) > 0):
+		proposed = r.getSharedRoundEnd()
+	case len(fenced.pending) > 0:
 		lead := min(uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead/2)
 		minTimestamp = max(minTimestamp, r.Settings.GetWallMicros()+lead)
 	}
 	if err == nil {
-		timestamp, err = r.endOracleRound(ctx, round, minTimestamp)
+		timestamp, err = r.endOracleRound(ctx, round, minTimestamp, proposed)
 	}
 	if err != nil {
-		r.abandonOracleRound(round)
+		if !errors.Is(err, oracle.ErrRoundLost) {
+			r.abandonOracleRound(round)
+		}
 		return 0, err
 	}
 	// An attempt whose intents precede the fence knows no ceiling, and may have flipped before the end of the round.
@@ -110,19 +137,30 @@ func (r Reader) runOracleRound(ctx context.Context, keys keyrange.Set, minTimest
 	return timestamp, err
 }
 
-// abandonOracleRound ends round in the background, so that writers stop reading the oracle.
+// getSharedRoundEnd returns a timestamp that leaves time for pending attempts to commit, and for other participants to fence their heads.
+func (r Reader) getSharedRoundEnd() uint64 {
+	return r.Settings.GetWallMicros() + min(2*uint64(r.Store.GetDelay(policy.RecentCommitAge).Microseconds()), partition.MaxClockLead*3/4)
+}
+
+// abandonOracleRound ends round in the background, so that writers stop reading the oracle. A
+// shared round may have other participants, so it only gets a timestamp. The next higher ceiling ends it.
 func (r Reader) abandonOracleRound(round oracle.Round) {
 	r.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
-		_ = r.Partitions.Oracle.EndRound(ctx, round) // After a failure the round expires.
+		// After a failure the round expires.
+		if round.IsShared() {
+			_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())
+		} else {
+			_ = r.Partitions.Oracle.EndRound(ctx, round)
+		}
 	})
 }
 
 // endOracleRound returns the timestamp of the snapshot. It stores no floor in the future, for which writers would wait.
-func (r Reader) endOracleRound(ctx context.Context, round oracle.Round, minTimestamp uint64) (uint64, error) {
+func (r Reader) endOracleRound(ctx context.Context, round oracle.Round, minTimestamp, proposed uint64) (uint64, error) {
 	if err := r.Partitions.WaitForOracleFloor(ctx, minTimestamp); err != nil {
 		return 0, err
 	}
-	timestamp, err := r.Partitions.Oracle.SelectTimestamp(ctx, round, minTimestamp)
+	timestamp, err := r.Partitions.Oracle.ProposeTimestamp(ctx, round, minTimestamp, proposed)
 	if err != nil {
 		return 0, err
 	}

@@ -68,6 +68,15 @@ var clockMutations = []Mutation{
 	{"oracle-fence-is-not-declared", scenarios, "TestFrequentSnapshotsStarveNoWriter", []Edit{
 		{"internal/txn/oracle.go", `if a.call.oracle.isBounded {`, `if true {`},
 	}},
+	{"shared-round-changes-its-timestamp", "internal/partition/oracle", "TestTimestampOfSharedRoundIsFinal", []Edit{
+		{"internal/partition/oracle/oracle.go", `; !isFinal {`, `; !isFinal || true {`},
+	}},
+	{"shared-round-is-found-at-any-version", "internal/partition/oracle", "TestLateParticipantDoesNotUseNextSharedRound", []Edit{
+		{"internal/partition/oracle/oracle.go", `round.Version == 0 ||`, `true ||`},
+	}},
+	{"slow-reader-never-begins-own-round", scenarios, "TestFrequentSnapshotsStarveNoSlowReader", []Edit{
+		{"internal/read/present.go", `if !options.isShared {`, `if options.isShared = true; false {`},
+	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},
 	}},

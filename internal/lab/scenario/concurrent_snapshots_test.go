@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -67,14 +66,47 @@ func TestConcurrentSnapshotsOfFewInstancesSucceed(t *testing.T) {
 
 func TestConcurrentSnapshotsOfManyInstancesSucceed(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
-		bug := knownbug.ExpectFailure(c.t, "concurrent-snapshots-time-out")
-		errs := c.runSnapshotLoops(500, 1, 1)
-		for _, err := range errs {
-			requireEqual(c.t, "isRetryable", errors.Is(err, ledger.ErrRetryable), true)
+		if errs := c.runSnapshotLoops(600, 1, 1); len(errs) > 0 {
+			c.t.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
 		}
-		if len(errs) > 0 {
-			bug.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
-		}
+	})
+}
+
+// The second call joins a round whose first reader is paused, after commits that the round's fence precedes.
+func TestJoinedSnapshotHasAcknowledgedCommits(t *testing.T) {
+	// A commit that is an hour ahead expires the first round.
+	for offset, expectedVersion := range map[time.Duration]uint64{0: 1, 1800 * time.Millisecond: 1, -time.Hour: 1, time.Hour: 2} {
+		runScenario(t, threePartitions, func(c *cluster) {
+			c.operator.commitValues("a=claim")
+			finishRound := c.startOracleRound(c.openInstance())
+			c.openInstance(withClockOffset(offset)).commitValues("a=" + absent)
+			reader := c.openInstance()
+			advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
+			timestamps := make(chan ledger.Timestamp, 1)
+			go func() { timestamps <- reader.openSnapshot().GetTimestamp() }()
+			<-advance.GetMatched()
+			c.operator.commitValues("a=" + absent)
+			c.operator.commitValues("b=claim")
+			advance.ReleaseRequests()
+			c.operator.requireSnapshotAt(<-timestamps, "b=claim c=2")
+			requireEqual(c.t, "fence version", c.loadHead("b").GetOracleVersion(), expectedVersion)
+			c.operator.requireSnapshotAt(finishRound(), "b=claim c=2")
+		})
+	}
+}
+
+// The other readers end each shared round before the slow one has fenced its heads.
+func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		slow := c.openInstance(withCombining)
+		slow.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 1500*time.Millisecond)
+		var caller sync.WaitGroup
+		defer caller.Wait()
+		caller.Go(func() {
+			time.Sleep(5 * time.Second)
+			slow.openSnapshot()
+		})
+		requireNoError(c.t, errors.Join(c.runSnapshotLoops(3, 1, 25)...))
 	})
 }
 
@@ -129,6 +161,9 @@ func (c *cluster) requireNoOpenRound() {
 	oracle := c.operator.getResolver().Partitions.Oracle
 	round, err := oracle.BeginRound(c.t.Context(), 0, time.Hour)
 	requireNoError(c.t, errors.Join(err, oracle.EndRound(c.t.Context(), round)))
+	ceiling := uint64(time.Now().Add(time.Second).UnixMicro()) // As the next writer raises it.
+	_, err = oracle.LoadBounds(c.t.Context(), ceiling, ceiling)
+	requireNoError(c.t, err)
 	endedVersion, _, _ := oracle.GetEndedVersion()
 	requireEqual(c.t, "endedVersion", endedVersion, round.Version)
 }

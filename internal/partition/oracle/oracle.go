@@ -10,6 +10,9 @@
 //
 // In a fenced head, a commit at or below the snapshot has therefore begun before the instant, and one
 // above it flips after the instant. Clocks only decide how far the ceiling rises, and when a round is abandoned.
+//
+// That needs only a round that is still open after the snapshot has fenced its heads, whoever has begun it. Snapshots of all instances
+// therefore use one shared round. Each performs every step, and sends no PUT for a step that another has stored.
 package oracle
 
 import (
@@ -46,6 +49,12 @@ type Round struct {
 	expiry uint64
 }
 
+// sharedRoundID is the id of every shared round. At most one is open.
+const sharedRoundID = 0
+
+// IsShared reports whether r is a result of JoinRound.
+func (r Round) IsShared() bool { return r.id == sharedRoundID }
+
 type state struct {
 	Bounds
 	lastVersion uint64
@@ -53,8 +62,11 @@ type state struct {
 	rounds []Round
 }
 
-func (s *state) findRound(id uint64) (index int) {
-	return slices.IndexFunc(s.rounds, func(round Round) bool { return round.id == id })
+// findRound accepts any version if round.Version is 0.
+func (s *state) findRound(round Round) (index int) {
+	return slices.IndexFunc(s.rounds, func(open Round) bool {
+		return open.id == round.id && (round.Version == 0 || open.Version == round.Version)
+	})
 }
 
 // raiseCeiling ends the rounds that expire below ceiling at the previous one.
@@ -127,28 +139,46 @@ const MinWidth = 500
 // expires once the ceiling is lifetime above both its current value and timestamp.
 // After an error the round may be stored, and the result is valid for EndRound.
 func (o *Oracle) BeginRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
-	id := o.object.Client.Settings.GetRandom()
+	return o.openRound(ctx, max(o.object.Client.Settings.GetRandom(), sharedRoundID+1), timestamp, lifetime)
+}
+
+// JoinRound is BeginRound that returns the shared round, and begins it unless it is open. Any participant may end it.
+func (o *Oracle) JoinRound(ctx context.Context, timestamp uint64, lifetime time.Duration) (Round, error) {
+	return o.openRound(ctx, sharedRoundID, timestamp, lifetime)
+}
+
+func (o *Oracle) openRound(ctx context.Context, id, timestamp uint64, lifetime time.Duration) (Round, error) {
+	round := Round{id: id}
 	stored, err := o.submitEdit(ctx, func(s *state) {
-		if s.findRound(id) < 0 {
+		if s.findRound(round) < 0 {
 			s.lastVersion++
 			s.rounds = append(s.rounds, Round{s.lastVersion, id, max(s.Ceiling, timestamp) + uint64(lifetime.Microseconds())})
 		}
 	})
 	if err != nil {
-		return Round{id: id}, err
+		return round, err
 	}
-	return stored.rounds[stored.findRound(id)], nil
+	return stored.rounds[stored.findRound(round)], nil
 }
 
 // SelectTimestamp returns the timestamp of the snapshot, which is at least minTimestamp. Any higher ceiling then ends round.
 func (o *Oracle) SelectTimestamp(ctx context.Context, round Round, minTimestamp uint64) (uint64, error) {
+	return o.ProposeTimestamp(ctx, round, minTimestamp, minTimestamp)
+}
+
+// ProposeTimestamp is SelectTimestamp whose result is also at least proposed, unless round is shared and already has a
+// timestamp. That one is final, because other participants use it. If it is below minTimestamp, round ends and is lost.
+func (o *Oracle) ProposeTimestamp(ctx context.Context, round Round, minTimestamp, proposed uint64) (uint64, error) {
 	stored, err := o.submitEdit(ctx, func(s *state) {
-		if index := s.findRound(round.id); index >= 0 {
-			s.rounds[index].expiry = max(s.Ceiling, minTimestamp)
-			s.raiseCeiling(minTimestamp)
+		if index := s.findRound(round); index >= 0 {
+			open := &s.rounds[index]
+			if isFinal := open.IsShared() && open.expiry == s.Ceiling; !isFinal {
+				open.expiry = max(s.Ceiling, minTimestamp, proposed)
+			}
+			s.raiseCeiling(max(open.expiry, minTimestamp))
 		}
 	})
-	if err == nil && stored.findRound(round.id) < 0 {
+	if err == nil && stored.findRound(round) < 0 {
 		return 0, ErrRoundLost
 	}
 	return stored.Ceiling, err
@@ -157,7 +187,7 @@ func (o *Oracle) SelectTimestamp(ctx context.Context, round Round, minTimestamp 
 // EndRound sets the floor to the ceiling, unless round has already ended.
 func (o *Oracle) EndRound(ctx context.Context, round Round) error {
 	_, err := o.submitEdit(ctx, func(s *state) {
-		if index := s.findRound(round.id); index >= 0 {
+		if index := s.findRound(round); index >= 0 {
 			s.rounds, s.Floor = slices.Delete(s.rounds, index, index+1), s.Ceiling
 		}
 	})
