@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 )
 
 // editQueue batches the edits of one instance, so that they share a conditional PUT instead of contending for the object.
@@ -49,13 +50,17 @@ func (q *editQueue) removeEdit(edit *queuedEdit) {
 func (o *Oracle) submitEdit(ctx context.Context, editState func(*state)) (state, error) {
 	queue, own := &o.roundEdits, &queuedEdit{editState: editState, done: make(chan struct{})}
 	queue.addEdit(own)
+	wait := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepStoreRequest, "") // For the leader's requests.
 	select {
 	case <-own.done:
+		wait.EndStep()
 		return own.result, nil
 	case <-ctx.Done():
+		wait.EndStep()
 		queue.removeEdit(own)
 		return state{}, ctx.Err()
 	case queue.leaderLock <- struct{}{}:
+		wait.EndStep()
 		defer func() { <-queue.leaderLock }()
 	}
 	if !background.IsClosed(own.done) {

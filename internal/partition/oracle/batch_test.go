@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -109,5 +110,19 @@ func TestJoinedRoundIsAboveObservedFence(t *testing.T) {
 		synctest.Wait()
 		put.ReleaseRequests()
 		callers.Wait()
+	})
+}
+
+func TestWaitForBatchCountsAsStoreRequest(t *testing.T) {
+	runWithOracle(t, func(t *testing.T, o *Oracle, _ *scenario.Connection) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		ctx, log := telemetry.WithStepLog(ctx)
+		o.roundEdits.leaderLock <- struct{}{}
+		_, err := o.BeginRound(ctx, 0, time.Hour)
+		expected := telemetry.Step{Kind: telemetry.StepStoreRequest, Duration: time.Second}
+		if step := log.GetCriticalPath()[0]; step != expected || !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("step=%v err=%v, expected %v and a timeout", step, err, expected)
+		}
 	})
 }
