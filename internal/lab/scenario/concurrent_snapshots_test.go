@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -27,6 +28,10 @@ func (c *cluster) runSnapshotLoops(instanceCount, callerCount, callCount int) (e
 	for range instanceCount {
 		readers = append(readers, c.openSlowReader())
 	}
+	return c.runSnapshotLoopsOf(readers, callerCount, callCount)
+}
+
+func (c *cluster) runSnapshotLoopsOf(readers []*instance, callerCount, callCount int) (errs []error) {
 	var mutex sync.Mutex
 	recordError := func(err error) {
 		mutex.Lock()
@@ -68,6 +73,24 @@ func TestConcurrentSnapshotsOfManyInstancesSucceed(t *testing.T) {
 	runScenario(t, threePartitions, func(c *cluster) {
 		if errs := c.runSnapshotLoops(600, 1, 1); len(errs) > 0 {
 			c.t.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
+		}
+	})
+}
+
+// A pass over the heads takes too long for an attempt at a shared round.
+func TestConcurrentSnapshotsOfManySlowInstancesSucceed(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		bug := knownbug.ExpectFailure(c.t, "concurrent-snapshots-time-out")
+		readers := c.openInstances(300, withCombining)
+		for _, reader := range readers {
+			reader.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 3*time.Second)
+		}
+		errs := c.runSnapshotLoopsOf(readers, 1, 1)
+		for _, err := range errs {
+			requireEqual(c.t, "isRetryable", errors.Is(err, ledger.ErrRetryable), true)
+		}
+		if len(errs) > 0 {
+			bug.Errorf("%d calls failed, the first with: %v", len(errs), errs[0])
 		}
 	})
 }
