@@ -1,6 +1,6 @@
 # Concurrent snapshots time out
 
-**Status.** Fixed for the calls of one instance. Open for dozens of instances.
+**Status.** Fixed, except for many instances whose passes over the heads take seconds, or whose clocks are far apart.
 
 **Found by** an independent model-run test of reads, on real processes.
 
@@ -17,9 +17,11 @@ starve it. A commit that must raise the ceiling competes for the same object, an
 | --- | --- |
 | **Batch an instance's edits of the oracle in one PUT** | Chosen. A batch equals consecutive PUTs, so the protocol and the format are unchanged |
 | Share one snapshot among an instance's callers | Not built. A caller cannot join a snapshot whose instant may have passed, so it would wait for two. One takes 31 s on 30,000 partitions. Callers also differ in their keys |
-| Join the round of another instance | Not built, and the likely fix of the rest. The round must not end before each participant has fenced its heads, and a second `SelectTimestamp` must not move the first one's timestamp. That changes the protocol and needs its own validation |
+| **Share a round among instances** | Chosen. The format and the writers' part are unchanged |
+| Take the result of a round that began after the call | Not built. The oracle would have to store each round's keys and the outcome of its last check |
+| Join a round that only its owner may end | Not built. Participants would poll, and a paused owner would stall them |
 
-## Fix
+## Batches
 
 `BeginRound`, `SelectTimestamp` and `EndRound` queue their edit. One caller stores all queued edits, and takes the new ones before the GET of each attempt.
 Each caller gets the state directly after its own edit, because a later edit of the batch can end its round and raise the ceiling. If the storing caller
@@ -33,12 +35,41 @@ fails or is cancelled, another replaces it. Commits do not use the queue, so the
 
 **Cost.** Each of the three edits can first wait for the instance's running attempt, which is one GET and one PUT.
 
+## Shared rounds
+
+With batches alone, 398 of 500 instances that called at once failed in virtual time, and so did a commit.
+
+A reader needs only a round that is still open after it has fenced its heads. It does not matter who has begun the round, or when. So one round is shared, and
+has no owner. Each participant performs every step, including the passes over its own heads, and a step that another has stored takes only a GET.
+
+- The first timestamp of a shared round is final. A participant that has found a later commit ends the round, and tries the next.
+- With pending attempts or after a loss, a reader proposes a timestamp about 1 s ahead, which keeps the round open for the others. A reader of its own round
+  waits before it selects, but a participant would lose the round during that wait.
+- A faster participant can end every round too early. After six losses, or if four more passes would end over 15 s after the start of the call, a reader uses its own rounds.
+- A participant that fails does not end the round. It gives it a timestamp, and the next higher ceiling ends it.
+
+| Loops of `OpenSnapshot` beside writers, one run each | Median and slowest snapshot | Slowest commit |
+| --- | --- | --- |
+| 100 instances, before | 0.2 s, 25 s | 8.6 s |
+| 100 instances | 0.9 s, 2.1 s | 0.9 s |
+| 600 instances | 0.8 s, 2.1 s | 1.6 s |
+| 200 instances whose clocks differ by up to 1.8 s | 0.3 s, 14 s | 6.6 s |
+
+Those ran in virtual time at 50 ms per request, and no call failed. The reproduction with 60 processes had no failure in 2,061 snapshots.
+30 reader processes checked 3,427 snapshots of a counter that three writers passed among partitions, of which none, one or all ran the previous release. None was wrong.
+
+**Cost.** A reader whose pass takes 1.5 s, beside faster ones that never stop, took 17.5 s instead of 8.5 s. Ten such readers beside 190 took up to 24 s.
+
 ## What remains
 
-Instances still compete. In virtual time, with 50 ms per request and loops of one minute, 20 instances with 5 callers each had no failure but a call of 27 s.
-With one caller each, 40 instances had 1 failure, and 100 had 18. Of 500 instances that called at once, 398 failed, and so did a commit.
+Readers that use their own rounds still compete. Of 300 instances whose pass takes 3 s, most fail. Giving them more attempts at a shared round
+would make a single slow reader time out beside fast ones. The oracle would have to store how long the participants need.
+
+A reader whose clock is far from the others' ends a shared round at once. With uncorrected offsets of up to an hour, 12 instances had 15 timeouts in 3,296 calls, against 27 in 2,895 before.
 
 ## Tests
 
-`TestConcurrentSnapshotsOfFewInstancesSucceed` had 402 failures in 1,500 calls without the fix. `TestBatchReturnsCeilingAfterEachEdit` and
-`TestCancelledCallerFailsNoOtherEdit` test the queue. `TestConcurrentSnapshotsOfManyInstancesSucceed` is expected to fail.
+`TestConcurrentSnapshotsOfFewInstancesSucceed` had 402 failures in 1,500 calls without batches. `TestBatchReturnsCeilingAfterEachEdit` and
+`TestCancelledCallerFailsNoOtherEdit` test the queue. `TestConcurrentSnapshotsOfManyInstancesSucceed` fails without shared rounds. Mutations cover
+`TestTimestampOfSharedRoundIsFinal`, `TestLateParticipantDoesNotUseNextSharedRound` and `TestFrequentSnapshotsStarveNoSlowReader`.
+`TestConcurrentSnapshotsOfManySlowInstancesSucceed` is expected to fail.
