@@ -121,7 +121,14 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 	progress, offset := newProgressCounter(j.options.OnProgress, unit, j.recordCount), int64(0)
 	return windowBatcher.VisitBatches(ctx, readInput, func(ctx context.Context, window []tree.Entry) error {
 		for _, records := range divideWindow(window) {
-			if err := visit(ctx, batch{convertForExistingDatabase(records), offset, offset + int64(len(records))}); err != nil {
+			converted, hiddenKeys := convertForExistingDatabase(records)
+			// The limits of a window do not cover hiddenKeys. Their transaction leaves the progress unchanged, and can be repeated.
+			if len(hiddenKeys) > 0 {
+				if err := visit(ctx, batch{hiddenKeys, offset, offset}); err != nil {
+					return err
+				}
+			}
+			if err := visit(ctx, batch{converted, offset, offset + int64(len(records))}); err != nil {
 				return err
 			}
 			offset += int64(len(records))
@@ -133,19 +140,19 @@ func (j *importJob) visitBatches(ctx context.Context, readInput transfer.Source[
 
 // convertForExistingDatabase returns what an existing database gets of records. A refusal, or any removal of an
 // idempotency record, concerns calls to another database. A deleted legacy value must delete nothing, so it becomes a hidden key.
-func convertForExistingDatabase(records []tree.Entry) []tree.Entry {
-	converted := make([]tree.Entry, 0, len(records))
+func convertForExistingDatabase(records []tree.Entry) (converted, hiddenKeys []tree.Entry) {
+	converted = make([]tree.Entry, 0, len(records))
 	for _, record := range records {
 		isLegacyValue := bulk.IsDeletedLegacyValue(record)
 		if isLegacyValue || record.Flags&flagFollowsLegacyValue != 0 {
-			converted = append(converted, tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert})
+			hiddenKeys = append(hiddenKeys, tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert})
 		}
 		isIgnored := record.Flags&flagOmitted != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
 		if !isLegacyValue && !isIgnored {
 			converted = append(converted, record)
 		}
 	}
-	return converted
+	return converted, hiddenKeys
 }
 
 // runWithRetries repeats an idempotent operation after a transient error.

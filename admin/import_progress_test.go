@@ -132,3 +132,32 @@ func TestResumedBulkLoadKeepsNoHeadOfOtherRecords(t *testing.T) {
 		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, files[0]))
 	})
 }
+
+func TestImportOfManyDeletedLegacyValuesFitsTransactions(t *testing.T) {
+	const keyCount = 4500
+	var values, deletions []string
+	for index := range keyCount {
+		key := fmt.Sprintf("a/%05d", index)
+		values, deletions = append(values, fmt.Sprintf(`{"key":%q,"value":"record","timestamp":1,"legacy":true}`, key)), append(deletions, formatValue(key, "", 101))
+	}
+	files := []string{formatExport(false, 0, append(values, formatValue("b", "current", 1))...), formatExport(false, 100, deletions...)}
+	for _, options := range []admin.ImportOptions{{}, {Overwrite: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			store := memstore.NewStore()
+			db := openDatabase(t, store)
+			mustPutValue(t, db, "other", nil)
+			mustSucceed(t, importFiles(t.Context(), store, options, files...))
+			mustPutValue(t, db, "b", []byte("later"))
+			mustSucceed(t, importFiles(t.Context(), store, options, files...))
+			if history := readHistory(t, db, "b"); len(history) != 2 {
+				t.Errorf("history=%v, expected the imported and the later value", history)
+			}
+			for _, key := range []string{"a/00000", "a/03999", "a/04000", "a/04499"} {
+				entry, err := engine.UnwrapHandle(db).GetReader().GetEntry(t.Context(), read.GetDeletedLegacyKey(keyrange.UserNamespace+key), read.Options{})
+				if err != nil || entry.IsTombstone() {
+					t.Errorf("key=%s entry=%+v err=%v, expected the marker of a deleted legacy value", key, entry, err)
+				}
+			}
+		})
+	}
+}
