@@ -10,7 +10,7 @@ So did a put over `0.00`, `"VIEWER"` or a blank that the type trims, and a chang
 **Fix.** The merge follows the Go type of each value, and probes only a type that has its own decoder, alone, with an invalid string or number. Values that differ only in notation are known. Omitted fields get the same check.
 An array whose bytes equal the written base64 needs no probe.
 
-**Wrong guess.** The first fix passed a huge number to every decoder. An independent test ran out of memory in a list that reads a former count, and got refusals for a bit mask and a boolean. Probing only integer types then missed wrapped enums and those that write names, as a second test showed. Asking first for the next number missed an enum with a gap, and still ran out of memory in a bitmap. Now two probes stay near twice the stored number, so a type that rounds all three to one value is refused. Any string that a decoder turns into `""` or `null` counts as unknown.
+**Wrong guess.** The first fix passed a huge number to every decoder. An independent test ran out of memory in a list that reads a former count, and got refusals for a bit mask and a boolean. Probing only integer types then missed wrapped enums and those that write names, as a second test showed. Asking first for the next number missed an enum with a gap, and still ran out of memory in a bitmap. Now [two distant probes](bug-put-probe-hits-valid-number.md) decide. Any string that a decoder turns into `""` or `null` counts as unknown.
 That test also found defaults dropped in an omitted struct and in an array of fixed length, and unknown values lost with the option `string` and in a type that rejects malformed names. `TestPutDetectsEnumValuesByType` has these cases.
 
 **Rejected.** Reverting the refusal alone keeps the stale computed member. Asking whether any value of a member changes the decoding needs a valid name of the enum, which the merge does not have.

@@ -235,3 +235,31 @@ func TestPutRefusesDefaultOverNumberBetweenKnownOnes(t *testing.T) {
 	checkPutOver(t, "unknown", `{"a":3}`, map[string]sparseCode{"a": 1}, ``)
 	checkPutOver(t, "known", `{"a":4}`, map[string]sparseCode{"a": 1}, `{"a":1}`)
 }
+
+// boundedInterval decodes a number outside [10, 3600] as 60.
+type boundedInterval[N int16 | int32 | int64] struct{ seconds N }
+
+func (i boundedInterval[N]) MarshalJSON() ([]byte, error) { return json.Marshal(i.seconds) }
+
+func (i *boundedInterval[N]) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, &i.seconds)
+	if i.seconds < 10 || i.seconds > 3600 {
+		i.seconds = 60
+	}
+	return err
+}
+
+type truncatedDuration time.Duration
+
+func (d *truncatedDuration) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*time.Duration)(d))
+	*d = truncatedDuration(time.Duration(*d).Truncate(time.Second))
+	return err
+}
+
+func TestPutProbesBeyondValidNumbers(t *testing.T) {
+	checkPutOver(t, "16 bits", `{"a":5}`, map[string]boundedInterval[int16]{"a": {60}}, ``)
+	checkPutOver(t, "32 bits", `{"a":5}`, map[string]boundedInterval[int32]{"a": {60}}, ``)
+	checkPutOver(t, "64 bits", `{"a":-1}`, map[string]boundedInterval[int64]{"a": {60}}, ``)
+	checkPutOver(t, "truncation", `{"a":250000000}`, map[string]truncatedDuration{"a": 0, "b": 0}, `{"a":250000000,"b":0}`)
+}

@@ -102,12 +102,16 @@ func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
 }
 
 // isDefaultOfNumbers reports whether the type writes encoded for two successive numbers that are far from number.
-// They stay proportional to it, because a type may take a number for a size to allocate.
+// Only a type that writes a number gets a very large one, because another may take it for a size to allocate.
 func (t jsonType) isDefaultOfNumbers(number int64, encoded []byte) bool {
 	if next := t.reencodeValue(strconv.AppendInt(nil, number+1, 10)); encoded[0] == '"' && next != nil && !bytes.Equal(next, encoded) {
 		return false // encoded may be the name of number.
 	}
-	for _, probe := range []int64{2*number + 1000, math.MaxUint8, math.MaxInt8} { // The first that fits the type decides.
+	probes := []int64{max(2*number+1000, 1<<20-1), math.MaxInt16, math.MaxUint8, math.MaxInt8}
+	if _, err := strconv.ParseFloat(string(encoded), 64); err == nil {
+		probes = slices.Insert(probes, 0, 1<<53-1)
+	}
+	for _, probe := range probes { // The first that fits the type decides.
 		if result := t.reencodeValue(strconv.AppendInt(nil, probe, 10)); result != nil {
 			return bytes.Equal(result, encoded) && bytes.Equal(t.reencodeValue(strconv.AppendInt(nil, probe-1, 10)), encoded)
 		}
