@@ -39,3 +39,12 @@ An undo that commits between the check of a repetition by fa7faaa and that one's
 Case 1 also applies to [drops](bug-stalled-drop.md): a stalled `DropTable` destroys the table that was created after its repetition. `TestStalledDropKeepsTableAfterUndelayedRepetition` is an expected failure.
 
 **Failed attempt.** The undo was first omitted as soon as another call had made any one of the changes. That failed `TestParentOperationAndItsUndoKeepConcurrentCommits`.
+
+**Attempts to consult the clock after a timely first read.** Both ran against all tests of `internal/engine/removal`, and neither was kept. They help only as far as the clocks agree.
+
+| Variant | Expected failures that passed | Harm |
+| --- | --- | --- |
+| Every call dates its start as a slow one does | Those of the deletion and the drop after an undelayed repetition | Six other tests failed with needless refusals, such as `TestParentMovesToAnotherDatabase` |
+| Only a `Deletion` on a store with a time lowers `StartBounds.Min` to its own clock | That of the deletion | No other test failed. But after a put, a deletion and a put by an instance whose clock was 0.3, 1 or 1.9 s ahead, a timely `EraseRecord` or `DeleteParent` got `ErrConcurrentWrite` without any concurrent call. At 0.1 s it succeeded |
+
+The second variant would refuse calls in ordinary use of this release alone, to cover a repetition by fa7faaa that ends within 500 ms of the first call's start. It was not run in the simulation or the audit.

@@ -41,3 +41,6 @@ A removal of several batches is paused after the snapshot of its scan. An overwr
 The removal deletes the kept records, skips the added ones, and a tenant's returns `ErrConcurrentWrite`. `TestResumedDeletionDeletesAllOrNoneOfOverwritingImport` is an expected failure.
 
 The added records cannot be deleted, because a repetition and a later client's writes leave the same versions in that batch.
+
+**Failed attempt.** The removal always finished its scan first, and each batch read the first key of every later one, and stopped if one had no value. That test then passed.
+But a tenant of 40,000 records whose client kept deleting records was refused 14 times in a row, where it now takes one call. It also failed `TestDeletionBesideWriterCommitsBeforeEndOfScan`.

@@ -19,3 +19,13 @@ A slow drop is also refused if its table or index was created at a clock ahead o
 
 So is a tenant import or restore with a slow first read, if the commits that it would replace are ahead of its clock. They look like commits after a repetition by an earlier release.
 `TestParentOperationWithSlowFirstReadReplacesEarlierCommit` is an expected failure. With [timely reads](bug-timely-restore-is-refused.md), the call succeeds.
+
+## A repetition can be slow too
+
+Under a plain `go test`, about one run in a hundred of seed 31 of `TestTenants` has a removal refused on every try, also after the faults end. In one such run, each of the last 12 first reads took 0.6 to 2.6 s.
+The known heads are read in parallel. Traces of other slow reads of that seed show that the route to a single head can pass through five or more split and merged ones in sequence.
+
+| Failed attempt | Result |
+| --- | --- |
+| One freshness bound for all heads of the first read | 223 of 925 first reads of that seed took over 500 ms, against 289 of 980. That does not remove the cause |
+| Find the routes first, and leave that time out | A stall there goes unnoticed. Four tests failed, such as `TestStalledRemovalKeepsCommitsAfterItsRepetition` |
