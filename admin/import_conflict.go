@@ -76,8 +76,9 @@ func omitOutrankedFailures(ctx context.Context, source engine.Source, records []
 	}), nil
 }
 
+// canReplace reports whether current is absent or the import's own. Loaded values and the gap of a history both have the zero ID, which names no transaction.
 func (c *conflictChecker) canReplace(current *tree.Entry) bool {
-	return current.IsTombstone() || c.ownTransactions[current.Transaction]
+	return current.IsTombstone() || current.Transaction != (tree.TransactionID{}) && c.ownTransactions[current.Transaction]
 }
 
 func (c *conflictChecker) loadOwnTransactions(ctx context.Context) error {

@@ -60,3 +60,16 @@ func TestLiveImportKeepsValueCommittedAfterItsCheck(t *testing.T) {
 		}
 	})
 }
+
+func TestLiveImportKeepsLoadedValueWithoutTransactionID(t *testing.T) {
+	for _, line := range []string{changingLine, deletingLine} {
+		synctest.Test(t, func(t *testing.T) {
+			store := memstore.NewStore()
+			mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, formatValue("slug", "live", 100)+"\n"))
+			err := importFiles(t.Context(), store, admin.ImportOptions{}, line)
+			if value, readErr := openDatabase(t, store).GetValue(t.Context(), "slug"); !errors.Is(err, ledger.ErrKeyExists) || string(value) != "live" {
+				t.Errorf("err=%v value=%q readErr=%v, expected ErrKeyExists and the loaded value", err, value, readErr)
+			}
+		})
+	}
+}
