@@ -95,7 +95,7 @@ Each INCREMENT is the output of "ledger export --since", and continues the file 
 			options.OnProgress = progress.printProgress
 			report, err := admin.ImportRecords(command.Context(), store, input, options)
 			if progress.eraseProgress(); err != nil {
-				return explainImportError(err)
+				return explainImportError(report, err)
 			}
 			return writeImportReport(command.OutOrStdout(), report, printsJSON)
 		},
@@ -126,13 +126,16 @@ func openSeekableInput(input io.Reader) (*os.File, error) {
 	})
 }
 
-func explainImportError(err error) error {
+func explainImportError(report admin.ImportReport, err error) error {
 	switch {
 	case errors.Is(err, admin.ErrTablesNeedEmptyStore):
 		return fmt.Errorf("%w; nothing was changed; to import the other records, add --skip-tables", err)
 	case errors.Is(err, ledger.ErrKeyExists):
 		return fmt.Errorf("%w; no existing value was changed; to replace existing values, add --overwrite", err)
 	case errors.Is(err, ledger.ErrInvalidArgument) || errors.Is(err, ledger.ErrTooLarge) || errors.Is(err, ledger.ErrNewerFormat):
+		if report.RecordCount > 0 { // The input had passed its check, after which the writes begin.
+			return fmt.Errorf("%w; some records may have been imported", err)
+		}
 		return fmt.Errorf("%w; nothing was changed", err)
 	}
 	return fmt.Errorf("%w; to resume the import, run the same command again", err)

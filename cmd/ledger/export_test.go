@@ -1,0 +1,42 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+)
+
+func TestImportOfTruncatedInputDoesNotDenyItsCommits(t *testing.T) {
+	database := ledgertest.NewDatabase(t)
+	db := database.OpenInstance()
+	var lines []byte
+	for index := range 30_000 {
+		lines = fmt.Appendf(lines, `{"key":"%05d","value":"imported"}`+"\n", index)
+	}
+	path := filepath.Join(t.TempDir(), "input.jsonl")
+	writeErr := os.WriteFile(path, lines, 0o600)
+	input, err := os.Open(path)
+	if err = errors.Join(writeErr, err); err != nil {
+		t.Fatal(err)
+	}
+	defer input.Close()
+	report, err := admin.ImportRecords(t.Context(), database.GetStore(), input, admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+		if progress.Unit == "records imported" {
+			if err := os.Truncate(path, int64(len(lines)-5)); err != nil {
+				t.Error(err)
+			}
+		}
+	}})
+	if _, readErr := db.GetValue(t.Context(), "00000"); err == nil || readErr != nil {
+		t.Fatalf("err=%v readErr=%v, expected a failure after the first batch", err, readErr)
+	}
+	if message := explainImportError(report, err).Error(); strings.Contains(message, "nothing was changed") {
+		t.Errorf("message=%q, although a batch was committed", message)
+	}
+}
