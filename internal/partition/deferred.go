@@ -46,6 +46,16 @@ func (h routeHost) DeferResolve(view *View, request *head.Request) {
 	}
 }
 
+func (h routeHost) RerouteResolve(view *View, request *head.Request) {
+	h.Tasks.StartTask(policy.CleanupTimeout, func(ctx context.Context) {
+		submission := h.NewSubmission(request, Freshness{})
+		submission.AllowDeferral()
+		submission.SendRequest(view)
+		_, err := submission.WaitForOutcome(ctx)
+		h.Telemetry.ReportFailure(ctx, "resolve intent", err)
+	})
+}
+
 // HastenResolves ends the delay once a reader has met the intents, because later ones would need a second pass.
 // A reader that goes on to write gets half a round trip in which its PUT can carry the Resolves, instead of waiting for theirs.
 func (h routeHost) HastenResolves(view *View, intents []head.Intent) (statuses []head.Status) {

@@ -164,6 +164,11 @@ func (h routeHost) NoticeCachedView(view *View) {
 	if h.Peers != nil {
 		h.Peers.NoticeRevision(view.Keys.Start)
 	}
+	if !view.IsActive() { // The head has no further PUT that could carry its deferred Resolves.
+		for _, p := range h.deferred.takeRequests(view.Keys.Start) {
+			h.RerouteResolve(view, p.Request)
+		}
+	}
 }
 
 // learnStarts tells the directory which heads view shows to exist, or to be merged.

@@ -93,3 +93,34 @@ func TestMoveDuringMergeDelaysNoWriteFurther(t *testing.T) {
 		}
 	}
 }
+
+// A remaining intent would delay the next write of its key by a wait and a status lookup.
+func TestDeferredResolveFollowsItsKeyToAnotherHead(t *testing.T) {
+	for name, changeRange := range map[string]func(c *cluster, owner, caller *member){
+		"merge found by a PUT": func(c *cluster, _, caller *member) {
+			c.mergeBusyHead("a", "b")
+			caller.commitValues("b1=2")
+		},
+		"merge found by a GET": func(c *cluster, owner, _ *member) {
+			c.mergeBusyHead("a", "b")
+			requireNoError(c.t, getError(owner.getResolver().Partitions.LoadHeadByStart(c.t.Context(), makeInternalKey("b"))))
+		},
+		"split": func(c *cluster, _, caller *member) {
+			c.splitAt("b3")
+			caller.commitValues("b1=2")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, []string{"b"}, func(c *cluster) {
+				owner, caller := c.openFleet(3, withDedicatedStatus, withLongExpiry).selectRoles("b")
+				caller.commitValues("b5=1")
+				attempt := c.loadHead("b5").Intents[0].Attempt
+				changeRange(c, owner, caller)
+				time.Sleep(4 * scenario.RoundTrip)
+				caller.commitValues("b6=1")
+				requireEqual(c.t, "hasIntent", c.loadHead("b5").Head.FindIntent(attempt.ID) != nil, false)
+				c.requireHistory("b5", "1")
+			})
+		})
+	}
+}

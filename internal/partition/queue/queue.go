@@ -21,7 +21,7 @@ import (
 // maxQueuedCount bounds the requests that wait in one instance.
 const maxQueuedCount = 16384
 
-// Host is the instance that the queues work for. Its first four methods are called under the lock of a queue.
+// Host is the instance that the queues work for. Its first five methods are called under the lock of a queue.
 type Host interface {
 	// NewRoutes returns the routes of a new queue, in the order in which they are offered its requests.
 	NewRoutes(q *Queue) []delivery.Route
@@ -31,6 +31,8 @@ type Host interface {
 	TakeDeferredRequests(start string) []*delivery.Pending
 	// NoticeQueuedRequest sees the requests to a head in queue order. view may be nil.
 	NoticeQueuedRequest(p *delivery.Pending, view *delivery.View)
+	// RerouteResolve sends a deferred Resolve, which view's head refuses, to the head that has its routing key now.
+	RerouteResolve(view *delivery.View, request *head.Request)
 	// WaitForFirstRound may delay a new queue, so that more requests share its first PUT.
 	WaitForFirstRound(ctx context.Context, start string)
 	// LoadHeadByStart returns a fresh view of the head that starts at start, in any phase.
@@ -185,6 +187,9 @@ func (q *Queue) releaseEndedRequest(p *delivery.Pending) bool {
 	if hasEnded {
 		for _, route := range q.routes {
 			route.ReleaseRequest(p)
+		}
+		if p.IsDeferrable && p.IsForwarded && p.Result.Code == head.CodeWrongRange { // Its sender has been answered already.
+			q.table.host.RerouteResolve(p.Result.View, p.Request)
 		}
 	}
 	return hasEnded
