@@ -187,7 +187,7 @@ func getValueTimestamp(version *tree.Entry) uint64 {
 
 // visitBatches passes batches of the size of those of deleteInBatches to visit, and adds their changes to report.
 func (w *parentWriter) visitBatches(ctx context.Context, parallelism int, report *ChangeReport, source transfer.Source[changeGroup], visit func(context.Context, []changeGroup) error) error {
-	settings := w.engine.GetResolver().Settings
+	settings, logPrefix := w.engine.GetResolver().Settings, w.parent.prefix+logTag
 	batcher := transfer.Batcher[changeGroup]{
 		MaxCount: txn.MaxKeyCount, MaxSize: maxBatchReadSize, MaxInlineSize: settings.MaxHeadSize / headSizeRatio, Parallelism: parallelism,
 		GetSizes: func(group *changeGroup) (size, inlineSize int) {
@@ -196,6 +196,8 @@ func (w *parentWriter) visitBatches(ctx context.Context, parallelism int, report
 			}
 			return size, inlineSize
 		},
+		// Events must commit in the order of their keys, because a consumer continues after the last position that it has read.
+		RequiresOrder: func(group *changeGroup) bool { return strings.HasPrefix((*group)[0].Key, logPrefix) },
 	}
 	return batcher.VisitBatches(ctx, report.countChanges(source), visit)
 }

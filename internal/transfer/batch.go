@@ -20,6 +20,8 @@ type Batcher[Record any] struct {
 	GetSizes func(*Record) (size, inlineSize int)
 	// Parallelism is the count of batches that are visited at once.
 	Parallelism int
+	// RequiresOrder is optional. If it is true for the first record of a batch, that batch is visited only after the previous one has succeeded.
+	RequiresOrder func(*Record) bool
 }
 
 // VisitBatches starts visit for each batch of source, in order, and reads the next batch meanwhile.
@@ -29,9 +31,18 @@ func (b Batcher[Record]) VisitBatches(ctx context.Context, source Source[Record]
 	group.SetLimit(b.Parallelism)
 	var batch []Record
 	batchSize, batchInlineSize := 0, 0
+	var lastResult chan error
 	startBatch := func() {
-		records := batch
-		group.Go(func() error {
+		records, previousResult, result := batch, lastResult, make(chan error, 1)
+		lastResult = result
+		group.Go(func() (err error) {
+			defer func() { result <- err }()
+			if previousResult != nil && b.RequiresOrder != nil && b.RequiresOrder(&records[0]) {
+				// The result arrives before a failure cancels sourceContext.
+				if err := <-previousResult; err != nil {
+					return err
+				}
+			}
 			if err := sourceContext.Err(); err != nil {
 				return err
 			}

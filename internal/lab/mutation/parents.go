@@ -43,6 +43,12 @@ var parentMutations = []Mutation{
 	{"parent-operation-replaces-later-commit", removalTests, "TestParentOperationAndItsUndoKeepConcurrentCommits", []Edit{
 		{"table/parent_write.go", `getValueTimestamp(&stored[position]) != change.replacedTimestamp`, `false`},
 	}},
+	{"import-commits-events-in-parallel", removalTests, "TestInterruptedAndRepeatedImportCommitsStreamInOrder", []Edit{
+		{"table/parent_write.go", `strings.HasPrefix((*group)[0].Key, logPrefix)`, `logPrefix == ""`},
+	}},
+	{"ordered-batch-does-not-wait", "internal/transfer", "TestOrderedBatchStartsOnlyAfterPreviousBatchSucceeds", []Edit{
+		{"internal/transfer/batch.go", `previousResult != nil &&`, `false &&`},
+	}},
 	{"restore-is-not-protected", removalTests, "TestRetentionWaitsForRestore", []Edit{
 		{"table/parent_restore.go", `defer j.protection.Release(ctx)`, `j.protection.Release(ctx)`},
 	}},
