@@ -12,3 +12,16 @@ That still exceeds 12 s, because a live suspect needs its round trips. The runs 
 **Test.** `TestSlowStoreEvictsKilledMemberInTimeAndRetainsIsolatedMember` failed 10 of 10 runs before the fix, and passed 30 of 30 after it.
 
 **Cost.** On a slow store, a shorter pause evicts a member, which then joins again.
+
+**Still open.** The third release documents about 12 s without a condition. `TestKilledMemberIsEvictedInAboutTwelveSecondsOnSlowStore` is an expected failure.
+Callers fail over without waiting for the eviction, and no answer depends on it.
+
+**Failed attempt.** The suspect got 8 round trips after its poll, and at least 3 s. Each run had ten members on a store that took up to 400 ms, in virtual time. It killed one, and then cut four off from their peers for 3 minutes.
+
+| Time to clear the mark | Eviction of the killed member | Runs that evicted a live member |
+|---|---|---|
+| 15 s, as now | 24 to 26 s | 0 of 30 |
+| 8 round trips | 13 to 15 s | 1 of 30 |
+
+The probable reason is that suspects race for the one roster object, and a loser waits for `RosterChangeTimeout`, here 5 s, before its next PUT. The attempt was dropped, since it trades a late eviction for a wrong one.
+No fixed time suits every store, because a live suspect needs a GET and a PUT to object.
