@@ -61,7 +61,9 @@ func (p *exportPass) scanPartition(ctx context.Context, keys keyrange.Range, enc
 func (s *partitionScan) findUnloggedErasures(ctx context.Context, keys keyrange.Range) error {
 	// An erasure returns ReclaimDelay after its purge at the earliest.
 	segments, err := s.reader.Partitions.LoadRange(ctx, keys, partition.Freshness{MaxAge: s.reader.Partitions.Settings.ReclaimDelay / 2})
-	if err != nil || !slices.ContainsFunc(segments, func(segment partition.Segment) bool { return segment.View.MaxPurgedTimestamp != 0 }) {
+	if err != nil || !slices.ContainsFunc(segments, func(segment partition.Segment) bool {
+		return segment.View.MaxPurgedTimestamp != 0 || slices.ContainsFunc(segment.View.HistoryFloors, s.isEarlierTrim)
+	}) {
 		return err
 	}
 	newestStubs := map[string]tree.Entry{}

@@ -15,19 +15,31 @@ import (
 // increment with history therefore passes on every trim, and an import drops what the source lacks.
 
 // trimmedValues says that the source has none of the values under a floor that were written by maxTimestamp and had ended at the floor.
+// Nor does the history of a key start there with a deletion up to the floor.
 type trimmedValues struct {
 	floor        head.HistoryFloor
 	maxTimestamp uint64
 }
 
-// containsVersion reports whether version is one of the values, or a stub of one. next follows it in the order of an export.
+// containsVersion reports whether the source lacks version, provided that it has no earlier one of that key. next follows version in
+// the order of an export. If the result is true for a value or stub, it is true for all earlier versions of its key.
 func (v trimmedValues) containsVersion(version, next tree.Entry) bool {
-	return (!version.IsTombstone() || version.Flags&head.FlagErased != 0) && version.Timestamp <= v.maxTimestamp &&
-		next.Key == version.Key && next.Timestamp <= v.floor.Timestamp && v.floor.Keys.ContainsKey(version.Key) && v.floor.Pattern.MatchesKey(version.Key)
+	if version.Timestamp == 0 || !v.floor.Keys.ContainsKey(version.Key) || !v.floor.Pattern.MatchesKey(version.Key) {
+		return false
+	}
+	hasEnded := next.Key == version.Key && next.Timestamp <= v.floor.Timestamp
+	switch _, _, isAppend := head.ParseAppendKey(version.Key); {
+	case !version.IsTombstone() || version.Flags&head.FlagErased != 0:
+		return hasEnded && version.Timestamp <= v.maxTimestamp
+	case isAppend && version.Flags&head.FlagExpired != 0:
+		// A consumer learns from an expiry that it has missed an append, so it stays unless a trimmed value may follow it.
+		return hasEnded && next.Timestamp <= v.maxTimestamp
+	}
+	return version.Timestamp <= v.floor.Timestamp
 }
 
 // findEarlierTrims describes the trimmed floors of keys that are too low to be gaps of the increment.
-// It returns those under which the source has kept one of the values, so that the increment must replace their keys.
+// It returns those under which the source has kept such a version, so that the increment must replace their keys.
 func (s *partitionScan) findEarlierTrims(ctx context.Context, keys keyrange.Range) (gaps []head.HistoryFloor, err error) {
 	segments, err := s.reader.Partitions.LoadRange(ctx, keys, s.reader.Partitions.RequireFresh())
 	if err != nil {
@@ -35,11 +47,12 @@ func (s *partitionScan) findEarlierTrims(ctx context.Context, keys keyrange.Rang
 	}
 	for _, segment := range segments {
 		for _, floor := range segment.View.HistoryFloors {
-			if floor.Removal != head.RemovalTrimmed || floor.IsJoinedErasure() || floor.Timestamp == 0 || floor.Timestamp > s.header.Since || !floor.OverlapsRange(segment.Keys) {
+			if !s.isEarlierTrim(floor) || !floor.OverlapsRange(segment.Keys) {
 				continue
 			}
 			floor.Keys = floor.Keys.IntersectRange(segment.Keys)
-			values := trimmedValues{decodeFloor(encodeFloor(floor)), segment.View.MaxPurgedTimestamp} // The copy does not retain the head.
+			// The copy does not retain the head. A line with maxTimestamp 0 would be an ordinary floor.
+			values := trimmedValues{decodeFloor(encodeFloor(floor)), max(segment.View.MaxPurgedTimestamp, 1)}
 			switch isStored, err := s.hasStoredValue(ctx, values); {
 			case err != nil:
 				return nil, err
@@ -53,25 +66,34 @@ func (s *partitionScan) findEarlierTrims(ctx context.Context, keys keyrange.Rang
 	return gaps, nil
 }
 
+func (s *partitionScan) isEarlierTrim(floor head.HistoryFloor) bool {
+	return floor.Removal == head.RemovalTrimmed && !floor.IsJoinedErasure() && floor.Timestamp != 0 && floor.Timestamp <= s.header.Since
+}
+
 func (s *partitionScan) hasStoredValue(ctx context.Context, values trimmedValues) (isStored bool, err error) {
 	var previous tree.Entry
+	isOldest := false
+	addVersion := func(next tree.Entry) bool {
+		isStored = isStored || isOldest && values.containsVersion(previous, next)
+		previous, isOldest = next, next.Key != previous.Key
+		return !isStored
+	}
 	reader := s.reader
 	reader.IgnoresFloors = true
-	report, err := reader.RunVersionScan(read.WithoutValues(ctx), read.VersionScan{Keys: values.floor.Keys, Timestamp: values.floor.Timestamp}, func(version tree.Entry) bool {
-		isStored, previous = isStored || values.containsVersion(previous, version), version
-		return !isStored
-	})
+	report, err := reader.RunVersionScan(read.WithoutValues(ctx), read.VersionScan{Keys: values.floor.Keys, Timestamp: values.floor.Timestamp}, addVersion)
+	addVersion(tree.Entry{})
 	return isStored || len(report.IncompleteKeys) > 0, err
 }
 
-// trimFilter drops the trimmed values of a chain, and the deletions that ended them.
+// trimFilter drops the trimmed versions of a chain. It leaves a suffix of each key's history, so every remaining value keeps its deletion.
 type trimFilter struct {
 	visit func(tree.Entry) error
 	// active contain the key of pending, and later start above it.
 	active, later []trimmedValues
-	// pending is the last version, which has not been visited. followsTrimmedValue means that its predecessor was one.
-	pending             tree.Entry
-	followsTrimmedValue bool
+	// pending is the last version, which has not been visited.
+	pending tree.Entry
+	// retainedKey is the key of the last version that was not dropped.
+	retainedKey string
 	// marksOmitted passes the dropped versions too, with flagOmitted.
 	marksOmitted bool
 }
@@ -91,25 +113,20 @@ func newTrimFilter(increments []*increment, visit func(tree.Entry) error) *trimF
 
 // addVersion takes the versions in the order of an export, and then the zero value.
 func (f *trimFilter) addVersion(next tree.Entry) error {
-	version, isDeletionOfTrimmedValue := f.pending, f.followsTrimmedValue && isTrimmedWithValue(f.pending)
+	version := f.pending
 	for len(f.later) > 0 && f.later[0].floor.Keys.Start <= version.Key {
 		f.active, f.later = append(f.active, f.later[0]), f.later[1:]
 	}
 	f.active = slices.DeleteFunc(f.active, func(values trimmedValues) bool { return !values.floor.Keys.ContainsKey(version.Key) })
-	f.pending, f.followsTrimmedValue = next, version.Key != "" && slices.ContainsFunc(f.active, func(values trimmedValues) bool { return values.containsVersion(version, next) })
-	switch {
-	case isDeletionOfTrimmedValue && next.Key != version.Key:
+	switch f.pending = next; {
+	case version.Key == "":
+	case version.Key == f.retainedKey || !slices.ContainsFunc(f.active, func(values trimmedValues) bool { return values.containsVersion(version, next) }):
+		f.retainedKey = version.Key
+		return f.visit(version)
+	case next.Key != version.Key:
 		return f.visit(newRemovedKey(version))
-	case (isDeletionOfTrimmedValue || f.followsTrimmedValue) && f.marksOmitted:
+	case f.marksOmitted:
 		return f.visit(markOmitted(version))
-	case isDeletionOfTrimmedValue || f.followsTrimmedValue || version.Key == "":
-		return nil
 	}
-	return f.visit(version)
-}
-
-// isTrimmedWithValue reports whether version is a deletion, except the expiry of an append, from which a consumer learns that it has missed one.
-func isTrimmedWithValue(version tree.Entry) bool {
-	_, _, isAppend := head.ParseAppendKey(version.Key)
-	return version.IsTombstone() && version.Flags&head.FlagErased == 0 && (!isAppend || version.Flags&head.FlagExpired == 0)
+	return nil
 }
