@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -93,6 +94,8 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 		key.RecordKey = namespace + prefix + keyrange.RecordMarker + name
 		key.ReplaysLegacyValue = combined.ReplaysLegacyValue
 		key.LegacyKey, err = importKey(prefix + name)
+	case strings.HasSuffix(name, txn.OriginSuffix):
+		err = fmt.Errorf("%w: an idempotency key under a parent cannot end with the reserved suffix %q", ErrInvalidArgument, txn.OriginSuffix)
 	default:
 		// Package table gives a self-delimiting prefix that none of its other keys has.
 		key.RecordKey = namespace + prefix + name

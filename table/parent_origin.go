@@ -19,7 +19,8 @@ import (
 const originField = "commit"
 
 func (p *parentScope) isOriginKey(key string) bool {
-	return strings.HasSuffix(key, txn.OriginSuffix) && p.getIdempotencyKeys().ContainsKey(key)
+	idempotencyKey, hasPrefix := strings.CutPrefix(key, p.prefix+idempotencyTag)
+	return hasPrefix && strings.HasSuffix(idempotencyKey, txn.OriginSuffix)
 }
 
 // loadOrigin returns the origin of a version of an idempotency record. nextKey follows its key in a scan, and is "" at the end.

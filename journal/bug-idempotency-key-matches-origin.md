@@ -1,0 +1,14 @@
+# An idempotency record under a parent was taken for an origin
+
+**Found by** an independent model-run test of the operator's tools, from reading the code.
+
+**Symptom.** `ExportParent` omitted a record whose stored key ended with `\x00\xfeorigin`. After an import, its call committed again, or replayed the bytes of another record's origin.
+
+**Cause.** An import stores a record's origin at its key plus that suffix, which nothing reserved. `isOriginKey` also matched the suffix across the parent's key,
+as with the idempotency key `gin` under an integer parent that ends with the bytes `00 fe 6f 72`.
+
+**Fix.** Under a parent, a key with the suffix gets `ErrInvalidArgument`. `isOriginKey` tests only the idempotency key.
+
+**Cost.** A record that an earlier release stored with such a key is still not exported. `EraseIdempotencyRecord` refuses its key, so only `EraseParent` and retention remove it.
+
+**Test.** Two cases of `TestIdempotencyRecordIsNotTakenForOrigin` failed before.
