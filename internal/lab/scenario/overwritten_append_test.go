@@ -72,11 +72,12 @@ func TestOperatorRepairsAppendThatReplacedLaterVersion(t *testing.T) {
 					c.requireValues(key + "=1")
 					c.requireHistory(key, "1", lost)
 
-					requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: key}))
+					c.operator.commitValues(key + "/note=kept")
+					requireNoError(c.t, c.operator.EraseRange(c.t.Context(), ledger.KeyRange{Start: key, End: key + "\x01"}))
 					if lost != absent {
 						c.operator.commitValues(key + "=" + lost)
 					}
-					c.requireValues(key + "=" + lost)
+					c.requireValues(key+"="+lost, key+"/note=kept")
 					c.requireIntact()
 				})
 			})
