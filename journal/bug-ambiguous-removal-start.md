@@ -24,8 +24,8 @@ that creates keys scans their new versions. A writer that happens to make one of
 **What remains.** Take two runs. In one, the repetition and the write follow the start of the call. In the other they precede it, and the clocks are offset so that all timestamps
 and readings are equal. The call must keep the value in the first run, and remove it in the second. It receives the same replies in both if:
 
-1. The repetition does not wait, as in fa7faaa, and the write follows the start by less than the clocks' offset (`TestDeletionKeepsCommitAfterUndelayedRepetition`).
-   A first read within 500 ms consults no clock at all. That part is a choice: the comparison would refuse most erasures of a busy key's history.
+1. The repetition does not wait, as in fa7faaa, and the write follows the start by less than the clocks' offset (`TestDeletionWithClockAheadKeepsCommitAfterUndelayedRepetition`).
+   After a first read within 500 ms, only an erasure or deletion on a store with a time consults its clock: see the attempts below.
 2. The repetition deletes nothing, and no store time bounds the lead of the call's clock (`TestErasureOfAbsentRecordKeepsLaterCommitWithoutStoreTime`).
    Only a refusal of every slow call would be safe.
 
@@ -40,11 +40,12 @@ Case 1 also applies to [drops](bug-stalled-drop.md): a stalled `DropTable` destr
 
 **Failed attempt.** The undo was first omitted as soon as another call had made any one of the changes. That failed `TestParentOperationAndItsUndoKeepConcurrentCommits`.
 
-**Attempts to consult the clock after a timely first read.** Both ran against all tests of `internal/engine/removal`, and neither was kept. They help only as far as the clocks agree.
+**Attempts to consult the clock after a timely first read.** Both ran against all tests of `internal/engine/removal`, and the second was kept. They help only as far as the clocks agree.
 
 | Variant | Expected failures that passed | Harm |
 | --- | --- | --- |
 | Every call dates its start as a slow one does | Those of the deletion and the drop after an undelayed repetition | Six other tests failed with needless refusals, such as `TestParentMovesToAnotherDatabase` |
 | Only a `Deletion` on a store with a time lowers `StartBounds.Min` to its own clock | That of the deletion | No other test failed. But after a put, a deletion and a put by an instance whose clock was 0.3, 1 or 1.9 s ahead, a timely `EraseRecord` or `DeleteParent` got `ErrConcurrentWrite` without any concurrent call. At 0.1 s it succeeded |
 
-The second variant would refuse calls in ordinary use of this release alone, to cover a repetition by fa7faaa that ends within 500 ms of the first call's start. It was not run in the simulation or the audit.
+That refusal ends once the offset has passed (`TestDeletionFollowsReplacementByClockAhead`), and replaces a lost commit. `TestDeletionKeepsCommitAfterUndelayedRepetition` failed before it.
+With it, 200 seeds of `TestTenants`, 600 of `TestRemovals` and 100 of `TestLifecycle` passed.

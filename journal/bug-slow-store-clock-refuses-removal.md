@@ -29,3 +29,5 @@ The known heads are read in parallel. Traces of other slow reads of that seed sh
 | --- | --- |
 | One freshness bound for all heads of the first read | 223 of 925 first reads of that seed took over 500 ms, against 289 of 980. That does not remove the cause |
 | Find the routes first, and leave that time out | A stall there goes unnoticed. Four tests failed, such as `TestStalledRemovalKeepsCommitsAfterItsRepetition` |
+
+Even a timely erasure or deletion is refused if a clock ahead of its own has just deleted and written all of its keys. `TestDeletionFollowsReplacementByClockAhead` is an expected failure.

@@ -53,6 +53,11 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 	if err != nil {
 		return nil, err
 	}
+	// A repetition by an earlier release does not wait, so it can precede even a timely first read.
+	if _, hasStoreTime := r.partitions.Store.GetConfirmedTime(); hasStoreTime {
+		_, timestamp := d.start.estimateStart(d.observedTimestamp)
+		bounds.Min = min(bounds.Min, timestamp)
+	}
 	if err := r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) }); err != nil {
 		return nil, err
 	}

@@ -154,6 +154,25 @@ func TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime(t *testing.T) {
 	})
 }
 
+func TestDeletionFollowsReplacementByClockAhead(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug, operator := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), d.db
+		d.db = d.openInstanceWithClockOffset(time.Second)
+		d.putMember(stalledMember, member{Email: "first"})
+		d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
+		d.putMember(stalledMember, member{Email: "second"})
+		err := orgs.DeleteParent(t.Context(), operator, "acme")
+		if errors.Is(err, ledger.ErrConcurrentWrite) {
+			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
+			time.Sleep(time.Second)
+			err = orgs.DeleteParent(t.Context(), operator, "acme")
+		}
+		d.requireError(err, nil)
+		_, err = members.LoadRecord(t.Context(), operator, stalledMember)
+		d.requireError(err, ledger.ErrNotFound)
+	})
+}
+
 // slowRequestLatency lets one request end within policy.RemovalStartTimeout, but not two.
 const slowRequestLatency = 400 * time.Millisecond
 

@@ -90,10 +90,29 @@ func (d *database) requireKnownLoss(stalled *ledger.DB, call removalCall, repeat
 
 // The repetition deletes the record without a wait, as the second release does.
 func TestDeletionKeepsCommitAfterUndelayedRepetition(t *testing.T) {
+	for name, call := range recordRemovals {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				d.db = d.OpenInstance().DB // It has no latency.
+				d.putMember(stalledMember, member{Email: "earlier"})
+				stalled, stalledContext := d.OpenInstance().DB, removal.WithStartTime(t.Context(), time.Now())
+				d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
+				d.putMember(stalledMember, member{Email: "later"})
+				d.requireError(call(stalledContext, stalled), ledger.ErrConcurrentWrite)
+				_, err := members.LoadRecord(t.Context(), d.db, stalledMember)
+				d.requireError(err, nil)
+			})
+		})
+	}
+}
+
+func TestDeletionWithClockAheadKeepsCommitAfterUndelayedRepetition(t *testing.T) {
 	runInDatabase(t, func(_ *testing.T, d *database) {
 		d.db = d.OpenInstance().DB // It has no latency.
 		d.putMember(stalledMember, member{Email: "earlier"})
-		d.requireKnownLoss(d.OpenInstance().DB, recordRemovals["DeleteParent"], func(context.Context) {
+		stalled := d.OpenInstance()
+		stalled.SetClockOffset(200 * time.Millisecond)
+		d.requireKnownLoss(stalled.DB, recordRemovals["DeleteParent"], func(context.Context) {
 			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
 		})
 	})
