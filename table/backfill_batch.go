@@ -116,10 +116,10 @@ func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete
 	})
 }
 
-var errBatchTooLarge = errors.New("the batch has too many entries")
+var errBatchTooLarge = fmt.Errorf("%w: the batch has too many entries", ledger.ErrTooLarge)
 
-// indexBatch indexes the records from the first to the last of keys in one transaction, or in halves if their
-// entries are too large. It inserts unique entries, and reads them only if that has failed and so readsEntries is set.
+// indexBatch indexes the records from the first to the last of keys in one transaction, or in halves if their entries
+// or manifests are too large. It inserts unique entries, and reads them only if that has failed and so readsEntries is set.
 func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
 	err = runStep(ctx, b.engine, func(ctx context.Context) error {
 		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
@@ -133,7 +133,7 @@ func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bo
 	if errors.Is(err, ledger.ErrKeyExists) && !readsEntries {
 		return b.indexBatch(ctx, keys, true)
 	}
-	if !errors.Is(err, errBatchTooLarge) {
+	if !errors.Is(err, ledger.ErrTooLarge) || len(keys) == 1 {
 		return duplicates, err
 	}
 	if duplicates, err = b.indexBatch(ctx, keys[:len(keys)/2], readsEntries); err != nil {

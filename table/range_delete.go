@@ -174,11 +174,38 @@ func (f *tableFinder) measureValue(value *tree.Entry) (size batchSize, isManifes
 	}
 	keysByIndex, _ := table.listManifestKeys(*value)
 	for _, keys := range keysByIndex {
-		for _, key := range keys {
-			size.entrySize += (&tree.Entry{Key: key}).GetSize()
-		}
+		size.entrySize += measureEntryKeys(keys)
 	}
 	return size, true
+}
+
+func measureEntryKeys(keys []string) (size int) {
+	for _, key := range keys {
+		size += (&tree.Entry{Key: key}).GetSize()
+	}
+	return size
+}
+
+// measureUnlistedEntries returns the size of the entries of recordKey that no manifest lists, or 0 if table is nil.
+// next is the value that follows the record.
+func (r *recordRange) measureUnlistedEntries(ctx context.Context, table *boundTable, recordKey string, next tree.Entry) (size int, _ error) {
+	if table == nil {
+		return 0, nil
+	}
+	var listed manifest
+	if next.Key == recordKey+manifestSuffix {
+		listed, _ = decodeManifest(next.Value) // The transaction of the batch reports the error.
+	}
+	for _, index := range table.indexes {
+		if listed.findSection(index) < 0 {
+			keys, err := r.findUnlistedEntries(ctx, index, recordKey)
+			if err != nil {
+				return 0, err
+			}
+			size += measureEntryKeys(keys)
+		}
+	}
+	return size, nil
 }
 
 func (s *batchSize) addSize(other batchSize) {
@@ -211,14 +238,25 @@ var errAdjacentLaterValues = errors.New("adjacent values that were written durin
 // that precedes the call. If there is none within the size of another batch, it returns errAdjacentLaterValues.
 func (r *recordRange) scanBatchBoundaries(ctx context.Context, c *catalog, keys keyrange.Set, visit func(key string) error) error {
 	finder, size, isExtended := tableFinder{catalog: c}, batchSize{}, false
+	var previousTable *boundTable
+	var previousKey string
 	return consumeEntries(func(yield func(tree.Entry) bool) error {
 		return r.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: r.keys}, read.Options{}, yield)
 	}, func(entry tree.Entry) (_ bool, err error) {
 		if !keys.ContainsKey(entry.Key) {
 			return true, nil
 		}
-		isFull, isLater := r.isBatchFull(size), entry.Timestamp > r.deletion.GetStartTimestamp()
 		valueSize, isManifest := finder.measureValue(&entry)
+		unlistedSize, err := r.measureUnlistedEntries(ctx, previousTable, previousKey, entry)
+		if err != nil {
+			return false, err
+		}
+		size.entrySize += unlistedSize
+		isFull, isLater := r.isBatchFull(size), entry.Timestamp > r.deletion.GetStartTimestamp()
+		// A later value must have the size that hasLaterBatch counts.
+		if previousTable = nil; !isManifest && !isLater {
+			previousTable, previousKey = finder.table, entry.Key
+		}
 		switch {
 		case isManifest:
 		case isFull && isLater && isExtended:
