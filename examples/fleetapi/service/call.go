@@ -103,7 +103,7 @@ func validateFields(object []byte) error {
 		switch {
 		case slices.ContainsFunc(names, func(earlier string) bool { return strings.EqualFold(earlier, name) }):
 			return newProblem(http.StatusBadRequest, "field %q is given twice", name)
-		case string(value) == "null":
+		case string(value) == "null" && !strings.EqualFold(name, "config"): // A config is a json.RawMessage, which keeps null.
 			return newProblem(http.StatusBadRequest, "field %q is null", name)
 		case json.Unmarshal(value, &text) == nil && strings.Count(text, "\ufffd") > len(replacementPattern.FindAllIndex(value, -1)):
 			return newProblem(http.StatusBadRequest, "field %q has an unpaired surrogate", name)
