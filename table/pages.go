@@ -82,6 +82,7 @@ func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Sou
 		return l.getRecords(ctx, source, scan)
 	}
 	session, isConcurrent := source.(*read.Session)
+	wholeScan := scan
 	for pieceCount := 0; !scan.Keys.IsEmpty() && len(entries) < scan.Limit; {
 		missingCount := scan.Limit - len(entries)
 		width := min(1+missingCount*pieceCount/max(len(entries), 1), 1+32*pieceCount, maxListWidth)
@@ -93,7 +94,7 @@ func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Sou
 		pieces, scan.Keys = e.GetReader().CutRange(ctx, scan, width, l.getParentPrefix)
 		pages, pieceLimit := make([][]tree.Entry, len(pieces)), min(missingCount, max(4*missingCount/len(pieces), minPageSize))
 		err := background.RunParallel(ctx, len(pieces), func(ctx context.Context, index int) (err error) {
-			pages[index], err = l.walkParents(ctx, session, read.Scan{Keys: pieces[index], Reverse: scan.Reverse, Limit: pieceLimit})
+			pages[index], err = l.walkParents(ctx, session, wholeScan.SelectPart(pieces[index], pieceLimit))
 			return err
 		})
 		if err != nil {
@@ -106,7 +107,7 @@ func (l layout) getPage(ctx context.Context, e *engine.Engine, source engine.Sou
 				}
 				unread = unread.GetRemainder(page[len(page)-1].Key, scan.Reverse)
 			}
-			page, err := l.walkParents(ctx, source, read.Scan{Keys: unread, Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
+			page, err := l.walkParents(ctx, source, wholeScan.SelectPart(unread, scan.Limit-len(entries)))
 			if entries = append(entries, page...); err != nil {
 				return nil, err
 			}
@@ -140,12 +141,14 @@ func walkPrefixes(
 	selectKeys func(key string) (string, keyrange.Range), getRange func(context.Context, read.Scan) ([]tree.Entry, error),
 ) (entries []tree.Entry, err error) {
 	for !scan.Keys.IsEmpty() && len(entries) < scan.Limit {
-		first, err := source.GetRange(ctx, read.Scan{Keys: scan.Keys, Reverse: scan.Reverse, Limit: 1, OmitsValues: true, RequiredInfix: scan.RequiredInfix})
+		seek := scan.SelectPart(scan.Keys, 1)
+		seek.OmitsValues, seek.RequiredInfix = true, scan.RequiredInfix
+		first, err := source.GetRange(ctx, seek)
 		if err != nil || len(first) == 0 {
 			return entries, err
 		}
 		prefix, keys := selectKeys(first[0].Key)
-		page, err := getRange(ctx, read.Scan{Keys: scan.Keys.IntersectRange(keys), Reverse: scan.Reverse, Limit: scan.Limit - len(entries)})
+		page, err := getRange(ctx, scan.SelectPart(scan.Keys.IntersectRange(keys), scan.Limit-len(entries)))
 		if err != nil {
 			return nil, err
 		}
@@ -185,14 +188,14 @@ func (l layout) visitPages(ctx context.Context, e *engine.Engine, snapshot *read
 		if isLimited {
 			pageSize = min(pageSize, scan.Limit)
 		}
-		page, err := l.getPage(ctx, e, session, read.Scan{Keys: scan.Keys, Reverse: scan.Reverse, Limit: pageSize})
+		page, err := l.getPage(ctx, e, session, scan.SelectPart(scan.Keys, pageSize))
 		if err != nil || len(page) == 0 {
 			return err
 		}
 		if hasMore, err := visit(page); err != nil || !hasMore || len(page) < pageSize {
 			return err
 		}
-		scan.Keys, scan.Limit = scan.Keys.GetRemainder(page[len(page)-1].Key, scan.Reverse), scan.Limit-len(page)
+		scan = scan.SelectPart(scan.Keys.GetRemainder(page[len(page)-1].Key, scan.Reverse), scan.Limit-len(page))
 		if pageSize = getNextPageSize(page); l.omitsValues {
 			pageSize = getNextKeyPageSize(page)
 		}

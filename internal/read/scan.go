@@ -25,8 +25,14 @@ type Scan struct {
 	OmitsValues bool
 	// RequiredInfix is head.FloorFilter.Infix. If it is set, a scan at a timestamp may lack keys of other collections.
 	RequiredInfix string
-	// firstPageStart is Keys.Start before a cursor has advanced it. Only that can be a consumer's position.
+	// firstPageStart is Keys.Start before a cursor or SelectPart has advanced it. Only that can be a consumer's position.
 	firstPageStart string
+}
+
+// SelectPart returns the scan of up to limit entries in keys, which are a part of scan.Keys.
+// Unlike a new Scan, it does not take keys.Start for a consumer's position.
+func (scan Scan) SelectPart(keys keyrange.Range, limit int) Scan {
+	return Scan{Keys: keys, Reverse: scan.Reverse, Limit: limit, firstPageStart: cmp.Or(scan.firstPageStart, scan.Keys.Start)}
 }
 
 func (scan Scan) getExtent() head.Extent {

@@ -44,3 +44,56 @@ func TestEventsThatWereImportedAfterTheirRemovalCanBePaged(t *testing.T) {
 		})
 	}
 }
+
+func TestListingsWithoutAfterContinueBehindImportedEvents(t *testing.T) {
+	const eventCount = 100
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.requireError(events.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour, HistoryAge: 24 * time.Hour}), nil)
+		d.appendNumberedEvents("acme", 1, eventCount)
+		time.Sleep(40 * time.Minute)
+		d.appendNumberedEvents("acme", eventCount+1, eventCount+1)
+		export := d.exportParent("acme", table.ExportOptions{})
+		d.applyRetentionAfter(30 * time.Minute)
+		d.expectReport(eventCount, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+		d.applyRetentionAfter(40 * time.Minute) // Only the last event expires.
+		since := time.Now().Add(-24 * time.Hour)
+		for _, query := range []table.Query{{}, {Since: since}, {Prefix: tuple.Tuple{"acme"}, Since: since}} {
+			var positions []table.Position
+			for event, err := range events.ScanRecords(t.Context(), d.db, query) {
+				if err != nil {
+					t.Errorf("ScanRecords(%+v): err=%v after %d events", query, err, len(positions))
+				}
+				positions = append(positions, event.Position)
+			}
+			query.Limit = eventCount / 2
+			first, err := events.ListPage(t.Context(), d.db, query, "")
+			d.requireError(err, nil)
+			second, err := events.ListPage(t.Context(), d.db, query, first.Cursor)
+			if err != nil || len(second.Records) != query.Limit || len(positions) != eventCount {
+				t.Errorf("query=%+v: the scan has %d events, and the second page %d with err=%v; expected %d and %d", query, len(positions), len(second.Records), err, eventCount, query.Limit)
+			}
+			query.After = positions[0]
+			_, err = events.LoadRange(t.Context(), d.db, query)
+			d.requireError(err, ledger.ErrHistoryUnavailable)
+			_, err = events.ListPage(t.Context(), d.db, query, "")
+			d.requireError(err, ledger.ErrHistoryUnavailable)
+			for _, err = range events.ScanRecords(t.Context(), d.db, query) {
+				d.requireError(err, ledger.ErrHistoryUnavailable)
+			}
+		}
+	})
+}
+
+// appendNumberedEvents appends the events first to last in one commit.
+func (d *database) appendNumberedEvents(parent string, first, last int) {
+	d.commitWrites(func(tx *ledger.Tx) {
+		for number := first; number <= last; number++ {
+			events.AppendRecord(tx, parent, fmt.Sprint(number))
+		}
+	})
+}
+
+func (d *database) applyRetentionAfter(delay time.Duration) {
+	time.Sleep(delay)
+	d.requireError(d.db.ApplyRetention(d.t.Context()), nil)
+}
