@@ -75,7 +75,11 @@ func (r *recordRange) writeExport(ctx context.Context, db *ledger.DB, output io.
 		Header: &parentLine{Header: header}, RangeCount: len(keys),
 		EncodeRange: func(ctx context.Context, index int, lines *transfer.Encoder[parentLine]) error {
 			scan := *snapshot // Each concurrent scan needs its own finder.
-			return scan.visitRecords(ctx, keys[index], (&parentEncoder{lines: lines, parent: r.parent}).writeRecord)
+			encoder := &parentEncoder{lines: lines, parent: r.parent}
+			if err := scan.visitRecords(ctx, keys[index], encoder.writeRecord); err != nil {
+				return err
+			}
+			return scan.visitLastExpiries(ctx, keys[index], encoder.writeExpiry)
 		},
 		ListLastLines: func(trailer *transfer.Trailer) ([]parentLine, error) { return []parentLine{{Trailer: trailer}}, nil },
 	}.WriteLines(ctx, output)

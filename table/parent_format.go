@@ -128,9 +128,14 @@ func (e *parentEncoder) beginCollection(record *parentRecord) error {
 	if e.prefix != "" && strings.HasPrefix(record.Key, e.prefix) {
 		return nil
 	}
+	return e.lines.EncodeMetadata(e.selectCollection(record))
+}
+
+// selectCollection makes the collection of record current, and returns its header.
+func (e *parentEncoder) selectCollection(record *parentRecord) *parentLine {
 	info, prefix := parseCollectionKey(record.Key)
 	e.kind, e.prefix = info.Kind, prefix
-	return e.lines.EncodeMetadata(&parentLine{Collection: &collectionHeader{info.Name, info.Kind, info.KeyTypes[info.ParentLength:], record.indexes}})
+	return &parentLine{Collection: &collectionHeader{info.Name, info.Kind, info.KeyTypes[info.ParentLength:], record.indexes}}
 }
 
 func (e *parentEncoder) decodeKey(key string) tuple.Tuple {

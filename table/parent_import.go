@@ -72,6 +72,8 @@ type parentImport struct {
 	current    *parentSnapshot
 	writer     *parentWriter
 	selected   keyrange.Set
+	// expiredKeys has the expired events of the last pass of visitChanges.
+	expiredKeys map[string]bool
 }
 
 func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []Declaration) (report ChangeReport, err error) {
@@ -98,7 +100,10 @@ func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, ta
 	if err != nil {
 		return report, err
 	}
-	return j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.keys}, timestamp)
+	if report, err = j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.keys}, timestamp); err != nil {
+		return report, err
+	}
+	return report, j.commitExpiries(ctx)
 }
 
 // refuseConflict is the parentWriter.resolveConflict of an import.
@@ -150,7 +155,8 @@ func (j *parentImport) visitChanges(ctx context.Context, visit func(parentRecord
 		}
 		return err
 	}
-	parser := &parentParser{parent: j.current.parent, addTable: j.writer.addExportedTable}
+	j.expiredKeys = map[string]bool{}
+	parser := &parentParser{parent: j.current.parent, addTable: j.writer.addExportedTable, expiredKeys: j.expiredKeys}
 	parser.begin = func(header *parentHeader) error {
 		if err := j.checkHeader(header); err != nil {
 			return err
@@ -216,7 +222,7 @@ func (j *parentImport) advanceClocks(ctx context.Context, maxEventTimestamp uint
 	if maxEventTimestamp <= j.current.scanOptions.AsOf.Timestamp {
 		return nil
 	}
-	logs, options := keyrange.ForPrefix(j.current.parent.prefix+logTag), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
+	logs, options := j.current.parent.getLogKeys(), read.Options{AsOf: read.NewSnapshot(maxEventTimestamp)}
 	err := j.current.engine.GetReader().ScanEntries(ctx, read.Scan{Keys: logs}, options, func(tree.Entry) bool { return true })
 	if err != nil {
 		return fmt.Errorf("order the logs after the last exported event: %w", err)

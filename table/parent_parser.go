@@ -25,6 +25,8 @@ type parentParser struct {
 	begin    func(*parentHeader) error
 	addTable func(CollectionInfo) error
 	visit    func(parentRecord) error
+	// expiredKeys, unless it is nil, receives the keys of expired events.
+	expiredKeys map[string]bool
 
 	collection *collectionHeader
 	// The keys of collection start with prefix, and its indexes have valueTypes.
@@ -49,7 +51,10 @@ func (p *parentParser) parseLine(line *parentLine) error {
 	case line.Header != nil:
 		return p.parseHeader(line.Header)
 	case line.Collection != nil:
-		return p.parseCollection(line.Collection)
+		if err := p.parseCollection(line.Collection); err != nil {
+			return err
+		}
+		return p.parseExpiries(line)
 	case line.Trailer != nil:
 		return nil
 	case line.Key == nil && line.IdempotencyKey == nil:

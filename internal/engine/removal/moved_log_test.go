@@ -1,0 +1,156 @@
+package removal_test
+
+import (
+	"errors"
+	"regexp"
+	"testing"
+	"time"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
+	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/table"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// createPartlyExpiredLog appends five events, of which the first three expire. It returns all, and an export from before the expiry.
+func (d *database) createPartlyExpiredLog() (all []table.Record[string, string], completeExport string) {
+	d.requireError(events.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour, HistoryAge: time.Hour}), nil)
+	d.appendNumberedEvents("acme", 1, 3)
+	time.Sleep(50 * time.Minute)
+	d.appendNumberedEvents("acme", 4, 5)
+	all, err := events.LoadRange(d.t.Context(), d.db, table.Query{})
+	d.requireError(err, nil)
+	completeExport = d.exportParent("acme", table.ExportOptions{})
+	d.applyRetentionAfter(20 * time.Minute)
+	return all, completeExport
+}
+
+func importIntoNewDatabase(t *testing.T, export string) *database {
+	d := &database{Database: ledgertest.NewDatabase(t), t: t}
+	d.EnableStoreTime()
+	d.db = d.openInstance().DB
+	d.requireError(getError(d.importParent("acme", export, table.ImportOptions{})), nil)
+	return d
+}
+
+func (d *database) listEventsAfter(position table.Position) error {
+	return getError(events.LoadRange(d.t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme"}, After: position}))
+}
+
+// requireRefusedPositions requires ErrHistoryUnavailable after the first refusedCount of all, and no error after the others.
+func (d *database) requireRefusedPositions(all []table.Record[string, string], refusedCount int) {
+	d.t.Helper()
+	for index, event := range all {
+		var expected error
+		if index < refusedCount {
+			expected = ledger.ErrHistoryUnavailable
+		}
+		if err := d.listEventsAfter(event.Position); !errors.Is(err, expected) {
+			d.t.Errorf("after event %s: err=%v, expected %v", event.Value, err, expected)
+		}
+	}
+}
+
+func TestMovedLogReportsExpiredEvents(t *testing.T) {
+	for name, test := range map[string]struct {
+		prepare      func(d *database, completeExport string)
+		refusedCount int
+	}{
+		"first events expired": {func(*database, string) {}, 2},
+		"all events expired":   {func(d *database, _ string) { d.applyRetentionAfter(time.Hour) }, 4},
+		"all expired and trimmed": {func(d *database, _ string) {
+			d.applyRetentionAfter(time.Hour)
+			d.applyRetentionAfter(48 * time.Hour)
+		}, 4},
+		"expired events imported": {func(d *database, export string) {
+			d.expectReport(3, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+		}, 0},
+		"expiry after imported events": {func(d *database, export string) {
+			d.expectReport(3, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+			d.applyRetentionAfter(50 * time.Minute)
+		}, 4},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				all, completeExport := d.createPartlyExpiredLog()
+				test.prepare(d, completeExport)
+				d.requireRefusedPositions(all, test.refusedCount)
+				for range 2 {
+					export := d.exportParent("acme", table.ExportOptions{})
+					d = importIntoNewDatabase(t, export)
+					d.requireRefusedPositions(all, test.refusedCount)
+					d.expectReport(0, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+					d.requireParent("acme", export)
+				}
+			})
+		})
+	}
+}
+
+func TestMoveKeepsExpiriesOfManyStreams(t *testing.T) {
+	type streamKey struct {
+		Org   string
+		Index int
+	}
+	const streamCount = 5000 // One transaction cannot write as many keys.
+	streams := table.NewLog[streamKey, int]("streams", table.InGroup(orgs))
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.requireError(streams.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
+		for first := 0; first < 2*streamCount; first += 1000 {
+			d.commitWrites(func(tx *ledger.Tx) {
+				for number := first; number < first+1000; number++ {
+					streams.AppendRecord(tx, streamKey{"acme", number / 2}, number)
+				}
+			})
+		}
+		all, err := streams.LoadRange(t.Context(), d.db, table.Query{})
+		d.requireError(err, nil)
+		d.applyRetentionAfter(2 * time.Hour)
+		moved := importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{}))
+		for index := 0; index < 2*streamCount; index += 99 {
+			_, err := streams.LoadRange(t.Context(), moved.db, table.Query{Prefix: tuple.Tuple{"acme", index / 2}, After: all[index].Position})
+			d.requireError(err, []error{ledger.ErrHistoryUnavailable, nil}[index%2])
+		}
+	})
+}
+
+func TestRestoreReturnsEventsThatImportListsAsExpired(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		_, completeExport := d.createPartlyExpiredLog()
+		other := importIntoNewDatabase(t, completeExport)
+		before := other.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "6") })
+		other.expectReport(0, 4, 0)(other.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{Overwrite: true}))
+		other.expectReport(4, 0, 0)(other.restoreParent("acme", before, table.RestoreOptions{}))
+	})
+}
+
+func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
+	for name, moveParent := range map[string]func(d *database, completeExport string) *database{
+		"export without expiries, as of an earlier release": func(d *database, _ string) *database {
+			return importIntoNewDatabase(d.t, regexp.MustCompile(`.*"expired".*\n`).ReplaceAllString(d.exportParent("acme", table.ExportOptions{}), ""))
+		},
+		"destination has stored the events": func(d *database, completeExport string) *database {
+			other := importIntoNewDatabase(d.t, completeExport)
+			other.expectReport(0, 3, 0)(other.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{Overwrite: true}))
+			return other
+		},
+		"erased stream": func(d *database, _ string) *database {
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.appendNumberedEvents("acme", 6, 6)
+			return importIntoNewDatabase(d.t, d.exportParent("acme", table.ExportOptions{}))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInDatabase(t, func(t *testing.T, d *database) {
+				bug := knownbug.ExpectFailure(t, "tenant-move-hides-removal")
+				all, completeExport := d.createPartlyExpiredLog()
+				moved := moveParent(d, completeExport)
+				d.requireError(d.listEventsAfter(all[0].Position), ledger.ErrHistoryUnavailable)
+				if err := moved.listEventsAfter(all[0].Position); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+					bug.Errorf("after event 1: err=%v, expected ErrHistoryUnavailable", err)
+				}
+			})
+		})
+	}
+}
