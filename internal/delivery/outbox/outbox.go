@@ -25,6 +25,10 @@ const slotCount, lastCandidateCount, spareCandidateCount = 1000, 12, 2
 // slotBounds lists, per candidate of the first round, the bound of a random slot. Low slots keep a LIST short.
 var slotBounds = [...]uint64{8, 32, 128, 512, slotCount, slotCount, slotCount}
 
+// maxOutboxSize bounds the keys and values in an outbox. It exceeds the writes and reads of the largest
+// transaction, and leaves space for the encoding in a PUT of 32 MiB.
+const maxOutboxSize = 28 << 20
+
 // outbox is the instance's outbox in one group.
 type outbox struct {
 	postings   []*Posting
@@ -164,7 +168,7 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		return nil
 	}
 	defer g.prioritizeObject(box.name)()
-	body := encodeContent(g.store, codec.KindOutbox, g.instanceID, entries)
+	body := encodeContent(g.store, codec.KindOutbox, g.instanceID, selectFittingEntries(entries))
 	current, isOwn, err := g.store.SwapObject(ctx, storeio.Swap{Name: box.name, Body: body, ExpectedETag: box.eTag})
 	if storeio.IsUnapplied(err) {
 		g.updateState(func() {
@@ -188,6 +192,18 @@ func (g *group) writeOutboxOnce(ctx context.Context) error {
 		g.ownedSlot.Store(&number)
 	}
 	return nil
+}
+
+// selectFittingEntries returns the first entry, and each later one that fits in maxOutboxSize.
+// Any other is posted again, like a request in a lost outbox.
+func selectFittingEntries(entries []entry) (selected []entry) {
+	totalSize := 0
+	for index, posted := range entries {
+		if size := posted.request.GetSize(); index == 0 || totalSize+size <= maxOutboxSize {
+			selected, totalSize = append(selected, posted), totalSize+size
+		}
+	}
+	return selected
 }
 
 type slot struct {
