@@ -84,6 +84,12 @@ func TestTenantRestoreInRestoredDatabaseOmitsNoIndexEntry(t *testing.T) {
 						t.Errorf("origin=%s err=%v, expected ErrHistoryUnavailable", origin, err)
 					}
 					requireExactRestore(restored, table.RestoreOptions{Tables: []table.Declaration{owners}})
+
+					_, restored = importIntoNewStore(t, files...)
+					corruptChecksum(t, restored, "origin")
+					if _, err := companies.RestoreParent(t.Context(), restored, "acme", timestamp, table.RestoreOptions{}); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+						t.Errorf("damaged origin=%s err=%v, expected ErrHistoryUnavailable", origin, err)
+					}
 				}
 				requireExactRestore(db, table.RestoreOptions{})
 

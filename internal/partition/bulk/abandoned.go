@@ -3,9 +3,12 @@ package bulk
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -38,8 +41,12 @@ func FindLoadTime(ctx context.Context, client *storeio.Client, id storeio.Databa
 
 // FindRestoreTimestamp returns the timestamp up to which a database may be a copy of another, or 0.
 // Without an origin it is the load time, because earlier releases store none for an export of the second release.
+// With a damaged origin it is head.MaxTimestamp.
 func FindRestoreTimestamp(ctx context.Context, client *storeio.Client, names storeio.Names) (uint64, error) {
 	origin, err := directory.LoadOrigin(ctx, client, names)
+	if errors.Is(err, failure.ErrCorrupt) {
+		return head.MaxTimestamp, nil
+	}
 	if err != nil || origin.Timestamp != 0 {
 		return origin.Timestamp, err
 	}
