@@ -32,6 +32,7 @@ type UntypedIndex struct {
 // OpenCollection returns the collection that has name and kind, or ledger.ErrNotFound. If
 // kind is empty, a table takes precedence. To find a log or counter that few parents
 // of its group use, or none, it searches all parents, and then their history.
+// The default timeout applies to finding a table, but not to the search for a log or counter.
 func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) (*UntypedCollection, error) {
 	kinds := []Kind{KindTable, KindLog, KindCounter}
 	if slices.Contains(kinds, kind) {
@@ -41,8 +42,11 @@ func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) 
 	}
 	var info CollectionInfo
 	s := newCollectionSearch(db)
+	if err := s.engine.RunOperation(ctx, "load_catalog", s.addTables); err != nil {
+		return nil, err
+	}
 	err := s.engine.RunUnboundedOperation(ctx, "open_collection", func(ctx context.Context) (err error) {
-		info, err = s.findCollection(ctx, name, kinds)
+		info, err = s.searchCollection(ctx, name, kinds)
 		return err
 	})
 	if err != nil {
@@ -53,7 +57,15 @@ func OpenCollection(ctx context.Context, db *ledger.DB, name string, kind Kind) 
 
 // findCollection tries the catalog, a sample of the keys, all keys, all versions and then the erased streams.
 func (s *collectionSearch) findCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
-	steps := []func() error{func() error { return s.addTables(ctx) }}
+	if err := s.addTables(ctx); err != nil {
+		return CollectionInfo{}, err
+	}
+	return s.searchCollection(ctx, name, kinds)
+}
+
+// searchCollection is findCollection after addTables.
+func (s *collectionSearch) searchCollection(ctx context.Context, name string, kinds []Kind) (CollectionInfo, error) {
+	steps := []func() error{func() error { return nil }} // A table needs no search.
 	addSearch := func(prefix string, isSample bool) {
 		steps = append(steps, func() error {
 			_, err := s.searchPrefix(ctx, prefix, isSample)
