@@ -48,4 +48,7 @@ Case 1 also applies to [drops](bug-stalled-drop.md): a stalled `DropTable` destr
 | Only a `Deletion` on a store with a time lowers `StartBounds.Min` to its own clock | That of the deletion | No other test failed. But after a put, a deletion and a put by an instance whose clock was 0.3, 1 or 1.9 s ahead, a timely `EraseRecord` or `DeleteParent` got `ErrConcurrentWrite` without any concurrent call. At 0.1 s it succeeded |
 
 That refusal ends once the offset has passed (`TestDeletionFollowsReplacementByClockAhead`), and replaces a lost commit. `TestDeletionKeepsCommitAfterUndelayedRepetition` failed before it.
-With it, 200 seeds of `TestTenants`, 600 of `TestRemovals` and 100 of `TestLifecycle` passed.
+With it, 200 seeds of `TestTenants`, 600 of `TestRemovals` and 100 of `TestLifecycle` passed. On real processes, an independent test lost 0 of 40 later commits instead of 37.
+It also had 14 of 25 erasures refused instead of 1, on a key that alternates puts and deletions.
+
+That test found a regression too: after an import with a timestamp an hour ahead, every removal was refused. The comparison is now omitted if the newest commit is over 2 s ahead of the clock (`TestRemovalFollowsImportWithFutureTimestamp`).

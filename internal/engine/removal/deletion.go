@@ -54,7 +54,8 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 		return nil, err
 	}
 	// A repetition by an earlier release does not wait, so it can precede even a timely first read.
-	if _, hasStoreTime := r.partitions.Store.GetConfirmedTime(); hasStoreTime {
+	// Timestamps that are far in the future, as after some imports, do not date a commit.
+	if _, hasStoreTime := r.partitions.Store.GetConfirmedTime(); hasStoreTime && d.observedTimestamp <= r.partitions.Settings.GetWallMicros()+partition.MaxClockLead {
 		_, timestamp := d.start.estimateStart(d.observedTimestamp)
 		bounds.Min = min(bounds.Min, timestamp)
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -171,6 +172,23 @@ func TestDeletionFollowsReplacementByClockAhead(t *testing.T) {
 		_, err = members.LoadRecord(t.Context(), operator, stalledMember)
 		d.requireError(err, ledger.ErrNotFound)
 	})
+}
+
+func TestRemovalFollowsImportWithFutureTimestamp(t *testing.T) {
+	for name, call := range recordRemovals {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := &database{Database: ledgertest.NewDatabase(t), t: t}
+				d.EnableStoreTime()
+				line := fmt.Sprintf(`{"key":"other","value":"","timestamp":%d}`, time.Now().Add(time.Hour).UnixMicro())
+				_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
+				d.requireError(err, nil)
+				d.db = d.openInstance().DB
+				d.putMember(stalledMember, member{Email: "earlier"})
+				d.requireError(call(t.Context(), d.openInstance().DB), nil)
+			})
+		})
+	}
 }
 
 // slowRequestLatency lets one request end within policy.RemovalStartTimeout, but not two.
