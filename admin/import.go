@@ -176,12 +176,12 @@ func (j *importJob) checkInput(ctx context.Context, stream io.ReadSeeker) error 
 	if err != nil {
 		return err
 	}
-	j.base, j.erasedKeys = section{newReader: input.NewReader}, map[removal.KeyDigest]uint64{}
+	j.base, j.erasedKeys = section{newReader: (&transfer.VerifiedInput{Source: input}).NewReader}, map[removal.KeyDigest]uint64{}
 	for index, stream := range j.options.Increments {
 		if input, err = transfer.NewInput(stream); err != nil {
 			return err
 		}
-		increments, err := j.checkIncrements(ctx, fmt.Sprint("increment ", index+1), section{newReader: input.NewReader})
+		increments, err := j.checkIncrements(ctx, fmt.Sprint("increment ", index+1), section{newReader: (&transfer.VerifiedInput{Source: input}).NewReader})
 		if err != nil {
 			return err
 		}

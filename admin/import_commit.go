@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
@@ -148,7 +149,12 @@ func convertForExistingDatabase(records []tree.Entry) (converted, hiddenKeys []t
 			hiddenKeys = append(hiddenKeys, tree.Entry{Key: read.GetDeletedLegacyKey(record.Key), Flags: tree.FlagLegacyInsert})
 		}
 		isIgnored := record.Flags&flagOmitted != 0 || record.IsTombstone() && txn.IsRecordKey(record.Key) || txn.IsRefusal(record)
-		if !isLegacyValue && !isIgnored {
+		switch {
+		case isLegacyValue || isIgnored:
+		case strings.HasPrefix(record.Key, progressKeyPrefix) || strings.HasPrefix(record.Key, sortedProgressKeyPrefix):
+			// The import that this record belongs to may replace every value of the transaction that writes it.
+			hiddenKeys = append(hiddenKeys, record)
+		default:
 			converted = append(converted, record)
 		}
 	}

@@ -1,7 +1,9 @@
 package admin_test
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -72,4 +74,59 @@ func TestLiveImportKeepsLoadedValueWithoutTransactionID(t *testing.T) {
 			}
 		})
 	}
+}
+
+func formatLines(count int, value string) string {
+	var lines strings.Builder
+	for index := range count {
+		fmt.Fprintf(&lines, `{"key":"%05d","value":%q}`+"\n", index, value)
+	}
+	return lines.String()
+}
+
+func TestLiveImportCommitsNoRecordOfChangedInput(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const recordCount = 24_000
+		store, original := memstore.NewStore(), formatLines(recordCount, "first")
+		db, input := openDatabase(t, store), []byte(original)
+		mustPutValue(t, db, "other", []byte("first"))
+		_, err := admin.ImportRecords(t.Context(), store, bytes.NewReader(input), admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+			if progress.Unit == "records compared" && progress.Count == recordCount {
+				copy(input, formatLines(recordCount, "other"))
+			}
+		}})
+		if err == nil {
+			t.Fatal("err=nil, expected an error for the changed input")
+		}
+		mustSucceed(t, importFiles(t.Context(), store, admin.ImportOptions{}, original))
+		valueCounts := map[string]int{}
+		for entry, err := range db.ScanEntries(t.Context(), ledger.Query{}) {
+			mustSucceed(t, err)
+			valueCounts[string(entry.Value)]++
+		}
+		if valueCounts["first"] != recordCount+1 {
+			t.Errorf("valueCounts=%v, expected %d values of the original input", valueCounts, recordCount+1)
+		}
+	})
+}
+
+func TestLiveImportKeepsValueThatWasCopiedWithItsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, destination, input := memstore.NewStore(), memstore.NewStore(), formatLines(4000, "imported")+changingLine
+		sourceDB, destinationDB := openDatabase(t, source), openDatabase(t, destination)
+		mustPutValue(t, sourceDB, "other", nil)
+		mustPutValue(t, destinationDB, "other", nil)
+		requireConflict(t, sourceDB, importFiles(t.Context(), source, admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+			if progress.Unit == "records compared" && progress.Count == progress.Total {
+				mustPutValue(t, sourceDB, "slug", []byte("live"))
+			}
+		}}, input))
+		_, err := sourceDB.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+			tx.DeleteRange(ledger.KeyRange{Prefix: "0"}) // The rest of the database fits one transaction.
+			return nil
+		})
+		mustSucceed(t, err)
+		mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{}, exportDatabase(t, sourceDB, admin.ExportOptions{})))
+		requireConflict(t, destinationDB, importFiles(t.Context(), destination, admin.ImportOptions{}, input))
+	})
 }

@@ -12,3 +12,6 @@ as with the idempotency key `gin` under an integer parent that ends with the byt
 **Cost.** A record that an earlier release stored with such a key is still not exported. `EraseIdempotencyRecord` refuses its key, so only `EraseParent` and retention remove it.
 
 **Test.** Two cases of `TestIdempotencyRecordIsNotTakenForOrigin` failed before.
+
+**Missed at first.** An independent test imported such a key from an export of the third release. It became the origin of another record, whose replay then got `ErrCorrupt`.
+`ImportParent` now refuses that export before it writes (`TestImportRefusesIdempotencyKeyWithOriginSuffix`).

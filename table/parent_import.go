@@ -37,7 +37,7 @@ func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, in
 	job := &parentImport{overwrites: options.Overwrite}
 	err = g.runParentOperation(ctx, db, "import_parent", parent, func(ctx context.Context, r *recordRange) (err error) {
 		// This follows the start time of the operation, because input.Seek can stall.
-		if job.input.source, err = transfer.NewInput(input); err != nil {
+		if job.input.Source, err = transfer.NewInput(input); err != nil {
 			return err
 		}
 		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
@@ -67,7 +67,7 @@ func ReadExportedParent(input io.ReadSeeker) (group *Group[tuple.Tuple], parent 
 
 // parentImport compares an export with the current state of a parent.
 type parentImport struct {
-	input      verifiedInput
+	input      transfer.VerifiedInput
 	overwrites bool
 	current    *parentSnapshot
 	writer     *parentWriter
@@ -116,13 +116,13 @@ func (j *parentImport) refuseConflict(change, stored *tree.Entry) (isWritten boo
 
 // readInput passes the input to parser. It fails if that differs from the input that was checked.
 func (j *parentImport) readInput(parser *parentParser) error {
-	return parser.readInput(j.input.newReader())
+	return parser.readInput(j.input.NewReader())
 }
 
 // visitReplacementChanges is visitChanges for the current content of the input, which has not been checked.
 func (j *parentImport) visitReplacementChanges(ctx context.Context, visit func(parentRecord) error) error {
 	replacement := *j
-	replacement.input.blockDigests = nil
+	replacement.input = transfer.VerifiedInput{Source: j.input.Source}
 	return replacement.visitChanges(ctx, visit)
 }
 

@@ -38,6 +38,8 @@ type parentParser struct {
 	maxEventTimestamp   uint64
 }
 
+var errInputChanged = transfer.ErrInputChanged
+
 func newInputError(format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s", ledger.ErrInvalidArgument, fmt.Sprintf(format, arguments...))
 }
@@ -125,6 +127,9 @@ func (p *parentParser) parseKey(line *parentLine) (string, error) {
 	if line.Key == nil {
 		encoded, err := tupletext.ParseJSON(line.IdempotencyKey, nameCodec.GetElementTypes())
 		key, decodeErr := nameCodec.DecodeKey(encoded)
+		if strings.HasSuffix(key, txn.OriginSuffix) {
+			return "", newInputError("the idempotency key ends with the reserved suffix %q", txn.OriginSuffix)
+		}
 		return p.parent.prefix + idempotencyTag + key, cmp.Or(err, decodeErr)
 	}
 	if p.collection == nil {

@@ -1,32 +1,35 @@
-package table
+package transfer
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/nuvola-fleet/ledger/internal/transfer"
+	"github.com/nuvola-fleet/ledger/internal/base/failure"
 )
 
 const inputBlockSize = 32 << 10
 
-var errInputChanged = newInputError("the input has changed during the import")
+// ErrInputChanged means that a VerifiedInput differs from its first read.
+var ErrInputChanged = fmt.Errorf("%w: the input has changed during the import", failure.ErrInvalidArgument)
 
-// verifiedInput is an input whose readers all return the same bytes. A reader fails with
-// errInputChanged before the first block that differs, so an import commits no unchecked change.
-type verifiedInput struct {
-	source *transfer.Input
-	// blockDigests has the digest of each block as it was first read. The last block of source is shorter than inputBlockSize, and may be empty.
+// VerifiedInput is an input whose readers all return the same bytes. A reader fails with
+// ErrInputChanged before the first block that differs, so an import commits no unchecked change.
+type VerifiedInput struct {
+	Source *Input
+	// blockDigests has the digest of each block as it was first read. The last block of Source is shorter than inputBlockSize, and may be empty.
 	blockDigests []uint64
 }
 
-func (i *verifiedInput) newReader() io.Reader {
-	return &verifiedReader{input: i, source: i.source.NewReader()}
+// NewReader returns a reader of the whole input.
+func (i *VerifiedInput) NewReader() io.Reader {
+	return &verifiedReader{input: i, source: i.Source.NewReader()}
 }
 
 type verifiedReader struct {
-	input  *verifiedInput
+	input  *VerifiedInput
 	source io.Reader
 	// block has the unread bytes of the last of blockCount blocks, and err follows them.
 	block      bytes.Buffer
@@ -57,7 +60,7 @@ func (r *verifiedReader) loadBlock() error {
 		r.input.blockDigests = append(r.input.blockDigests, digest)
 	}
 	if r.input.blockDigests[r.blockCount] != digest {
-		return errInputChanged
+		return ErrInputChanged
 	}
 	r.blockCount++
 	return nil

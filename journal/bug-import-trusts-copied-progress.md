@@ -1,0 +1,13 @@
+# A resumed import replaces a value that was copied with its progress
+
+**Found by** an independent model-run test of imports and removals. The third release has it too.
+
+**How it showed.** A database with an interrupted import was exported into an existing one. Resumed there without `--overwrite`, the import replaced another writer's value.
+
+**Cause.** An import owns the values of each transaction that wrote its progress record. The copy wrote that record in one transaction with other values.
+
+**Fix.** Copied progress records go into the [transaction of the hidden keys](bug-import-exceeds-transaction-limit.md), which writes no application value. A copy that an earlier release has made stays as it is.
+
+**Cost.** One more transaction for a batch with such a record.
+
+**Test.** `TestLiveImportKeepsValueThatWasCopiedWithItsProgress` failed before the fix.
