@@ -7,8 +7,11 @@ A put beside 250 ms that its type truncates to seconds got `ErrSchemaMismatch`.
 
 **Cause.** To [spare types that allocate by a count](bug-put-refuses-computed-members.md), the probe was only 1,000 above twice the stored number. It was valid in the first type, and also truncated to 0 in the second.
 
-**Fix.** A type that writes a number is probed with 2^53 - 1. Any other probe is at least 2^20 - 1, or the largest value of a smaller integer type.
+**Fix.** A second pair of probes below 2^20 also counts. The put is refused if either pair decodes as the stored number does.
 
-**What remains.** A type that accepts every large number and has a default for small ones looks like one that raises them to a minimum. It is a part of [the open bug](bug-put-stores-overwritten-field.md).
+**Failed attempt.** Probing a type that writes numbers with 2^53 - 1 also accepted the truncated duration. But an independent test then hung in a decoder that loops, ran out of memory in one that allocates,
+and lost a value whose type accepts 32,767 or converts the probe to -1. The refusal of the duration is [open](bug-put-refuses-former-notation.md).
 
-**Test.** The four cases of `TestPutProbesBeyondValidNumbers` failed before the fix.
+**What remains.** A type that accepts both pairs and has a default for small ones looks like one that raises them to a minimum. It is a part of [the open bug](bug-put-stores-overwritten-field.md).
+
+**Test.** Three cases of `TestPutProbesBeyondValidNumbers` failed before the fix, and the other two with the failed attempt.

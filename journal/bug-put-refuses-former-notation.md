@@ -2,10 +2,11 @@
 
 **Open.** **Found by** an independent model-run test of unknown fields. The third release accepts these puts. Nothing is lost.
 
-**How it shows.** A put gets `ErrSchemaMismatch` in three cases:
+**How it shows.** A put gets `ErrSchemaMismatch` in four cases:
 
 - An enum writes names, and clamps its former numbers to the highest one, which the record has.
 - A date writes its zero value as `null`, and the record has `"0001-01-01"`.
+- A duration truncates the stored 250 ms to seconds. A [probe large enough to show that](bug-put-probe-hits-valid-number.md) can hang other decoders.
 - The put changes a map whose key type writes the stored `v1.0` as `v1`.
 
 **Cause.** `PutRecord` refuses to [replace an unknown value with a default](bug-put-adds-map-key.md), and learns what a type knows only by calling its decoder.
@@ -15,4 +16,4 @@
 **Why no rule can serve both.** An enum that knows 0 and 1 and clamps has the same decoder and encoder as one that knows only 0 and has the default `"high"`.
 The stored `1` may be replaced in the first, and must be kept in the second. Likewise, nothing says that `v1.0` means `v1` while `v1.2` does not.
 
-**Test.** The three cases of `TestPutAcceptsKnownValueInFormerNotation` are expected failures.
+**Test.** The four cases of `TestPutAcceptsKnownValueInFormerNotation` are expected failures.

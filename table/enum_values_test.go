@@ -249,11 +249,25 @@ func (i *boundedInterval[N]) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-type truncatedDuration time.Duration
+// angle reduces degrees to [0, 360) in a loop, so it takes hours to decode a huge number.
+type angle int
 
-func (d *truncatedDuration) UnmarshalJSON(data []byte) error {
-	err := json.Unmarshal(data, (*time.Duration)(d))
-	*d = truncatedDuration(time.Duration(*d).Truncate(time.Second))
+func (a *angle) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*int)(a))
+	for *a >= 360 {
+		*a -= 360
+	}
+	return err
+}
+
+// nodePort decodes a number outside [30000, 32767] as 30000.
+type nodePort uint16
+
+func (p *nodePort) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*uint16)(p))
+	if *p < 30000 || *p > 32767 {
+		*p = 30000
+	}
 	return err
 }
 
@@ -261,5 +275,6 @@ func TestPutProbesBeyondValidNumbers(t *testing.T) {
 	checkPutOver(t, "16 bits", `{"a":5}`, map[string]boundedInterval[int16]{"a": {60}}, ``)
 	checkPutOver(t, "32 bits", `{"a":5}`, map[string]boundedInterval[int32]{"a": {60}}, ``)
 	checkPutOver(t, "64 bits", `{"a":-1}`, map[string]boundedInterval[int64]{"a": {60}}, ``)
-	checkPutOver(t, "truncation", `{"a":250000000}`, map[string]truncatedDuration{"a": 0, "b": 0}, `{"a":250000000,"b":0}`)
+	checkPutOver(t, "range end", `{"a":8080}`, map[string]nodePort{"a": 30000}, ``)
+	checkPutOver(t, "loop", `{"a":370}`, map[string]angle{"a": 10, "b": 0}, `{"a":370,"b":0}`)
 }

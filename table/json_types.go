@@ -101,22 +101,24 @@ func (t jsonType) isUnknownEnumValue(stored, known json.RawMessage) bool {
 	return numberErr == nil && !isJSONContainer(string(encoded)) && string(encoded) != "true" && t.isDefaultOfNumbers(number, encoded)
 }
 
-// isDefaultOfNumbers reports whether the type writes encoded for two successive numbers that are far from number.
-// Only a type that writes a number gets a very large one, because another may take it for a size to allocate.
+// isDefaultOfNumbers reports whether the type writes encoded for a pair of other numbers.
+// Those are small or proportional to number, because a decoder may allocate or loop by its input.
 func (t jsonType) isDefaultOfNumbers(number int64, encoded []byte) bool {
-	if next := t.reencodeValue(strconv.AppendInt(nil, number+1, 10)); encoded[0] == '"' && next != nil && !bytes.Equal(next, encoded) {
+	reencodeNumber := func(probe int64) []byte { return t.reencodeValue(strconv.AppendInt(nil, probe, 10)) }
+	if next := reencodeNumber(number + 1); encoded[0] == '"' && next != nil && !bytes.Equal(next, encoded) {
 		return false // encoded may be the name of number.
 	}
-	probes := []int64{max(2*number+1000, 1<<20-1), math.MaxInt16, math.MaxUint8, math.MaxInt8}
-	if _, err := strconv.ParseFloat(string(encoded), 64); err == nil {
-		probes = slices.Insert(probes, 0, 1<<53-1)
-	}
-	for _, probe := range probes { // The first that fits the type decides.
-		if result := t.reencodeValue(strconv.AppendInt(nil, probe, 10)); result != nil {
-			return bytes.Equal(result, encoded) && bytes.Equal(t.reencodeValue(strconv.AppendInt(nil, probe-1, 10)), encoded)
+	isDefaultOfPair := func(pairs [][2]int64) bool {
+		for _, pair := range pairs { // The first that fits the type decides.
+			if result := reencodeNumber(pair[0]); result != nil {
+				return bytes.Equal(result, encoded) && bytes.Equal(reencodeNumber(pair[1]), encoded)
+			}
 		}
+		return false
 	}
-	return false
+	// Either pair may be valid for the type. The second has complementary bits, so that no bit mask decodes it as one value.
+	return isDefaultOfPair([][2]int64{{2*number + 1000, 2*number + 999}, {math.MaxUint8, math.MaxUint8 - 1}, {math.MaxInt8, math.MaxInt8 - 1}}) ||
+		isDefaultOfPair([][2]int64{{0xaaaaa, 0x55555}, {0x5555, 0x2aaa}})
 }
 
 // hasUnknownEnumValue reports whether the stored member name of a struct is an unknown enum value, or a struct that has one.

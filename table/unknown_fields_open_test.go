@@ -75,6 +75,14 @@ func (o *optionalDate) UnmarshalJSON(data []byte) (err error) {
 	return err
 }
 
+type truncatedDuration time.Duration
+
+func (d *truncatedDuration) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*time.Duration)(d))
+	*d = truncatedDuration(time.Duration(*d).Truncate(time.Second))
+	return err
+}
+
 // checkPutAccepted puts value over a stored text that its type reads without loss.
 func checkPutAccepted[V any](t *testing.T, name, stored string, value V) {
 	t.Run(name, func(t *testing.T) {
@@ -94,5 +102,6 @@ func TestPutAcceptsKnownValueInFormerNotation(t *testing.T) {
 	}
 	checkPutAccepted(t, "highest number", `{"a":1}`, map[string]clampedLevel{"a": {true}, "b": {}})
 	checkPutAccepted(t, "zero date", `{"Due":"0001-01-01","Title":"a"}`, task{Title: "b"})
+	checkPutAccepted(t, "truncation", `{"a":250000000}`, map[string]truncatedDuration{"a": 0, "b": 0})
 	checkPutAccepted(t, "rewritten map key", `{"v1.0":1}`, map[majorVersion]int{"v1": 2})
 }
