@@ -44,3 +44,17 @@ The added records cannot be deleted, because a repetition and a later client's w
 
 **Failed attempt.** The removal always finished its scan first, and each batch read the first key of every later one, and stopped if one had no value. That test then passed.
 But a tenant of 40,000 records whose client kept deleting records was refused 14 times in a row, where it now takes one call. It also failed `TestDeletionBesideWriterCommitsBeforeEndOfScan`.
+
+## A batch outgrew its transaction
+
+**Found by** an independent model-run test of imports and removals. A deletion of 50 large rows was paused during its scan, and fa7faaa imported 19,950 more. Two batches committed, the last returned `ErrTooLarge`, and 19,958 rows remained.
+
+**Cause.** The removal noticed the later values, but finished the scan of a snapshot that lacked them.
+
+**Fix.** It restarts the scan once instead, and so refuses before its first commit. That costs a second read of one batch.
+Some removals that deleted such values in an oversized batch are now refused, and must be repeated.
+
+**Still open.** An import that follows the check at the first batch boundary has the same effect. Dividing the oversized batch cannot help, because a part without a pending key must not be deleted.
+A check in the first transaction would only narrow the interval, unless it read the whole tenant and so conflicted with every writer. Neither was built.
+
+**Tests.** `TestDeletionPausedInScanKeepsAllOfLargeImport` failed before the fix, and the case with real processes now keeps all 20,000 rows. `TestDeletionPausedInFirstBatchKeepsAllOfLargeImport` is the expected failure.

@@ -232,6 +232,9 @@ func (r *recordRange) hasLaterBatch(ctx context.Context, c *catalog, keys keyran
 // errAdjacentLaterValues means that no batch with a pending key can include all adjacent values that follow the start of the call.
 var errAdjacentLaterValues = errors.New("adjacent values that were written during the removal exceed a batch")
 
+// errOutdatedScan means that the snapshot of a scan may lack values that fill a batch.
+var errOutdatedScan = errors.New("the scan of the removal is outdated")
+
 // scanBatchBoundaries passes the first key of each batch of keys, except that of the first batch, to visit.
 //
 // r.deletion skips a batch without a pending key. A full batch is therefore extended to the next value
@@ -274,7 +277,8 @@ func (r *recordRange) scanBatchBoundaries(ctx context.Context, c *catalog, keys 
 // deleteInBatches cuts keys into batches with a scan of r.keys. Each batch reads its records again.
 // The batches commit in key order, and each only while the keys of the earlier ones have no value.
 //
-// If the scan may end with errAdjacentLaterValues, no batch starts before its end, so that a refusal deletes nothing.
+// If the scan may end with errAdjacentLaterValues, it restarts with a snapshot that has
+// those values, and no batch starts before its end, so that a refusal deletes nothing.
 // Otherwise they run beside the scan, so that a call with a timeout shorter than the scan makes progress.
 func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyrange.Set) error {
 	r.hasStartedBatches = true
@@ -299,12 +303,19 @@ func (r *recordRange) deleteInBatches(ctx context.Context, c *catalog, keys keyr
 	err := r.scanBatchBoundaries(ctx, c, keys, func(end string) error {
 		isDeferred, err := defersBatches()
 		if isDeferred {
-			deferredEnds = append(deferredEnds, end)
-		} else if err == nil {
+			return cmp.Or(err, errOutdatedScan)
+		}
+		if err == nil {
 			startBatch(end)
 		}
 		return err
 	})
+	if errors.Is(err, errOutdatedScan) {
+		err = r.scanBatchBoundaries(ctx, c, keys, func(end string) error {
+			deferredEnds = append(deferredEnds, end)
+			return nil
+		})
+	}
 	if errors.Is(err, errAdjacentLaterValues) {
 		// This succeeds if a repetition has left no pending key.
 		group.Go(func() error {
