@@ -1,6 +1,6 @@
 # A tenant import kept the writes of a changed input
 
-**Found by** an independent model-run test of the recent fixes of removals. It was a regression of 8f3adc89. One case is still open.
+**Found by** an independent model-run test of the recent fixes of removals. It was a regression of 8f3adc89. Two cases are still open.
 
 **How it showed.** A longer export overwrote the file of a running `import-parent --overwrite`. The import failed, kept 15,900 records, and blamed another call, which did not exist.
 
@@ -23,3 +23,22 @@ The tenant then equals the checked export, and the error says that it may be par
 **Tests.** `TestImportOfExtendedInputIsUndone`, `TestImportOfPartlyReplacedInputIsUndoneBesideWriter` and `TestUndoKeepsUnclaimedRepetitionWithEitherInput` failed before the fix.
 The last also fails with the failed attempt, and without either watched change. `TestImportOfInputChangedAfterLastChangeIsUndone` is the expected failure.
 With real processes, the first case is undone, and a repetition by fa7faaa kept all 24,000 records at four pauses between 265 and 10,070 imported ones.
+
+## A replacement without unmade changes
+
+**Found by** an independent model-run test of imports and removals. It was a regression of the fix above.
+
+**How it showed.** An export of the tenant's earlier state, or a shorter export, overwrote the input early. The import left 1,060 rows instead of 10, and blamed another call, which did not exist.
+
+**Cause.** The replacement had no change left to watch, which the undo took for a finished repetition.
+
+**Fix.** A replacement without any change equals the state that the undo restores, so it no longer stops the undo. The error now names an earlier release's import only as a possibility.
+
+**Still open.** If the import has itself made all changes of the replacement, as with a shorter export, the undo is skipped.
+Watching one of the surplus records, which a repetition would delete, was considered and not built: a repetition whose check precedes that record's commit leaves it, and the undo would then delete a confirmed result.
+
+**Tests.** `TestImportOfInputReplacedWithEarlierStateIsUndone` failed before the fix, and its case passes with real processes. `TestImportOfInputReplacedWithCommittedPrefixIsUndone` is the expected failure, and its check of the message failed before.
+
+## Other writers of the remaining keys
+
+The undo is also skipped if clients have written most of the remaining keys. That is the cost of [keeping the import of a newer export](bug-undo-deletes-import-of-other-export.md). `TestImportIsUndoneAfterClientHasWrittenRemainingKeys` is the expected failure.

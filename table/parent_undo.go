@@ -14,7 +14,7 @@ import (
 
 var (
 	errIncompleteUndo = errors.New("other calls have changed or erased some of the written records")
-	errChangesMade    = errors.New("another call has made the remaining changes, and may rely on those of this one")
+	errChangesMade    = errors.New("if an earlier release has imported or restored the parent meanwhile, its result may include the written records")
 )
 
 // commitOrUndoChanges is commitChanges for checked changes of selected, which is as it was at timestamp. Another
@@ -39,13 +39,16 @@ func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSou
 }
 
 // undoChanges restores only the keys whose current version w has committed, so that the commits of other writers stay.
-// It stops with errChangesMade once a repetition may have finished the changes of source.
+// It stops with errChangesMade once an import or restore that takes no claim may have finished.
 func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, selected keyrange.Set, timestamp uint64) (err error) {
 	// This decides the attempts of w that have an unknown outcome.
 	if err := w.claim.invalidateAttempts(ctx, w.parent.getUndoKey()); err != nil {
 		return err
 	}
 	watched, err := w.findWatchedChanges(ctx, source)
+	if errors.Is(err, errChangesMade) && !w.mayHaveCommittedChange(ctx) {
+		return nil
+	}
 	if err != nil {
 		return err
 	}
@@ -80,6 +83,14 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	return err
 }
 
+// mayHaveCommittedChange returns false only if the history since the check is complete, and has no change from w.
+func (w *parentWriter) mayHaveCommittedChange(ctx context.Context) bool {
+	found, gaps, err := w.FindVersionAfter(ctx, w.keys, max(w.claim.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
+		return w.claim.isOwnVersion(version) && !w.parent.getFencingKeys().ContainsKey(version.Key)
+	})
+	return found || len(gaps) > 0 || err != nil
+}
+
 // findWatchedChanges returns the changes that show a repetition. If the input has changed, a
 // repetition may read either its checked content or its current one, so there is a change of each.
 func (w *parentWriter) findWatchedChanges(ctx context.Context, source changeSource) ([]tree.Entry, error) {
@@ -89,7 +100,17 @@ func (w *parentWriter) findWatchedChanges(ctx context.Context, source changeSour
 	}
 	watched := []tree.Entry{unmade}
 	if errors.Is(err, errInputChanged) {
-		unmade, err = w.findUnmadeChange(ctx, w.replacementSource)
+		hasChange := false
+		unmade, err = w.findUnmadeChange(ctx, func(ctx context.Context, visit func(parentRecord) error) error {
+			return w.replacementSource(ctx, func(change parentRecord) error {
+				hasChange = true
+				return visit(change)
+			})
+		})
+		// The current content then equals the state that the undo restores.
+		if !hasChange && errors.Is(err, errChangesMade) {
+			err = nil
+		}
 		watched = append(watched, unmade)
 	}
 	// Any other error is one of a source, and has probably caused the undo.

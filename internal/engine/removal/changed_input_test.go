@@ -2,6 +2,7 @@ package removal_test
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -115,4 +116,66 @@ func TestImportOfInputChangedAfterLastChangeIsUndone(t *testing.T) {
 			d.requireParent("acme", expected)
 		}, withSmallBatches)
 	}
+}
+
+// interruptedInput calls beforeRead before each read.
+type interruptedInput struct {
+	io.ReadSeeker
+	beforeRead func()
+}
+
+func (i interruptedInput) Read(buffer []byte) (int, error) {
+	i.beforeRead()
+	return i.ReadSeeker.Read(buffer)
+}
+
+// importWithInterruption imports all profiles. It calls interrupt between two reads of the input, once the import has committed a part of them.
+func (d *database) importWithInterruption(interrupt func(input *strings.Reader)) error {
+	input, initialCount, isInterrupted := strings.NewReader(d.createOtherDatabase().writeProfileSet(profileSet{profileCount, profileCount})), d.countMembers(d.db), false
+	_, err := orgs.ImportParent(d.t.Context(), d.db, "acme", interruptedInput{input, func() {
+		time.Sleep(5 * time.Second) // The started batches finish.
+		if !isInterrupted && d.countMembers(d.db) != initialCount {
+			isInterrupted = true
+			interrupt(input)
+		}
+	}}, table.ImportOptions{Overwrite: true})
+	if !isInterrupted {
+		d.t.Errorf("err=%v, expected a read after the first commit", err)
+	}
+	return err
+}
+
+// importWithLateReplacement overwrites the input with replacement. The input keeps its offset, as an open file does.
+func (d *database) importWithLateReplacement(replacement string) error {
+	err := d.importWithInterruption(func(input *strings.Reader) {
+		offset := input.Size() - int64(input.Len())
+		input.Reset(replacement)
+		_, err := input.Seek(offset, io.SeekStart)
+		d.requireError(err, nil)
+	})
+	if d.requireError(err, ledger.ErrInvalidArgument); strings.Contains(fmt.Sprint(err), "another call") {
+		d.t.Errorf("err=%v, expected no report of another call", err)
+	}
+	return err
+}
+
+func TestImportOfInputReplacedWithEarlierStateIsUndone(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		earlier := d.writeProfileSet(profileSet{3, 0})
+		if err := d.importWithLateReplacement(earlier); strings.Contains(fmt.Sprint(err), "partly changed") {
+			t.Errorf("err=%v, expected a complete undo", err)
+		}
+		d.requireParent("acme", earlier)
+	}, withSmallBatches)
+}
+
+func TestImportOfInputReplacedWithCommittedPrefixIsUndone(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "import-skips-undo-of-changed-input")
+	runInDatabase(t, func(_ *testing.T, d *database) {
+		d.writeProfileSet(profileSet{3, 0})
+		err := d.importWithLateReplacement(d.createOtherDatabase().writeProfileSet(profileSet{10, 10}))
+		if memberCount := d.countMembers(d.db); memberCount != 3 {
+			bug.Errorf("memberCount=%d err=%v, expected 3", memberCount, err)
+		}
+	}, withSmallBatches)
 }

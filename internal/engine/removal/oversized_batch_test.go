@@ -1,3 +1,5 @@
+// Each of these tests writes over 16 MiB of index entries, which is slow under the race detector.
+
 //go:build !race
 
 package removal_test
