@@ -1,11 +1,13 @@
 package storeio
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/atomicmax"
+	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
@@ -89,4 +91,15 @@ func (c *Client) GetStoredWallMicros() uint64 { return c.wallClock.storedMicros.
 func (c *Client) GetConfirmedTime() (confirmedTime time.Time, isKnown bool) {
 	sample, isKnown := c.sampleClocks()
 	return sample.getEarlierTime(), isKnown
+}
+
+// WaitForStoreTime returns once the store's clock has reached the lower of timestamp and the current wall time. It waits
+// only if the wall clock is certainly ahead of the store's, and by at most clockTolerance, beyond which the arbiter corrects it.
+func (c *Client) WaitForStoreTime(ctx context.Context, timestamp uint64) error {
+	sample, _ := c.sampleClocks()
+	if sample.getWallOffset() <= 0 || sample.hasDisagreement() {
+		return nil
+	}
+	target := time.UnixMicro(min(int64(timestamp), sample.wallTime.UnixMicro()))
+	return background.SleepFor(ctx, min(target.Sub(sample.bounds.Earliest), clockTolerance))
 }

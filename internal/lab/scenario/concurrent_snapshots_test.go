@@ -3,6 +3,7 @@ package scenario_test
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
+	"github.com/nuvola-fleet/ledger/internal/partition/oracle"
 )
 
 // openSlowReader returns an instance whose snapshots need a round of the oracle beside startPassingClaim.
@@ -133,38 +135,78 @@ func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
 	})
 }
 
-// The deadline of one call passes while its own PUT, or that of another call, begins its round.
-func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
-	for name, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, threePartitions, func(c *cluster) {
-				reader := c.openSlowReader()
-				defer startPassingClaim(c.openInstance(withCombining))()
-				time.Sleep(time.Second)
-				var callers sync.WaitGroup
-				if isWaiter {
-					// Until this call times out, the next two wait for the same batch.
-					get := reader.SuspendRequests(matchOracle)
-					callers.Go(func() {
-						reader.requireSnapshotTimeout(2 * time.Second)
-						get.ReleaseRequests()
-					})
-					<-get.GetMatched()
-					callers.Go(func() { reader.openSnapshot() })
-					time.Sleep(4 * scenario.RoundTrip)
-				}
-				put := reader.SuspendReplies(scenario.MatchAfter(matchOraclePut, matchOracle))
-				callers.Go(func() {
-					reader.requireSnapshotTimeout(3 * time.Second)
-					put.ReleaseRequests()
-				})
-				<-put.GetMatched()
-				callers.Wait()
-				time.Sleep(3 * time.Second)
-				c.requireNoOpenRound()
-			})
+// The timeout suffices for an own round, but not for lost shared rounds before it.
+func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
+	runScenario(t, threePartitions, func(c *cluster) {
+		slow := c.openInstance(withCombining)
+		slow.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 1500*time.Millisecond)
+		var caller sync.WaitGroup
+		defer caller.Wait()
+		caller.Go(func() {
+			time.Sleep(5 * time.Second)
+			ctx, cancel := context.WithTimeout(c.t.Context(), 12*time.Second)
+			defer cancel()
+			if _, err := slow.OpenSnapshot(ctx); err != nil {
+				c.t.Errorf("OpenSnapshot of the slow reader: %v", err)
+			}
 		})
+		requireNoError(c.t, errors.Join(c.runSnapshotLoops(3, 1, 25)...))
+	})
+}
+
+// The deadline of one call passes while its own PUT, or that of another caller, begins its round.
+func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
+	for role, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
+		for kind, timeout := range map[string]time.Duration{"own round": 2 * time.Second, "shared round": 8 * time.Second} {
+			t.Run(role+"/"+kind, func(t *testing.T) {
+				runScenario(t, threePartitions, func(c *cluster) {
+					reader := c.openSlowReader()
+					// A commit during the first advance of the clocks makes the call need a round.
+					c.operator.commitValues("c=1")
+					advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
+					put := reader.SuspendReplies(scenario.MatchAfter(matchOraclePut, matchOracle))
+					var callers sync.WaitGroup
+					if isWaiter {
+						reader.startOracleBatch(&callers, timeout*2/3)
+					}
+					callers.Go(func() {
+						reader.requireSnapshotTimeout(timeout)
+						put.ReleaseRequests()
+					})
+					<-advance.GetMatched()
+					c.operator.commitValues("c=2")
+					advance.ReleaseRequests()
+					<-put.GetMatched()
+					callers.Wait()
+					time.Sleep(3 * time.Second)
+					c.requireNoOpenRound()
+				})
+			})
+		}
 	}
+}
+
+// startOracleBatch starts the leader of a batch that has all edits of the oracle that arrive within delay.
+// Its own edit changes nothing, so it sends a PUT only for another caller, and ends no round.
+func (i *instance) startOracleBatch(callers *sync.WaitGroup, delay time.Duration) {
+	endAbsentRound := func(ctx context.Context) error {
+		return i.getResolver().Partitions.Oracle.EndRound(ctx, oracle.Round{Version: math.MaxUint64})
+	}
+	get := i.SuspendRequests(matchOracle)
+	callers.Go(func() { // The leader of the previous batch.
+		ctx, cancel := context.WithTimeout(i.t.Context(), delay)
+		defer cancel()
+		defer get.ReleaseRequests()
+		if err := endAbsentRound(ctx); err == nil {
+			i.t.Error("EndRound succeeded while its GET was suspended")
+		}
+	})
+	<-get.GetMatched()
+	callers.Go(func() {
+		if err := endAbsentRound(i.t.Context()); err != nil {
+			i.t.Errorf("EndRound of the leader: %v", err)
+		}
+	})
 }
 
 func matchOraclePut(request scenario.Request) bool { return matchPut(request) && matchOracle(request) }
