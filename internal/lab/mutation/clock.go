@@ -83,6 +83,12 @@ var clockMutations = []Mutation{
 	{"abandoned-shared-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
 		{"internal/read/present.go", `_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())`, ``},
 	}},
+	{"fast-reader-begins-round-early", scenarios, "TestFastReaderSeesOneClaimOfWritersWithoutOracle", []Edit{
+		{"internal/read/present.go", `WaitForStoreTime(ctx, r.Settings.GetWallMicros())`, `WaitForStoreTime(ctx, 0)`},
+	}},
+	{"fast-reader-advances-heads-early", scenarios, "TestFastReaderSeesOneClaimOfWritersWithoutOracle", []Edit{
+		{"internal/read/present.go", `WaitForStoreTime(ctx, selected)`, `WaitForStoreTime(ctx, 0)`},
+	}},
 	{"clock-search-skips-unlisted-head", scenarios, "TestReadAcceptsFutureTimestampOfCommitInUnlistedPartition", []Edit{
 		{"internal/partition/visit.go", `if covered.End == "" {`, `if true {`},
 	}},
