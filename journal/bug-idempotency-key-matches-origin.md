@@ -14,4 +14,5 @@ as with the idempotency key `gin` under an integer parent that ends with the byt
 **Test.** Two cases of `TestIdempotencyRecordIsNotTakenForOrigin` failed before.
 
 **Missed at first.** An independent test imported such a key from an export of the third release. It became the origin of another record, whose replay then got `ErrCorrupt`.
-`ImportParent` now refuses that export before it writes (`TestImportRefusesIdempotencyKeyWithOriginSuffix`).
+`ImportParent` now refuses that export before it writes. Its first check refused every such key, and with them the real origins that the third release exports as records.
+It now accepts a value that decodes as an origin (`TestImportAcceptsOnlyOriginsUnderOriginSuffix`).

@@ -57,21 +57,24 @@ func TestIdempotencyRecordIsNotTakenForOrigin(t *testing.T) {
 	}
 }
 
-// The third release accepts and exports such a key.
-func TestImportRefusesIdempotencyKeyWithOriginSuffix(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		group, source, destination := table.NewGroup[int64]("orgs"), ledgertest.OpenDatabase(t), ledgertest.OpenDatabase(t)
-		const validKey, reservedKey = "request" + txn.OriginSuffix + "s", "request" + txn.OriginSuffix
-		requireResult(source.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
-			tx.PutValue("key", nil)
-			return nil
-		}, ledger.WithIdempotencyKey(validKey), group.WithIdempotencyParent(1)))(t)
-		var export bytes.Buffer
-		requireResult(group.ExportParent(t.Context(), source, 1, &export, table.ExportOptions{}))(t)
-		encodeKey := func(key string) []byte { return base64.StdEncoding.AppendEncode(nil, []byte(key)) }
-		input := bytes.Replace(export.Bytes(), encodeKey(validKey), encodeKey(reservedKey), 1)
-		if _, err := group.ImportParent(t.Context(), destination, 1, bytes.NewReader(input), table.ImportOptions{}); !errors.Is(err, ledger.ErrInvalidArgument) {
-			t.Errorf("err=%v input=%s, expected ErrInvalidArgument", err, input)
-		}
-	})
+// The third release accepts such a key, and also exports a stored origin as a record with one.
+func TestImportAcceptsOnlyOriginsUnderOriginSuffix(t *testing.T) {
+	for result, expectedErr := range map[string]error{"result": ledger.ErrInvalidArgument, txn.EncodeOrigin(txn.Origin{Timestamp: 1}): nil} {
+		synctest.Test(t, func(t *testing.T) {
+			group, source, destination := table.NewGroup[int64]("orgs"), ledgertest.OpenDatabase(t), ledgertest.OpenDatabase(t)
+			const validKey, reservedKey = "request" + txn.OriginSuffix + "s", "request" + txn.OriginSuffix
+			requireResult(source.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				tx.PutValue("key", nil)
+				tx.SetResult([]byte(result))
+				return nil
+			}, ledger.WithIdempotencyKey(validKey), group.WithIdempotencyParent(1)))(t)
+			var export bytes.Buffer
+			requireResult(group.ExportParent(t.Context(), source, 1, &export, table.ExportOptions{}))(t)
+			encodeKey := func(key string) []byte { return base64.StdEncoding.AppendEncode(nil, []byte(key)) }
+			input := bytes.Replace(export.Bytes(), encodeKey(validKey), encodeKey(reservedKey), 1)
+			if _, err := group.ImportParent(t.Context(), destination, 1, bytes.NewReader(input), table.ImportOptions{}); !errors.Is(err, expectedErr) {
+				t.Errorf("err=%v input=%s, expected %v", err, input, expectedErr)
+			}
+		})
+	}
 }

@@ -107,6 +107,10 @@ func (p *parentParser) parseRecord(line *parentLine) (err error) {
 	case record.Key <= p.lastKey:
 		return newInputError("the key is repeated or out of order; records must ascend as in an export")
 	case line.Key == nil:
+		// The third release exports a stored origin as a record.
+		if _, err := txn.SelectOrigin(&record.Entry, &record.Entry); err != nil && p.parent.isOriginKey(record.Key) {
+			return newInputError("the idempotency key ends with the reserved suffix %q", txn.OriginSuffix)
+		}
 		if record.origin, err = p.parseOrigin(line); err != nil {
 			return err
 		}
@@ -127,9 +131,6 @@ func (p *parentParser) parseKey(line *parentLine) (string, error) {
 	if line.Key == nil {
 		encoded, err := tupletext.ParseJSON(line.IdempotencyKey, nameCodec.GetElementTypes())
 		key, decodeErr := nameCodec.DecodeKey(encoded)
-		if strings.HasSuffix(key, txn.OriginSuffix) {
-			return "", newInputError("the idempotency key ends with the reserved suffix %q", txn.OriginSuffix)
-		}
 		return p.parent.prefix + idempotencyTag + key, cmp.Or(err, decodeErr)
 	}
 	if p.collection == nil {
