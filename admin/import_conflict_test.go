@@ -2,6 +2,7 @@ package admin_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -128,5 +130,32 @@ func TestLiveImportKeepsValueThatWasCopiedWithItsProgress(t *testing.T) {
 		mustSucceed(t, err)
 		mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{}, exportDatabase(t, sourceDB, admin.ExportOptions{})))
 		requireConflict(t, destinationDB, importFiles(t.Context(), destination, admin.ImportOptions{}, input))
+	})
+}
+
+func TestImportWritesValuesThatInterruptedCopyLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		bug := knownbug.ExpectFailure(t, "import-trusts-copied-progress")
+		source, destination, input := memstore.NewStore(), memstore.NewStore(), formatLines(4100, "imported")
+		sourceDB, destinationDB := openDatabase(t, source), openDatabase(t, destination)
+		mustPutValue(t, sourceDB, "other", nil)
+		mustPutValue(t, destinationDB, "other", nil)
+		mustSucceed(t, importFiles(t.Context(), source, admin.ImportOptions{}, input))
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		err := importFiles(ctx, destination, admin.ImportOptions{OnProgress: func(progress admin.Progress) {
+			if progress.Unit == "records imported" && progress.Count > 0 {
+				cancel()
+			}
+		}}, exportDatabase(t, sourceDB, admin.ExportOptions{}))
+		if !errors.Is(err, context.Canceled) {
+			t.Fatalf("err=%v, expected the cancellation of the copy", err)
+		}
+		mustSucceed(t, importFiles(t.Context(), destination, admin.ImportOptions{}, input))
+		if _, err := destinationDB.GetValue(t.Context(), "04099"); errors.Is(err, ledger.ErrNotFound) {
+			bug.Errorf("err=%v, expected the last value of the import that has succeeded", err)
+		} else {
+			mustSucceed(t, err)
+		}
 	})
 }

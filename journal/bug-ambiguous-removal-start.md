@@ -52,3 +52,4 @@ With it, 200 seeds of `TestTenants`, 600 of `TestRemovals` and 100 of `TestLifec
 It also had 14 of 25 erasures refused instead of 1, on a key that alternates puts and deletions.
 
 That test found a regression too: after an import with a timestamp an hour ahead, every removal was refused. The comparison is now omitted if the newest commit is over 2 s ahead of the clock (`TestRemovalFollowsImportWithFutureTimestamp`).
+In such a database case 1 remains: a second test lost 79 of 80 later commits there.

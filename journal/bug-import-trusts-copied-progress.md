@@ -11,3 +11,8 @@
 **Cost.** One more transaction for a batch with such a record.
 
 **Test.** `TestLiveImportKeepsValueThatWasCopiedWithItsProgress` failed before the fix.
+
+**Open.** A second independent test interrupted the copy after the progress record, and imported the original input there. That said "imported before", with 0 of 200 values.
+Progress records sort before the values, so a copy of several batches always did this; the fix extends it to a single batch.
+Committing them last needs other progress counts than the third release stores. Omitting them lets a repeated import replace later commits.
+Neither was built. `TestImportWritesValuesThatInterruptedCopyLacks` is an expected failure.

@@ -2,6 +2,7 @@ package table_test
 
 import (
 	"encoding/json"
+	"regexp"
 	"testing"
 	"time"
 
@@ -83,14 +84,18 @@ func (d *truncatedDuration) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-// checkPutAccepted puts value over a stored text that its type reads without loss.
-func checkPutAccepted[V any](t *testing.T, name, stored string, value V) {
+// checkPutAccepted puts value over a stored text that its type reads without loss. expected is a regular expression for the result.
+func checkPutAccepted[V any](t *testing.T, name, stored string, value V, expected string) {
 	t.Run(name, func(t *testing.T) {
 		bug, db := knownbug.ExpectFailure(t, "put-refuses-former-notation"), ledgertest.OpenDatabase(t)
 		requireSuccess(t, putValue(t, db, accountTexts, stored))
 		if err := putValue(t, db, table.NewTable[string, V]("accounts"), value); err != nil {
 			requireError(t, err, table.ErrSchemaMismatch)
 			bug.Errorf("err=%v, expected nil because the type knows the stored value", err)
+			expected = "^" + regexp.QuoteMeta(stored) + "$"
+		}
+		if text := requireResult(accountTexts.LoadRecord(t.Context(), db, "key"))(t).Value; !regexp.MustCompile(expected).MatchString(text) {
+			t.Errorf("text=%s, expected a match of %s", text, expected)
 		}
 	})
 }
@@ -100,8 +105,30 @@ func TestPutAcceptsKnownValueInFormerNotation(t *testing.T) {
 		Due   optionalDate
 		Title string
 	}
-	checkPutAccepted(t, "highest number", `{"a":1}`, map[string]clampedLevel{"a": {true}, "b": {}})
-	checkPutAccepted(t, "zero date", `{"Due":"0001-01-01","Title":"a"}`, task{Title: "b"})
-	checkPutAccepted(t, "truncation", `{"a":250000000}`, map[string]truncatedDuration{"a": 0, "b": 0})
-	checkPutAccepted(t, "rewritten map key", `{"v1.0":1}`, map[majorVersion]int{"v1": 2})
+	checkPutAccepted(t, "highest number", `{"a":1}`, map[string]clampedLevel{"a": {true}, "b": {}}, `^{"a":(1|"high"),"b":"low"}$`)
+	checkPutAccepted(t, "zero date", `{"Due":"0001-01-01","Title":"a"}`, task{Title: "b"}, `^{"Due":(null|"0001-01-01"),"Title":"b"}$`)
+	checkPutAccepted(t, "truncation", `{"a":250000000}`, map[string]truncatedDuration{"a": 0, "b": 0}, `^{"a":250000000,"b":0}$`)
+	checkPutAccepted(t, "rewritten map key", `{"v1.0":1}`, map[majorVersion]int{"v1": 2}, `^{"v1(\.0)?":2}$`)
+}
+
+// gridSize raises a size to 4, and counts in allocatedCellCount the cells of the square grid that it would allocate.
+type gridSize int
+
+var allocatedCellCount int
+
+func (s *gridSize) UnmarshalJSON(data []byte) error {
+	err := json.Unmarshal(data, (*int)(s))
+	*s = max(*s, 4)
+	allocatedCellCount += int(*s * *s)
+	return err
+}
+
+func TestPutPassesNoLargeNumberToDecoder(t *testing.T) {
+	bug, db := knownbug.ExpectFailure(t, "put-probe-hits-valid-number"), ledgertest.OpenDatabase(t)
+	requireSuccess(t, putValue(t, db, accountTexts, `{"a":2}`))
+	allocatedCellCount = 0
+	requireSuccess(t, putValue(t, db, table.NewTable[string, map[string]gridSize]("accounts"), map[string]gridSize{"a": 4, "b": 4}))
+	if allocatedCellCount > 1<<30 {
+		bug.Errorf("allocatedCellCount=%d, expected at most 2^30 for grids of 16 cells", allocatedCellCount)
+	}
 }
