@@ -20,12 +20,13 @@ const expiredField = "expired"
 
 func (p *parentScope) getLogKeys() keyrange.Range { return keyrange.ForPrefix(p.prefix + logTag) }
 
-// visitEventVersions passes the versions of the events in keys to visit, without external values.
-func (s *parentSnapshot) visitEventVersions(ctx context.Context, keys keyrange.Range, visit func(tree.Entry) error) error {
-	return consumeEntries(func(visit func(tree.Entry) bool) error {
-		_, err := s.engine.GetReader().ScanVersions(read.WithoutValues(ctx), keys.IntersectRange(s.parent.getLogKeys()), s.scanOptions.AsOf.Timestamp, visit)
+// visitEventVersions passes the versions of the events in keys to visit, without external values. It returns the floors over them.
+func (s *parentSnapshot) visitEventVersions(ctx context.Context, keys keyrange.Range, visit func(tree.Entry) error) (floors head.HistoryFloors, err error) {
+	err = consumeEntries(func(visit func(tree.Entry) bool) (err error) {
+		floors, err = s.engine.GetReader().ScanVersions(read.WithoutValues(ctx), keys.IntersectRange(s.parent.getLogKeys()), s.scanOptions.AsOf.Timestamp, visit)
 		return err
 	}, func(version tree.Entry) (bool, error) { return true, visit(version) })
+	return floors, err
 }
 
 // visitLastExpiries passes the key of the last expired event of each stream in keys to visit. As in a
@@ -52,7 +53,7 @@ func (s *parentSnapshot) visitLastExpiries(ctx context.Context, keys keyrange.Ra
 		last = next
 		return err
 	}
-	if err := s.visitEventVersions(ctx, keys, addVersion); err != nil {
+	if _, err := s.visitEventVersions(ctx, keys, addVersion); err != nil {
 		return err
 	}
 	return addVersion(tree.Entry{})
@@ -88,16 +89,18 @@ func (j *parentImport) commitExpiries(ctx context.Context) error {
 		return nil
 	}
 	err := j.writer.visitBatches(ctx, 1, &ChangeReport{}, func(ctx context.Context, visit func(changeGroup) error) error {
-		err := j.current.visitEventVersions(ctx, j.current.keys, func(version tree.Entry) error {
+		floors, err := j.current.visitEventVersions(ctx, j.current.keys, func(version tree.Entry) error {
 			delete(j.expiredKeys, version.Key)
 			return nil
 		})
 		for keys := slices.Sorted(maps.Keys(j.expiredKeys)); len(keys) > 0 && err == nil; keys = keys[1:] {
-			err = visit(changeGroup{{Entry: tree.Entry{Key: keys[0]}}})
+			if !mayPrecedeUnrecordedRemoval(floors, keys[0]) {
+				err = visit(changeGroup{{Entry: tree.Entry{Key: keys[0]}}})
+			}
 		}
 		return err
 	}, func(ctx context.Context, groups []changeGroup) error {
-		return j.writer.claim.runFencedTransaction(ctx, func(run *engine.Run) error { return expireAbsentEvents(run, groups) })
+		return j.writer.claim.runFencedTransaction(ctx, func(run *engine.Run) error { return j.writer.claim.expireAbsentEvents(run, groups) })
 	})
 	if err != nil {
 		return fmt.Errorf("the records are imported, but not yet the positions of expired events: %w", err)
@@ -105,16 +108,32 @@ func (j *parentImport) commitExpiries(ctx context.Context) error {
 	return nil
 }
 
-func expireAbsentEvents(run *engine.Run, groups []changeGroup) error {
-	keys := make([]string, len(groups))
+// mayPrecedeUnrecordedRemoval reports whether an erasure or a restore without history has followed the event with key.
+// A listing after that event is refused while key has no version. It would take a tombstone as proof that no later event is missing.
+func mayPrecedeUnrecordedRemoval(floors head.HistoryFloors, key string) bool {
+	_, timestamp, _ := head.ParseAppendKey(key)
+	return floors.MayHideRemoval(key, timestamp) || timestamp < floors.GetRemovalTimestamp(key, head.RemovalErased)
+}
+
+// expireAbsentEvents skips the keys of groups that another call has written or erased since the check.
+func (c *parentClaim) expireAbsentEvents(run *engine.Run, groups []changeGroup) error {
+	changes := make([]tableChange, len(groups))
 	for index, group := range groups {
-		keys[index] = group[0].Key
+		changes[index].parentRecord = group[0]
 	}
-	stored, err := run.Transaction.GetStoredEntries(run.Context, keys...)
-	for index, version := range stored {
-		if version.IsTombstone() {
-			run.Transaction.AddWrite(head.Write{Operation: head.OperationExpire, Key: keys[index]})
+	// The commit validates the read of erasureKey, and the history shows the erasures that precede it.
+	stored, err := run.Transaction.GetStoredEntries(run.Context, append(listChangedKeys(changes), erasureKey)...)
+	if err != nil {
+		return err
+	}
+	isRecreated, err := c.findRecreatedKeys(run.Context, changes)
+	if err != nil {
+		return err
+	}
+	for index, change := range changes {
+		if stored[index].IsTombstone() && !isRecreated[change.Key] {
+			run.Transaction.AddWrite(head.Write{Operation: head.OperationExpire, Key: change.Key})
 		}
 	}
-	return err
+	return nil
 }

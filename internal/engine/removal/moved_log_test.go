@@ -1,14 +1,20 @@
 package removal_test
 
 import (
+	"bytes"
+	"context"
 	"errors"
+	"fmt"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
+	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -32,6 +38,20 @@ func importIntoNewDatabase(t *testing.T, export string) *database {
 	d.db = d.openInstance().DB
 	d.requireError(getError(d.importParent("acme", export, table.ImportOptions{})), nil)
 	return d
+}
+
+// copyDatabase imports an export of d without history into a new store.
+func (d *database) copyDatabase() *database {
+	var export bytes.Buffer
+	d.requireError(getError(admin.ExportRecords(d.t.Context(), d.db, &export, admin.ExportOptions{})), nil)
+	store := memstore.NewStore()
+	if report, err := admin.ImportRecords(d.t.Context(), store, bytes.NewReader(export.Bytes()), admin.ImportOptions{}); err != nil || !report.IsBulkLoad {
+		d.t.Fatalf("report=%+v err=%v, expected a bulk load", report, err)
+	}
+	db, err := ledger.OpenDatabase(d.t.Context(), store)
+	d.requireError(err, nil)
+	d.t.Cleanup(func() { d.requireError(db.Close(context.Background()), nil) })
+	return &database{t: d.t, db: db}
 }
 
 func (d *database) listEventsAfter(position table.Position) error {
@@ -125,6 +145,97 @@ func TestRestoreReturnsEventsThatImportListsAsExpired(t *testing.T) {
 	})
 }
 
+func TestResumedImportStoresNoExpiryOfErasedStream(t *testing.T) {
+	erasureCount := 0
+	for replyCount, isStalled := 0, true; isStalled && !t.Failed(); replyCount++ {
+		runInDatabase(t, func(t *testing.T, source *database) {
+			source.createPartlyExpiredLog()
+			call, d := newImportCall(t, source.exportParent("acme", table.ExportOptions{})), source.createOtherDatabase()
+			resume := d.startStalledCall(func(_ context.Context, db *ledger.DB) error { return call(db) }, replyCount)
+			if isStalled = resume != nil; !isStalled {
+				return
+			}
+			imported, err := events.LoadRange(t.Context(), d.db, table.Query{})
+			if d.requireError(err, nil); len(imported) == 0 {
+				d.requireError(resume(), nil)
+				return
+			}
+			erasureCount++
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			// The erasure also makes the snapshot of the import unreadable.
+			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
+				d.requireError(err, table.ErrParentChanged)
+			}
+			if export := d.exportParent("acme", table.ExportOptions{}); strings.Contains(export, `"expired"`) {
+				t.Errorf("replyCount=%d: expected no key of the erased stream in:\n%s", replyCount, export)
+			}
+		})
+	}
+	if erasureCount == 0 {
+		t.Error("erasureCount=0, expected a stall after the import's records")
+	}
+}
+
+func TestImportedExpiryKeepsRefusalOfRestoredDatabase(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		all, _ := d.createPartlyExpiredLog()
+		d.applyRetentionAfter(time.Hour)
+		export := d.exportParent("acme", table.ExportOptions{})
+		d.appendNumberedEvents("acme", 6, 7)
+		d.applyRetentionAfter(2 * time.Hour)
+		d.putKey("other") // An export without records creates no database.
+		restored := d.copyDatabase()
+		restored.requireRefusedPositions(all, len(all))
+		restored.expectReport(0, 0, 0)(restored.importParent("acme", export, table.ImportOptions{}))
+		restored.requireRefusedPositions(all, len(all))
+	})
+}
+
+func TestImportedExpiryKeepsRefusalAfterJoinOfErasureFloor(t *testing.T) {
+	const maxFloorCount = 256
+	logs := table.NewLog[memberKey, string]("logins", table.InGroup(orgs))
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.requireError(logs.DeclareRetention(d.db, ledger.Retention{MaxAge: time.Hour}), nil)
+		// The floors of the first two streams have the longest common prefix, so they are joined first.
+		streams := []memberKey{{"acme", 1}, {"acme", 3}}
+		d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, streams[0], "read") })
+		all, err := logs.LoadRange(t.Context(), d.db, table.Query{})
+		d.requireError(err, nil)
+		d.applyRetentionAfter(2 * time.Hour)
+		export := d.exportParent("acme", table.ExportOptions{})
+		for id := range maxFloorCount {
+			streams = append(streams, memberKey{fmt.Sprint(id), 1})
+		}
+		for index, stream := range streams {
+			d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "unread") })
+			if d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil); index == 0 {
+				d.expectReport(0, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
+			}
+		}
+		d.requireError(getError(logs.LoadRange(t.Context(), d.db, table.Query{Prefix: tuple.Tuple{"acme", 1}, After: all[0].Position})), ledger.ErrHistoryUnavailable)
+	})
+}
+
+func TestRestoreUndoesImportedExpiry(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "imported-expiry-refuses-consumer")
+		all, _ := d.createPartlyExpiredLog()
+		d.applyRetentionAfter(time.Hour)
+		other := d.createOtherDatabase()
+		other.EnableStoreTime()
+		other.db = other.openInstance().DB
+		other.createPartlyExpiredLog()
+		before := d.commitWrites(func(tx *ledger.Tx) { events.AppendRecord(tx, "acme", "6") })
+		d.requireRefusedPositions(all, 4)
+		d.expectReport(2, 1, 0)(d.importParent("acme", other.exportParent("acme", table.ExportOptions{}), table.ImportOptions{Overwrite: true}))
+		d.expectReport(1, 2, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
+		if err := d.listEventsAfter(all[4].Position); err != nil {
+			d.requireError(err, ledger.ErrHistoryUnavailable)
+			bug.Errorf("after event 5: err=%v, expected nil", err)
+		}
+	})
+}
+
 func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 	for name, moveParent := range map[string]func(d *database, completeExport string) *database{
 		"export without expiries, as of an earlier release": func(d *database, _ string) *database {
@@ -134,6 +245,10 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 			other := importIntoNewDatabase(d.t, completeExport)
 			other.expectReport(0, 3, 0)(other.importParent("acme", d.exportParent("acme", table.ExportOptions{}), table.ImportOptions{Overwrite: true}))
 			return other
+		},
+		"source was restored without history": func(d *database, _ string) *database {
+			restored := d.copyDatabase()
+			return importIntoNewDatabase(d.t, restored.exportParent("acme", table.ExportOptions{}))
 		},
 		"erased stream": func(d *database, _ string) *database {
 			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
@@ -153,4 +268,20 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMovedLogReportsExpiriesBeforePartialImport(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		bug := knownbug.ExpectFailure(t, "tenant-move-hides-removal")
+		d.appendNumberedEvents("acme", 0, 0)
+		firstExport := d.exportParent("acme", table.ExportOptions{})
+		all, _ := d.createPartlyExpiredLog()
+		d.expectReport(1, 2, 0)(d.importParent("acme", firstExport, table.ImportOptions{Overwrite: true}))
+		d.requireError(d.listEventsAfter(all[1].Position), ledger.ErrHistoryUnavailable)
+		moved := importIntoNewDatabase(t, d.exportParent("acme", table.ExportOptions{}))
+		if err := moved.listEventsAfter(all[1].Position); !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			d.requireError(err, nil)
+			bug.Errorf("after event 1: err=nil, expected ErrHistoryUnavailable")
+		}
+	})
 }
