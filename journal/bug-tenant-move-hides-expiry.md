@@ -11,6 +11,8 @@
 **Rejected.** Refusing every position without a version costs a history read in each poll, and stops a consumer that has read all expired events.
 
 **Cost.** An export reads the history of the tenant's logs. An import with expiries does too, and holds one key per stream in memory. The destination's history gets one expiry per stream.
-[Some cases remain](bug-tenant-move-hides-removal.md).
+The export names every expired stream, and so has its key. An independent model-run test of moved logs measured a tenant with 1 record and 200,000 wholly expired streams (one run, file store, `GOMAXPROCS=2`, before the two corrections below): the export grew from 270 B and 0.04 s to 38 MB and 3.3 s, and its import took 30 s.
+
+**Regressions.** An import [stored the key of an erased stream](bug-imported-expiry-stores-erased-key.md) and [disabled a refusal](bug-imported-expiry-disables-refusal.md); both are fixed. [A false refusal](bug-imported-expiry-refuses-consumer.md) is open, and [some cases of the original bug remain](bug-tenant-move-hides-removal.md).
 
 **Test.** `TestMovedLogReportsExpiredEvents` and `TestMoveKeepsExpiriesOfManyStreams` fail without the fix.

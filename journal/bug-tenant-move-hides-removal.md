@@ -1,6 +1,6 @@
 # After a tenant's move, a consumer can still skip removed events
 
-**Open.** **Found by** a model-run review of [the fix for expired events](bug-tenant-move-hides-expiry.md).
+**Open.** **Found by** a model-run review of [the fix for expired events](bug-tenant-move-hides-expiry.md), and an independent model-run test of moved logs.
 
 **How it shows.** A listing with a position from before the move skips removed events, where the source returns `ErrHistoryUnavailable`. No value is lost.
 
@@ -8,8 +8,10 @@
 - An earlier release exports no expiries, and ignores them in an import.
 - An erased stream leaves only a history floor, which an export does not have.
 - The destination has a version of the last expired event, so the import at most deletes it.
-- By the code: the import has not finished, or trimming has replaced the snapshot's last expiry with a later one before the export reads it.
+- The source was restored without history after the expiry, as from a default backup. It has only a floor, which an export does not have. This takes no fault and one release.
+- After the expiry, an import has returned an earlier event of the stream to the source: events 1 to 3 expire, event 1 returns, and the consumer is at event 2. The export omits all expiries before that import, but a listing ignores them only if its position is an imported event. Two random histories, not reduced, showed the reverse: after the imported events were deleted or had expired again, only the destination refused.
+- By the code: the destination has stored the consumer's event, and [skips the expiry because it was restored after the expired event's commit](bug-imported-expiry-disables-refusal.md). Or the import has not finished, or trimming has replaced the snapshot's last expiry with a later one before the export reads it.
 
-**Considered, and not built.** Expiring an event that the destination has stored would keep `RestoreParent` from undoing a mistaken import.
+**Considered, and not built.** Expiring an event that the destination has stored would keep `RestoreParent` from undoing a mistaken import. No fix was tried for the restored source or the returned event: the export would need floors, or the order of imports and expiries.
 
-**Test.** `TestMovedLogReportsRemovalsThatImportDoesNotRecord` is an expected failure for the first three causes.
+**Test.** `TestMovedLogReportsRemovalsThatImportDoesNotRecord` is an expected failure for the first four causes, and `TestMovedLogReportsExpiriesBeforePartialImport` for the fifth.

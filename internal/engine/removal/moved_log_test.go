@@ -177,7 +177,7 @@ func TestResumedImportStoresNoExpiryOfErasedStream(t *testing.T) {
 }
 
 func TestImportedExpiryKeepsRefusalOfRestoredDatabase(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
+	runInDatabase(t, func(_ *testing.T, d *database) {
 		all, _ := d.createPartlyExpiredLog()
 		d.applyRetentionAfter(time.Hour)
 		export := d.exportParent("acme", table.ExportOptions{})
