@@ -1,0 +1,20 @@
+# Large transactions make every commit in their PUT of an inbox fail
+
+**Open. Found by** an independent model-run test of outboxes, on real processes.
+
+**Symptom.** Without a fault, a store-only instance sends over 32 MiB at once to a busy head that a peer-mode member owns. The stand-in refuses the PUT with `EntityTooLarge`.
+The calls get `ErrRejected` or an unknown outcome within seconds, and so do small commits beside them. The test saw no loss and no double commit.
+
+| Transactions | Rounds with failures | Failed large calls |
+| --- | --- | --- |
+| 100 × 0.6 MB | 3 of 3 | 68 to 99 |
+| 24 × 2 MB | 1 of 4 | 20 |
+| 100 × 0.6 MB, five at a time | 0 of 2 | 0 |
+
+With all instances in peer mode, 12 or 14 transactions of 12 MB showed it in 1 of 5 rounds. It also shows before the [fix for outboxes](bug-large-transactions-overflow-outbox.md).
+
+**Cause.** `writeInbox` encodes all senders' entries of the last second and all new requests, whatever their size. That fix bounded only `writeOutboxOnce`.
+
+**No fix was tried.** No time was left to test a change of that route.
+
+**Test.** `TestLargeTransactionsDoNotOverflowInbox` is the expected failure. It starts 80 transactions of 0.6 MB and a small one beside a suspended call. One PUT had all 80 in each of 40 runs.
