@@ -38,7 +38,3 @@ With real processes, the first case is undone, and a repetition by fa7faaa kept 
 Watching one of the surplus records, which a repetition would delete, was considered and not built: a repetition whose check precedes that record's commit leaves it, and the undo would then delete a confirmed result.
 
 **Tests.** `TestImportOfInputReplacedWithEarlierStateIsUndone` failed before the fix, and its case passes with real processes. `TestImportOfInputReplacedWithCommittedPrefixIsUndone` is the expected failure, and its check of the message failed before.
-
-## Other writers of the remaining keys
-
-The undo is also skipped if clients have written most of the remaining keys. That is the cost of [keeping the import of a newer export](bug-undo-deletes-import-of-other-export.md). `TestImportIsUndoneAfterClientHasWrittenRemainingKeys` is the expected failure.

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -201,11 +202,9 @@ func (c *parentClaim) findRecreatedKeys(ctx context.Context, changes []tableChan
 	return isRecreated, err
 }
 
-// findUnmadeChange returns the first change of source whose key no call has written since their check, even with an error of source.
+// findUnmadeChange returns one of the changes of source that no call has made since their check, or errChangesMade.
 // Every repetition makes that change. One of an earlier release takes no claim, and relies on the changes that w has made.
-// It returns errChangesMade if there is none, or if other calls have written most of the remaining keys, as the import of a newer export does.
 func (w *parentWriter) findUnmadeChange(ctx context.Context, source changeSource) (unmade tree.Entry, err error) {
-	var unmadeCount, foreignCount int
 	err = w.visitBatches(ctx, 1, &ChangeReport{}, func(ctx context.Context, visit func(changeGroup) error) error {
 		return source(ctx, func(change parentRecord) error {
 			if w.parent.getIdempotencyKeys().ContainsKey(change.Key) {
@@ -213,57 +212,48 @@ func (w *parentWriter) findUnmadeChange(ctx context.Context, source changeSource
 			}
 			return visit(changeGroup{change})
 		})
-	}, func(ctx context.Context, groups []changeGroup) error {
+	}, func(ctx context.Context, groups []changeGroup) (err error) {
 		changes := make([]tree.Entry, len(groups))
 		for position, group := range groups {
 			changes[position] = group[0].Entry
 		}
-		changes, batchForeignCount, err := w.claim.selectUnmadeChanges(ctx, changes...)
-		if err != nil {
-			return err
+		if changes, err = w.claim.selectUnmadeChanges(ctx, changes...); err == nil && len(changes) > 0 {
+			unmade, err = changes[0], io.EOF
 		}
-		if unmadeCount == 0 && len(changes) > 0 {
-			unmade = changes[0]
-		}
-		unmadeCount, foreignCount = unmadeCount+len(changes), foreignCount+batchForeignCount
-		return nil
+		return err
 	})
-	if foreignCount > unmadeCount || unmadeCount == 0 && err == nil {
-		err = errChangesMade
+	if unmade.Key != "" {
+		return unmade, nil
 	}
-	return unmade, err
+	return unmade, cmp.Or(err, errChangesMade)
 }
 
-// selectUnmadeChanges returns those of the ascending changes whose keys have no version since the check, other than an expiry.
-// A history gap may hide one. foreignCount counts the keys that only other calls have written.
-func (c *parentClaim) selectUnmadeChanges(ctx context.Context, changes ...tree.Entry) (unmade []tree.Entry, foreignCount int, err error) {
+// selectUnmadeChanges returns those of changes, whose keys ascend, that equal no version since the check.
+// An erased version may have equalled its change, and a history gap may hide one that did.
+func (c *parentClaim) selectUnmadeChanges(ctx context.Context, changes ...tree.Entry) ([]tree.Entry, error) {
 	if len(changes) == 0 {
-		return nil, 0, nil
+		return nil, nil
 	}
-	isOwn := map[string]bool{}
 	isMade, span := map[string]bool{}, keyrange.Range{Start: changes[0].Key, End: keyrange.ForKey(changes[len(changes)-1].Key).End}
 	_, gaps, err := c.FindVersionAfter(ctx, span, max(c.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
 		position, found := slices.BinarySearchFunc(changes, version.Key, func(change tree.Entry, key string) int { return strings.Compare(change.Key, key) })
-		if found && (hasSameValue(version, &changes[position]) || version.Flags&(head.FlagExpired|head.FlagErased) != head.FlagExpired) {
+		if found && (hasSameValue(version, &changes[position]) || version.Flags&head.FlagErased != 0) {
 			isMade[changes[position].Key] = true
-			if c.isOwnVersion(version) {
-				isOwn[changes[position].Key] = true
-			}
 		}
 		return false
 	})
 	return slices.DeleteFunc(changes, func(change tree.Entry) bool {
 		return isMade[change.Key] || head.HistoryFloors(gaps).GetRemovalTimestamp(change.Key, head.RemovalNone) != 0
-	}), len(isMade) - len(isOwn), err
+	}), err
 }
 
-// requireUnmadeChange keeps run from committing after the key of change has been written.
+// requireUnmadeChange keeps run from committing after change has been made.
 func (c *parentClaim) requireUnmadeChange(run *engine.Run, change tree.Entry) error {
 	// The commit validates this read, and the history shows the versions that precede it.
 	if _, err := run.Transaction.GetStoredEntries(run.Context, change.Key); err != nil {
 		return err
 	}
-	unmade, _, err := c.selectUnmadeChanges(run.Context, change)
+	unmade, err := c.selectUnmadeChanges(run.Context, change)
 	if err == nil && len(unmade) == 0 {
 		return errChangesMade
 	}

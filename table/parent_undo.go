@@ -39,16 +39,13 @@ func (w *parentWriter) commitOrUndoChanges(ctx context.Context, source changeSou
 }
 
 // undoChanges restores only the keys whose current version w has committed, so that the commits of other writers stay.
-// It stops with errChangesMade once an import or restore that takes no claim may have finished.
+// It stops with errChangesMade once a repetition may have finished the changes of source.
 func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, selected keyrange.Set, timestamp uint64) (err error) {
 	// This decides the attempts of w that have an unknown outcome.
 	if err := w.claim.invalidateAttempts(ctx, w.parent.getUndoKey()); err != nil {
 		return err
 	}
 	watched, err := w.findWatchedChanges(ctx, source)
-	if errors.Is(err, errChangesMade) && !w.mayHaveCommittedChange(ctx) {
-		return nil
-	}
 	if err != nil {
 		return err
 	}
@@ -81,14 +78,6 @@ func (w *parentWriter) undoChanges(ctx context.Context, source changeSource, sel
 		return errIncompleteUndo
 	}
 	return err
-}
-
-// mayHaveCommittedChange returns false only if the history since the check is complete, and has no change from w.
-func (w *parentWriter) mayHaveCommittedChange(ctx context.Context) bool {
-	found, gaps, err := w.FindVersionAfter(ctx, w.keys, max(w.claim.checkedTimestamp, minGapTimestamp), func(version *tree.Entry) bool {
-		return w.claim.isOwnVersion(version) && !w.parent.getFencingKeys().ContainsKey(version.Key)
-	})
-	return found || len(gaps) > 0 || err != nil
 }
 
 // findWatchedChanges returns the changes that show a repetition. If the input has changed, a

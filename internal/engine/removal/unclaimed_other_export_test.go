@@ -16,28 +16,22 @@ func (d *database) importOtherExportDuringPause(other profileSet) (otherExport s
 	return otherExport, err
 }
 
+// The import of the other export leaves the same versions as a client that writes those profiles.
 func TestUndoKeepsUnclaimedImportOfNewerExport(t *testing.T) {
-	for _, count := range []int{profileCount - 5, profileCount, profileCount + 5} {
-		runInDatabase(t, func(t *testing.T, d *database) {
-			expected, err := d.importOtherExportDuringPause(profileSet{count, 10})
-			if d.requireError(err, table.ErrParentChanged); !strings.Contains(fmt.Sprint(err), "partly changed") {
-				t.Errorf("count=%d err=%v, expected it to report the skipped undo", count, err)
-			}
-			d.requireParent("acme", expected)
-		}, withSmallBatches)
+	for _, count := range []int{35, profileCount - 5, profileCount, profileCount + 5} {
+		t.Run(fmt.Sprint(count), func(t *testing.T) {
+			bug := knownbug.ExpectFailure(t, "undo-deletes-import-of-other-export")
+			runInDatabase(t, func(_ *testing.T, d *database) {
+				expected, err := d.importOtherExportDuringPause(profileSet{count, 10})
+				d.requireError(err, table.ErrParentChanged)
+				if memberCount := d.countMembers(d.db); memberCount != count {
+					bug.Errorf("memberCount=%d err=%v, expected %d", memberCount, err, count)
+				} else {
+					d.requireParent("acme", expected)
+				}
+			}, withSmallBatches)
+		})
 	}
-}
-
-// The other export lacks most of the remaining profiles, so its import leaves the same versions as a client that writes a few.
-func TestUndoKeepsUnclaimedImportOfMuchShorterExport(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "undo-deletes-import-of-other-export")
-	runInDatabase(t, func(_ *testing.T, d *database) {
-		const count = 35
-		_, err := d.importOtherExportDuringPause(profileSet{count, 10})
-		if memberCount := d.countMembers(d.db); memberCount != count {
-			bug.Errorf("memberCount=%d err=%v, expected %d", memberCount, err, count)
-		}
-	}, withSmallBatches)
 }
 
 // The other export ends before the remaining profiles, so the resumed import has no conflict.
@@ -68,8 +62,7 @@ func TestRefusedImportOfOneChangeReportsNoPartialChange(t *testing.T) {
 
 // A client's edits of all remaining profiles leave the same versions as the import of a newer export.
 func TestImportIsUndoneAfterClientHasWrittenRemainingKeys(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "import-skips-undo-of-changed-input")
-	runInDatabase(t, func(_ *testing.T, d *database) {
+	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(memberKey{"acme", 0}, member{Email: "earlier"})
 		err := d.importWithInterruption(func(*strings.Reader) {
 			for id := d.countMembers(d.db); id < profileCount; id++ {
@@ -78,7 +71,7 @@ func TestImportIsUndoneAfterClientHasWrittenRemainingKeys(t *testing.T) {
 		})
 		d.requireError(err, table.ErrParentChanged)
 		if _, loadErr := membersByEmail.LoadRecord(d.t.Context(), d.db, "earlier"); loadErr != nil {
-			bug.Errorf("loadErr=%v err=%v, expected a complete undo", loadErr, err)
+			t.Errorf("loadErr=%v err=%v, expected a complete undo", loadErr, err)
 		}
 	}, withSmallBatches)
 }
