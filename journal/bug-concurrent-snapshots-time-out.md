@@ -45,7 +45,7 @@ has no owner. Each participant performs every step, including the passes over it
 - The first timestamp of a shared round is final. A participant that has found a later commit ends the round, and tries the next.
 - With pending attempts or after a loss, a reader proposes a timestamp about 1 s ahead, which keeps the round open for the others. A reader of its own round
   waits before it selects, but a participant would lose the round during that wait.
-- A faster participant can end every round too early. After six losses, or if four more passes would end over 15 s (or [half of its timeout](bug-shared-rounds-ignore-deadline.md)) after the start of the call, a reader uses its own rounds.
+- A faster participant can end every round too early. After six losses, or if four more passes would end over 15 s after the start of the call, a reader uses its own rounds.
 - A participant that fails does not end the round. It gives it a timestamp, and the next higher ceiling ends it.
 
 | Loops of `OpenSnapshot` beside writers, one run each | Median and slowest snapshot | Slowest commit |

@@ -35,3 +35,6 @@ its distance from the lower bound, at most 2 s each. A store whose clock is slow
 cases, and is expected to fail. Their writers are this release's, with an oracle that has no round and no floor.
 
 Two reruns of the reproduction had no violation in 14 reads each. That is weak evidence, since half of the runs before the fix had none either.
+
+**Independent test.** With writers of fa7faaa and a reader 900 ms ahead, 0 of 46 reads were wrong, against 41 of 71 before.
+With the store's clock 1.5 s behind, the two waits made 28 of 31 snapshots exceed a timeout of 3 s, against 0 of 22. The waits stay, because they replace wrong answers.

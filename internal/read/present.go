@@ -27,25 +27,17 @@ const (
 	maxOracleRoundCount = 6
 
 	// A faster reader can end a shared round too early. A call therefore tries at most maxSharedRoundCount of them before its own rounds,
-	// and only while sharedRoundPassCount more passes over its heads would end within getSharedRoundTimeout of its start.
+	// and only while sharedRoundPassCount more passes over its heads would end within sharedRoundTimeout of its start.
 	maxSharedRoundCount  = 6
 	sharedRoundPassCount = 4
 	sharedRoundTimeout   = 15 * time.Second
 )
 
-// getSharedRoundTimeout leaves at least half of the time until the deadline of ctx for the call's own rounds.
-func getSharedRoundTimeout(ctx context.Context) time.Duration {
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		return min(sharedRoundTimeout, time.Until(deadline)/2)
-	}
-	return sharedRoundTimeout
-}
-
 // SelectPresent returns a timestamp of at least minTimestamp that stands for one instant during the call, at any clock offset. Each
 // commit in keys at or below it has begun before that instant, and each one above it flips afterwards. A higher timestamp
 // lacks that property. The clocks of the heads have reached the result. It retains no head.
 func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimestamp uint64) (uint64, error) {
-	startedAt, sharedTimeout := time.Now(), getSharedRoundTimeout(ctx)
+	startedAt := time.Now()
 	first, err := r.scanCommits(ctx, keys, nil)
 	if err != nil {
 		return 0, err
@@ -65,7 +57,7 @@ func (r Reader) SelectPresent(ctx context.Context, keys keyrange.Set, minTimesta
 	}
 	for roundIndex, ownRoundCount := 0, 0; ownRoundCount < maxOracleRoundCount; roundIndex++ {
 		options := roundOptions{lifetime: lifetime << ownRoundCount, isRetry: roundIndex > 0}
-		options.isShared = roundIndex < maxSharedRoundCount && time.Since(startedAt)+sharedRoundPassCount*passDuration < sharedTimeout
+		options.isShared = roundIndex < maxSharedRoundCount && time.Since(startedAt)+sharedRoundPassCount*passDuration < sharedRoundTimeout
 		if !options.isShared {
 			ownRoundCount++
 		}

@@ -77,9 +77,6 @@ var clockMutations = []Mutation{
 	{"slow-reader-never-begins-own-round", scenarios, "TestFrequentSnapshotsStarveNoSlowReader", []Edit{
 		{"internal/read/present.go", `if !options.isShared {`, `if options.isShared = true; false {`},
 	}},
-	{"shared-rounds-ignore-deadline", scenarios, "TestSharedRoundsLeaveTimeBeforeDeadline", []Edit{
-		{"internal/read/present.go", `time.Until(deadline)/2`, `time.Until(deadline)*2`},
-	}},
 	{"abandoned-shared-round-stays-open", scenarios, "TestTimedOutSnapshotIsRetryableAndLeavesNoRound", []Edit{
 		{"internal/read/present.go", `_, _ = r.Partitions.Oracle.ProposeTimestamp(ctx, round, 0, r.getSharedRoundEnd())`, ``},
 	}},

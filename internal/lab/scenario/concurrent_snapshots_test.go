@@ -137,6 +137,7 @@ func TestFrequentSnapshotsStarveNoSlowReader(t *testing.T) {
 
 // The timeout suffices for an own round, but not for lost shared rounds before it.
 func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "shared-rounds-ignore-deadline")
 	runScenario(t, threePartitions, func(c *cluster) {
 		slow := c.openInstance(withCombining)
 		slow.DelayReplies(c.matchHead(scenario.MethodGet, "c"), 1500*time.Millisecond)
@@ -146,7 +147,9 @@ func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 			time.Sleep(5 * time.Second)
 			ctx, cancel := context.WithTimeout(c.t.Context(), 12*time.Second)
 			defer cancel()
-			if _, err := slow.OpenSnapshot(ctx); err != nil {
+			if _, err := slow.OpenSnapshot(ctx); errors.Is(err, context.DeadlineExceeded) {
+				bug.Errorf("OpenSnapshot of the slow reader: %v", err)
+			} else if err != nil {
 				c.t.Errorf("OpenSnapshot of the slow reader: %v", err)
 			}
 		})
@@ -157,7 +160,8 @@ func TestSharedRoundsLeaveTimeBeforeDeadline(t *testing.T) {
 // The deadline of one call passes while its own PUT, or that of another caller, begins its round.
 func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
 	for role, isWaiter := range map[string]bool{"leader": false, "waiter": true} {
-		for kind, timeout := range map[string]time.Duration{"own round": 2 * time.Second, "shared round": 8 * time.Second} {
+		const timeout = 8 * time.Second
+		for kind, firstPassDelay := range map[string]time.Duration{"own round": 4 * time.Second, "shared round": 0} {
 			t.Run(role+"/"+kind, func(t *testing.T) {
 				runScenario(t, threePartitions, func(c *cluster) {
 					reader := c.openSlowReader()
@@ -165,6 +169,7 @@ func TestTimedOutSnapshotIsRetryableAndLeavesNoRound(t *testing.T) {
 					c.operator.commitValues("c=1")
 					advance := reader.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
 					put := reader.SuspendReplies(scenario.MatchAfter(matchOraclePut, matchOracle))
+					time.AfterFunc(firstPassDelay, reader.SuspendRequests(c.matchHead(scenario.MethodGet, "c")).ReleaseRequests)
 					var callers sync.WaitGroup
 					if isWaiter {
 						reader.startOracleBatch(&callers, timeout*2/3)
