@@ -38,3 +38,8 @@ With real processes, the first case is undone, and a repetition by fa7faaa kept 
 Watching one of the surplus records, which a repetition would delete, was considered and not built: a repetition whose check precedes that record's commit leaves it, and the undo would then delete a confirmed result.
 
 **Tests.** `TestImportOfInputReplacedWithEarlierStateIsUndone` failed before the fix, and its case passes with real processes. `TestImportOfInputReplacedWithCommittedPrefixIsUndone` is the expected failure, and its check of the message failed before.
+
+## A dropped table
+
+An independent model-run test of the undo dropped the table of a running import's last changes. The undo of its other tables was skipped, and the error said so.
+By the code, the drop's history gap may hide a repetition of each remaining change. No fix was tried. `TestFailedImportIsUndoneAfterDropOfItsLastTable` is the expected failure.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -187,6 +188,41 @@ func TestDropKeepsFeedOfOtherParent(t *testing.T) {
 			bug.Errorf("err=%v, expected the changes of a parent without a dropped record", err)
 		} else {
 			requireSuccess(t, err)
+		}
+	})
+}
+
+// The first batch of the import changes the draft, and all later ones belong to the dropped table.
+func TestFailedImportIsUndoneAfterDropOfItsLastTable(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		bug, ctx, db := knownbug.ExpectFailure(t, "import-skips-undo-of-changed-input"), t.Context(), d.openDatabase()
+		requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+			drafts.PutRecord(tx, "acme", "exported")
+			for number := range 600 {
+				titles.PutRecord(tx, agentKey{"acme", number}, strings.Repeat(".", 500))
+			}
+		}))(t)
+		var export bytes.Buffer
+		requireResult(Orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))(t)
+		requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+			drafts.PutRecord(tx, "acme", "current")
+			for number := range 600 {
+				titles.DeleteRecord(tx, agentKey{"acme", number})
+			}
+		}))(t)
+		loadDraft := func() string { return requireResult(drafts.LoadRecord(ctx, db, "acme"))(t).Value }
+		dropTitles := sync.OnceFunc(func() { requireSuccess(t, titles.DropTable(ctx, db)) })
+		importer := d.openDatabase(func(c *config.Config) { c.MaxHeadSize = 64 << 10 })
+		_, err := Orgs.ImportParent(ctx, importer, "acme", hookedReader{bytes.NewReader(export.Bytes()), func() {
+			if time.Sleep(5 * time.Second); loadDraft() == "exported" { // The started batches have finished.
+				dropTitles()
+			}
+		}}, table.ImportOptions{Overwrite: true})
+		if err == nil {
+			t.Fatal("err=nil, expected a failure after the drop")
+		}
+		if draft := loadDraft(); draft != "current" {
+			bug.Errorf("draft=%q err=%v, expected the value before the import", draft, err)
 		}
 	})
 }
