@@ -15,3 +15,6 @@
 **Considered, and not built.** Expiring an event that the destination has stored would keep `RestoreParent` from undoing a mistaken import. No fix was tried for the restored source or the returned event: the export would need floors, or the order of imports and expiries.
 
 **Test.** `TestMovedLogReportsRemovalsThatImportDoesNotRecord` is an expected failure for the first four causes, and `TestMovedLogReportsExpiriesBeforePartialImport` for the fifth.
+
+An independent test showed two more silent skips, which come from [omitting an expiry below a floor](bug-imported-expiry-disables-refusal.md), and have no test of their own. No fix was tried.
+In one, the tenant passed through a database that had been restored before it had the tenant. In the other, the destination had erased that stream, and the tenant arrived in two imports.

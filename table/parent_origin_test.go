@@ -4,10 +4,14 @@ import (
 	"bytes"
 	"encoding/base64"
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -77,4 +81,36 @@ func TestImportAcceptsOnlyOriginsUnderOriginSuffix(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The input has each origin on a line of its own, as the third release exports it.
+func TestReplayKeepsOriginThatThirdReleaseExported(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 200
+		bug, group := knownbug.ExpectFailure(t, "idempotency-key-matches-origin"), table.NewGroup[int64]("orgs")
+		db := ledgertest.OpenDatabase(t, func(c *config.Config) { c.MaxHeadSize = 64 << 10 })
+		var input bytes.Buffer
+		requireResult(commitWrites(t, db, func(tx *ledger.Tx) { tx.PutValue("key", nil) }))(t)
+		requireResult(group.ExportParent(t.Context(), db, 1, &input, table.ExportOptions{}))(t)
+		input.Truncate(bytes.IndexByte(input.Bytes(), '\n') + 1)
+		getKey := func(index int) string { return fmt.Sprintf("%03d", index) }
+		for index := range callCount {
+			fmt.Fprintf(&input, `{"idempotency_key":[%q],"value_text":%q}`+"\n", getKey(index), strings.Repeat(".", index%7))
+			fmt.Fprintf(&input, `{"idempotency_key":[{"base64":%q}],"value_base64":%q}`+"\n",
+				base64.StdEncoding.EncodeToString([]byte(getKey(index)+txn.OriginSuffix)), base64.StdEncoding.EncodeToString([]byte(txn.EncodeOrigin(txn.Origin{Timestamp: 1}))))
+		}
+		fmt.Fprintf(&input, `{"ledger_parent_export_end":{"record_count":%d}}`+"\n", 2*callCount)
+		requireResult(group.ImportParent(t.Context(), db, 1, bytes.NewReader(input.Bytes()), table.ImportOptions{}))(t)
+		for index := range callCount {
+			commit := requireResult(db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
+				tx.PutValue("key", nil)
+				return nil
+			}, ledger.WithIdempotencyKey(getKey(index)), group.WithIdempotencyParent(1)))(t)
+			if !commit.IsReplay {
+				t.Errorf("index=%d commit=%+v, expected a replay", index, commit)
+			} else if commit.Timestamp != 1 {
+				bug.Errorf("index=%d commit=%+v, expected timestamp 1", index, commit)
+			}
+		}
+	})
 }
