@@ -53,3 +53,4 @@ It also had 14 of 25 erasures refused instead of 1, on a key that alternates put
 
 That test found a regression too: after an import with a timestamp an hour ahead, every removal was refused. The comparison is now omitted if the newest commit is over 2 s ahead of the clock (`TestRemovalFollowsImportWithFutureTimestamp`).
 In such a database case 1 remains: a second test lost 79 of 80 later commits there.
+An earlier model-written case then had an erasure refused directly after a bulk load, whose floor was less far ahead. A timely call now ignores the floor of a load; `TestErasureDirectlyFollowsLoadAheadOfClock` failed before.

@@ -53,6 +53,7 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 	if err != nil {
 		return nil, err
 	}
+	isTimely := bounds.Min == d.observedTimestamp
 	// A repetition by an earlier release does not wait, so it can precede even a timely first read.
 	// Timestamps that are far in the future, as after some imports, do not date a commit.
 	if _, hasStoreTime := r.partitions.Store.GetConfirmedTime(); hasStoreTime && d.observedTimestamp <= r.partitions.Settings.GetWallMicros()+partition.MaxClockLead {
@@ -62,7 +63,7 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 	if err := r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) }); err != nil {
 		return nil, err
 	}
-	if d.startTimestamp, err = d.selectStartTimestamp(ctx, bounds, keys.SubtractSet(keyrange.NewSet(retainedKeys...))); err != nil {
+	if d.startTimestamp, err = d.selectStartTimestamp(ctx, bounds, keys.SubtractSet(keyrange.NewSet(retainedKeys...)), isTimely); err != nil {
 		return nil, err
 	}
 	return d, d.start.WaitForEarlierCalls(ctx)
@@ -83,7 +84,7 @@ func (r Remover) LoadMaxCommitTimestamp(ctx context.Context, keys keyrange.Set) 
 }
 
 // selectStartTimestamp returns bounds.Min if a repetition may have deleted keys since then, and otherwise bounds.Max.
-func (d *Deletion) selectStartTimestamp(ctx context.Context, bounds StartBounds, keys keyrange.Set) (uint64, error) {
+func (d *Deletion) selectStartTimestamp(ctx context.Context, bounds StartBounds, keys keyrange.Set, isTimely bool) (uint64, error) {
 	if bounds.Min == bounds.Max {
 		return bounds.Max, nil
 	}
@@ -100,6 +101,9 @@ func (d *Deletion) selectStartTimestamp(ctx context.Context, bounds StartBounds,
 		})
 		if err != nil {
 			return 0, err
+		}
+		if isTimely { // The floor of a load can be ahead of the clock, and is no sign of a repetition.
+			gaps = slices.DeleteFunc(slices.Clone(gaps), func(gap head.HistoryFloor) bool { return gap.Removal == head.RemovalNone })
 		}
 		if len(gaps) > 0 {
 			timestamp = bounds.Min

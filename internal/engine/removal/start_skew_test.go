@@ -241,3 +241,17 @@ func TestRestoreStalledInReadOfClaimKeepsLaterCommit(t *testing.T) {
 		})
 	}
 }
+
+func TestErasureDirectlyFollowsLoadAheadOfClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &database{Database: ledgertest.NewDatabase(t), t: t}
+		d.EnableStoreTime()
+		line := fmt.Sprintf(`{"key":"loaded","value":"","timestamp":%d}`, time.Now().Add(time.Second).UnixMicro())
+		_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
+		d.requireError(err, nil)
+		db := d.OpenInstance()
+		d.requireError(db.EraseKey(t.Context(), "loaded"), nil)
+		_, err = db.GetValue(t.Context(), "loaded")
+		d.requireError(err, ledger.ErrNotFound)
+	})
+}
