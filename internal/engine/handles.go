@@ -77,6 +77,9 @@ func (e *Engine) repeatCall(ctx context.Context, options read.Options, call func
 
 // TransactionOptions configures one read-write transaction.
 type TransactionOptions struct {
+	// JobID is valid only in the calls that run a job.
+	JobID string
+
 	IdempotencyKey    string
 	HasIdempotencyKey bool
 	// If IdempotencyPrefix is set, the record's key starts with the namespace and the prefix.

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -60,7 +61,7 @@ func (r Remover) BeginDeletion(ctx context.Context, keys keyrange.Set, retainedK
 		_, timestamp := d.start.estimateStart(d.observedTimestamp)
 		bounds.Min = min(bounds.Min, timestamp)
 	}
-	if err := r.runStep(ctx, func(ctx context.Context) error { return r.advanceClocks(ctx, keys, d.observedTimestamp) }); err != nil {
+	if err := r.runStep(ctx, func(ctx context.Context) error { return jobs.AdvanceClocks(ctx, r.engine, keys, d.observedTimestamp) }); err != nil {
 		return nil, err
 	}
 	if d.startTimestamp, err = d.selectStartTimestamp(ctx, bounds, keys.SubtractSet(keyrange.NewSet(retainedKeys...)), isTimely); err != nil {
@@ -115,7 +116,7 @@ func (d *Deletion) selectStartTimestamp(ctx context.Context, bounds StartBounds,
 // FinishCall keeps the commits that follow the call above the start of every earlier call, even if their writer's clock is behind.
 func (d *Deletion) FinishCall(ctx context.Context) error {
 	timestamp := d.remover.engine.GetRunner().GetTimestamp()
-	if err := d.remover.runStep(ctx, func(ctx context.Context) error { return d.remover.advanceClocks(ctx, d.keys, timestamp) }); err != nil {
+	if err := d.remover.runStep(ctx, func(ctx context.Context) error { return jobs.AdvanceClocks(ctx, d.remover.engine, d.keys, timestamp) }); err != nil {
 		return err
 	}
 	d.start.WaitForStoreClock(ctx)
@@ -158,7 +159,7 @@ func (d *Deletion) DeleteRanges(ctx context.Context, keys keyrange.Set, deleteKe
 	d.mutex.Unlock()
 	for candidates := keys; len(candidates) > 0; {
 		var isPending bool
-		commit, err := d.remover.commitTransaction(ctx, func(run *engine.Run) (err error) {
+		commit, err := jobs.CommitTransaction(ctx, d.remover.engine, func(run *engine.Run) (err error) {
 			if isPending, err = d.readPendingKey(run, candidates); err != nil || !isPending {
 				return err
 			}
@@ -182,7 +183,7 @@ func (d *Deletion) DeleteRanges(ctx context.Context, keys keyrange.Set, deleteKe
 func (d *Deletion) deleteKeys(ctx context.Context, keys []string) error {
 	for batch := range slices.Chunk(keys, txn.MaxKeyCount) {
 		var skippedKeys []string
-		commit, err := d.remover.commitTransaction(ctx, func(run *engine.Run) error {
+		commit, err := jobs.CommitTransaction(ctx, d.remover.engine, func(run *engine.Run) error {
 			entries, err := run.Transaction.GetEntries(read.WithoutValues(run.Context), batch...)
 			skippedKeys = nil
 			for _, entry := range entries {
@@ -202,7 +203,7 @@ func (d *Deletion) deleteKeys(ctx context.Context, keys []string) error {
 		}
 		d.endTimestamp.RaiseValue(commit.Timestamp)
 		err = background.RunParallel(ctx, len(skippedKeys), func(ctx context.Context, index int) error {
-			_, err := d.findPendingKey(ctx, newKeySet(skippedKeys[index:index+1])) // It finds only the timestamp of the deletion.
+			_, err := d.findPendingKey(ctx, keyrange.NewKeySet(skippedKeys[index:index+1]...)) // It finds only the timestamp of the deletion.
 			return err
 		})
 		if err != nil {

@@ -11,30 +11,21 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
-	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 const (
 	// maxDeletionWidth bounds the partitions of one transaction of DeleteRange.
 	maxDeletionWidth    = 64
 	maxSweptObjectCount = 64
-	minLargeKeyCount    = 64
 )
 
 // NewStubPurge returns the purge that replaces the values of keys that had ended at timestamp with stubs.
 func NewStubPurge(timestamp uint64, keys ...string) head.Purge {
-	return head.Purge{Ranges: newKeySet(keys), MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
-}
-
-func newKeySet(keys []string) keyrange.Set {
-	ranges := make([]keyrange.Range, len(keys))
-	for index, key := range keys {
-		ranges[index] = keyrange.ForKey(key)
-	}
-	return keyrange.NewSet(ranges...)
+	return head.Purge{Ranges: keyrange.NewKeySet(keys...), MaxTimestamp: timestamp, MaxEndTimestamp: timestamp}
 }
 
 // NewKeyPurge returns the purge that leaves nothing of the versions in ranges that had ended
@@ -49,33 +40,8 @@ func NewKeyPurge(timestamp uint64, scope keyrange.Range, ranges ...keyrange.Rang
 // RunTransaction commits the writes of run, which must be safe to repeat. After a large transaction it
 // waits for the flushes of its heads, so that a series of them leaves room for the application's writes.
 func (r Remover) RunTransaction(ctx context.Context, run func(*engine.Run) error) error {
-	_, err := r.commitTransaction(ctx, run)
+	_, err := jobs.CommitTransaction(ctx, r.engine, run)
 	return err
-}
-
-// commitTransaction is RunTransaction that returns the commit.
-func (r Remover) commitTransaction(ctx context.Context, run func(*engine.Run) error) (txn.Commit, error) {
-	var last *txn.Transaction
-	commit, err := r.engine.RunCommitStep(ctx, stepName, func(ctx context.Context) (txn.Commit, error) {
-		return r.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
-			last = tx.GetTransaction()
-			last.MarkErasable()
-			return run(tx.GetRun())
-		})
-	})
-	if err != nil {
-		return commit, err
-	}
-	keys := last.ListWrittenKeys()
-	if len(keys) < minLargeKeyCount {
-		return commit, nil
-	}
-	return commit, r.partitions.VisitHeads(ctx, newKeySet(keys), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		return r.waitForMaintenance(ctx, view, part[0].Start, func(view *partition.View) bool {
-			settings := r.partitions.Settings
-			return head.GetEntriesSize(view.Live)+head.GetEntriesSize(view.History) <= view.GetShape(settings).MaxHeadSize/2 || view.Head.PlanFlush(settings).IsEmpty()
-		})
-	})
 }
 
 // GetTimestamp returns a timestamp at or above every acknowledged commit in keys.
@@ -121,7 +87,7 @@ func (r Remover) visitDeletionParts(ctx context.Context, keys keyrange.Range, vi
 
 // EraseKeys deletes keys and erases all their values.
 func (r Remover) EraseKeys(ctx context.Context, keys ...string) error {
-	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
+	deletion, err := r.BeginDeletion(ctx, keyrange.NewKeySet(keys...))
 	if err != nil {
 		return err
 	}
@@ -137,9 +103,9 @@ func (d *Deletion) eraseKeys(ctx context.Context, keys []string) error {
 
 // EraseHistories erases all values of keys except those that are current at its start.
 func (r Remover) EraseHistories(ctx context.Context, keys ...string) error {
-	deletion, err := r.BeginDeletion(ctx, newKeySet(keys))
+	deletion, err := r.BeginDeletion(ctx, keyrange.NewKeySet(keys...))
 	if err == nil {
-		err = deletion.CheckRetainedKeys(ctx, newKeySet(keys))
+		err = deletion.CheckRetainedKeys(ctx, keyrange.NewKeySet(keys...))
 	}
 	if err != nil {
 		return err

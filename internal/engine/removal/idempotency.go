@@ -20,7 +20,7 @@ func (r Remover) EraseIdempotencyRecord(ctx context.Context, key txn.Idempotency
 		return r.EraseKeys(ctx, keys...)
 	}
 	keys = append(keys, read.GetDeletedLegacyKey(key.LegacyKey))
-	deletion, err := r.BeginDeletion(ctx, newKeySet(append([]string{key.LegacyKey}, keys...)))
+	deletion, err := r.BeginDeletion(ctx, keyrange.NewKeySet(append([]string{key.LegacyKey}, keys...)...))
 	if err != nil {
 		return err
 	}

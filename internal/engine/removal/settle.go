@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/sweep"
 )
@@ -31,7 +32,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			searched = keyrange.Set{{}}
 		}
 	}
-	err := r.advanceClocks(ctx, keys, timestamp)
+	err := jobs.AdvanceClocks(ctx, r.engine, keys, timestamp)
 	if err != nil {
 		return err
 	}
@@ -82,13 +83,6 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 		return err
 	}
 	return r.retireFrozenHeads(ctx, &unaffectedNames)
-}
-
-// advanceClocks keeps the commits that reach keys from now on above timestamp.
-func (r Remover) advanceClocks(ctx context.Context, keys keyrange.Set, timestamp uint64) error {
-	return r.partitions.VisitHeads(ctx, keys, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		return r.partitions.AdvanceClock(ctx, view, part[0].Start, timestamp)
-	})
 }
 
 // retireFrozenHeads drops the last states of merged heads, whose intents and rejections may hold keys of any partition.

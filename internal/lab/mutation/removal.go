@@ -5,7 +5,7 @@ const removalTests = "internal/engine/removal"
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
 	{"removal-resends-erased-key", removalTests, "TestDelayedPrewriteOfRemovalNamesNoErasedEntry", []Edit{
-		{"internal/engine/removal/erase.go", `last.MarkErasable()`, ``},
+		{"internal/jobs/step.go", `last.MarkErasable()`, ``},
 	}},
 	{"removal-deletes-later-value", removalTests, "TestStalledRemovalKeepsCommitsAfterItsRepetition", []Edit{
 		{"internal/engine/removal/deletion.go", `return search.pendingKey != "", err`, `return true, err`},
