@@ -65,7 +65,7 @@ func separateIndexesFromRecords(t *testing.T, db *ledger.DB) {
 	manager := engine.UnwrapHandle(db).GetResolver().Partitions
 	view, err := manager.LoadHead(t.Context(), head.IndexEntryPrefix, manager.RequireFresh())
 	mustSucceed(t, err)
-	mustSucceed(t, manager.SplitHead(t.Context(), view, starts))
+	mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, starts))
 }
 
 func TestExportBesideErasureRestoresLaterState(t *testing.T) {

@@ -192,7 +192,7 @@ func checkLogTail(t *testing.T, db *ledger.DB) {
 func writeMergeStates(t *testing.T, store objectstore.Store) {
 	db := openDatabase(t, store, useSmallThresholds)
 	manager, view := loadView(t, db, "key/0003")
-	mustSucceed(t, manager.MergeHead(t.Context(), view))
+	mustSucceed(t, manager.Maintenance.MergeHead(t.Context(), view))
 	mustSucceed(t, db.Close(t.Context()))
 
 	_, view = loadView(t, openDatabase(t, store), "log/")
@@ -231,7 +231,7 @@ func writeFixture(t *testing.T) {
 	mustSucceed(t, errors.Join(db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "erased/"}), db.EraseHistory(t.Context(), "key/0000")))
 	checkIdempotencyRecords(t, db, false)
 	manager, view := loadView(t, db, "")
-	mustSucceed(t, manager.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))
+	mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))
 	mustSucceed(t, db.Close(t.Context()))
 	writeLogTail(t, store)
 	writeMergeStates(t, store)

@@ -99,7 +99,7 @@ func (c *collection) sweepHead(ctx context.Context, start string) (*head.Head, e
 		view, err = c.resolver.ForgetFailedAttempts(ctx, view)
 	}
 	if err == nil && (view.Keys.Start != start || !view.IsActive()) {
-		view, err = c.manager.RetireHead(ctx, start)
+		view, err = c.manager.Maintenance.RetireHead(ctx, start)
 	}
 	if err != nil {
 		return nil, err

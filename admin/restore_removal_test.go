@@ -87,7 +87,7 @@ func TestRestoreKeepsEndedEntriesInAllPartitionsOfErasedIndex(t *testing.T) {
 		manager := e.GetResolver().Partitions
 		view, err := manager.LoadHead(t.Context(), start, manager.RequireFresh())
 		mustSucceed(t, err)
-		mustSucceed(t, manager.SplitHead(t.Context(), view, []string{start}))
+		mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{start}))
 		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}))
 		for range 2 {
 			chain.addExport(t, db)

@@ -66,7 +66,7 @@ func OpenEngine(ctx context.Context, store objectstore.Store, settings *config.C
 	client.LogBucketExpiration()
 	resolver := conflict.NewResolver(partition.NewManager(client, dir))
 	sweeper := sweep.NewSweeper(resolver.Partitions, sweep.InstanceCheckCount)
-	resolver.Partitions.SweepObjects, resolver.Partitions.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
+	resolver.Partitions.Maintenance.SweepObjects, resolver.Partitions.Maintenance.SweepListedObjects = sweeper.SweepEpochs, sweeper.SweepListedObjects
 	resolver.Partitions.JoinPeers()
 	runner := txn.NewRunner(resolver)
 	resolver.Telemetry.ReportFailure(ctx, "select clock", runner.PrepareClock(ctx))

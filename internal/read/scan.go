@@ -68,7 +68,7 @@ func (s *Session) visitRange(ctx context.Context, scan Scan, visit func(tree.Ent
 			return err
 		}
 	}
-	s.reader.Partitions.RecordRangeRead(scan.getPassedKeys(walk.rest))
+	s.reader.Partitions.Maintenance.Layout.RecordRangeRead(scan.getPassedKeys(walk.rest))
 	return nil
 }
 
@@ -210,7 +210,7 @@ func (w *rangeWalk) noticeEmptyHead(view *partition.View) {
 		lower, upper = upper, lower
 	}
 	if w.lastEmpty = view; lower != nil && upper != nil && lower.Keys.End == upper.Keys.Start && upper.HasEntries() {
-		w.session.reader.Partitions.ProposeMerge(upper)
+		w.session.reader.Partitions.Maintenance.ProposeMerge(upper)
 		w.lastEmpty = nil
 	}
 }

@@ -109,14 +109,14 @@ func TestErasureRemovesIntentsThatOtherHeadsHaveCopied(t *testing.T) {
 	const start = keyrange.UserNamespace + "m"
 	for headPutCount, changeLayout := range map[int64]func(context.Context, *partition.Manager, *partition.View) error{
 		1: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
-			return manager.SplitHead(ctx, view, []string{start + "0"})
+			return manager.Maintenance.SplitHead(ctx, view, []string{start + "0"})
 		},
 		3: func(ctx context.Context, manager *partition.Manager, view *partition.View) error {
 			lower, err := manager.LoadHead(ctx, keyrange.UserNamespace, manager.RequireFresh())
 			if err != nil {
 				return err
 			}
-			return manager.MergeBusyHead(ctx, lower, view, time.Now().Add(time.Minute))
+			return manager.Maintenance.MergeBusyHead(ctx, lower, view, time.Now().Add(time.Minute))
 		},
 	} {
 		runInDatabase(t, func(t *testing.T, d *database) {
@@ -185,7 +185,7 @@ func TestErasureReachesTrimmedEntryInReplacedNode(t *testing.T) {
 		manager := engine.UnwrapHandle(trimmer).GetResolver().Partitions
 		view, err := manager.LoadHead(t.Context(), makeEmailEntryRange("secret@test").Start, manager.RequireFresh())
 		d.requireError(err, nil)
-		d.requireError(manager.FlushHead(t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History}), nil)
+		d.requireError(manager.Maintenance.FlushHead(t.Context(), view, head.FlushPlan{Live: view.Live, History: view.History}), nil)
 		d.requireError(errors.Join(members.DeclareRetention(trimmer, shortHistory), trimmer.ApplyRetention(t.Context())), nil)
 		d.requireSecretCount(1)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)

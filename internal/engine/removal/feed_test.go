@@ -36,7 +36,7 @@ func followKeys(ctx context.Context, db *ledger.DB, prefix string, options ledge
 func (d *database) splitAt(key string) {
 	d.t.Helper()
 	partitions := engine.UnwrapHandle(d.db).GetResolver().Partitions
-	d.requireError(partitions.SplitHead(d.t.Context(), partitiontest.LoadHead(d.t, partitions, key), []string{keyrange.UserNamespace + key}), nil)
+	d.requireError(partitions.Maintenance.SplitHead(d.t.Context(), partitiontest.LoadHead(d.t, partitions, key), []string{keyrange.UserNamespace + key}), nil)
 }
 
 func formatBatch(batch ledger.FeedBatch[ledger.Entry]) (changes []string) {

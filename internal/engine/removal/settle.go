@@ -67,7 +67,7 @@ func (r Remover) settleCommits(ctx context.Context, purges []head.Purge) error {
 			view, err = r.FinishCompaction(ctx, view)
 		}
 		if err == nil && erasesKeys && len(view.GetUncreatedLinks()) > 0 {
-			err = r.partitions.FinishSplit(ctx, view)
+			err = r.partitions.Maintenance.FinishSplit(ctx, view)
 		}
 		return view, err
 	})
@@ -92,7 +92,7 @@ func (r Remover) retireFrozenHeads(ctx context.Context, skippedNames *sync.Map) 
 		return !isSkipped
 	}, func(ctx context.Context, stored *head.Head) (err error) {
 		if stored.Phase == head.PhaseFrozen {
-			_, err = r.partitions.RetireHead(ctx, strings.Clone(stored.Keys.Start))
+			_, err = r.partitions.Maintenance.RetireHead(ctx, strings.Clone(stored.Keys.Start))
 		}
 		return err
 	})

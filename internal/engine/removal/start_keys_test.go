@@ -64,7 +64,7 @@ func (d *database) splitHead(separator string) {
 	manager := engine.UnwrapHandle(d.db).GetResolver().Partitions
 	view, err := manager.LoadHead(d.t.Context(), separator, manager.RequireFresh())
 	d.requireError(err, nil)
-	d.requireError(manager.SplitHead(d.t.Context(), view, []string{separator}), nil)
+	d.requireError(manager.Maintenance.SplitHead(d.t.Context(), view, []string{separator}), nil)
 }
 
 // An owner stores the rejection of a duplicate, which names the entry. A split copies it to a head that never owns that entry.

@@ -244,7 +244,7 @@ func TestErasureScansIndexBelowWhoseFloorItsRecordEnded(t *testing.T) {
 		}
 		view, err := manager.LoadHead(ctx, keyrange.TableNamespace, manager.RequireFresh())
 		d.requireError(err, nil)
-		d.requireError(manager.SplitHead(ctx, view, []string{view.Live[len(view.Live)-1].Key}), nil)
+		d.requireError(manager.Maintenance.SplitHead(ctx, view, []string{view.Live[len(view.Live)-1].Key}), nil)
 		d.requireError(errors.Join(membersByEmail.BuildIndex(ctx, d.db, table.BuildOptions{}), orgs.DeleteParent(ctx, d.db, "acme")), nil)
 		d.requireError(errors.Join(orgs.EraseParent(ctx, d.db, "globex"), orgs.EraseParent(ctx, d.db, "acme")), nil)
 		d.requireSecretCount(0)

@@ -23,7 +23,7 @@ func TestErasureKeepsTokenOfOtherParent(t *testing.T) {
 		partitions, indexStart := engine.UnwrapHandle(d.db).GetResolver().Partitions, keyrange.TableNamespace+"x"
 		view, err := partitions.LoadHead(t.Context(), indexStart, partitions.RequireFresh())
 		d.requireError(err, nil)
-		d.requireError(partitions.SplitHead(t.Context(), view, []string{indexStart}), nil)
+		d.requireError(partitions.Maintenance.SplitHead(t.Context(), view, []string{indexStart}), nil)
 		time.Sleep(time.Minute)
 
 		writer, connection := d.openScriptedInstance()

@@ -87,7 +87,7 @@ var removalMutations = []Mutation{
 		{"internal/format/head/separator.go", `len(element) > maxSharedElementSize`, `len(element) > 1000*maxSharedElementSize`},
 	}},
 	{"marker-has-bytes", removalTests, "TestStoredBytesLevelOffUnderRetention", []Edit{
-		{"internal/partition/reclaim.go", `[]byte{}, eTag`, `[]byte("LG\x02X\x00\xa7\xe8\x0e\xf7"), eTag`},
+		{"internal/partition/objects/reclaim.go", `[]byte{}, eTag`, `[]byte("LG\x02X\x00\xa7\xe8\x0e\xf7"), eTag`},
 	}},
 	{"range-deletion-passes-validation", scenarios, "TestRangeDeletionInvalidatesRead", []Edit{
 		{"internal/format/head/versions.go", `h.RangeDeletions.hasUnseenDeletion(&read) || `, ``},
@@ -132,16 +132,16 @@ var removalMutations = []Mutation{
 		{"internal/partition/sweep/ranges.go", `append(copiedStarts, start)`, `copiedStarts`},
 	}},
 	{"late-flush-keeps-its-nodes", scenarios, "TestFlushWithUnknownOutcomeReclaimsItsNodes", []Edit{
-		{"internal/partition/maintenance.go", `m.SweepListedObjects != nil`, `false`},
+		{"internal/partition/maintenance/edit.go", `s.SweepListedObjects != nil`, `false`},
 	}},
 	{"merge-freezes-with-stale-nodes", scenarios, "TestMergeReclaimsErasedValuesBeforeFreeze", []Edit{
-		{"internal/partition/merge.go", ` && current.TreeVersion == views[index].TreeVersion`, ``},
+		{"internal/partition/maintenance/edit.go", ` && current.TreeVersion == views[index].TreeVersion`, ``},
 	}},
 	{"failed-upload-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
-		{"internal/partition/maintenance.go", "m.discardNodes(ctx, view, ids)\n\t\treturn", `return`},
+		{"internal/partition/maintenance/edit.go", "s.discardNodes(ctx, view, ids)\n\t\treturn", `return`},
 	}},
 	{"cancelled-edit-keeps-its-nodes", scenarios, "TestCancelledEditReclaimsErasedValues", []Edit{
-		{"internal/partition/maintenance.go", `m.startLoggedTask("reclaim", view, reclaim)`, ``},
+		{"internal/partition/maintenance/edit.go", `s.StartLoggedTask("reclaim", view, reclaim)`, ``},
 	}},
 	{"purged-tombstone-passes-validation", scenarios, "TestPausedTransactionCannotCopyErasedValue", []Edit{
 		{"internal/format/head/versions.go", ` || h.HistoryFloors.hidesChange(&read)`, ``},

@@ -17,7 +17,7 @@ import (
 func (i *instance) startBusyMerge(lowerKey, upperKey string) <-chan error {
 	lower, upper, result := i.loadView(makeInternalKey(lowerKey)), i.loadView(makeInternalKey(upperKey)), make(chan error, 1)
 	go func() {
-		result <- i.getResolver().Partitions.MergeBusyHead(i.t.Context(), lower, upper, time.Now().Add(time.Hour))
+		result <- i.getResolver().Partitions.Maintenance.MergeBusyHead(i.t.Context(), lower, upper, time.Now().Add(time.Hour))
 	}()
 	return result
 }

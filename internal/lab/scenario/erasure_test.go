@@ -140,7 +140,7 @@ func TestErasureFindsObjectsOfFormerOwners(t *testing.T) {
 		uploadAndDie()
 		c.splitAt("b", "c")
 		uploadAndDie()
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("c")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("c")))
 		c.operator.killProcess()
 		c.operator = c.openInstance()
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c") })
@@ -153,10 +153,10 @@ func TestErasureFindsNodesOfAbandonedAbsorb(t *testing.T) {
 		c.operator.commitValues("c=secret")
 		merger, upper := c.openInstance(), c.loadHead("c")
 		absorb := merger.SuspendRequests(c.matchHead(scenario.MethodPut, "b"))
-		go func() { _ = merger.getResolver().Partitions.MergeHead(c.t.Context(), upper) }() // It is killed.
+		go func() { _ = merger.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), upper) }() // It is killed.
 		c.waitForMatch(absorb)
 		merger.killProcess()
-		requireNoError(c.t, c.operator.getResolver().Partitions.MergeHead(c.t.Context(), c.loadHead("b")))
+		requireNoError(c.t, c.operator.getResolver().Partitions.Maintenance.MergeHead(c.t.Context(), c.loadHead("b")))
 		c.operator.killProcess()
 		c.operator = c.openInstance()
 		c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "c") })

@@ -57,9 +57,9 @@ func TestCancelledEditReclaimsErasedValues(t *testing.T) {
 				suspended := editor.SuspendRequests(matchObjectPut)
 				go func() {
 					if test.isMerge {
-						result <- manager.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
+						result <- manager.Maintenance.MergeBusyHead(ctx, lower, upper, time.Now().Add(time.Hour))
 					} else {
-						result <- manager.FlushHead(ctx, upper, head.FlushPlan{Live: upper.Live})
+						result <- manager.Maintenance.FlushHead(ctx, upper, head.FlushPlan{Live: upper.Live})
 					}
 				}()
 				c.waitForMatch(suspended)
@@ -105,7 +105,7 @@ func TestPausedEditStoresNoErasedValue(t *testing.T) {
 					suspended := editor.SuspendRequests(matchStep)
 					go func() {
 						if editName == "merge" {
-							result <- manager.MergeBusyHead(c.t.Context(), lower, upper, time.Now().Add(time.Hour))
+							result <- manager.Maintenance.MergeBusyHead(c.t.Context(), lower, upper, time.Now().Add(time.Hour))
 						} else {
 							result <- editor.flushView(upper)
 						}

@@ -125,12 +125,12 @@ func (s *Sweeper) readStoredHead(ctx context.Context, name string) (*head.Head, 
 
 // sweepCompletely finishes the merge or split of the head at start, and sweeps its objects until none is deferred.
 func (s *Sweeper) sweepCompletely(ctx context.Context, start string) error {
-	view, err := s.manager.RetireHead(ctx, start)
+	view, err := s.manager.Maintenance.RetireHead(ctx, start)
 	if err != nil {
 		return err
 	}
 	if len(view.GetUncreatedLinks()) > 0 {
-		if err := s.manager.FinishSplit(ctx, view); err != nil {
+		if err := s.manager.Maintenance.FinishSplit(ctx, view); err != nil {
 			return err
 		}
 	}

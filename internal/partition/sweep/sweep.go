@@ -139,7 +139,7 @@ func (s *Sweeper) SweepHead(ctx context.Context, view *partition.View, isFull bo
 			return p.report, err
 		}
 	}
-	return p.report, s.manager.CleanUpHead(ctx, view, edit)
+	return p.report, s.manager.Maintenance.CleanUpHead(ctx, view, edit)
 }
 
 // SweepListedObjects sweeps ids, which were written for the head at start.

@@ -1,4 +1,4 @@
-package partition
+package objects
 
 import (
 	"testing"
@@ -30,7 +30,7 @@ func TestEditBoundsTheBytesOfItsOutstandingPuts(t *testing.T) {
 			nodes[index] = &tree.Node{ID: tree.ObjectID{BaseRevision: uint64(index)}, Entries: []tree.Entry{{Key: "key", Value: string(value)}}}
 		}
 		startedAt := time.Now()
-		if err := newObjects(client, storeio.Names{}, client.Settings.CacheSize).putNodes(t.Context(), nodes, nil); err != nil {
+		if err := NewStore(client, storeio.Names{}, client.Settings.CacheSize).putNodes(t.Context(), nodes, nil); err != nil {
 			t.Fatal(err)
 		}
 		if elapsed := time.Since(startedAt); elapsed != 6*testLatency {

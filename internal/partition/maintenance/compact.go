@@ -1,4 +1,4 @@
-package partition
+package maintenance
 
 import (
 	"context"
@@ -15,13 +15,13 @@ const fullDeletionStepCount = 4
 
 // compactHead is a flush that also does one step of the head's range deletions or purges. The
 // PUT that installs it claims the next step. A closing instance leaves that to the next writer.
-func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
-	plan := view.Head.PlanFlush(m.Settings)
-	if m.Tasks.IsDraining() && plan.IsEmpty() {
+func (s *Service) compactHead(ctx context.Context, view *View) (err error) {
+	plan := view.Head.PlanFlush(s.Settings)
+	if s.Tasks.IsDraining() && plan.IsEmpty() {
 		return nil
 	}
-	shape := view.GetShape(m.Settings)
-	editor, edit, step := m.newEditor(view, shape), newEdit(view), compaction.NewStep(view.Head)
+	shape := view.GetShape(s.Settings)
+	editor, edit, step := s.newEditor(view, shape), newEdit(view), compaction.NewStep(view.Head)
 	piece := head.Piece{Start: view.Keys.Start, LiveRoot: view.LiveRoot, HistoryRoot: view.HistoryRoot}
 	if err := edit.FlushEntries(ctx, editor, shape, piece, step.ExtendFlush(view.Head, plan)); err != nil {
 		return err
@@ -31,22 +31,22 @@ func (m *Manager) compactHead(ctx context.Context, view *View) (err error) {
 		return err
 	}
 	// A step that outlasts its claim is repeated by others, with half as many leaves each time.
-	leafCount := m.Settings.CompactionLeafCount >> (max(view.Load.ClaimCount, 1) - 1)
+	leafCount := s.Settings.CompactionLeafCount >> (max(view.Load.ClaimCount, 1) - 1)
 	if step.Result.DeletionCount > 0 {
-		leafCount = leafCount * fullDeletionStepCount / max(int(m.deletionStepCount.Add(1)), fullDeletionStepCount)
-		defer m.deletionStepCount.Add(-1)
+		leafCount = leafCount * fullDeletionStepCount / max(int(s.deletionStepCount.Add(1)), fullDeletionStepCount)
+		defer s.deletionStepCount.Add(-1)
 	}
 	if err := step.EditTrees(ctx, editor, &piece, leafCount); err != nil {
 		return err
 	}
 	edit.Pieces[0], edit.Displaced, edit.Compaction, edit.Replaced = piece, nil, step.Result, step.ReleasedValues
-	installed, err := m.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
+	installed, err := s.installEdit(ctx, view, head.KindInstallFlush, edit, editor)
 	if installed == nil {
 		return err
 	}
-	m.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
+	s.Telemetry.CountEvent(telemetry.MaintenanceCompaction)
 	if !installed.Head.NeedsCompaction() || !plan.IsEmpty() {
-		m.startSweep(installed)
+		s.startSweep(installed)
 	}
 	return nil
 }

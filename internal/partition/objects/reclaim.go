@@ -1,4 +1,4 @@
-package partition
+package objects
 
 import (
 	"context"
@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/policy"
@@ -27,7 +28,7 @@ const maxReclaimCount = 256
 
 // ReclaimObjects overwrites with markers the objects that still hold ids. The caller has
 // established that no head references those, now or ever again.
-func (o *Objects) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error {
+func (o *Store) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error {
 	return background.RunParallel(ctx, len(ids), func(ctx context.Context, index int) error {
 		_, _, err := o.reclaimSlot(ctx, ids[index], 0)
 		return err
@@ -36,13 +37,13 @@ func (o *Objects) ReclaimObjects(ctx context.Context, ids []tree.ObjectID) error
 
 // ReclaimGarbage reclaims the object of an entry of view.Garbage, and returns its former size if that is known.
 // isMarked is false while it holds a node that an edit may install: the entry must then stay.
-func (o *Objects) ReclaimGarbage(ctx context.Context, view *View, id tree.ObjectID) (isMarked bool, size int, err error) {
+func (o *Store) ReclaimGarbage(ctx context.Context, view *delivery.View, id tree.ObjectID) (isMarked bool, size int, err error) {
 	return o.reclaimSlot(ctx, id, view.Head.GetReclaimHorizon())
 }
 
 // reclaimSlot puts the marker in the object of id, unless that holds another node with a base revision of at least horizon.
 // The placeholder of id counts as id.
-func (o *Objects) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uint64) (isMarked bool, size int, err error) {
+func (o *Store) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uint64) (isMarked bool, size int, err error) {
 	if o.marked.Contains(id) {
 		return true, 0, nil
 	}
@@ -74,7 +75,7 @@ func (o *Objects) reclaimSlot(ctx context.Context, id tree.ObjectID, horizon uin
 }
 
 // OverwriteObject replaces garbage that has eTag with the marker. isMarked is false if the object had another content, which may be the marker.
-func (o *Objects) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag objectstore.ETag) (isMarked bool, err error) {
+func (o *Store) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag objectstore.ETag) (isMarked bool, err error) {
 	_, err = o.client.PutIdempotently(ctx, o.names.GetObjectName(id), []byte{}, eTag)
 	if errors.Is(err, objectstore.ErrPreconditionFailed) {
 		return false, nil
@@ -87,27 +88,27 @@ func (o *Objects) OverwriteObject(ctx context.Context, id tree.ObjectID, eTag ob
 }
 
 // getGarbageLifetime returns how long after an edit of view's head its instance overwrites the replaced nodes at the latest.
-func (m *Manager) getGarbageLifetime(view *View) time.Duration {
+func (o *Store) getGarbageLifetime(view *delivery.View) time.Duration {
 	if view.Load.IsCoarse {
-		return spareLifetimeRatio * m.Settings.ReclaimDelay
+		return spareLifetimeRatio * o.client.Settings.ReclaimDelay
 	}
-	return m.Settings.ReclaimDelay
+	return o.client.Settings.ReclaimDelay
 }
 
-// reclaimOldGarbage returns the entries of view.Garbage whose objects hold the marker. It reclaims
+// ReclaimOldGarbage returns the entries of view.Garbage whose objects hold the marker. It reclaims
 // those that the instance of their edit should have reclaimed by now, except those in spares.
-func (m *Manager) reclaimOldGarbage(ctx context.Context, view *View, spares map[tree.Slot]spare) ([]tree.ObjectID, error) {
+func (o *Store) ReclaimOldGarbage(ctx context.Context, view *delivery.View, spares map[tree.Slot]Spare) ([]tree.ObjectID, error) {
 	var marked, old []tree.ObjectID
-	wallTime, minAge := m.Store.GetConvergentMicros(), uint64((m.getGarbageLifetime(view) * 5 / 4).Microseconds())
+	wallTime, minAge := o.client.GetConvergentMicros(), uint64((o.getGarbageLifetime(view) * 5 / 4).Microseconds())
 	for _, garbage := range view.Head.Garbage {
-		if _, isSpare := spares[garbage.ID.GetSlot()]; m.Objects.marked.Contains(garbage.ID) {
+		if _, isSpare := spares[garbage.ID.GetSlot()]; o.marked.Contains(garbage.ID) {
 			marked = append(marked, garbage.ID)
 		} else if !isSpare && head.GetDistance(wallTime, garbage.WallTime) > minAge && len(old) < maxReclaimCount {
 			old = append(old, garbage.ID)
 		}
 	}
 	err := background.RunParallel(ctx, len(old), func(ctx context.Context, index int) error {
-		isMarked, _, err := m.Objects.ReclaimGarbage(ctx, view, old[index])
+		isMarked, _, err := o.ReclaimGarbage(ctx, view, old[index])
 		if !isMarked {
 			old[index] = tree.ObjectID{}
 		}
@@ -116,25 +117,25 @@ func (m *Manager) reclaimOldGarbage(ctx context.Context, view *View, spares map[
 	return append(marked, slices.DeleteFunc(old, func(id tree.ObjectID) bool { return id == tree.ObjectID{} })...), err
 }
 
-// reclaimLater reclaims the objects that an edit of view's head has replaced, once readers are unlikely to need them.
-func (m *Manager) reclaimLater(view *View, ids []tree.ObjectID) {
+// ScheduleReclamation reclaims the objects that an edit of view's head has replaced, once readers are unlikely to need them.
+func (o *Store) ScheduleReclamation(view *delivery.View, ids []tree.ObjectID) {
 	if len(ids) == 0 {
 		return
 	}
 	// The cache may evict the nodes meanwhile. The task does not retain view.
-	spares, spareDuration := m.Objects.listSpares(ids), m.getGarbageLifetime(view)-m.Settings.ReclaimDelay
-	m.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
-		if background.SleepUnless(ctx, m.Settings.ReclaimDelay, m.Tasks.GetDraining()) != nil {
+	spares, spareDuration := o.listSpares(ids), o.getGarbageLifetime(view)-o.client.Settings.ReclaimDelay
+	o.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) {
+		if background.SleepUnless(ctx, o.client.Settings.ReclaimDelay, o.client.Tasks.GetDraining()) != nil {
 			return
 		}
 		for _, id := range ids {
-			m.Objects.evictNode(id)
+			o.evictNode(id)
 		}
 		if spareDuration > 0 {
-			m.Objects.spares.offerSpares(spares)
-			_ = background.SleepUnless(ctx, spareDuration, m.Tasks.GetDraining()) // markSpares returns the same error.
-			spares = m.Objects.spares.withdrawSpares(spares)
+			o.spares.offerSpares(spares)
+			_ = background.SleepUnless(ctx, spareDuration, o.client.Tasks.GetDraining()) // markSpares returns the same error.
+			spares = o.spares.withdrawSpares(spares)
 		}
-		m.Telemetry.ReportFailure(ctx, "reclaim", m.Objects.markSpares(ctx, spares))
+		o.client.Telemetry.ReportFailure(ctx, "reclaim", o.markSpares(ctx, spares))
 	})
 }

@@ -1,10 +1,10 @@
-package partition
+// Package objects reads, writes and reclaims the immutable objects below the heads: nodes and external values.
+package objects
 
 import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"sync"
 	"time"
 
@@ -15,10 +15,10 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
+	"github.com/nuvola-fleet/ledger/internal/delivery"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/partition/cache"
-	"github.com/nuvola-fleet/ledger/internal/partition/directory"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/internal/storeio"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -34,8 +34,8 @@ const (
 	fetchBudgetTimeout = policy.Timeout(2 * time.Second)
 )
 
-// Objects reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
-type Objects struct {
+// Store reads, writes and reclaims nodes and external values. It is the tree.Source of an instance.
+type Store struct {
 	client *storeio.Client
 	names  storeio.Names
 	// installed and marked have the objects that this instance has recently installed, and overwritten with the marker.
@@ -54,8 +54,8 @@ type cachedNode struct {
 	eTag objectstore.ETag
 }
 
-func newObjects(client *storeio.Client, names storeio.Names, budget int) *Objects {
-	o := &Objects{client: client, names: names, nodes: cache.NewCache[tree.ObjectID, cachedNode](budget)}
+func NewStore(client *storeio.Client, names storeio.Names, budget int) *Store {
+	o := &Store{client: client, names: names, nodes: cache.NewCache[tree.ObjectID, cachedNode](budget)}
 	o.readAheadBudget, o.fetchBudget = semaphore.NewWeighted(maxReadAheadSize), semaphore.NewWeighted(maxFetchSize)
 	// New fails only for a size below 1.
 	o.installed, _ = lru.New[tree.ObjectID, struct{}](rememberedObjectCount)
@@ -63,15 +63,24 @@ func newObjects(client *storeio.Client, names storeio.Names, budget int) *Object
 	return o
 }
 
+// GetCacheSize returns the bytes of the cached nodes.
+func (o *Store) GetCacheSize() int { return o.nodes.GetSize() }
+
+// SetCacheBudget replaces the budget of the node cache.
+func (o *Store) SetCacheBudget(budget int) { o.nodes.SetBudget(budget) }
+
+// BorrowCacheSpace lets the node cache exceed its budget by size bytes.
+func (o *Store) BorrowCacheSpace(size int) { o.nodes.BorrowSpace(size) }
+
 // NewID returns the ID of an object that a request with baseRevision installs in view's head.
-func (o *Objects) NewID(view *View, baseRevision uint64) tree.ObjectID {
+func (o *Store) NewID(view *delivery.View, baseRevision uint64) tree.ObjectID {
 	id := tree.ObjectID{Head: head.GetID(view.Keys.Start), BaseRevision: baseRevision}
 	o.client.Settings.FillRandom(id.Nonce[:])
 	return id
 }
 
 // GetCachedNode implements tree.Source.
-func (o *Objects) GetCachedNode(id tree.ObjectID) *tree.Node {
+func (o *Store) GetCachedNode(id tree.ObjectID) *tree.Node {
 	cached, found := o.nodes.GetValue(id)
 	if found {
 		o.client.Telemetry.CountEvent(telemetry.CacheNodeHit)
@@ -80,7 +89,7 @@ func (o *Objects) GetCachedNode(id tree.ObjectID) *tree.Node {
 }
 
 // GetNode implements tree.Source. Concurrent calls for one node share a GET.
-func (o *Objects) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+func (o *Store) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
 	if node := o.GetCachedNode(id); node != nil {
 		return node, nil
 	}
@@ -89,9 +98,9 @@ func (o *Objects) GetNode(ctx context.Context, id tree.ObjectID) (*tree.Node, er
 }
 
 // GetReadAheadBudget implements tree.BudgetedSource.
-func (o *Objects) GetReadAheadBudget() *semaphore.Weighted { return o.readAheadBudget }
+func (o *Store) GetReadAheadBudget() *semaphore.Weighted { return o.readAheadBudget }
 
-func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
+func (o *Store) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, error) {
 	size := tree.GetSizeHint(ctx)
 	if err := o.fetchBudget.Acquire(ctx, size); err != nil {
 		return nil, err
@@ -113,18 +122,18 @@ func (o *Objects) fetchNode(ctx context.Context, id tree.ObjectID) (*tree.Node, 
 	return node, nil
 }
 
-func (o *Objects) storeNode(node *tree.Node, eTag objectstore.ETag) {
+func (o *Store) storeNode(node *tree.Node, eTag objectstore.ETag) {
 	o.nodes.SetValue(node.ID, cachedNode{node, eTag})
 }
 
 // HasNode implements peer.Nodes.
-func (o *Objects) HasNode(id tree.ObjectID) bool { return o.nodes.HasValue(id) }
+func (o *Store) HasNode(id tree.ObjectID) bool { return o.nodes.HasValue(id) }
 
 // EvictReplacedNode implements peer.Nodes.
-func (o *Objects) EvictReplacedNode(id tree.ObjectID) { o.nodes.RemoveValue(id) }
+func (o *Store) EvictReplacedNode(id tree.ObjectID) { o.nodes.RemoveValue(id) }
 
 // evictNode removes a node from the cache, and returns its ETag or NoETag.
-func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
+func (o *Store) evictNode(id tree.ObjectID) objectstore.ETag {
 	cached, _ := o.nodes.GetValue(id)
 	o.nodes.RemoveValue(id)
 	return cached.eTag
@@ -134,7 +143,7 @@ func (o *Objects) evictNode(id tree.ObjectID) objectstore.ETag {
 const maxOutstandingNodeSize = 1 << 20
 
 // putNodes stores new nodes in parallel. spares has the content that each replaces.
-func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]spare) error {
+func (o *Store) putNodes(ctx context.Context, nodes []*tree.Node, spares map[tree.Slot]Spare) error {
 	outstanding := semaphore.NewWeighted(maxOutstandingNodeSize)
 	return background.RunParallel(ctx, len(nodes), func(ctx context.Context, index int) error {
 		node, body := nodes[index], tree.EncodeNode(nodes[index])
@@ -156,10 +165,10 @@ func (o *Objects) putNodes(ctx context.Context, nodes []*tree.Node, spares map[t
 }
 
 // putNode replaces the placeholder or spare that has replacedETag. A refused PUT does not show that another copy of it has applied.
-func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, replacedETag objectstore.ETag) (objectstore.ETag, error) {
-	errLost := errEditOutdated // A sweep has found that no edit can install the node.
+func (o *Store) putNode(ctx context.Context, node *tree.Node, body []byte, replacedETag objectstore.ETag) (objectstore.ETag, error) {
+	errLost := ErrEditOutdated // A sweep has found that no edit can install the node.
 	if node.ID.IsReusing() {
-		errLost = errSpareLost
+		errLost = ErrSpareLost
 	}
 	object, isOwn, err := o.client.SwapObject(ctx, storeio.Swap{Name: o.names.GetObjectName(node.ID), Body: body, ExpectedETag: replacedETag})
 	if err != nil || !isOwn {
@@ -171,7 +180,7 @@ func (o *Objects) putNode(ctx context.Context, node *tree.Node, body []byte, rep
 	return object.ETag, nil
 }
 
-func (o *Objects) rememberInstalled(ids []tree.ObjectID) {
+func (o *Store) RecordInstalled(ids []tree.ObjectID) {
 	for _, id := range ids {
 		if !id.IsReusing() {
 			o.installed.Add(id, struct{}{})
@@ -181,10 +190,10 @@ func (o *Objects) rememberInstalled(ids []tree.ObjectID) {
 
 // HasInstalled reports whether a recent edit of this instance installed id. Its
 // object is then referenced, in a head's Garbage or reclaimed, and needs no sweep.
-func (o *Objects) HasInstalled(id tree.ObjectID) bool { return o.installed.Contains(id) }
+func (o *Store) HasInstalled(id tree.ObjectID) bool { return o.installed.Contains(id) }
 
 // PutValue stores the large value of a write to view's head, and returns the reference to it.
-func (o *Objects) PutValue(ctx context.Context, id tree.ObjectID, view *View, write *head.Write) (string, error) {
+func (o *Store) PutValue(ctx context.Context, id tree.ObjectID, view *delivery.View, write *head.Write) (string, error) {
 	value := head.ExternalValue{Key: write.Key, IsAppend: write.Operation == head.OperationAppend, Bytes: write.Value}
 	if view.Keys.ContainsKey(write.GetRoutingKey()) {
 		value.MinTimestamp = view.Clock // Every later owner of the key inherits this clock.
@@ -194,7 +203,7 @@ func (o *Objects) PutValue(ctx context.Context, id tree.ObjectID, view *View, wr
 }
 
 // GetValue returns the value of a committed entry, which may be a separate object.
-func (o *Objects) GetValue(ctx context.Context, entry *tree.Entry) (string, error) {
+func (o *Store) GetValue(ctx context.Context, entry *tree.Entry) (string, error) {
 	if entry.Flags&tree.FlagExternal == 0 {
 		return entry.Value, nil
 	}
@@ -212,44 +221,4 @@ func (o *Objects) GetValue(ctx context.Context, entry *tree.Entry) (string, erro
 		return "", &failure.ObjectError{Name: name, Err: err}
 	}
 	return value, nil
-}
-
-// ErrIntentOutdated means that an intent of a view has been resolved since, and that a purge may have removed its commit record.
-var ErrIntentOutdated = errors.New("the read is older than a removal of the history that it needs")
-
-// ReplaceStaleView handles err from reading view's trees or intents. If an intent is outdated or a node was
-// reclaimed, it returns a view of the head that owns key now. If that head still
-// has the same trees, the marker is corruption.
-func (m *Manager) ReplaceStaleView(ctx context.Context, view *View, key string, err error) (*View, error) {
-	if errors.Is(err, failure.ErrNotInPartialView) || errors.Is(err, ErrIntentOutdated) {
-		return m.LoadHead(ctx, key, m.RequireFresh())
-	}
-	var objectError *failure.ObjectError
-	if !errors.Is(err, failure.ErrReclaimed) || !errors.As(err, &objectError) {
-		return nil, err
-	}
-	current, err := m.LoadHead(ctx, key, m.RequireFresh())
-	if err == nil && current.TreeVersion == view.TreeVersion {
-		return nil, failure.NewCorruptionError(objectError.Name, "a head references the node, but it is marked as reclaimed")
-	}
-	return current, err
-}
-
-// ReadTrees calls read with view or, after each reclaimed node, with a later
-// view of the head that owns key.
-func (m *Manager) ReadTrees(ctx context.Context, view *View, key string, read func(*View) error) error {
-	for retryCount := 0; ; retryCount++ {
-		err := read(view)
-		if err == nil {
-			return nil
-		}
-		if MayRetryPartialView(view, err, retryCount) {
-			view, err = m.loadPosition(ctx, directory.Position{Key: key}, demand{m.RequireFresh(), getWideExtent(view)})
-		} else {
-			view, err = m.ReplaceStaleView(ctx, view, key, err)
-		}
-		if err != nil {
-			return err
-		}
-	}
 }

@@ -1,4 +1,4 @@
-package partition
+package maintenance
 
 import (
 	"context"
@@ -37,16 +37,16 @@ func (s *readSample) addKey(start, key string) (keys []string) {
 	return keys
 }
 
-// sampleCongestedRead records a read of key from view, and may start a split of its head.
-func (m *Manager) sampleCongestedRead(view *View, key string) {
+// SampleCongestedRead records a read of key from view, and may start a split of its head.
+func (l *Layout) SampleCongestedRead(view *View, key string) {
 	if key == view.Keys.Start {
 		return // A reload of the head, which says nothing about keys.
 	}
-	keys := m.reads.addKey(view.Keys.Start, key)
-	if keys == nil || m.Settings.GetRandomFraction() >= policy.ReadSplitProbability {
+	keys := l.reads.addKey(view.Keys.Start, key)
+	if keys == nil || l.Settings.GetRandomFraction() >= policy.ReadSplitProbability {
 		return
 	}
-	if separators := m.getLayoutConditions().PlanReadSplit(view.Head, keys); len(separators) > 0 {
-		m.startLoggedTask("split", view, func(ctx context.Context) error { return m.SplitHead(ctx, view, separators) })
+	if separators := l.getConditions().PlanReadSplit(view.Head, keys); len(separators) > 0 {
+		l.service.StartLoggedTask("split", view, func(ctx context.Context) error { return l.service.SplitHead(ctx, view, separators) })
 	}
 }
