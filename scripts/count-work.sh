@@ -106,8 +106,8 @@ sum_profiles() { go tool pprof -top -sample_index=0 "$1".* 2>/dev/null | sed -n 
 jq --arg operation "$operation" --argjson seconds "$window_seconds" --argjson start "$start_time" --argjson files "$(wc -l <files.txt)" \
   --argjson locks "$(sum_profiles locks)" --argjson goroutines "$(sum_profiles goroutines)" \
   --argjson allocations "$(awk '{ count += $1; size += $2 } END { printf "[%.0f, %.0f]", count, size }' allocations.*)" '
-  if (.start_time | sub("\\.[0-9]+"; "") | fromdate) > $start then error("loading has delayed the warm-up past start_time") end
-  | .operations[$operation] as $measured
+  if (.start_time | sub("\\.[0-9]+"; "") | fromdate) > $start then error("loading has delayed the warm-up past start_time") else . end
+  | ([.operations[]] | max_by(.count)) as $measured
   | def per_operation: . / ($measured.rate_per_s * $seconds) * 10 | round / 10;
   {
     $operation, rate_per_s: $measured.rate_per_s, violations, $files,
