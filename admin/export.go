@@ -89,7 +89,7 @@ type exportJob struct {
 // checkFormat returns the context of the passes. While an upgrade is pending, only a full export is possible.
 func (j *exportJob) checkFormat(ctx context.Context) (context.Context, error) {
 	format := j.engine.GetReader().Partitions.Directory.Format
-	err := format.RequireCurrentFormat(ctx)
+	err := format.RequireWritableFormat(ctx)
 	if errors.Is(err, ledger.ErrUpgradePending) && j.options.Since == 0 {
 		ctx, j.observation, err = format.StartObservation(ctx)
 	}

@@ -220,7 +220,7 @@ func (c *committer) announceLegacyValues(ctx context.Context, records []tree.Ent
 	}
 	format := c.engine.GetResolver().Partitions.Directory.Format
 	err := c.runWithRetries(ctx, func(ctx context.Context) error {
-		if err := format.RequireCurrentFormat(ctx); err != nil { // The new marker would finalize an upgrade.
+		if err := format.RequireWritableFormat(ctx); err != nil { // The new marker would finalize an upgrade.
 			return err
 		}
 		return format.RecordLegacyValues(ctx)

@@ -6,6 +6,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/migration"
 )
 
 // FormatStatus is the result of [GetFormatStatus]. An upgrade is pending while the versions differ.
@@ -19,7 +20,7 @@ type FormatStatus struct {
 func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 	e := engine.UnwrapHandle(db)
 	format := e.GetResolver().Partitions.Directory.Format
-	err := e.RunOperation(ctx, "get_format_status", format.RefreshState)
+	err := e.RunOperation(ctx, "get_format_status", format.ReloadMarker)
 	return FormatStatus{format.GetVersion(), codec.FormatVersion}, err
 }
 
@@ -27,5 +28,5 @@ func GetFormatStatus(ctx context.Context, db *ledger.DB) (FormatStatus, error) {
 // read that format then fail with ledger.ErrNewerFormat. It cannot be undone. It does nothing if no upgrade is pending.
 func FinalizeUpgrade(ctx context.Context, db *ledger.DB) error {
 	e := engine.UnwrapHandle(db)
-	return e.RunOperation(ctx, "finalize_upgrade", e.GetResolver().Partitions.Directory.Format.FinalizeUpgrade)
+	return e.RunUnboundedOperation(ctx, "finalize_upgrade", func(ctx context.Context) error { return migration.FinalizeUpgrade(ctx, e) })
 }

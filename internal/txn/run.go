@@ -232,7 +232,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 		}
 		return c.confirmOutcome(ctx, t, err, false)
 	}
-	if err := c.partitions.Directory.Format.RequireCurrentFormat(ctx); err != nil {
+	if err := c.partitions.Directory.Format.RequireWritableFormat(ctx); err != nil {
 		return Commit{}, classifyError(err)
 	}
 	if c.deferToOlderCalls(ctx, t) {

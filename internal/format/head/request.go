@@ -43,6 +43,8 @@ const (
 	// KindSetCoarse and KindSetFine select the Shape of a head that has no owner.
 	KindSetCoarse
 	KindSetFine
+	// KindUpgradeFormat gives the head codec.FormatVersion, and ends all requests and attempts that precede that.
+	KindUpgradeFormat
 	kindCount
 )
 

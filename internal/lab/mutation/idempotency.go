@@ -81,6 +81,6 @@ var idempotencyMutations = []Mutation{
 		{"admin/export_scan.go", `s.legacyImports.MayBeRecord(version)`, `false`},
 	}},
 	{"legacy-outbox-is-applied", "internal/delivery/outbox", "TestRequestsOfOlderFormatAreIgnored", []Edit{
-		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() != codec.FormatVersion`, ``},
+		{"internal/delivery/outbox/encoding.go", ` || d.GetVersion() < codec.BaseVersion`, ``},
 	}},
 }

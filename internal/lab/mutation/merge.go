@@ -42,7 +42,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/apply.go", `r.Kind == KindPurge && h.isRefusedByMergeBoundary(r)`, `false`},
 	}},
 	{"merge-keeps-lower-watermark", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
-		{"internal/format/head/merge.go", `h.LowWatermark = max(h.LowWatermark, upper.LowWatermark)`, ``},
+		{"internal/format/head/merge.go", `max(h.LowWatermark, upper.LowWatermark)`, `h.LowWatermark`},
 	}},
 	{"merge-boundary-ends-before-hold", scenarios, "TestRequestThatSpannedSplitStaysRefusedAfterMerge", []Edit{
 		{"internal/format/head/merge.go", `horizon := h.GetReclaimHorizon()`, `horizon := h.LowWatermark`},
@@ -87,7 +87,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/apply.go", ` || h.isRefusedByMergeBoundary(r)`, ``},
 	}},
 	{"merge-keeps-holds", heads, "TestAbsorbLowersNoReclaimHorizon", []Edit{
-		{"internal/format/head/merge.go", `return status.State == StatePending`, `return false`},
+		{"internal/format/head/upgrade.go", `return status.State == StatePending`, `return false`},
 	}},
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
 		{"internal/txn/commit.go", `|| submission.MayApply())`, `|| submission.MayApply() && result.Code != head.CodeWrongRange)`},

@@ -12,7 +12,7 @@ var storeMutations = []Mutation{
 		{"internal/partition/directory/observation.go", `!maps.Equal(eTags, o.eTags)`, `!maps.Equal(eTags, eTags)`},
 	}},
 	{"write-finalizes-upgrade", scenarios, "TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal", []Edit{
-		{"internal/txn/run.go", `Format.RequireCurrentFormat(ctx)`, `Format.FinalizeUpgrade(ctx)`},
+		{"internal/partition/directory/upgrade.go", `return errReadOnlyFormat`, `return f.AdvanceStage(ctx, StageMigrating)`},
 	}},
 	{"rejected-probe-passes", scenarios, "TestStoreIsProbedWhenWritePermissionArrives", []Edit{
 		{"internal/storeio/conditions.go", `c.isUnverified.Store(err != nil)`, ``},

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -74,16 +73,6 @@ func TestLegacyPutIsNoIdempotencyRecord(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.requireUnusedKey(withRecord("b/", "plan")...)
 		c.requireHistory("b/plan", "gold")
-	})
-}
-
-// The first release looks for the record in the head of prefix + key, and must not be able to read that.
-func TestIdempotentCallUpgradesHeadOfLegacyKey(t *testing.T) {
-	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
-		name := c.getHeadName("b/new")
-		requireEqual(c.t, "version before", c.readAllObjects()[name][versionOffset], 1)
-		c.operator.requireUnusedKey(withRecord("b/", "new")...)
-		requireEqual(c.t, "version after", c.readAllObjects()[name][versionOffset], codec.FormatVersion)
 	})
 }
 

@@ -162,15 +162,3 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 		c.requireFormatVersion(codec.FormatVersion)
 	})
 }
-
-// The second release converted heads, and left the creation marker in format 1.
-func TestDatabaseWithConvertedHeadNeedsNoFinalization(t *testing.T) {
-	runOnLegacyDatabase(t, func(c *cluster, _ string) {
-		marker := c.readAllObjects()["descriptor-created"]
-		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
-		c.operator.commitValues("c/key=1")
-		c.overwriteObject("descriptor-created", marker)
-		defer c.startLegacyWriter()()
-		c.openInstance().requireCommitWithin(10, putValues("b/plan=silver"))
-	})
-}

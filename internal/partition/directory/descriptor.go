@@ -69,12 +69,12 @@ func OpenDirectory(ctx context.Context, client *storeio.Client) (*Directory, err
 		directory = newDirectory(client, descriptor)
 	}
 	directory.Format, format.names = format, directory.Names
-	if hasMarker := format.version.Load() != 0; !hasMarker {
-		if err := format.loadAnnouncement(ctx); err != nil {
+	if hasMarker := format.known.Load() != nil; !hasMarker {
+		if err := format.loadMissingMarker(ctx); err != nil {
 			return nil, err
 		}
 	}
-	if format.IsUpgradePending() {
+	if !format.IsWritable() {
 		client.SetWriteGate(format.checkPut)
 	}
 	return directory, nil

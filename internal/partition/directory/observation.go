@@ -32,7 +32,12 @@ func HasObservation(ctx context.Context) bool { return ctx.Value(observationKey{
 func (o *Observation) ConfirmUnchanged(ctx context.Context) error {
 	eTags, err := o.format.listHeads(ctx)
 	if err == nil && !maps.Equal(eTags, o.eTags) {
-		err = fmt.Errorf("the database was written during the read: %w", errUpgradePending)
+		err = fmt.Errorf("the database was written during the read: %w", errReadOnlyFormat)
 	}
 	return err
+}
+
+func (f *Format) listHeads(ctx context.Context) (map[string]objectstore.ETag, error) {
+	eTags := map[string]objectstore.ETag{}
+	return eTags, f.client.VisitObjects(ctx, f.names.GetHeadPrefix(), func(info objectstore.ObjectInfo) { eTags[info.Name] = info.ETag })
 }
