@@ -88,7 +88,7 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
 	trailer, err := transfer.Export[exportLine]{
-		Header: &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
+		Header: &exportLine{Header: &p.header, ValueBase64: p.encodedLineage, Removal: ledger.RemovalGap}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
 		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
 			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
 			return err

@@ -258,12 +258,15 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runInDatabase(t, func(t *testing.T, d *database) {
-				bug := knownbug.ExpectFailure(t, "tenant-move-hides-removal")
+				reportError := t.Errorf
+				if name == "destination has stored the events" {
+					reportError = knownbug.ExpectFailure(t, "tenant-move-hides-removal").Errorf
+				}
 				all, completeExport := d.createPartlyExpiredLog()
 				moved := moveParent(d, completeExport)
 				d.requireError(d.listEventsAfter(all[0].Position), ledger.ErrHistoryUnavailable)
 				if err := moved.listEventsAfter(all[0].Position); !errors.Is(err, ledger.ErrHistoryUnavailable) {
-					bug.Errorf("after event 1: err=%v, expected ErrHistoryUnavailable", err)
+					reportError("after event 1: err=%v, expected ErrHistoryUnavailable", err)
 				}
 			})
 		})

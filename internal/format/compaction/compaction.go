@@ -21,6 +21,8 @@ type Step struct {
 	purge     head.Purge
 	// liveKeys and historyKeys are the remaining keys, in the key space of each tree.
 	liveKeys, historyKeys keyrange.Set
+	// lastStream is the prefix of the last stream of which the step keeps a tombstone.
+	lastStream string
 
 	// Result and ReleasedValues, the external values that no version references any more, are set by EditTrees.
 	Result         head.Compaction

@@ -180,7 +180,7 @@ var removalMutations = []Mutation{
 		{"internal/format/compaction/purge.go", `current.key == retainedKey`, `current.key == retainedKey && false`},
 	}},
 	{"trim-removes-last-expired-event", removalTests, "TestFeedFailsOnlyIfItHasMissedAnExpiredEvent", []Edit{
-		{"internal/format/compaction/purge.go", `, s.isLastExpiredEvent(items[index:])`, ``},
+		{"internal/format/compaction/purge.go", `, s.startsStream(items[index:])`, ``},
 	}},
 	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},
