@@ -105,8 +105,7 @@ func (a *attempt) planRepair(ctx context.Context, all items) error {
 // retainIntents reports whether the attempt, whose Commit has failed with err, keeps its intents and runs the closure
 // again in its next turn. Without an owner, only the Commit then races with other instances, and not the prewrites too.
 //
-// The rejected Commit has left no trace, so the next one is the attempt's only one that can apply. A member
-// of a fleet never sends a second one: callers of the second release identify a predicted version by its attempt.
+// The rejected Commit has left no trace, so the next one is the attempt's only one that can apply. A member of a fleet never sends a second one.
 func (a *attempt) retainIntents(ctx context.Context, err error) bool {
 	c, isUnstored := a.call, a.isRejectionUnstored
 	a.isRejectionUnstored = false

@@ -186,7 +186,7 @@ func (a *attempt) acquireTurn(ctx context.Context) (knownReads, error) {
 // announceWrites passes the turn on if the Commit of all has to wait for other requests.
 func (a *attempt) announceWrites(ctx context.Context, all items) error {
 	t := &a.turn
-	if !t.isGranted() || t.NeedsCommit || t.request.OutlastsCommit || a.retained != nil {
+	if !t.isGranted() || t.request.OutlastsCommit || a.retained != nil {
 		return nil
 	}
 	hasOtherHead := slices.ContainsFunc(all.getRanges(), func(keys keyrange.Range) bool { return !t.View.Keys.ContainsRange(keys) })

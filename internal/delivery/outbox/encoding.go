@@ -18,7 +18,7 @@ type content struct {
 	entries         []entry
 }
 
-// lagMarker is in the upper 16 bits of a nonce whose next 16 bits are a lag in milliseconds. The second release draws all bits at random.
+// lagMarker is in the upper 16 bits of a nonce whose next 16 bits are a lag in milliseconds.
 const lagMarker = 0x1a9d
 
 // getLag returns how long the goroutines of the writer were waiting for a CPU.

@@ -32,10 +32,10 @@ type barrierServer struct {
 	barriers *barrier.Table
 }
 
-// CanPlaceBarrier reports whether the head at start has an owner, and that serves barriers.
+// CanPlaceBarrier reports whether the head at start has an owner.
 func (s *Service) CanPlaceBarrier(start string) bool {
-	owner, hasOwner := s.Mesh.FindOwner(HashHead(start))
-	return hasOwner && !owner.IsLegacy()
+	_, hasOwner := s.Mesh.FindOwner(HashHead(start))
+	return hasOwner
 }
 
 // PlaceBarrier is barrier.Table.PlaceBarrier at the owner. It returns the last revision that the owner then knows, without a Sequence.

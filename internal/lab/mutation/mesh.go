@@ -29,9 +29,6 @@ var meshMutations = []Mutation{
 	{"move-leaves-queue-at-former-owner", scenarios, "TestFormerOwnerReturnsQueuedRequestToItsCaller", []Edit{
 		{peerPackage + "/route.go", `len(r.writes) > 0 || `, ``},
 	}},
-	{"move-ignores-legacy-owner", placementPackage, "TestLegacyMemberKeepsItsUnits", []Edit{
-		{placementPackage + "/table.go", `hashed.IsLegacy() {`, `false {`},
-	}},
 	{"move-returns-to-flapping-member", placementPackage, "TestFlappingMemberStopsGettingUnits", []Edit{
 		{placementPackage + "/health.go", `backoffFactor*h.duration`, `h.duration`},
 	}},

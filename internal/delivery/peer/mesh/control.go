@@ -19,7 +19,7 @@ const (
 	controlLeave
 )
 
-// callControl returns the reply of a member, which must not be a legacy one.
+// callControl returns the reply of a member.
 func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
 	var reply message
 	var err error

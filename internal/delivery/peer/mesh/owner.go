@@ -61,13 +61,10 @@ func (m *Mesh) IsHealthy() bool { return m.isServing() && !m.service.isCPULimite
 
 // HasGivenUpWork reports whether this instance is denied CPU time, and knows a healthy worker. It then refuses the calls for all units.
 func (m *Mesh) HasGivenUpWork() bool {
-	return m.service.isCPULimited.Load() && !m.IsIsolated() && !m.HasLegacyMembers() && m.getHealth(m.findCoordinator()) == placement.Healthy
+	return m.service.isCPULimited.Load() && !m.IsIsolated() && m.getHealth(m.findCoordinator()) == placement.Healthy
 }
 
 func (m *Mesh) getTable() *placement.Table { return m.view.Load().table.Load() }
-
-// HasLegacyMembers reports whether some member runs the second release.
-func (m *Mesh) HasLegacyMembers() bool { return m.getTable().HasLegacyMembers() }
 
 // GetWorkerCount returns the count of members to which units can be assigned.
 func (m *Mesh) GetWorkerCount() int { return m.getTable().GetWorkerCount() }

@@ -55,13 +55,9 @@ func (m *Mesh) compareProbes(ctx context.Context) (result probeResult) {
 func (m *Mesh) requestProbes(ctx context.Context, slot uint64) error {
 	var ids []MemberID
 	for id := range m.iterateRandomPeers() {
-		if !id.IsLegacy() && len(ids) < maxFanOut {
+		if len(ids) < maxFanOut {
 			ids = append(ids, id)
 		}
-	}
-	if len(ids) == 0 && m.HasLegacyMembers() && m.store.GetSilence() > 0 {
-		// Legacy members cannot probe. They count as connected, as they resign when the store is silent for them.
-		return background.SleepFor(ctx, 2*m.store.GetSlowRoundTrip())
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()

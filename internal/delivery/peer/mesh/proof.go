@@ -42,11 +42,11 @@ func (m *Mesh) verifySuccessors(ctx context.Context) {
 	}
 }
 
-// findSuccessor returns the next member that can give a proof and is not a suspect already.
+// findSuccessor returns the next member that is not a suspect already.
 func (m *Mesh) findSuccessor(current *view) (index int, isFound bool) {
 	selfIndex, hasJoined := current.findMember(m.self.ID)
 	for offset := 1; hasJoined && offset < len(current.ids); offset++ {
-		if index = (selfIndex + offset) % len(current.ids); !current.ids[index].IsLegacy() && current.members[index].SuspectedVersion == 0 {
+		if index = (selfIndex + offset) % len(current.ids); current.members[index].SuspectedVersion == 0 {
 			return index, true
 		}
 	}
