@@ -42,6 +42,8 @@ type dependencies struct {
 	sharedReadTimes *lru.Cache[string, time.Time]
 	// contendedKeys has the time at which an intent on a key last blocked a write to it.
 	contendedKeys *lru.Cache[string, time.Time]
+	// contentionExpiry is the uptime from which no key counts as contended.
+	contentionExpiry atomicmax.Uint64
 }
 
 // Runner is one instance's write path.
@@ -254,7 +256,7 @@ func (c *call) commitRun(ctx context.Context, a *attempt, t *Transaction) (Commi
 	switch {
 	case err == nil:
 		return Commit{Timestamp: a.status.Timestamp, Transaction: a.owner.ID, Result: t.result}, nil
-	case a.isInDoubt || errors.Is(err, config.ErrNoCommitReply):
+	case a.state == stateInDoubt || errors.Is(err, config.ErrNoCommitReply):
 		return Commit{}, &UnknownOutcomeError{Token: c.encodeToken(a.owner.Attempt), Err: err}
 	case errors.As(err, &condition):
 		a.releaseTurn()

@@ -60,7 +60,7 @@ var clockMutations = []Mutation{
 		{"internal/txn/oracle.go", `if !use.isBounded {`, `if true {`},
 	}},
 	{"oracle-floor-is-ignored", scenarios, "TestCommitsAfterOracleRoundAreAboveSnapshot", []Edit{
-		{"internal/txn/oracle.go", `a.raiseMinTimestamp(floor + 1)`, `_ = floor`},
+		{"internal/txn/oracle.go", `a.minTimestamp.RaiseValue(floor + 1)`, `_ = floor`},
 	}},
 	{"oracle-floor-is-not-awaited", scenarios, "TestCommitAboveSnapshotIsInvisibleBeforeItsWallTime", []Edit{
 		{"internal/txn/oracle.go", `WaitForOracleFloor(ctx, use.bounds.Floor)`, `WaitForOracleFloor(ctx, 0)`},

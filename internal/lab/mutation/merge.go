@@ -90,7 +90,7 @@ var mergeMutations = []Mutation{
 		{"internal/format/head/upgrade.go", `return status.State == StatePending`, `return false`},
 	}},
 	{"wrong-range-ends-early-commit", scenarios, "TestEarlyCommitThatSpannedSplitStaysRefusedAfterMerge", []Edit{
-		{"internal/txn/commit.go", `|| submission.MayApply())`, `|| submission.MayApply() && result.Code != head.CodeWrongRange)`},
+		{"internal/txn/state.go", `|| mayApply)`, `|| mayApply && outcome.Code != head.CodeWrongRange)`},
 		// The background Abort would hide the missing one, unless it is lost or late.
 		{"internal/txn/resolve.go", `a.aborted = a.startStatusRequest(head.KindAbort, a.owner.Attempt, a.statusView)`, ``},
 	}},
