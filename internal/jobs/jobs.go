@@ -75,7 +75,9 @@ func (j *Job) completeJob(ctx context.Context, run Runner) (record Record, err e
 			return run(ctx, j)
 		})
 	}
-	switch {
+	switch cleanUp := handlers[j.Kind].CleanUp; {
+	case err == nil && record.State == StateCompleted && cleanUp != nil:
+		return record, cleanUp(ctx, j.Engine, record)
 	case err != nil || record.State == StateCompleted:
 		return record, err
 	case record.State == StateSuperseded:

@@ -3,6 +3,8 @@ package jobs
 import (
 	"context"
 	"encoding/json"
+
+	"github.com/nuvola-fleet/ledger/internal/engine"
 )
 
 // Kind is the operation of a job.
@@ -10,19 +12,20 @@ type Kind string
 
 // The values are stored.
 const (
-	KindEraseKeys          Kind = "erase-keys"
-	KindEraseKeyHistory    Kind = "erase-key-history"
-	KindEraseRange         Kind = "erase-range"
-	KindEraseRecord        Kind = "erase-record"
-	KindEraseRecordHistory Kind = "erase-record-history"
-	KindEraseStream        Kind = "erase-stream"
-	KindEraseParent        Kind = "erase-parent"
-	KindDropTable          Kind = "drop-table"
-	KindDropIndex          Kind = "drop-index"
-	KindDeleteParent       Kind = "delete-parent"
-	KindImportParent       Kind = "import-parent"
-	KindRestoreParent      Kind = "restore-parent"
-	KindImport             Kind = "import"
+	KindEraseKeys              Kind = "erase-keys"
+	KindEraseKeyHistory        Kind = "erase-key-history"
+	KindEraseRange             Kind = "erase-range"
+	KindEraseIdempotencyRecord Kind = "erase-idempotency-record"
+	KindEraseRecord            Kind = "erase-record"
+	KindEraseRecordHistory     Kind = "erase-record-history"
+	KindEraseStream            Kind = "erase-stream"
+	KindEraseParent            Kind = "erase-parent"
+	KindDropTable              Kind = "drop-table"
+	KindDropIndex              Kind = "drop-index"
+	KindDeleteParent           Kind = "delete-parent"
+	KindImportParent           Kind = "import-parent"
+	KindRestoreParent          Kind = "restore-parent"
+	KindImport                 Kind = "import"
 )
 
 // IsRemoval reports whether k is neither an import nor a restore. No job supersedes a removal.
@@ -41,6 +44,8 @@ type Runner func(ctx context.Context, job *Job) (result json.RawMessage, err err
 type Handler struct {
 	// Resume is nil if the job needs input from its caller.
 	Resume Runner
+	// CleanUp, if not nil, follows the completion of a job, and each replay.
+	CleanUp func(context.Context, *engine.Engine, Record) error
 	// Revert undoes the writes of a job in StateCanceling. If it is nil, a cancellation only stops the job.
 	Revert func(ctx context.Context, job *Job) error
 }

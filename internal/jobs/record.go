@@ -24,6 +24,9 @@ const (
 	progressPrefix          = unfinishedPrefix + "p"
 )
 
+// GetUnfinishedKeys returns the keys that hold the definitions and the progress of jobs.
+func GetUnfinishedKeys() keyrange.Range { return keyrange.ForPrefix(unfinishedPrefix) }
+
 // State is the state of a job.
 type State string
 
