@@ -124,6 +124,7 @@ func (m *Manager) GetHeadName(start string) string {
 func (m *Manager) observeClocks(h *head.Contents, latestWriteTime uint64) {
 	m.Store.ObserveConvergentMicros(latestWriteTime)
 	m.Store.ObserveStoredWallMicros(h.MaxWallTime)
+	m.Store.ObserveMaxOffsetVersion(h.GetClockOffsetVersion())
 	m.observed.clock.RaiseValue(h.Clock)
 	m.Oracle.ObserveVersion(h.GetOracleVersion())
 }

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/clock"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/policy"
-	"github.com/nuvola-fleet/ledger/internal/storeio"
 )
 
 type startTimeKey struct{}
@@ -61,7 +61,7 @@ func (s Start) LoadBounds(ctx context.Context, observedTimestamp uint64) (StartB
 	if convertToTimestamp(minTime, maxTimestamp) < maxTimestamp {
 		store.ProbeStoreTime(ctx, names)
 	}
-	var reports storeio.ClockReports
+	var reports clock.Reports
 	err := s.remover.runStep(ctx, func(ctx context.Context) (err error) {
 		reports, err = store.LoadClockReports(ctx, names)
 		return err

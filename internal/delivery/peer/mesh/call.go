@@ -81,13 +81,19 @@ func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (mess
 
 // exchangeMessages sends request, and records what the outcome shows about the health of p.
 func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (reply message, err error) {
-	sentAt := time.Now()
+	sentAt, fleetClock := time.Now(), m.store.GetFleetClock()
+	if fleetClock.NeedsReading(uint64(p.id)) {
+		request.flags |= flagClock
+	}
 	encoded, err := m.Settings.Peers.SendRequest(ctx, p.endpoint, m.prepareMessage(request))
 	if err == nil {
 		reply, err = m.receiveMessage(encoded)
 	}
 	switch {
 	case err == nil:
+		if request.flags&flagClock != 0 {
+			fleetClock.RecordReading(uint64(p.id), sentAt, reply.clockReading)
+		}
 		m.recordReply(p, reply, sentAt)
 		m.observeAssignment(p.id, reply.assignmentVersion)
 	case errors.Is(err, transport.ErrRefused) && !errors.Is(err, transport.ErrUnsent):
@@ -100,7 +106,7 @@ func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (
 
 // prepareMessage encodes outgoing with the state that every message spreads.
 func (m *Mesh) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion, outgoing.lag, outgoing.flags = m.view.Load().version, m.getLag(), flagFollowsAssignment
+	outgoing.rosterVersion, outgoing.lag, outgoing.flags = m.view.Load().version, m.getLag(), outgoing.flags|flagFollowsAssignment
 	if outgoing.lag >= m.Settings.MaxSchedulingDelay && m.self.ID.IsWorker() {
 		m.checkCPU()
 	}

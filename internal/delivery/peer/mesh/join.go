@@ -39,6 +39,7 @@ func (m *Mesh) runMembership(ctx context.Context) {
 				m.reportFailure(ctx, m.reloadAssignment(ctx)) // It has changed since the eviction.
 			}
 			err = m.joinRoster(ctx, current)
+			m.hasFailedToJoin.Store(err != nil)
 		}
 		m.reportFailure(ctx, err)
 		if failureDelay = min(2*failureDelay, maxMembershipBackoff); err == nil {

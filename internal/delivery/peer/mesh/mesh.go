@@ -73,6 +73,8 @@ type Mesh struct {
 
 	// isRejected means that the store has rejected the last GET of the roster. The instance then calls no owner.
 	isRejected atomic.Bool
+	// hasFailedToJoin means that the store has refused an attempt to join, as it does with read-only credentials.
+	hasFailedToJoin atomic.Bool
 	// mayBeEvicted means that the instance has reached neither a member nor the store for long enough to be evicted.
 	mayBeEvicted atomic.Bool
 	cpu          cpuMonitor
@@ -116,6 +118,7 @@ func (m *Mesh) Start() {
 	m.Tasks.StartGoroutine(m.connectNewMembers)
 	m.Tasks.StartGoroutine(m.checkOwnAddress)
 	m.Tasks.StartGoroutine(m.monitorMembers)
+	m.Tasks.StartGoroutine(clockSampler{m, m.store.GetFleetClock()}.sampleClocks)
 	if m.self.ID.IsWorker() {
 		m.Tasks.StartGoroutine(m.monitorFitness)
 		m.Tasks.StartGoroutine(m.sendReports)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"go.opentelemetry.io/otel/trace"
 
@@ -54,6 +55,7 @@ func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encode
 	if m.Overload.IsTooLate(ctx, m.Overload.GetCurrentLag()) {
 		return nil
 	}
+	receivedAt := time.Now()
 	request, err := m.receiveMessage(encoded)
 	if err == nil {
 		m.recordRequest(caller, request)
@@ -74,6 +76,9 @@ func (s *server) HandleMessage(ctx context.Context, caller transport.Key, encode
 	}
 	if request.flags&flagFollowsAssignment != 0 {
 		reply.assignmentVersion = m.getTable().Version
+	}
+	if request.flags&flagClock != 0 {
+		reply.clockReading = new(m.store.GetFleetClock().ReadClock(receivedAt))
 	}
 	return m.prepareMessage(reply)
 }

@@ -1,10 +1,6 @@
-package storeio
+package clock
 
-import (
-	"time"
-
-	"github.com/nuvola-fleet/ledger/objectstore"
-)
+import "time"
 
 const (
 	// clockTolerance is how far a wall clock may be outside the store's time bounds and still agree
@@ -29,13 +25,8 @@ const (
 // clockSample is one simultaneous reading of the wall clock, the store's clock and the monotonic clock.
 type clockSample struct {
 	wallTime time.Time
-	bounds   objectstore.TimeBounds
+	bounds   timeBounds
 	uptime   time.Duration
-}
-
-// getOffset returns how far instant is after bounds, or before them if negative.
-func getOffset(instant time.Time, bounds objectstore.TimeBounds) time.Duration {
-	return max(instant.Sub(bounds.Latest), 0) + min(instant.Sub(bounds.Earliest), 0)
 }
 
 func (s clockSample) getWallOffset() time.Duration { return getOffset(s.wallTime, s.bounds) }

@@ -1,4 +1,4 @@
-package storeio
+package clock
 
 import (
 	"sync/atomic"
@@ -20,9 +20,9 @@ type convergentClock struct {
 // GetConvergentMicros returns the time, in microseconds since the Unix epoch, for the hints
 // that instances compare with each other's: request rates, claims and ages. It is at or
 // ahead of the wall clock. No commit timestamp and no promise may depend on it.
-func (c *Client) GetConvergentMicros() uint64 {
-	wallTime := c.Settings.GetWallMicros()
-	if observed := uint64(max(c.convergentClock.origin.Load()+c.GetUptime().Microseconds(), 0)); observed > wallTime && observed-wallTime <= maxConvergentLead {
+func (c *Clock) GetConvergentMicros() uint64 {
+	wallTime := c.environment.Settings.GetWallMicros()
+	if observed := uint64(max(c.convergentClock.origin.Load()+c.environment.GetUptime().Microseconds(), 0)); observed > wallTime && observed-wallTime <= maxConvergentLead {
 		return observed
 	}
 	return wallTime
@@ -30,8 +30,8 @@ func (c *Client) GetConvergentMicros() uint64 {
 
 // ObserveConvergentMicros advances the convergent clock to another instance's GetConvergentMicros,
 // unless that is more than maxConvergentLead ahead of the wall clock.
-func (c *Client) ObserveConvergentMicros(stored uint64) {
-	if stored > c.GetConvergentMicros() && stored <= c.Settings.GetWallMicros()+maxConvergentLead {
-		c.convergentClock.origin.Store(int64(stored) - c.GetUptime().Microseconds()) // If a concurrent call loses, the next head corrects that.
+func (c *Clock) ObserveConvergentMicros(stored uint64) {
+	if stored > c.GetConvergentMicros() && stored <= c.environment.Settings.GetWallMicros()+maxConvergentLead {
+		c.convergentClock.origin.Store(int64(stored) - c.environment.GetUptime().Microseconds()) // If a concurrent call loses, the next head corrects that.
 	}
 }

@@ -1,4 +1,4 @@
-package storeio
+package clock
 
 import (
 	"context"
@@ -17,8 +17,8 @@ const (
 	maxClockReportCount = 1024
 )
 
-// clockReport states that one wall clock disagreed with the store's clock.
-type clockReport struct {
+// Report states that one wall clock disagreed with the store's clock.
+type Report struct {
 	clockID uint64
 	// offset is the wall time minus the store's time.
 	offset time.Duration
@@ -29,51 +29,61 @@ type clockReport struct {
 }
 
 // matchesSample reports whether r is current and has the offset of sample.
-func (r clockReport) matchesSample(sample clockSample) bool {
+func (r Report) matchesSample(sample clockSample) bool {
 	now := sample.getEarlierTime()
 	return (r.offset-sample.getWallOffset()).Abs() <= clockTolerance && !now.Before(r.start) && now.Before(r.end)
 }
 
 // outlastsSample reports whether r matches sample, and does so for another half of clockReportLifetime.
-func (r clockReport) outlastsSample(sample clockSample) bool {
+func (r Report) outlastsSample(sample clockSample) bool {
 	return r.matchesSample(sample) && r.end.Sub(sample.getEarlierTime()) > clockReportLifetime/2
 }
 
-// ClockReports is a list of stored reports.
-type ClockReports struct {
-	reports []clockReport
+// Reports is a list of stored reports.
+type Reports struct {
+	reports []Report
 	// laterTime is the later of the reader's two clocks.
 	laterTime time.Time
 }
 
-// GetClockReportsName returns the name of the reports of clock disagreements.
-func (n Names) GetClockReportsName() string { return n.prefix + "clock-reports" }
+// Names has the names of a database's reports.
+type Names interface {
+	GetClockReportsName() string
+	GetClockLagsName() string
+}
+
+// ReportList is one stored object of reports.
+type ReportList interface {
+	ReadItems(ctx context.Context) ([]Report, error)
+	// UpdateItems returns the stored result of edit, which must be idempotent.
+	UpdateItems(ctx context.Context, edit func([]Report) []Report) ([]Report, error)
+}
 
 // AdjustCutoff returns the highest timestamp up to which every commit was made by the real time cutoff. That is
 // below cutoff if an undecided instance may have taken timestamps from a clock that was behind.
-func (r ClockReports) AdjustCutoff(cutoff time.Time) time.Time {
+func (r Reports) AdjustCutoff(cutoff time.Time) time.Time {
 	cutoffs := []time.Time{cutoff}
 	for _, report := range r.reports {
 		// If the time of the reporter's later clock has still not come, that clock was the wrong one.
 		isRefuted := r.laterTime.Before(report.start.Add(report.offset.Abs()))
 		if lagging := cutoff.Add(-report.offset.Abs()).Add(-clockTolerance); !report.isWallClockCorrect && !isRefuted && lagging.Before(report.end) {
-			cutoffs = append(cutoffs, slices.MaxFunc([]time.Time{lagging, report.start}, time.Time.Compare))
+			cutoffs = append(cutoffs, getLaterTime(lagging, report.start))
 		}
 	}
 	return slices.MinFunc(cutoffs, time.Time.Compare)
 }
 
 // supportsWallClock reports whether another wall clock has the offset of sample, or an instance has decided for that offset.
-func (r ClockReports) supportsWallClock(sample clockSample, clockID uint64) bool {
-	return slices.ContainsFunc(r.reports, func(report clockReport) bool {
+func (r Reports) supportsWallClock(sample clockSample, clockID uint64) bool {
+	return slices.ContainsFunc(r.reports, func(report Report) bool {
 		return report.matchesSample(sample) && (report.isWallClockCorrect || report.clockID != clockID)
 	})
 }
 
 // addReport returns the reports with one for reading, unless one already lasts for half of clockReportLifetime.
-func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports []clockReport) {
+func (r Reports) addReport(reading clockReading, clockID uint64) (reports []Report) {
 	now := reading.getEarlierTime()
-	added := clockReport{clockID, reading.getWallOffset(), now.Add(-clockTolerance), now.Add(clockReportLifetime), reading.isDecided}
+	added := Report{clockID, reading.getWallOffset(), now.Add(-clockTolerance), now.Add(clockReportLifetime), reading.isDecided}
 	for _, report := range r.reports {
 		switch {
 		case !report.matchesSample(reading.clockSample) || report.isWallClockCorrect != added.isWallClockCorrect:
@@ -88,25 +98,23 @@ func (r ClockReports) addReport(reading clockReading, clockID uint64) (reports [
 }
 
 // loadClockVotes reads the reports that can support a wall clock.
-func (c *Client) loadClockVotes(ctx context.Context, names Names) (ClockReports, error) {
-	reports, err := c.getClockReportsObject(names).ReadItems(ctx)
-	return ClockReports{reports: reports}, err
+func (c *Clock) loadClockVotes(ctx context.Context, names Names) (Reports, error) {
+	reports, err := c.environment.OpenReports(names.GetClockReportsName()).ReadItems(ctx)
+	return Reports{reports: reports}, err
 }
 
-func (c *Client) getClockReportsObject(names Names) ListObject[clockReport] {
-	return ListObject[clockReport]{
-		Client: c, Name: names.GetClockReportsName(), Kind: codec.KindClockReports,
-		PutItem: func(e *codec.Encoder, report clockReport) {
-			e.PutUint(report.clockID)
-			e.PutInt(int64(report.offset))
-			e.PutInt(report.start.UnixMicro())
-			e.PutInt(report.end.UnixMicro())
-			e.PutBool(report.isWallClockCorrect)
-		},
-		GetItem: func(d *codec.Decoder) clockReport {
-			return clockReport{d.GetUint(), time.Duration(d.GetInt()), time.UnixMicro(d.GetInt()), time.UnixMicro(d.GetInt()), d.GetBool()}
-		},
-	}
+// PutReport encodes report.
+func PutReport(e *codec.Encoder, report Report) {
+	e.PutUint(report.clockID)
+	e.PutInt(int64(report.offset))
+	e.PutInt(report.start.UnixMicro())
+	e.PutInt(report.end.UnixMicro())
+	e.PutBool(report.isWallClockCorrect)
+}
+
+// GetReport is the inverse of PutReport.
+func GetReport(d *codec.Decoder) Report {
+	return Report{d.GetUint(), time.Duration(d.GetInt()), time.UnixMicro(d.GetInt()), time.UnixMicro(d.GetInt()), d.GetBool()}
 }
 
 // getMachineClockID is equal in the processes that share a wall clock. Containers have their own host names, but one boot ID.
