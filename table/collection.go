@@ -53,7 +53,11 @@ type collection[K, V any] struct {
 
 func newCollection[K, V any](kindTag, name string, values Codec[V], options []Option) *collection[K, V] {
 	c := &collection[K, V]{keys: mustNewKeyCodec[K](name), values: values}
-	c.layout, c.name = newLayout(kindTag, name, c.keys.GetElementTypes(), options)
+	var p placement
+	for _, option := range options {
+		option(&p)
+	}
+	c.layout, c.name = newLayout(kindTag, name, c.keys.GetElementTypes(), p)
 	return c
 }
 

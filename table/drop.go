@@ -108,7 +108,7 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog, name string)
 	if err := table.removeRecords(ctx, e, checkCatalog); err != nil {
 		return err
 	}
-	if err := newRecordRange(e, table.getAllKeys()).eraseCheckpoints(ctx, table.getPattern()); err != nil {
+	if err := eraseCheckpoints(ctx, e, table.getAllKeys(), table.getPattern()); err != nil {
 		return err
 	}
 	// No restore can write the table before its schema is removed, so none has copied a value.

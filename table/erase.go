@@ -163,7 +163,7 @@ func (r *recordRange) eraseRange(ctx context.Context) error {
 		if err := r.deleteRange(ctx); err != nil {
 			return err
 		}
-		if err := r.eraseCheckpoints(ctx, keyrange.Pattern{}); err != nil {
+		if err := eraseCheckpoints(ctx, r.engine, r.keys, keyrange.Pattern{}); err != nil {
 			return err
 		}
 		if err := r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) }); err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
 
@@ -46,17 +47,23 @@ func (d *indexDeclaration) getDefinition() string {
 
 // parseDefinition reverses getDefinition. The result for a malformed definition does not bind to the stored index.
 func (i IndexInfo) parseDefinition() *indexDeclaration {
-	valueTypes, options := cutElementTypes(i.Definition)
+	valueTypes, options := tupletext.CutElementTypes(i.Definition)
 	d := &indexDeclaration{name: i.Name, valueTypes: valueTypes}
 	_, _ = fmt.Sscanf(options, indexOptionsFormat, &d.isUnique, &d.isMultivalued, &d.isSparse, &d.version)
 	return d
 }
 
 // GetValueTypes names the element types of the index's values, as tuple.Codec.GetElementTypes does.
-func (i IndexInfo) GetValueTypes() []string { return i.parseDefinition().valueTypes }
+func (i IndexInfo) GetValueTypes() []string {
+	valueTypes, _ := tupletext.CutElementTypes(i.Definition)
+	return valueTypes
+}
 
 // IsUnique reports whether the index was declared as a UniqueIndex.
-func (i IndexInfo) IsUnique() bool { return i.parseDefinition().isUnique }
+func (i IndexInfo) IsUnique() bool {
+	_, options := tupletext.CutElementTypes(i.Definition)
+	return strings.HasPrefix(options, "unique=true")
+}
 
 func (d *indexDeclaration) String() string {
 	return fmt.Sprintf("index %q of table %q", d.name, d.table.name)

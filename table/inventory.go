@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -133,7 +134,7 @@ func (s *collectionSearch) addTables(ctx context.Context) error {
 }
 
 func (t *storedTable) describeTable(name string) (CollectionInfo, error) {
-	keyTypes, rest := cutElementTypes(t.KeyType)
+	keyTypes, rest := tupletext.CutElementTypes(t.KeyType)
 	parentLength, err := strconv.Atoi(strings.TrimPrefix(rest, "parent="))
 	if err != nil || parentLength < 0 || parentLength > len(keyTypes) {
 		return CollectionInfo{}, fmt.Errorf("%w: the catalog has the malformed key type %q for table %q", ledger.ErrCorrupt, t.KeyType, name)
@@ -143,12 +144,6 @@ func (t *storedTable) describeTable(name string) (CollectionInfo, error) {
 		info.DroppedIndexNames = append(info.DroppedIndexNames, dropped.Name)
 	}
 	return info, nil
-}
-
-// cutElementTypes splits a stored key type or index definition, which starts as "(string, integer) ".
-func cutElementTypes(definition string) (types []string, rest string) {
-	list, rest, _ := strings.Cut(strings.TrimPrefix(definition, "("), ") ")
-	return strings.Fields(strings.ReplaceAll(list, ",", "")), rest
 }
 
 func (s *collectionSearch) searchGroups(ctx context.Context, isSample bool) error {

@@ -80,7 +80,10 @@ func encodeName(name string) string {
 // Option configures the declaration of a table, log or counter.
 type Option func(*placement)
 
-type placement struct {
+type placement = groupPlacement
+
+// groupPlacement is the group of a collection. It is zero outside groups.
+type groupPlacement struct {
 	groupName, groupPrefix string
 	parentTypes            []string
 }
@@ -88,13 +91,11 @@ type placement struct {
 // InGroup stores the records in group. Their key type must start with the elements of P.
 // The group is part of a table's identity: a table cannot move into or out of one.
 func InGroup[P any](group *Group[P]) Option {
-	return withPlacement(group.name, group.parents.GetElementTypes())
+	return func(p *placement) { *p = newGroupPlacement(group.name, group.parents.GetElementTypes()) }
 }
 
-func withPlacement(groupName string, parentTypes []string) Option {
-	return func(p *placement) {
-		*p = placement{groupName, getGroupPrefix(groupName, len(parentTypes)), parentTypes}
-	}
+func newGroupPlacement(groupName string, parentTypes []string) groupPlacement {
+	return groupPlacement{groupName, getGroupPrefix(groupName, len(parentTypes)), parentTypes}
 }
 
 // layout maps the tuple keys of one table or index to internal keys, preserving their order.
@@ -115,11 +116,7 @@ type layout struct {
 }
 
 // newLayout also returns the name under which the catalog lists the table.
-func newLayout(kindTag, name string, keyTypes []string, options []Option) (layout, string) {
-	var p placement
-	for _, option := range options {
-		option(&p)
-	}
+func newLayout(kindTag, name string, keyTypes []string, p groupPlacement) (layout, string) {
 	if p.groupName == "" {
 		return layout{prefix: keyrange.TableNamespace + kindTag + encodeName(name), isTable: kindTag == tableTag, keyLength: len(keyTypes)}, name
 	}
@@ -127,6 +124,17 @@ func newLayout(kindTag, name string, keyTypes []string, options []Option) (layou
 		panic(fmt.Sprintf("table: the key of %q has types %v, and must start with %v of group %q", name, keyTypes, p.parentTypes, p.groupName))
 	}
 	return layout{keyrange.TableNamespace + p.groupPrefix, kindTag + encodeName(name), len(p.parentTypes), kindTag == tableTag, len(keyTypes), nil, nil, false}, p.groupName + "/" + name
+}
+
+// newStoredLayout returns the layout of the collection that info describes. It panics if info is invalid.
+func newStoredLayout(info CollectionInfo) layout {
+	name := info.Name
+	var p groupPlacement
+	if groupName, memberName, isGrouped := strings.Cut(name, "/"); isGrouped {
+		name, p = memberName, newGroupPlacement(groupName, info.KeyTypes[:info.ParentLength])
+	}
+	l, _ := newLayout(kindTags[info.Kind], name, info.KeyTypes, p)
+	return l
 }
 
 // makeKey returns the internal key of a tuple key, or the internal bound of a prefix of one.

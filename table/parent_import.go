@@ -41,7 +41,7 @@ func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, in
 			return err
 		}
 		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
-			report, err = job.importRecords(ctx, claim, options.Tables)
+			report, err = job.importRecords(ctx, claim, listDeclarations(options.Tables))
 			return err
 		})
 	})
@@ -76,7 +76,7 @@ type parentImport struct {
 	expiredKeys map[string]bool
 }
 
-func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []Declaration) (report ChangeReport, err error) {
+func (j *parentImport) importRecords(ctx context.Context, claim *parentClaim, tables []*tableDeclaration) (report ChangeReport, err error) {
 	timestamp, err := claim.loadCheckTimestamp(ctx)
 	if err != nil {
 		return report, err

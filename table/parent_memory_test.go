@@ -38,7 +38,7 @@ func TestCheckOfParentChangesFindsDuplicateInBoundedMemory(t *testing.T) {
 		return err
 	}
 	err = group.runParentOperation(t.Context(), db, "restore_parent", 1, func(ctx context.Context, r *recordRange) error {
-		writer := newParentWriter(&parentSnapshot{recordRange: r, finder: tableFinder{catalog: &catalog{Tables: map[string]*storedTable{}}}}, nil, []Declaration{items})
+		writer := newParentWriter(&parentSnapshot{recordRange: r, finder: tableFinder{catalog: &catalog{Tables: map[string]*storedTable{}}}}, nil, []*tableDeclaration{items.declaration})
 		writer.catalog.addTable(items.declaration)
 		_, err := writer.checkChanges(ctx, source)
 		return err

@@ -39,12 +39,19 @@ func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, t
 	err = g.runParentOperation(ctx, db, "restore_parent", parent, func(ctx context.Context, r *recordRange) error {
 		return r.runWithClaim(ctx, func(claim *parentClaim) (err error) {
 			job := &parentRestore{claim: claim}
-			report, err = job.restoreState(ctx, db, uint64(timestamp), options)
+			report, err = job.restoreState(ctx, db, uint64(timestamp), restoreSettings{options.Exclude, listDeclarations(options.Tables), options.DryRun})
 			report.ErasedCount = job.erasedCount
 			return err
 		})
 	})
 	return report, err
+}
+
+// restoreSettings is table.RestoreOptions with untyped declarations.
+type restoreSettings struct {
+	Exclude []string
+	Tables  []*tableDeclaration
+	DryRun  bool
 }
 
 // parentRestore compares an earlier state of a parent with that at currentTimestamp.
@@ -59,7 +66,7 @@ type parentRestore struct {
 	hasSkippedChange atomic.Bool
 }
 
-func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timestamp uint64, options RestoreOptions) (report ChangeReport, err error) {
+func (j *parentRestore) restoreState(ctx context.Context, db *ledger.DB, timestamp uint64, options restoreSettings) (report ChangeReport, err error) {
 	if j.currentTimestamp, err = j.claim.loadCheckTimestamp(ctx); err != nil {
 		return report, err
 	}
@@ -100,7 +107,7 @@ const erasureKey = removal.ErasureKey
 
 // newWriter returns a writer whose transactions fail if an erasure of one of their values has returned, or returns
 // before the commit. checkValues returns read.ErrVersionErased for a batch with an erased value.
-func (j *parentRestore) newWriter(tables []Declaration, checkValues func(context.Context, []tableChange) error) *parentWriter {
+func (j *parentRestore) newWriter(tables []*tableDeclaration, checkValues func(context.Context, []tableChange) error) *parentWriter {
 	writer := newParentWriter(j.parentSnapshot, j.claim, tables)
 	writer.validateBatch = func(run *engine.Run, batch []tableChange) error {
 		if _, err := run.Transaction.GetStoredEntries(run.Context, erasureKey); err != nil {

@@ -45,7 +45,7 @@ type parentWriter struct {
 	// catalog also has newTables, which are registered once the changes are checked.
 	catalog   *catalog
 	newTables []*tableDeclaration
-	tables    []Declaration
+	tables    []*tableDeclaration
 	declared  map[string]*tableDeclaration
 	// validateBatch, if set, runs first in each transaction.
 	validateBatch func(*engine.Run, []tableChange) error
@@ -60,7 +60,7 @@ type parentWriter struct {
 	mutex        sync.Mutex
 }
 
-func newParentWriter(snapshot *parentSnapshot, claim *parentClaim, tables []Declaration) *parentWriter {
+func newParentWriter(snapshot *parentSnapshot, claim *parentClaim, tables []*tableDeclaration) *parentWriter {
 	c := snapshot.finder.catalog
 	w := &parentWriter{
 		recordRange: snapshot.recordRange, claim: claim, catalog: &catalog{Tables: maps.Clone(c.Tables), LastIndexID: math.MaxInt64}, // No stored index has such an ID.
@@ -68,7 +68,7 @@ func newParentWriter(snapshot *parentSnapshot, claim *parentClaim, tables []Decl
 		resolveConflict: snapshot.parent.refuseConflict,
 	}
 	for _, table := range tables {
-		w.declared[table.getDeclaration().name] = table.getDeclaration()
+		w.declared[table.name] = table
 	}
 	return w
 }
@@ -76,6 +76,7 @@ func newParentWriter(snapshot *parentSnapshot, claim *parentClaim, tables []Decl
 // addExportedTable makes w create the table of info if the database lacks it.
 func (w *parentWriter) addExportedTable(info CollectionInfo) error {
 	exported := newStoredDeclaration(info)
+	exported.buildIndexIfEmpty = buildIndexIfEmpty
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if d := cmp.Or(w.declared[info.Name], exported); w.catalog.Tables[d.name] == nil {
@@ -93,7 +94,7 @@ func (w *parentWriter) addExportedTable(info CollectionInfo) error {
 
 // newStoredDeclaration returns the declaration of a table and its indexes, without functions.
 func newStoredDeclaration(info CollectionInfo) *tableDeclaration {
-	table := newTableDeclaration(NewUntypedCollection(info).listing.records)
+	table := newTableDeclaration(newStoredLayout(info), info.Name, info.KeyTypes)
 	for _, index := range info.Indexes {
 		d := index.parseDefinition()
 		d.table, table.indexes = table, append(table.indexes, d)

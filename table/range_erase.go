@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
@@ -97,17 +98,18 @@ func (r *recordRange) eraseVersions(ctx context.Context, newPurge func(timestamp
 	return r.fenceErasedKeys(ctx, purgedTimestamp)
 }
 
-// eraseCheckpoints erases the progress of the backfills that have ever stopped at one of r.keys that matches pattern. An unfinished one starts again.
-func (r *recordRange) eraseCheckpoints(ctx context.Context, pattern keyrange.Pattern) error {
+// eraseCheckpoints erases the progress of the backfills that have ever stopped at one of recordKeys that matches pattern. An unfinished one starts again.
+func eraseCheckpoints(ctx context.Context, e *engine.Engine, recordKeys keyrange.Range, pattern keyrange.Pattern) error {
+	r := removal.NewRemover(e)
 	checkpoints := keyrange.ForPrefix(keyrange.TableNamespace + checkpointTag)
 	timestamp, err := r.GetTimestamp(ctx, checkpoints)
 	if err != nil {
 		return err
 	}
 	var keys []string
-	_, err = r.engine.GetReader().ScanVersions(ctx, checkpoints, timestamp, func(version tree.Entry) bool {
+	_, err = e.GetReader().ScanVersions(ctx, checkpoints, timestamp, func(version tree.Entry) bool {
 		var reached checkpoint
-		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && r.keys.ContainsKey(string(reached.LastKey)) && pattern.MatchesKey(string(reached.LastKey)) {
+		if read.HasValue(&version) && json.Unmarshal([]byte(version.Value), &reached) == nil && recordKeys.ContainsKey(string(reached.LastKey)) && pattern.MatchesKey(string(reached.LastKey)) {
 			keys = append(keys, version.Key)
 		}
 		return true

@@ -145,7 +145,7 @@ func isCatalogRefusal(err error) bool {
 func (s *runState) explainRefusal(refusal error) error {
 	if unbuilt, isUnbuilt := errors.AsType[*unbuiltIndexError](refusal); isUnbuilt {
 		// After a concurrent drop, or duplicates from a concurrent writer, the newer catalog decides.
-		if err := buildIndexIfEmpty(s.Context, s.Engine, unbuilt.index); err != nil && !errors.Is(err, ErrIndexNotReady) && !errors.Is(err, ledger.ErrKeyExists) {
+		if err := unbuilt.index.table.buildIndexIfEmpty(s.Context, s.Engine, unbuilt.index); err != nil && !errors.Is(err, ErrIndexNotReady) && !errors.Is(err, ledger.ErrKeyExists) {
 			return err
 		}
 	}

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"context"
 	"fmt"
 	"reflect"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 )
@@ -19,8 +21,9 @@ type Table[K, V any] struct {
 	listing[K, V]
 	declaration *tableDeclaration
 
-	// indexFunctions has the function of each of declaration.indexes, under the same mutex.
+	// indexFunctions has the function of each of declaration.indexes.
 	indexFunctions []func(K, V) []string
+	functionMutex  sync.RWMutex
 }
 
 // tableDeclaration is the part of a Table that does not depend on its types.
@@ -33,15 +36,17 @@ type tableDeclaration struct {
 	hasCopiedValues bool
 	// restoreFields is restoreUnknownFields with the table's codec. It is nil if the value type has no fields or elements.
 	restoreFields func(stored, next []byte) ([]byte, error)
+	// buildIndexIfEmpty builds one of indexes, unless the table has records.
+	buildIndexIfEmpty func(context.Context, *engine.Engine, *indexDeclaration) error
 
 	mutex   sync.RWMutex
 	indexes []*indexDeclaration
 }
 
-func newTableDeclaration[K, V any](records *collection[K, V]) *tableDeclaration {
+func newTableDeclaration(l layout, name string, keyTypes []string) *tableDeclaration {
 	return &tableDeclaration{
-		layout: records.layout, name: records.name,
-		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(records.keys.GetElementTypes(), ", "), records.parentLength),
+		layout: l, name: name,
+		keyType: fmt.Sprintf("(%s) parent=%d", strings.Join(keyTypes, ", "), l.parentLength),
 	}
 }
 
@@ -61,8 +66,8 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 	records := newCollection[K](tableTag, name, codec, options)
 	records.hasIndexes = new(atomic.Bool)
 	t := &Table[K, V]{pointReads: pointReads[K, V]{records}, listing: newListing(records)}
-	t.declaration = newTableDeclaration(records)
-	t.declaration.computeValues = t.computeValues
+	t.declaration = newTableDeclaration(records.layout, records.name, records.keys.GetElementTypes())
+	t.declaration.computeValues, t.declaration.buildIndexIfEmpty = t.computeValues, buildIndexIfEmpty
 	if mayHaveUnknownFields(reflect.TypeFor[V]()) {
 		t.declaration.restoreFields = func(stored, next []byte) ([]byte, error) { return restoreUnknownFields(codec, stored, next) }
 	}
@@ -73,7 +78,13 @@ func NewTableWithCodec[K, V any](name string, codec Codec[V], options ...Option)
 func (t *Table[K, V]) GetName() string { return t.declaration.name }
 
 func (t *Table[K, V]) addIndex(index *indexDeclaration, function func(K, V) []string) {
-	d := t.declaration
+	t.functionMutex.Lock()
+	defer t.functionMutex.Unlock()
+	t.declaration.addIndex(index)
+	t.indexFunctions = append(t.indexFunctions, function)
+}
+
+func (d *tableDeclaration) addIndex(index *indexDeclaration) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if slices.ContainsFunc(d.indexes, func(other *indexDeclaration) bool { return other.name == index.name }) {
@@ -81,7 +92,7 @@ func (t *Table[K, V]) addIndex(index *indexDeclaration, function func(K, V) []st
 	}
 	d.hasIndexes.Store(true)
 	index.ordinal = len(d.indexes)
-	d.indexes, t.indexFunctions = append(d.indexes, index), append(t.indexFunctions, function)
+	d.indexes = append(d.indexes, index)
 }
 
 // computeValues decodes the stored form even of a record that has just been
@@ -98,9 +109,9 @@ func (t *Table[K, V]) computeValues(entry tree.Entry, indexes []*boundIndex) (va
 	if err != nil {
 		return nil, err
 	}
-	t.declaration.mutex.RLock()
+	t.functionMutex.RLock()
 	functions := t.indexFunctions
-	t.declaration.mutex.RUnlock()
+	t.functionMutex.RUnlock()
 	values = make([][]string, len(indexes))
 	for position, index := range indexes {
 		values[position] = functions[index.ordinal](record.Key, record.Value)
@@ -141,4 +152,11 @@ func (t *Table[K, V]) addWrite(tx *ledger.Tx, operation head.Operation, key K, v
 		return
 	}
 	state.addRecordWrite(t.declaration, write, isReplacement)
+}
+
+func listDeclarations(tables []Declaration) (declarations []*tableDeclaration) {
+	for _, table := range tables {
+		declarations = append(declarations, table.getDeclaration())
+	}
+	return declarations
 }

@@ -113,13 +113,9 @@ func (s *collectionSearch) addErasedLogs(ctx context.Context, prefix string) err
 
 // NewUntypedCollection returns the collection that info, from ListCollections, describes. It panics if info is invalid.
 func NewUntypedCollection(info CollectionInfo) *UntypedCollection {
-	name, keys := info.Name, untypedKeys(info.KeyTypes)
-	var options []Option
-	if groupName, memberName, isGrouped := strings.Cut(name, "/"); isGrouped {
-		name, options = memberName, []Option{withPlacement(groupName, info.KeyTypes[:info.ParentLength])}
-	}
+	keys := untypedKeys(info.KeyTypes)
 	records := &collection[tuple.Tuple, []byte]{keys: keys, values: BytesCodec[[]byte]{}, checkKey: keys.checkKey}
-	records.layout, records.name = newLayout(kindTags[info.Kind], name, keys, options)
+	records.layout, records.name = newStoredLayout(info), info.Name
 	if info.Kind == KindLog {
 		records.suffixSize = head.AppendSuffixSize
 		records.checkKey = func(tuple.Tuple) error {
@@ -137,7 +133,7 @@ func (c *UntypedCollection) GetIndex(name string) (*UntypedIndex, error) {
 	}
 	info, records := c.Info.Indexes[position], c.listing.records
 	d := info.parseDefinition()
-	d.table = newTableDeclaration(records)
+	d.table = newTableDeclaration(records.layout, records.name, c.Info.KeyTypes)
 	return &UntypedIndex{listing[tuple.Tuple, []byte]{records, d, untypedKeys(d.valueTypes).EncodePrefix}, info}, nil
 }
 
