@@ -7,10 +7,12 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -32,26 +34,26 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 	if err != nil {
 		return err
 	}
-	r := newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(internalKey))
-	return r.runRemoval(ctx, engine.OperationErase, func(ctx context.Context) (err error) {
+	r := recordremoval.NewRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(internalKey))
+	return r.RunRemoval(ctx, engine.OperationErase, func(ctx context.Context) (err error) {
 		if includesCurrent {
-			err = r.deleteRecords(ctx)
+			err = r.DeleteRecords(ctx)
 		} else {
-			err = r.deletion.CheckRetainedKeys(ctx, keyrange.Set{r.keys})
+			err = r.Deletion.CheckRetainedKeys(ctx, keyrange.Set{r.Keys})
 		}
 		if err != nil {
 			return err
 		}
-		err = r.eraseVersions(ctx, func(timestamp uint64) head.Purge {
-			return removal.NewStubPurge(timestamp, internalKey, internalKey+manifestSuffix)
+		err = r.EraseRecordVersions(ctx, func(timestamp uint64) head.Purge {
+			return removal.NewStubPurge(timestamp, internalKey, internalKey+catalog.ManifestSuffix)
 		})
 		if err != nil {
 			return err
 		}
 		if !includesCurrent {
-			return r.requireNoEarlierValue(ctx, internalKey)
+			return r.RequireNoEarlierValue(ctx, internalKey)
 		}
-		return r.requireNoErasedValue(ctx)
+		return r.RequireNoErasedValue(ctx)
 	})
 }
 
@@ -59,8 +61,8 @@ func (p pointReads[K, V]) eraseRecord(ctx context.Context, db *ledger.DB, key K,
 func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ...Position) error {
 	keys := make([]string, len(positions))
 	for index, position := range positions {
-		key, isValid := l.records.parsePosition(position)
-		if _, _, isAppend := head.ParseAppendKey(key); !isValid || !isAppend || !l.records.getPattern().MatchesKey(key) {
+		key, isValid := parsePosition(l.records.Layout, position)
+		if _, _, isAppend := head.ParseAppendKey(key); !isValid || !isAppend || !l.records.GetPattern().MatchesKey(key) {
 			return fmt.Errorf("%w: positions[%d] is not the Position of an event of %q", ledger.ErrInvalidArgument, index, l.records.name)
 		}
 		keys[index] = key
@@ -86,7 +88,7 @@ func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K) er
 	if err != nil {
 		return err
 	}
-	return newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(prefix)).eraseRange(ctx)
+	return recordremoval.NewRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(prefix)).EraseRange(ctx)
 }
 
 // EraseEvents is Log.EraseEvents for a collection of KindLog.
@@ -103,7 +105,7 @@ func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stre
 	if err := cmp.Or(c.requireLog(), keys.checkKey(stream)); err != nil {
 		return err
 	}
-	return newRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(c.listing.records.makeKey(keys.EncodeKey(stream)))).eraseRange(ctx)
+	return recordremoval.NewRecordRange(engine.UnwrapHandle(db), keyrange.ForPrefix(c.listing.records.MakeKey(keys.EncodeKey(stream)))).EraseRange(ctx)
 }
 
 func (c *UntypedCollection) requireLog() error {
@@ -122,30 +124,9 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 	if err != nil {
 		return err
 	}
-	return r.runRangeRemoval(ctx, "delete_parent", func(ctx context.Context) error {
-		return r.deleteRange(ctx, r.parent.getIdempotencyKeys())
+	return r.RunRangeRemoval(ctx, "delete_parent", func(ctx context.Context) error {
+		return r.DeleteRange(ctx, r.Parent.GetIdempotencyKeys())
 	})
-}
-
-// runRangeRemoval is runRemoval for a parent or a stream. It may take several transactions, so an import or restore of the parent stops it.
-func (r *recordRange) runRangeRemoval(ctx context.Context, name string, run func(context.Context) error) error {
-	if prefix, isGrouped := findParentPrefix(r.keys.Start); isGrouped {
-		r.acquisitionKey = prefix + acquisitionTag
-	}
-	return r.runRemoval(ctx, name, run)
-}
-
-// deleteRange is deleteRecords that supersedes the imports and restores of r.parent even if that has no record.
-func (r *recordRange) deleteRange(ctx context.Context, excluded ...keyrange.Range) error {
-	startTimestamp := r.deletion.GetTimestamp()
-	err := r.deleteRecords(ctx, excluded...)
-	if err == nil && r.parent != nil && r.revocationTimestamp.Load() == 0 {
-		err = r.revokeClaim(ctx, startTimestamp)
-	}
-	if err != nil {
-		return err
-	}
-	return r.requireNoSupersededValue(ctx, keyrange.Set{r.keys}.SubtractSet(keyrange.NewSet(excluded...)), startTimestamp)
 }
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as
@@ -155,20 +136,5 @@ func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) err
 	if err != nil {
 		return err
 	}
-	return r.eraseRange(ctx)
-}
-
-func (r *recordRange) eraseRange(ctx context.Context) error {
-	return r.runRangeRemoval(ctx, engine.OperationErase, func(ctx context.Context) error {
-		if err := r.deleteRange(ctx); err != nil {
-			return err
-		}
-		if err := eraseCheckpoints(ctx, r.engine, r.keys, keyrange.Pattern{}); err != nil {
-			return err
-		}
-		if err := r.eraseVersions(ctx, func(timestamp uint64) head.Purge { return removal.NewKeyPurge(timestamp, r.keys, r.keys) }); err != nil {
-			return err
-		}
-		return r.requireNoErasedValue(ctx)
-	})
+	return r.EraseRange(ctx)
 }

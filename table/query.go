@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
@@ -46,8 +47,8 @@ type Page[K, V any] struct {
 	Cursor string
 }
 
-func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
-	if q.getInterval() != nil && l.interval == nil {
+func (q Query) getScan(l catalog.Layout, encodePrefix func(tuple.Tuple) (string, error)) (read.Scan, error) {
+	if q.getInterval() != nil && l.Interval == nil {
 		return read.Scan{}, fmt.Errorf("%w: the query has Since or Until, and the collection is not a log", ledger.ErrInvalidArgument)
 	}
 	var bounds [3]string
@@ -59,14 +60,14 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 		if len(encoded) > ledger.MaxKeySize {
 			return read.Scan{}, fmt.Errorf("%w: a bound of the query has %d bytes, the limit is %d", ledger.ErrTooLarge, len(encoded), ledger.MaxKeySize)
 		}
-		bounds[index] = l.makeKey(encoded)
+		bounds[index] = l.MakeKey(encoded)
 	}
 	keys := keyrange.ForPrefix(bounds[0]).IntersectRange(keyrange.Range{Start: bounds[1]})
 	if len(q.End) > 0 {
 		keys = keys.IntersectRange(keyrange.Range{End: bounds[2]})
 	}
 	if q.After != "" {
-		lastKey, isValid := l.parsePosition(q.After)
+		lastKey, isValid := parsePosition(l, q.After)
 		if !isValid {
 			return read.Scan{}, fmt.Errorf("%w: Query.After is not the Position of a record", ledger.ErrInvalidArgument)
 		}
@@ -76,12 +77,12 @@ func (q Query) getScan(l layout, encodePrefix func(tuple.Tuple) (string, error))
 }
 
 // parsePosition reverses getPosition.
-func (l layout) parsePosition(position Position) (key string, isValid bool) {
+func parsePosition(l catalog.Layout, position Position) (key string, isValid bool) {
 	text, hasMarker := strings.CutPrefix(string(position), positionMarker)
 	suffix, err := base64.RawURLEncoding.DecodeString(text)
-	return l.prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
+	return l.Prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
 }
 
-func (l layout) getPosition(key string) Position {
-	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.prefix):])))
+func getPosition(l catalog.Layout, key string) Position {
+	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.Prefix):])))
 }

@@ -60,7 +60,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/settle.go", `len(view.GetUncreatedLinks()) > 0`, `false`},
 	}},
 	{"erasure-skips-trimmed-entries", removalTests, "TestErasureReachesTrimmedEntryInReplacedNode", []Edit{
-		{"table/range_erase.go", `if timestamp != 0 {`, `if false {`},
+		{"internal/jobs/recordremoval/range_erase.go", `if timestamp != 0 {`, `if false {`},
 	}},
 	{"erasure-keeps-inherited-rejection", removalTests, "TestErasureRemovesRejectionsThatOtherHeadsHaveInherited", []Edit{
 		{"internal/engine/removal/settle.go", `conflict.HasRejectionOf(view, keys)`, `false`},
@@ -162,13 +162,13 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
-		{"table/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},
+		{"internal/jobs/recordremoval/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},
 	}},
 	{"erasure-trusts-missing-manifest", "admin", "TestStoredFormatsAreReadable", []Edit{
-		{"table/range_erase.go", `c.unlistedIndexes[index.stored.ID] = index`, ``},
+		{"internal/jobs/recordremoval/range_erase.go", `c.unlistedIndexes[index.Stored.ID] = index`, ``},
 	}},
 	{"paused-drop-deletes-new-table", removalTests, "TestPausedDropKeepsRecreatedTable", []Edit{
-		{"table/drop.go", `return errDropFinished`, ``},
+		{"internal/jobs/schema/drop.go", `return errDropFinished`, ``},
 	}},
 	{"expiry-trusts-one-clock", removalTests, "TestOneWrongClockExpiresNothing", []Edit{
 		{"internal/engine/removal/retention.go", `now.Add(-age)`, `r.partitions.Store.GetLatestTime().In(now.Location()).Add(-age)`},
