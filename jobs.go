@@ -6,7 +6,7 @@ import (
 )
 
 // MaxJobIDSize is the most bytes of a job ID.
-const MaxJobIDSize = jobs.MaxIDSize
+const MaxJobIDSize = 200
 
 // Errors of jobs, to be tested with errors.Is. A repetition with the same job ID gets the same error.
 var (

@@ -12,17 +12,17 @@ import (
 )
 
 // JobState is the state of a job.
-type JobState = jobs.State
+type JobState string
 
 // A job never returns to an earlier state.
 const (
 	// JobRunning means that the job has started and has not finished. Its call may have failed.
-	JobRunning = jobs.StateRunning
+	JobRunning JobState = "running"
 	// JobCanceling means that CancelJob has stopped the job, and has not reverted all of its writes yet.
-	JobCanceling  = jobs.StateCanceling
-	JobCompleted  = jobs.StateCompleted
-	JobCanceled   = jobs.StateCanceled
-	JobSuperseded = jobs.StateSuperseded
+	JobCanceling  JobState = "canceling"
+	JobCompleted  JobState = "completed"
+	JobCanceled   JobState = "canceled"
+	JobSuperseded JobState = "superseded"
 )
 
 // Job describes an erasure, a drop, an import, or the deletion or restore of a tenant.
@@ -44,7 +44,7 @@ type Job struct {
 
 func convertJobRecord(record jobs.Record) Job {
 	return Job{
-		ID: record.ID, Kind: string(record.Kind), State: record.State, SupersededBy: record.SupersededBy, Result: record.Result,
+		ID: record.ID, Kind: string(record.Kind), State: JobState(record.State), SupersededBy: record.SupersededBy, Result: record.Result,
 		Cutoff: ledger.Timestamp(record.Cutoff), UpdateTimestamp: ledger.Timestamp(record.UpdateTimestamp),
 	}
 }
