@@ -3,9 +3,11 @@ package ledger
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 )
 
 // EraseKey deletes key and destroys all its values. It cannot be undone. When it returns nil, no stored
@@ -20,12 +22,12 @@ import (
 // waits for a backup or export that erasures keep overtaking, or for a minute after such a process was killed.
 // ErrVersionedBucket means that it is complete, except
 // for the old object versions that the store keeps. After any other error, or a crash, call it again on any instance.
-func (db *DB) EraseKey(ctx context.Context, key string) error {
+func (db *DB) EraseKey(ctx context.Context, key string, options ...JobOption) error {
 	return db.eraseKey(ctx, key, removal.Remover.EraseKeys)
 }
 
 // EraseHistory is EraseKey that keeps the current value, as after the rotation of a leaked secret.
-func (db *DB) EraseHistory(ctx context.Context, key string) error {
+func (db *DB) EraseHistory(ctx context.Context, key string, options ...JobOption) error {
 	return db.eraseKey(ctx, key, removal.Remover.EraseHistories)
 }
 
@@ -47,7 +49,7 @@ func (db *DB) runErasure(ctx context.Context, erase func(context.Context) error)
 // so their histories start with RemovalGap, and every read of the range at an earlier timestamp gives
 // ErrHistoryUnavailable. The deletion is atomic up to 64 partitions. It reads the head of every partition of the database.
 // The bounds of keys stay, and so does the prefix of a key at which a partition was split, because that names an object.
-func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
+func (db *DB) EraseRange(ctx context.Context, keys KeyRange, options ...JobOption) error {
 	internalKeys, err := keys.importRange()
 	if err != nil {
 		return err
@@ -60,7 +62,12 @@ func (db *DB) EraseRange(ctx context.Context, keys KeyRange) error {
 // EraseIdempotencyRecord is EraseKey for the record, with its result, of the transaction that had options.
 // A later call with that idempotency key commits again.
 func (db *DB) EraseIdempotencyRecord(ctx context.Context, options ...TransactionOption) error {
-	key, err := getIdempotencyKey(options)
+	var jobID string
+	takeJobID := func(combined *transactionOptions) { jobID, combined.JobID = combined.JobID, "" }
+	key, err := getIdempotencyKey(append(slices.Clip(options), takeJobID))
+	if err == nil && jobID != "" {
+		err = jobs.CheckID(jobID)
+	}
 	if err == nil && key.RecordKey == "" {
 		err = fmt.Errorf("%w: options have no WithIdempotencyKey", ErrInvalidArgument)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -68,7 +69,7 @@ func TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup(t *testing.T) {
 					mustSucceed(t, err)
 					connection := &delayedObjectStore{Store: store, name: found.ObjectNames["version0600"], done: make(chan struct{}), beforeGet: func() {
 						time.Sleep(time.Second) // The scan passes the earlier versions.
-						if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}); err != nil {
+						if err := eraser.EraseRange(t.Context(), ledger.KeyRange{Prefix: counter.Key}, jobtest.WithNewID()); err != nil {
 							t.Error(err)
 						}
 					}}

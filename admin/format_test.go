@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	_ "github.com/nuvola-fleet/ledger/internal/lab/racetest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -122,7 +123,7 @@ func checkFixture(t *testing.T, version int) {
 
 // checkErasure erases the fixture's member. Version 1 has no manifest of its earlier index entry.
 func checkErasure(t *testing.T, db *ledger.DB, store objectstore.Store) {
-	mustSucceed(t, members.EraseRecord(t.Context(), db, "ada"))
+	mustSucceed(t, members.EraseRecord(t.Context(), db, "ada", jobtest.WithNewID()))
 	report, err := remnants.SearchStore(t.Context(), store, regexp.MustCompile(`[a-z]{3}@example\.test`))
 	if err != nil || len(report.ObjectNames) != 1 {
 		t.Errorf("emails=%v err=%v, expected only that of bob", report.ObjectNames, err)
@@ -227,7 +228,7 @@ func writeFixture(t *testing.T) {
 		time.Sleep(time.Second)
 	}
 	mustPutValue(t, db, "erased/1", largeValue)
-	mustSucceed(t, errors.Join(db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "erased/"}), db.EraseHistory(t.Context(), "key/0000")))
+	mustSucceed(t, errors.Join(db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "erased/"}, jobtest.WithNewID()), db.EraseHistory(t.Context(), "key/0000", jobtest.WithNewID())))
 	checkIdempotencyRecords(t, db, false)
 	manager, view := loadView(t, db, "")
 	mustSucceed(t, manager.Maintenance.SplitHead(t.Context(), view, []string{keyrange.UserNamespace + "key/0003", keyrange.UserNamespace + "l", keyrange.UserNamespace + "z"}))

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -177,7 +178,7 @@ func TestEveryCopyRefusesSamePositionsOfRawAppends(t *testing.T) {
 			return errors.Join(db.DeclareRetention("log/", ledger.Retention{MaxAge: time.Hour}), db.ApplyRetention(ctx))
 		}, 2},
 		"erasure": {func(ctx context.Context, db *ledger.DB) error {
-			return db.EraseRange(ctx, ledger.KeyRange{Prefix: "log/"})
+			return db.EraseRange(ctx, ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID())
 		}, 3},
 	} {
 		for _, hasHistory := range []bool{false, true} {

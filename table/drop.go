@@ -13,7 +13,7 @@ import (
 // DropTable removes the table with its indexes and all their versions, and reclaims their storage. It cannot be undone.
 // While it runs, writes to the table give ErrSchemaMismatch. Afterwards, one creates the table anew. After
 // a crash, or any error but ledger.ErrConcurrentWrite, call it again on any instance.
-func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB) error {
+func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB, options ...ledger.JobOption) error {
 	e := engine.UnwrapHandle(db)
 	return e.RunUnboundedOperation(ctx, "drop_table", func(ctx context.Context) error {
 		return schema.DropTable(ctx, e, t.declaration.Name)
@@ -26,7 +26,7 @@ func (t *Table[K, V]) DropTable(ctx context.Context, db *ledger.DB) error {
 //
 // It erases all versions and keys of the entries, with a few requests for each node that holds them. As after
 // any erasure, ledger.DB.ResolveToken can then give ledger.ErrHistoryUnavailable for an earlier write to the index.
-func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
+func (t *Table[K, V]) DropIndex(ctx context.Context, db *ledger.DB, name string, options ...ledger.JobOption) error {
 	return schema.RunDropIndex(ctx, db, t.declaration, name)
 }
 
@@ -49,7 +49,7 @@ func FinishDrops(ctx context.Context, db *ledger.DB) error {
 }
 
 // DropIndex is Table.DropIndex for a collection of KindTable.
-func (c *UntypedCollection) DropIndex(ctx context.Context, db *ledger.DB, name string) error {
+func (c *UntypedCollection) DropIndex(ctx context.Context, db *ledger.DB, name string, options ...ledger.JobOption) error {
 	if c.Info.Kind != KindTable {
 		return fmt.Errorf("%w: %q is a %s, and has no indexes", ledger.ErrInvalidArgument, c.Info.Name, c.Info.Kind)
 	}

@@ -20,12 +20,12 @@ import (
 // EraseRecord is ledger.DB.EraseKey for the record with key. It also destroys every index entry that
 // the record has ever had, keys included, so reads of those indexes at earlier timestamps give
 // ledger.ErrHistoryUnavailable. The record's own key stays. It needs no index declarations.
-func (p pointReads[K, V]) EraseRecord(ctx context.Context, db *ledger.DB, key K) error {
+func (p pointReads[K, V]) EraseRecord(ctx context.Context, db *ledger.DB, key K, options ...ledger.JobOption) error {
 	return p.eraseRecord(ctx, db, key, true)
 }
 
 // EraseHistory is EraseRecord that keeps the current version and its index entries.
-func (p pointReads[K, V]) EraseHistory(ctx context.Context, db *ledger.DB, key K) error {
+func (p pointReads[K, V]) EraseHistory(ctx context.Context, db *ledger.DB, key K, options ...ledger.JobOption) error {
 	return p.eraseRecord(ctx, db, key, false)
 }
 
@@ -83,7 +83,7 @@ func (l *Log[K, V]) EraseEvents(ctx context.Context, db *ledger.DB, positions ..
 
 // EraseStream is ledger.DB.EraseRange for all events of stream. An import or restore of its
 // parent that begins to write before the last event is deleted stops it with ledger.ErrConcurrentWrite.
-func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K) error {
+func (l *Log[K, V]) EraseStream(ctx context.Context, db *ledger.DB, stream K, options ...ledger.JobOption) error {
 	prefix, err := l.records.encodeKey(stream)
 	if err != nil {
 		return err
@@ -100,7 +100,7 @@ func (c *UntypedCollection) EraseEvents(ctx context.Context, db *ledger.DB, posi
 }
 
 // EraseStream is Log.EraseStream for a collection of KindLog.
-func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stream tuple.Tuple) error {
+func (c *UntypedCollection) EraseStream(ctx context.Context, db *ledger.DB, stream tuple.Tuple, options ...ledger.JobOption) error {
 	keys := untypedKeys(c.Info.KeyTypes)
 	if err := cmp.Or(c.requireLog(), keys.checkKey(stream)); err != nil {
 		return err
@@ -119,7 +119,7 @@ func (c *UntypedCollection) requireLog() error {
 // do its idempotency records. It may take several transactions, each of which leaves the indexes exact. A value that is
 // written after this call or its repetition has deleted that key stays. A later import or restore of parent
 // stops it with ledger.ErrConcurrentWrite. After a crash, or any other error, call it again on any instance.
-func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) error {
+func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P, options ...ledger.JobOption) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {
 		return err
@@ -131,7 +131,7 @@ func (g *Group[P]) DeleteParent(ctx context.Context, db *ledger.DB, parent P) er
 
 // EraseParent is DeleteParent that also destroys all their versions and keys, and the idempotency records, as
 // ledger.DB.EraseRange and Table.EraseRecord do. Only parent itself stays, as the bound of the erased range.
-func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P) error {
+func (g *Group[P]) EraseParent(ctx context.Context, db *ledger.DB, parent P, options ...ledger.JobOption) error {
 	r, err := g.newParentRange(db, parent)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
@@ -37,7 +38,7 @@ func TestDeletionOfParentBlocksNoOtherParent(t *testing.T) {
 				ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 				defer cancel()
 				writeErr = putAgents(ctx, getOrg(1), 0, 1)
-			}))), getOrg(0)))
+			}))), getOrg(0), jobtest.WithNewID()))
 		})
 		return writeErr
 	}

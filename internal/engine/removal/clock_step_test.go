@@ -11,6 +11,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 )
@@ -46,7 +47,7 @@ func TestErasureSucceedsAfterBackwardClockStep(t *testing.T) {
 				requestCount.Add(1)
 				return false
 			}))
-			d.requireError(members.EraseRecord(t.Context(), db, stalledMember), nil)
+			d.requireError(members.EraseRecord(t.Context(), db, stalledMember, jobtest.WithNewID()), nil)
 			d.requireSecretCount(0)
 			if hasStepped = requestCount.Load() > stepRequestNumber; requestCount.Load() == 0 {
 				t.Fatal("no PUT has stored removal.ErasureKey")

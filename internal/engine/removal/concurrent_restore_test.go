@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -93,7 +94,7 @@ func TestRepeatedErasureReportsUnclaimedCopyOfPurgedValue(t *testing.T) {
 				call, result := recordRemovals[name], make(chan error, 1)
 				d.putMember(stalledMember, member{Email: "earlier"})
 				d.putMember(stalledMember, member{Email: "secret@test"})
-				d.requireError(members.EraseHistory(t.Context(), d.db, stalledMember), nil) // Its fence does not cover the retained value.
+				d.requireError(members.EraseHistory(t.Context(), d.db, stalledMember, jobtest.WithNewID()), nil) // Its fence does not cover the retained value.
 				d.putMember(stalledMember, member{Email: "replacement"})
 				d.startAndKillAfterPurge(call)
 				go func() { result <- call(t.Context(), d.db) }()
@@ -115,7 +116,7 @@ func TestErasureOfHistoryAcceptsWriteAfterFinishedErasure(t *testing.T) {
 		d.putMember(stalledMember, member{Email: "replacement"})
 		for _, email := range []string{"second", "third", "fourth"} {
 			result := make(chan error, 1)
-			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember, jobtest.WithNewID()) }()
 			time.Sleep(time.Second)
 			d.putMember(stalledMember, member{Email: email})
 			d.requireError(<-result, nil)
@@ -170,7 +171,7 @@ func TestErasureOfHistoryReportsValueThatRestoreHasCopied(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target, result := d.putMember(stalledMember, member{Email: "secret@test"}), make(chan error, 1)
 			d.putMember(stalledMember, member{Email: "replacement"})
-			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+			go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember, jobtest.WithNewID()) }()
 			time.Sleep(200*time.Millisecond + delay) // The restore follows the first read of the erasure.
 			// The erasure may refuse the restore in several ways.
 			_, _ = orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
@@ -189,7 +190,7 @@ func TestErasureOfHistoryAcceptsWritesOfRetainedValue(t *testing.T) {
 			d.putMember(stalledMember, member{Email: email})
 		}
 		result := make(chan error, 1)
-		go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember) }()
+		go func() { result <- members.EraseHistory(t.Context(), d.db, stalledMember, jobtest.WithNewID()) }()
 		time.Sleep(time.Second)
 		d.putMember(stalledMember, member{Email: "other"})
 		d.putMember(stalledMember, member{Email: "kept"})
@@ -200,7 +201,7 @@ func TestErasureOfHistoryAcceptsWritesOfRetainedValue(t *testing.T) {
 
 func TestErasureOfIdempotencyRecordReportsCopyOfRestore(t *testing.T) {
 	call := func(ctx context.Context, db *ledger.DB) error {
-		return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"))
+		return db.EraseIdempotencyRecord(ctx, ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"), jobtest.WithNewID())
 	}
 	for delay := time.Duration(0); delay < 2*time.Second && !t.Failed(); delay += 100 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
@@ -24,7 +25,7 @@ type dropKind struct {
 
 var dropKinds = map[string]dropKind{
 	"table": {
-		members.DropTable,
+		func(ctx context.Context, db *ledger.DB) error { return members.DropTable(ctx, db, jobtest.WithNewID()) },
 		func(d *database) { d.putMember(stalledMember, member{Email: "later"}) },
 		func(d *database) error {
 			_, err := members.LoadRecord(d.t.Context(), d.db, stalledMember)
@@ -33,7 +34,9 @@ var dropKinds = map[string]dropKind{
 		ledger.ErrNotFound,
 	},
 	"index": {
-		func(ctx context.Context, db *ledger.DB) error { return members.DropIndex(ctx, db, "email") },
+		func(ctx context.Context, db *ledger.DB) error {
+			return members.DropIndex(ctx, db, "email", jobtest.WithNewID())
+		},
 		func(d *database) {
 			d.requireError(membersByEmail.BuildIndex(d.t.Context(), d.db, table.BuildOptions{RebuildDropped: true}), nil)
 		},
@@ -100,7 +103,7 @@ func TestStalledDropWithoutRepetitionSucceeds(t *testing.T) {
 				kind.createTarget(d)
 				time.Sleep(5 * time.Second)
 				resume := d.startWithClockAhead(0, func(db *ledger.DB) error { return kind.dropTarget(t.Context(), db) })
-				d.requireError(members.DropIndex(t.Context(), d.db, "team"), nil)
+				d.requireError(members.DropIndex(t.Context(), d.db, "team", jobtest.WithNewID()), nil)
 				d.requireError(resume(), nil)
 				d.requireError(kind.loadTarget(d), kind.droppedErr)
 			})
@@ -133,7 +136,7 @@ func TestSlowDropFollowsCreationWithClockAhead(t *testing.T) {
 		bug := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal")
 		d.db = d.openInstanceWithClockOffset(1900 * time.Millisecond)
 		d.putMember(stalledMember, member{Email: "earlier"})
-		if err := d.startWithClockAhead(0, func(db *ledger.DB) error { return members.DropTable(t.Context(), db) })(); errors.Is(err, ledger.ErrConcurrentWrite) {
+		if err := d.startWithClockAhead(0, func(db *ledger.DB) error { return members.DropTable(t.Context(), db, jobtest.WithNewID()) })(); errors.Is(err, ledger.ErrConcurrentWrite) {
 			bug.Errorf("err=%v, expected the drop of a table that precedes the call", err)
 		} else {
 			d.requireError(err, nil)

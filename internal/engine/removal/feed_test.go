@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/partitiontest"
 	"github.com/nuvola-fleet/ledger/internal/policy"
 	"github.com/nuvola-fleet/ledger/ledgertest"
@@ -70,9 +71,9 @@ func TestFeedDropsBufferedChangesThatWereErased(t *testing.T) {
 			d.putValue("b/secret", "secret")
 			d.putValue("c", "kept")
 			time.Sleep(3 * time.Second)
-			d.requireError(d.db.EraseKey(ctx, "a"), nil)
+			d.requireError(d.db.EraseKey(ctx, "a", jobtest.WithNewID()), nil)
 			if acceptsRemovals {
-				d.requireError(d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}), nil)
+				d.requireError(d.db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID()), nil)
 			}
 			<-done
 		})

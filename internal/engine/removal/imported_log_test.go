@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
 )
@@ -13,7 +14,9 @@ import (
 func TestEventsThatWereImportedAfterTheirRemovalCanBePaged(t *testing.T) {
 	const eventCount = 5
 	for name, removeEvents := range map[string]func(*database){
-		"erasure": func(d *database) { d.requireError(orgs.EraseParent(d.t.Context(), d.db, "acme"), nil) },
+		"erasure": func(d *database) {
+			d.requireError(orgs.EraseParent(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
+		},
 		"expiry": func(d *database) {
 			time.Sleep(61 * time.Minute)
 			d.requireError(d.db.ApplyRetention(d.t.Context()), nil)

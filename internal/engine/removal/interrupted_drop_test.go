@@ -12,6 +12,7 @@ import (
 	"go.opentelemetry.io/otel/sdk/trace/tracetest"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -21,7 +22,7 @@ func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 		d.putMember(stalledMember, member{Email: "secret1@test"})
 		d.putMember(stalledMember, member{Email: "secret2@test"})
 		result := make(chan error, 1)
-		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB) }()
+		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB, jobtest.WithNewID()) }()
 		for hasRefused := false; ; time.Sleep(20 * time.Millisecond) {
 			_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				members.PutRecord(tx, memberKey{"acme", 2}, member{Email: "later"})
@@ -66,7 +67,7 @@ func TestResumedRestoreWritesNoDroppedValue(t *testing.T) {
 			var db *ledger.DB
 			db = d.OpenInstance(ledger.WithTracerProvider(sdktrace.NewTracerProvider(sdktrace.WithSpanProcessor(spanHook{tracetest.NewSpanRecorder(), func() {
 				if stepCount.Add(1) == droppingStep {
-					d.requireError(members.DropTable(t.Context(), db), nil)
+					d.requireError(members.DropTable(t.Context(), db, jobtest.WithNewID()), nil)
 				}
 			}})))).DB
 			_, restoreErr := orgs.RestoreParent(t.Context(), db, "acme", target.Timestamp, table.RestoreOptions{})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -161,7 +162,7 @@ func TestResumedImportStoresNoExpiryOfErasedStream(t *testing.T) {
 				return
 			}
 			erasureCount++
-			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			// The erasure also makes the snapshot of the import unreadable.
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.requireError(err, table.ErrParentChanged)
@@ -208,7 +209,7 @@ func TestImportedExpiryKeepsRefusalAfterJoinOfErasureFloor(t *testing.T) {
 		}
 		for index, stream := range streams {
 			d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "unread") })
-			if d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil); index == 0 {
+			if d.requireError(logs.EraseStream(t.Context(), d.db, stream, jobtest.WithNewID()), nil); index == 0 {
 				d.expectReport(0, 0, 0)(d.importParent("acme", export, table.ImportOptions{}))
 			}
 		}
@@ -251,7 +252,7 @@ func TestMovedLogReportsRemovalsThatImportDoesNotRecord(t *testing.T) {
 			return importIntoNewDatabase(d.t, restored.exportParent("acme", table.ExportOptions{}))
 		},
 		"erased stream": func(d *database, _ string) *database {
-			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.appendNumberedEvents("acme", 6, 6)
 			return importIntoNewDatabase(d.t, d.exportParent("acme", table.ExportOptions{}))
 		},

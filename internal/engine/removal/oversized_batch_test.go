@@ -12,6 +12,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
@@ -30,7 +31,7 @@ func importAfterScanSnapshot(t *testing.T, delay time.Duration, reportError func
 		_, err := seats.LoadRecord(t.Context(), deleter.DB, "initech") // The deletion's first read then takes one round trip.
 		d.requireError(err, ledger.ErrNotFound)
 		deleter.SetProfile(faultstore.Profile{MinLatency: 50 * time.Millisecond, MaxLatency: 50 * time.Millisecond})
-		go func() { result <- orgs.DeleteParent(t.Context(), deleter.DB, "acme") }()
+		go func() { result <- orgs.DeleteParent(t.Context(), deleter.DB, "acme", jobtest.WithNewID()) }()
 		time.Sleep(delay)
 		deleter.DisconnectStore()
 		time.Sleep(100 * time.Millisecond)

@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -184,7 +185,7 @@ func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
 		d.putMember(memberKey{"acme2", 1}, member{Email: "acme", Team: "acme"})
 		before := d.insertMembers("acme", recordCount)
 		export, stop := d.exportParent("acme", table.ExportOptions{}), d.startWriters("globex", writerCount)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		stop()
 		d.requireIntact(1 + writerCount)
 		deletedAt := map[ledger.Timestamp]bool{}
@@ -210,7 +211,7 @@ func TestPausedDeletionOfParentCoversNewIndex(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			d.commitWrites(func(tx *ledger.Tx) { unindexed.PutRecord(tx, memberKey{"acme", 1}, member{}) })
 			paused, result := d.openInstance(), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme") }()
+			go func() { result <- orgs.DeleteParent(t.Context(), paused.DB, "acme", jobtest.WithNewID()) }()
 			time.Sleep(delay)
 			paused.DisconnectStore()
 			isFinished = len(result) > 0
@@ -236,7 +237,7 @@ func TestParentWithoutManifestsIsExportedAndRestored(t *testing.T) {
 			}
 		})
 		d.requireParent("acme", export)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.expectReport(3, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
 		d.requireIntact(3)
 	})

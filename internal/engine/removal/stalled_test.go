@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
@@ -28,18 +29,30 @@ var stalledMember = memberKey{"acme", 1}
 type removalCall func(context.Context, *ledger.DB) error
 
 var keyRemovals = map[string]removalCall{
-	"EraseKey":     func(ctx context.Context, db *ledger.DB) error { return db.EraseKey(ctx, stalledKey) },
-	"EraseHistory": func(ctx context.Context, db *ledger.DB) error { return db.EraseHistory(ctx, stalledKey) },
+	"EraseKey": func(ctx context.Context, db *ledger.DB) error {
+		return db.EraseKey(ctx, stalledKey, jobtest.WithNewID())
+	},
+	"EraseHistory": func(ctx context.Context, db *ledger.DB) error {
+		return db.EraseHistory(ctx, stalledKey, jobtest.WithNewID())
+	},
 	"EraseRange": func(ctx context.Context, db *ledger.DB) error {
-		return db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"})
+		return db.EraseRange(ctx, ledger.KeyRange{Prefix: "user/"}, jobtest.WithNewID())
 	},
 }
 
 var recordRemovals = map[string]removalCall{
-	"EraseRecord":        func(ctx context.Context, db *ledger.DB) error { return members.EraseRecord(ctx, db, stalledMember) },
-	"Table.EraseHistory": func(ctx context.Context, db *ledger.DB) error { return members.EraseHistory(ctx, db, stalledMember) },
-	"DeleteParent":       func(ctx context.Context, db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") },
-	"EraseParent":        func(ctx context.Context, db *ledger.DB) error { return orgs.EraseParent(ctx, db, "acme") },
+	"EraseRecord": func(ctx context.Context, db *ledger.DB) error {
+		return members.EraseRecord(ctx, db, stalledMember, jobtest.WithNewID())
+	},
+	"Table.EraseHistory": func(ctx context.Context, db *ledger.DB) error {
+		return members.EraseHistory(ctx, db, stalledMember, jobtest.WithNewID())
+	},
+	"DeleteParent": func(ctx context.Context, db *ledger.DB) error {
+		return orgs.DeleteParent(ctx, db, "acme", jobtest.WithNewID())
+	},
+	"EraseParent": func(ctx context.Context, db *ledger.DB) error {
+		return orgs.EraseParent(ctx, db, "acme", jobtest.WithNewID())
+	},
 }
 
 // openScriptedInstance returns an instance whose requests the rules of its connection can suspend.
@@ -190,7 +203,7 @@ func TestErasureRefusesKeyWhoseHistoryIsTrimmedDuringIt(t *testing.T) {
 			d.putValue(stalledKey, "secret@test")
 			time.Sleep(5 * time.Second)
 			d.applyRetention("user/", ledger.Retention{HistoryAge: time.Second})
-		}).EraseKey(t.Context(), stalledKey), ledger.ErrConcurrentWrite)
+		}).EraseKey(t.Context(), stalledKey, jobtest.WithNewID()), ledger.ErrConcurrentWrite)
 	})
 }
 
@@ -215,7 +228,7 @@ func TestRemovalReportsUnresolvedOutcome(t *testing.T) {
 		d.putValue(stalledKey, "earlier")
 		db, connection := d.openScriptedInstance()
 		connection.SuspendReplies(scenario.MatchAfter(func(request scenario.Request) bool { return request.Method == scenario.MethodPut }, scenario.MatchAll))
-		err := db.EraseKey(t.Context(), stalledKey)
+		err := db.EraseKey(t.Context(), stalledKey, jobtest.WithNewID())
 		if d.requireError(d.getReadError(stalledKey), ledger.ErrNotFound); !errors.Is(err, ledger.ErrUnknownOutcome) || errors.Is(err, ledger.ErrRetryable) {
 			t.Fatalf("err=%v, expected ErrUnknownOutcome and not ErrRetryable", err)
 		}
@@ -237,7 +250,7 @@ func TestDeletedParentReplaysItsCalls(t *testing.T) {
 				first := d.inviteMember("acme", 1, "ada@test")
 				export := d.exportParent("acme", table.ExportOptions{})
 				d.inviteMember("acme", 2, "bob@test")
-				d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+				d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 				if second := d.inviteMember("acme", 1, "ada@test"); !second.IsReplay || second.Timestamp != first.Timestamp {
 					t.Fatalf("commit=%+v, expected a replay of %+v", second, first)
 				}

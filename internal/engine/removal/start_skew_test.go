@@ -13,6 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -121,7 +122,7 @@ func TestSlowDeletionFollowsReplacedRecordBesideSlowStoreClock(t *testing.T) {
 				members.PutRecord(tx, memberKey{"acme", 1000 + index}, member{Email: fmt.Sprint("new", index)})
 			}
 		})
-		d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })(), nil)
+		d.requireError(d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) })(), nil)
 		d.requireIntact(0)
 	}, withSmallBatches)
 }
@@ -132,10 +133,10 @@ func TestStalledDeletionOfParentWithIdempotencyRecordKeepsLaterCommit(t *testing
 		d.inviteMember("acme", 1, "ada@test")
 		time.Sleep(time.Hour)
 		stalledContext := removal.WithStartTime(t.Context(), time.Now())
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.putKeyAndMember("later")
 		d.putKeyAndMember("latest")
-		d.requireLaterVersionsAfter(orgs.DeleteParent(stalledContext, d.openInstanceWithClockOffset(1900*time.Millisecond), "acme"))
+		d.requireLaterVersionsAfter(orgs.DeleteParent(stalledContext, d.openInstanceWithClockOffset(1900*time.Millisecond), "acme", jobtest.WithNewID()))
 	})
 }
 
@@ -143,7 +144,7 @@ func TestSlowDeletionFollowsEarlierDeletionWithoutStoreTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		bug, d := knownbug.ExpectFailure(t, "slow-store-clock-refuses-removal"), &database{Database: ledgertest.NewDatabase(t), t: t}
 		d.db = d.openInstance().DB
-		deleteParent := func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") }
+		deleteParent := func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) }
 		d.requireError(deleteParent(d.db), nil)
 		d.putMember(stalledMember, member{Email: "earlier"})
 		time.Sleep(time.Hour)
@@ -162,11 +163,11 @@ func TestDeletionFollowsReplacementByClockAhead(t *testing.T) {
 		d.putMember(stalledMember, member{Email: "first"})
 		d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
 		d.putMember(stalledMember, member{Email: "second"})
-		err := orgs.DeleteParent(t.Context(), operator, "acme")
+		err := orgs.DeleteParent(t.Context(), operator, "acme", jobtest.WithNewID())
 		if errors.Is(err, ledger.ErrConcurrentWrite) {
 			bug.Errorf("err=%v, expected the deletion of a record that precedes the call", err)
 			time.Sleep(time.Second)
-			err = orgs.DeleteParent(t.Context(), operator, "acme")
+			err = orgs.DeleteParent(t.Context(), operator, "acme", jobtest.WithNewID())
 		}
 		d.requireError(err, nil)
 		_, err = members.LoadRecord(t.Context(), operator, stalledMember)
@@ -250,7 +251,7 @@ func TestErasureDirectlyFollowsLoadAheadOfClock(t *testing.T) {
 		_, err := admin.ImportRecords(t.Context(), d.GetStore(), strings.NewReader(line), admin.ImportOptions{})
 		d.requireError(err, nil)
 		db := d.OpenInstance()
-		d.requireError(db.EraseKey(t.Context(), "loaded"), nil)
+		d.requireError(db.EraseKey(t.Context(), "loaded", jobtest.WithNewID()), nil)
 		_, err = db.GetValue(t.Context(), "loaded")
 		d.requireError(err, ledger.ErrNotFound)
 	})

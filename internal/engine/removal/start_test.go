@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
@@ -45,7 +46,7 @@ func (d *database) stallCallsWithClockAhead(offset time.Duration) {
 			_, err := orgs.ImportParent(ctx, db, "acme", strings.NewReader(export), table.ImportOptions{Overwrite: true})
 			return err
 		}},
-		{"DeleteParent", ledger.ErrConcurrentWrite, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") }},
+		{"DeleteParent", ledger.ErrConcurrentWrite, func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", jobtest.WithNewID()) }},
 	} {
 		d.putMember(stalledMember, member{Email: "earlier"})
 		resume := d.startWithClockAhead(offset, test.call)
@@ -86,9 +87,9 @@ func TestDeletionKeepsCommitAfterRepetitionWithinStartTimeout(t *testing.T) {
 		d.putMember(stalledMember, member{Email: "earlier"})
 		stalled, connection := d.openScriptedInstance()
 		rule := connection.SuspendRequests(scenario.MatchAll)
-		go func() { result <- orgs.DeleteParent(t.Context(), stalled, "acme") }()
+		go func() { result <- orgs.DeleteParent(t.Context(), stalled, "acme", jobtest.WithNewID()) }()
 		<-rule.GetMatched()
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.putMember(stalledMember, member{Email: "later"})
 		rule.ReleaseRequests()
 		deletionErr := <-result
@@ -123,7 +124,7 @@ func TestErasureOfEmptyParentSupersedesImportDuringItsCheck(t *testing.T) {
 		d := source.createOtherDatabase()
 		d.putMember(memberKey{"globex", 1}, member{Email: "other"})
 		_, err := d.importParent("acme", source.exportParent("acme", table.ExportOptions{}), table.ImportOptions{
-			Tables: declareMembersWithInterruptedCheck(func() { d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil) }),
+			Tables: declareMembersWithInterruptedCheck(func() { d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil) }),
 		})
 		d.requireIntact(1)
 		d.requireError(err, table.ErrParentChanged)
@@ -159,8 +160,8 @@ func TestStalledDeletionOnSlowInstanceKeepsLaterCommit(t *testing.T) {
 			d.requireError(err, nil)
 		}
 		slow.DisconnectStore()
-		go func() { result <- orgs.DeleteParent(t.Context(), slow.DB, "acme") }()
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		go func() { result <- orgs.DeleteParent(t.Context(), slow.DB, "acme", jobtest.WithNewID()) }()
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.putKeyAndMember("later")
 		slow.ReconnectStore()
 		err := <-result
@@ -179,7 +180,7 @@ func TestSlowDeletionFollowsEarlierCommitBesideSlowStoreClock(t *testing.T) {
 		writer.SetClockOffset(offset)
 		d.db = writer.DB
 		d.putMember(stalledMember, member{Email: "earlier"})
-		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme") })()
+		err := d.startWithClockAhead(offset, func(db *ledger.DB) error { return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) })()
 		d.requireError(err, nil)
 		d.requireIntact(0)
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -89,7 +90,7 @@ func TestResumedDeletionKeepsParentAfterRestoreWithoutChange(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		target := d.putWideMembers()
 		resume, _ := d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error {
-			return orgs.DeleteParent(t.Context(), db, "acme")
+			return orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID())
 		}, nil, func() { time.Sleep(400 * time.Millisecond) })
 		d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
 		d.requireError(resume(), ledger.ErrConcurrentWrite)
@@ -103,7 +104,7 @@ func TestConcurrentDeletionAndRestoreLeaveWholeParent(t *testing.T) {
 	for delay := time.Duration(0); delay < 3*time.Second && !t.Failed(); delay += 150 * time.Millisecond {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target, result := d.putWideMembers(), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), d.openInstance().DB, "acme") }()
+			go func() { result <- orgs.DeleteParent(t.Context(), d.openInstance().DB, "acme", jobtest.WithNewID()) }()
 			time.Sleep(delay)
 			_, restoreErr := orgs.RestoreParent(t.Context(), d.OpenInstance().DB, "acme", target.Timestamp, table.RestoreOptions{})
 			switch deletionErr := <-result; {
@@ -216,7 +217,7 @@ func TestResumedDeletionOfLargeParentDeletesAllOrNoneOfUnclaimedImport(t *testin
 		err := d.importDuringRemoval(recordRemovals["DeleteParent"], profileCount, 2*profileCount)
 		d.requireIntact(2 * profileCount)
 		d.requireError(err, ledger.ErrConcurrentWrite)
-		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		d.requireIntact(0)
 	}, withSmallBatches)
 }
@@ -237,7 +238,9 @@ func TestResumedErasureOfStreamKeepsRestoredEvents(t *testing.T) {
 					d.requireError(err, nil)
 					return listed
 				}
-				eraseStream := func(db *ledger.DB, _ []table.Declaration) error { return events.EraseStream(t.Context(), db, "acme") }
+				eraseStream := func(db *ledger.DB, _ []table.Declaration) error {
+					return events.EraseStream(t.Context(), db, "acme", jobtest.WithNewID())
+				}
 				resume, _ := d.startAndDisconnect(eraseStream, nil, func() {
 					time.Sleep(400 * time.Millisecond) // The erasure has read its start timestamp, and has deleted nothing.
 					for isPartial && loadEvents(1)[0].Value == "" {
@@ -268,9 +271,9 @@ func TestConcurrentRemovalsOfParentSucceed(t *testing.T) {
 		runInDatabase(t, func(t *testing.T, d *database) {
 			target, result := d.putWideMembers(), make(chan error, 1)
 			d.expectReport(0, 0, 0)(d.restoreParent("acme", target, table.RestoreOptions{}))
-			go func() { result <- orgs.EraseParent(t.Context(), d.openInstance().DB, "acme") }()
+			go func() { result <- orgs.EraseParent(t.Context(), d.openInstance().DB, "acme", jobtest.WithNewID()) }()
 			time.Sleep(delay)
-			d.requireError(errors.Join(orgs.DeleteParent(t.Context(), d.db, "acme"), <-result), nil)
+			d.requireError(errors.Join(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), <-result), nil)
 			d.requireIntact(0)
 		}, withSmallBatches)
 	}
@@ -288,7 +291,7 @@ func TestStalledErasureOfHistoryKeepsValueDeletedAfterItsRepetition(t *testing.T
 					d.requireError(call(t.Context(), d.db), nil)
 					if isRangeDeletion {
 						d.commitWrites(func(tx *ledger.Tx) { tx.DeleteRange(ledger.KeyRange{Prefix: "user/"}) })
-						d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+						d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 					} else {
 						d.commitWrites(func(tx *ledger.Tx) {
 							tx.DeleteValue(stalledKey)

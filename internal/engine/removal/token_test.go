@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
@@ -41,7 +42,7 @@ func TestErasureKeepsTokenOfOtherParent(t *testing.T) {
 			t.Fatalf("err=%v, expected an unknown outcome", err)
 		}
 		d.commitWrites(func(tx *ledger.Tx) { tagged.PutRecord(tx, stalledMember, []string{"d", "e", "f"}) })
-		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme"), nil)
+		d.requireError(orgs.EraseParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 		if _, isCommitted, err := d.openInstance().ResolveToken(t.Context(), unknown.Token); errors.Is(err, ledger.ErrHistoryUnavailable) {
 			bug.Errorf("err=%v, expected an abort", err)
 		} else if err != nil || isCommitted {

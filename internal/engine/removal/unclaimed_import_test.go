@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -36,7 +37,7 @@ func (d *database) changeWideMembers(idCount int, isCurrent, isTarget func(id in
 // startAndPauseDeletion is startAndDisconnect for a deletion of acme. Up to a delay of 500 ms, that has not begun its scan.
 func (d *database) startAndPauseDeletion(delay time.Duration) (resume func() error) {
 	resume, _ = d.startAndDisconnect(func(db *ledger.DB, _ []table.Declaration) error {
-		return orgs.DeleteParent(d.t.Context(), db, "acme")
+		return orgs.DeleteParent(d.t.Context(), db, "acme", jobtest.WithNewID())
 	}, nil, func() { time.Sleep(delay) })
 	return resume
 }
@@ -67,7 +68,7 @@ func importAtEachPause(t *testing.T, layout importLayout, reportError func(messa
 			default:
 				reportError(fmt.Sprintf("delay=%v: memberCount=%d err=%v, expected 0 or %d", delay, memberCount, err, importedCount))
 			}
-			d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme"), nil)
+			d.requireError(orgs.DeleteParent(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.requireIntact(0)
 		}, withSmallBatches)
 	}
@@ -123,7 +124,7 @@ func TestDeletionBesideWriterCommitsBeforeEndOfScan(t *testing.T) {
 			d.putMember(memberKey{"acme", id}, member{Email: fmt.Sprint(id), Team: strings.Repeat(".", 900), Profile: strings.Repeat(".", 20<<10)})
 		}
 		deleter, result := d.openInstance(), make(chan error, 1)
-		go func() { result <- orgs.DeleteParent(t.Context(), deleter.DB, "acme") }()
+		go func() { result <- orgs.DeleteParent(t.Context(), deleter.DB, "acme", jobtest.WithNewID()) }()
 		time.Sleep(400 * time.Millisecond)
 		d.putMember(memberKey{"acme", memberCount - 1}, member{Email: "later"})
 		for d.countMembers(d.db) == memberCount && len(result) == 0 {

@@ -18,6 +18,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -224,7 +225,7 @@ func TestResumedUndoKeepsResultOfErasedUnclaimedRepetition(t *testing.T) {
 			d.repeatWithoutClaim()
 			if len(keys) > 0 {
 				first := slices.MinFunc(keys, func(first, second memberKey) int { return first.ID - second.ID })
-				d.requireError(members.EraseRecord(d.t.Context(), d.db, first), nil)
+				d.requireError(members.EraseRecord(d.t.Context(), d.db, first, jobtest.WithNewID()), nil)
 			}
 			expected := d.exportParent("acme", table.ExportOptions{})
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, read.ErrVersionErased) {
@@ -285,11 +286,11 @@ func (d *database) findDifferingProfiles() map[memberKey]member {
 func TestStalledImportKeepsRemovalAfterRepetitionWithoutChange(t *testing.T) {
 	for name, remove := range map[string]func(*database){
 		"erasure of stream, and put": func(d *database) {
-			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(d.t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			d.putMember(memberKey{"acme", 1}, member{Email: "later"})
 		},
 		"erasure of idempotency record": func(d *database) {
-			d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme")), nil)
+			d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), ledger.WithIdempotencyKey("ada"), orgs.WithIdempotencyParent("acme"), jobtest.WithNewID()), nil)
 		},
 		"deletion of record and idempotency record": func(d *database) {
 			var options engine.TransactionOptions
@@ -342,7 +343,7 @@ func TestResumedImportKeepsErasureOfStreamAfterUnclaimedRepetition(t *testing.T)
 			time.Sleep(time.Second)
 			event := source.listStoredEntries(keyrange.TableNamespace, "secret@test")[0]
 			d.commitWrites(func(tx *ledger.Tx) { engine.UnwrapHandle(tx).GetTransaction().AddWrite(transfer.NewWrite(&event)) })
-			d.requireError(events.EraseStream(t.Context(), d.db, "acme"), nil)
+			d.requireError(events.EraseStream(t.Context(), d.db, "acme", jobtest.WithNewID()), nil)
 			// The erasure also makes the snapshot of the import unreadable.
 			if err := resume(); err != nil && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.requireError(err, table.ErrParentChanged)
@@ -376,7 +377,7 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 			}
 			for _, stream := range streams {
 				d.commitWrites(func(tx *ledger.Tx) { logs.AppendRecord(tx, stream, "other") })
-				d.requireError(logs.EraseStream(t.Context(), d.db, stream), nil)
+				d.requireError(logs.EraseStream(t.Context(), d.db, stream, jobtest.WithNewID()), nil)
 			}
 		})
 		stalled := d.OpenInstance(func(settings *config.Config) { settings.OperationTimeout = 24 * time.Hour }).DB
@@ -392,7 +393,7 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 
 func TestResumedImportKeepsErasureOfIdempotencyRecord(t *testing.T) {
 	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, _ func()) {
-		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), append(options, jobtest.WithNewID())...), nil)
 	})
 }
 
@@ -410,7 +411,7 @@ func TestResumedImportKeepsDeletionOfIdempotencyRecord(t *testing.T) {
 func TestResumedImportKeepsTrimmedErasureOfIdempotencyRecord(t *testing.T) {
 	checkRemovalOfImportedCall(t, func(d *database, options []ledger.TransactionOption, disconnectImport func()) {
 		disconnectImport()
-		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), options...), nil)
+		d.requireError(d.db.EraseIdempotencyRecord(d.t.Context(), append(options, jobtest.WithNewID())...), nil)
 		d.requireError(orgs.DeclareIdempotencyRetention(d.db, time.Minute), nil)
 		for range 4 {
 			time.Sleep(8 * time.Minute)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
@@ -43,7 +44,7 @@ func TestLoadStoredAfterErasureIsRemoved(t *testing.T) {
 				requireErrorIs(t, err, objectstore.ErrRejected)
 				c := newCluster(t, store)
 				c.operator.commitValues("a=secret")
-				c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a") })
+				c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a", jobtest.WithNewID()) })
 				upload.ReleaseRequests()
 				c.requireErasure(func() error {
 					removeUpload(c)
@@ -84,7 +85,7 @@ func checkLateMailboxCall(t *testing.T, removeCall func(*cluster)) {
 		posting := f.caller.GetRequests(func(request scenario.Request) bool { return matchPut(request) && matchMailboxSlot(request) })[0]
 		f.stopLoops()
 		f.setCut(false)
-		f.requireErasure(func() error { return f.operator.EraseKey(f.t.Context(), "a/erased") })
+		f.requireErasure(func() error { return f.operator.EraseKey(f.t.Context(), "a/erased", jobtest.WithNewID()) })
 		// A caller that was paused before it got the reply posts its call again.
 		slot, err := f.store.GetObject(f.t.Context(), posting.Name, objectstore.NoETag)
 		requireNoError(f.t, err)
@@ -114,7 +115,7 @@ func TestUploadOfAnyDelayIsRemovedWithoutOperator(t *testing.T) {
 				}
 			}
 			upload := c.killFlusherOfSecret()
-			c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a") })
+			c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 			serveReads(delayDayCount)
 			upload.ReleaseRequests()
 			c.requireLateUploadRemoval(func(*cluster) { serveReads(removalDayCount) })
@@ -125,7 +126,7 @@ func TestUploadOfAnyDelayIsRemovedWithoutOperator(t *testing.T) {
 func TestInstanceThatOnlyReadsRunsScheduledSweep(t *testing.T) {
 	runScenario(t, nil, func(c *cluster) {
 		upload, eraser := c.killFlusherOfSecret(), c.openInstance()
-		c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
+		c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
 		requireNoError(c.t, eraser.Close(c.t.Context()))
 		upload.ReleaseRequests()
 		c.requireErasure(func() error {

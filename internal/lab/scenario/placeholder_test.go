@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -161,7 +162,7 @@ func TestPausedAbsorbStoresNoErasedValue(t *testing.T) {
 					c.waitForMatch(suspended)
 					c.requirePhase(upper.Keys.Start, head.PhaseFrozen)
 					c.splitAt(separators...)
-					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b") })
+					c.requireErasure(func() error { return c.operator.EraseKey(c.t.Context(), "b", jobtest.WithNewID()) })
 					suspended.ReleaseRequests()
 					requireNoError(c.t, waitForChannel(c.t, "merge", result))
 					c.requireNoSecret()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -33,10 +34,10 @@ func TestStalledDeletionOnClockWithinStoreBoundsKeepsLaterCommit(t *testing.T) {
 		defer func() { requireNoError(c.t, stalled.Close(ctx)) }()
 
 		stalledContext := removal.WithStartTime(ctx, time.Now())
-		requireNoError(c.t, group.DeleteParent(ctx, other, "acme"))
+		requireNoError(c.t, group.DeleteParent(ctx, other, "acme", jobtest.WithNewID()))
 		putPlan("later")
 		time.Sleep(time.Until(resumeTime))
-		deletionErr := group.DeleteParent(stalledContext, stalled, "acme")
+		deletionErr := group.DeleteParent(stalledContext, stalled, "acme", jobtest.WithNewID())
 		if record, err := plans.LoadRecord(ctx, other, "acme"); record.Value != "later" || !errors.Is(deletionErr, ledger.ErrConcurrentWrite) {
 			c.t.Errorf("plan=%q err=%v deletionErr=%v, expected the later plan and ErrConcurrentWrite", record.Value, err, deletionErr)
 		}
