@@ -20,7 +20,7 @@ import (
 
 func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
 	checkCommitOutranksRefusal(t, ledger.WithReusableKey())
-	checkCommitOutranksRefusal(t, ledger.WithFinalFailure())
+	checkCommitOutranksRefusal(t, ledger.WithIdempotencyKey("key"))
 }
 
 func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {

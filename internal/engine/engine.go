@@ -206,6 +206,10 @@ func (e *Engine) traceUnboundedOperation(ctx context.Context, name string, run f
 
 // explainClosing replaces the cancellation by Close with ErrClosed. An unknown outcome remains one.
 func (e *Engine) explainClosing(err error) error {
+	if unconfirmed, isUnconfirmed := errors.AsType[*txn.UnconfirmedFailureError](err); isUnconfirmed {
+		unconfirmed.Err = e.explainClosing(unconfirmed.Err)
+		return err
+	}
 	if errors.Is(err, context.Canceled) && !errors.Is(err, failure.ErrUnknownOutcome) && e.resolver.Tasks.GetContext().Err() != nil {
 		return failure.ErrClosed
 	}

@@ -85,8 +85,7 @@ type TransactionOptions struct {
 	// If IdempotencyPrefix is set, the record's key starts with the namespace and the prefix.
 	IdempotencyNamespace, IdempotencyPrefix string
 	RequestDigest                           string
-	IsFailureFinal, IsKeyReusable           bool
-	ReplaysLegacyValue                      bool
+	IsKeyReusable                           bool
 }
 
 // RunIdempotentTransaction is RunTransaction that commits at most once per key, unless that is the zero value.

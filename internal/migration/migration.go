@@ -7,16 +7,11 @@ package migration
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/format/codec"
-	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/partition"
 	"github.com/nuvola-fleet/ledger/internal/partition/directory"
-	"github.com/nuvola-fleet/ledger/objectstore"
 )
 
 // step is one migration.
@@ -31,7 +26,12 @@ type step struct {
 // steps is ordered by stage.
 var steps = []step{
 	{2, directory.StagePending, "revoke the exports of format 1", (*upgrade).revokeExports},
+	{3, directory.StageMigrating, "rewrite the registry", (*upgrade).rewriteRegistry},
 	{3, directory.StageMigrating, "rewrite the heads", (*upgrade).rewriteHeads},
+	{3, directory.StageMigrating, "rewrite the roster", (*upgrade).rewriteRoster},
+	{3, directory.StageMigrating, "rewrite the merged heads", (*upgrade).rewriteMergedHeads},
+	{3, directory.StageMigrating, "resolve the earlier intents", (*upgrade).resolveEarlierIntents},
+	{3, directory.StageActivating, "raise the format fence", (*upgrade).raiseFormatFence},
 }
 
 // upgrade is one call of FinalizeUpgrade.
@@ -45,45 +45,31 @@ type upgrade struct {
 func FinalizeUpgrade(ctx context.Context, e *engine.Engine) error {
 	partitions := e.GetResolver().Partitions
 	u := &upgrade{engine: e, partitions: partitions, format: partitions.Directory.Format}
-	if err := u.format.ReloadMarker(ctx); err != nil {
+	if err := u.runStep(ctx, u.format.ReloadMarker); err != nil {
 		return err
 	}
 	for _, next := range steps {
 		if u.format.GetVersion() >= next.version || u.format.GetStage() > next.stage {
 			continue
 		}
-		if err := u.format.AdvanceStage(ctx, next.stage); err != nil {
+		if err := u.advanceStage(ctx, next.stage); err != nil {
 			return err
 		}
 		if err := next.run(u, ctx); err != nil {
 			return fmt.Errorf("%s: %w", next.description, err)
 		}
 	}
-	return u.format.AdvanceStage(ctx, directory.StageComplete)
+	return u.advanceStage(ctx, directory.StageComplete)
 }
 
-// revokeExports keeps increments from continuing the exports that version 0.3 took of format 1. The heads have not stored their timestamps.
-func (u *upgrade) revokeExports(ctx context.Context) error {
-	exports, err := u.partitions.Store.ListObjects(ctx, u.partitions.Directory.Names.GetExportPrefix())
-	if err == nil {
-		err = u.format.ReloadMarker(ctx) // After the listing, so that the listed exports precede the upgrade.
+func (u *upgrade) advanceStage(ctx context.Context, stage directory.Stage) error {
+	if u.format.GetStage() >= stage {
+		return nil
 	}
-	if err != nil || u.format.IsWritable() {
-		return err
-	}
-	for _, export := range exports {
-		_, err := u.partitions.Store.PutIdempotently(ctx, export.Name, codec.SealEnvelope(codec.KindProbe, nil), export.ETag)
-		if err != nil && !errors.Is(err, objectstore.ErrPreconditionFailed) {
-			return err
-		}
-	}
-	return nil
+	return u.runStep(ctx, func(ctx context.Context) error { return u.format.AdvanceStage(ctx, stage) })
 }
 
-// rewriteHeads upgrades the head of every key.
-func (u *upgrade) rewriteHeads(ctx context.Context) error {
-	return u.partitions.VisitHeads(ctx, keyrange.Set{{}}, func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
-		result, err := u.partitions.SubmitRequest(ctx, view, &head.Request{Kind: head.KindUpgradeFormat, RoutingKey: part[0].Start, Edit: &head.Edit{}})
-		return result.View, err
-	})
+// runStep calls run with the instance's timeout, and again after a retryable error.
+func (u *upgrade) runStep(ctx context.Context, run func(context.Context) error) error {
+	return u.engine.RunStep(ctx, "finalize_upgrade", run)
 }

@@ -9,11 +9,20 @@ import (
 
 // state is the content of the object.
 type state struct {
+	// formatVersion is that of the envelope, or 0 if the object is absent. No instance of an earlier format can change it.
+	formatVersion int
 	// nonce keeps a body from repeating.
 	nonce       uint64
 	policies    []storedPolicy
 	trims       []Trim
 	protections []protection
+}
+
+// EncodeEmptyRegistry returns an object of the current format that is equivalent to an absent one.
+func EncodeEmptyRegistry() []byte { return (&state{formatVersion: codec.FormatVersion}).sealState() }
+
+func (s *state) sealState() []byte {
+	return codec.Envelope{Kind: codec.KindRegistry, Version: s.formatVersion}.SealPayload(s.encodeState())
 }
 
 func (s *state) encodeState() []byte {
@@ -45,7 +54,7 @@ func decodeState(body []byte) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &state{nonce: d.GetUint()}
+	s := &state{formatVersion: d.GetVersion(), nonce: d.GetUint()}
 	s.policies = codec.GetList(d, func(d *codec.Decoder) storedPolicy {
 		return storedPolicy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
 	})

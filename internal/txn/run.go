@@ -79,6 +79,7 @@ type call struct {
 	// freshness accepts the heads that were read during the call.
 	freshness partition.Freshness
 	fences    []head.Fence
+	assumed   markerState
 	queue     queuePosition
 
 	uploads heldUploads
@@ -131,11 +132,14 @@ func (r *Runner) RunTransaction(ctx context.Context, idempotency *Idempotency, r
 	for {
 		a := c.newAttempt()
 		commit, err := c.runAttempt(ctx, a, run)
+		if err == nil && idempotency != nil && idempotency.isRefusing && !commit.IsReplay {
+			return commit, nil // No caller gets the timestamp of a refusal, and an interrupted commit wait would hide the call's failure.
+		}
 		if err == nil {
 			return a.acknowledgeCommit(ctx, commit)
 		}
 		var retry *retryError
-		if err = c.retryAfterLegacyFence(ctx, err); !errors.As(err, &retry) {
+		if err = c.retryAfterMarkerChange(ctx, err); !errors.As(err, &retry) {
 			if errors.Is(err, failure.ErrRetryable) {
 				a.waitForAbort(ctx, err)
 			}
@@ -212,6 +216,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 	}
 	telemetry.GetStepLog(ctx).CountAttempt()
 	startedAt := time.Now()
+	c.assumed = c.getMarkerState()
 	err = run(t)
 	t.runDuration = time.Since(startedAt) - t.readDuration
 	if readErr := t.session.GetFailure(); readErr != nil {
@@ -225,6 +230,7 @@ func (c *call) runClosure(ctx context.Context, a *attempt, run func(*Transaction
 			return Commit{}, classifyError(err)
 		}
 	}
+	c.declareFormat(t)
 	if c.fences = t.session.Fences; err == nil && t.err == nil {
 		err = a.checkKnownCondition(t)
 	}

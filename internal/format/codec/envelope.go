@@ -68,7 +68,7 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 // Envelope describes how a payload is stored.
 type Envelope struct {
 	Kind Kind
-	// Version is at least BaseVersion. A release whose FormatVersion is lower returns ErrNewerFormat.
+	// Version is raised to BaseVersion. A release whose FormatVersion is lower returns ErrNewerFormat.
 	Version int
 	// IsTransient suits an object that is soon replaced and seldom read. It takes a sixth of the CPU time, and the result is 60% larger.
 	IsTransient bool
@@ -101,7 +101,7 @@ func (envelope Envelope) SealPayload(payload []byte) []byte {
 		compress = func(payload, body []byte) []byte { return append(body, payload...) }
 	}
 	return UseScratchEncoder(func(e *Encoder) []byte {
-		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), byte(envelope.Version), byte(envelope.Kind)), payload, compress)
+		e.Bytes = appendCompressed(append(append(e.Bytes, magic...), byte(max(envelope.Version, BaseVersion)), byte(envelope.Kind)), payload, compress)
 		e.Bytes = binary.LittleEndian.AppendUint32(e.Bytes, crc32.Checksum(e.Bytes, checksumTable))
 		return bytes.Clone(e.Bytes)
 	})
@@ -136,4 +136,13 @@ func OpenEnvelope(expectedKind Kind, body []byte) (*Decoder, error) {
 	d := TakeBytes(payload)
 	d.version = body[2]
 	return d, nil
+}
+
+// UpgradeEnvelope returns body with FormatVersion, for a kind whose payload is the same in BaseVersion.
+func UpgradeEnvelope(kind Kind, body []byte) ([]byte, error) {
+	d, err := OpenEnvelope(kind, body)
+	if err != nil || d.GetVersion() == FormatVersion {
+		return body, err
+	}
+	return Envelope{Kind: kind, Version: FormatVersion}.SealPayload([]byte(d.rest)), nil
 }

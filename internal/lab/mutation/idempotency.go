@@ -5,8 +5,8 @@ var idempotencyMutations = []Mutation{
 	{"deleted-legacy-record-is-forgotten", scenarios, "TestLegacyIdempotencyRecordsReplayAfterRangeDeletion", []Edit{
 		{"internal/txn/legacy.go", `if isRecord {`, `if isRecord && false {`},
 	}},
-	{"ordinary-legacy-value-is-replayed", scenarios, "TestLegacyValueReplaysOnlyForEqualCall", []Edit{
-		{"internal/txn/idempotency.go", `&& !state.ReplaysLegacyValue`, `&& false`},
+	{"ordinary-legacy-value-is-replayed", scenarios, "TestLegacyValueReplaysOnlyUnderDeclaredPrefix", []Edit{
+		{"internal/txn/idempotency.go", `if entry.Key == state.LegacyKey {`, `if false {`},
 	}},
 	{"retention-removes-legacy-record", scenarios, "TestRetentionDestroysLegacyResultAndKeepsCallCommitted", []Edit{
 		{"internal/format/compaction/purge.go", `case s.mayBeLegacyRecord(items[index:]):`, `case false:`},

@@ -13,7 +13,7 @@ import (
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
-// legacyFixture was written by the first release, and must not be regenerated. It has partitions
+// legacyFixture was written by version 0.1, and must not be regenerated. It has partitions
 // from b, b/m and c, the put b/plan=gold, and one addCharge per record of requireLegacyReplays.
 type legacyFixture struct {
 	Objects map[string][]byte `json:"objects"`
@@ -34,7 +34,7 @@ func runOnLegacyDatabase(t *testing.T, script func(c *cluster, export string), o
 	})
 }
 
-// runOnUpgradedDatabase finalizes the upgrade first. That converts no head.
+// runOnUpgradedDatabase finalizes the upgrade first.
 func runOnUpgradedDatabase(t *testing.T, script func(c *cluster, export string), options ...ledger.Option) {
 	runOnLegacyDatabase(t, func(c *cluster, export string) {
 		requireNoError(c.t, admin.FinalizeUpgrade(c.t.Context(), c.operator.DB))
@@ -42,12 +42,20 @@ func runOnUpgradedDatabase(t *testing.T, script func(c *cluster, export string),
 	}, options...)
 }
 
+func (c *cluster) declareLegacyPrefixes(prefixes ...string) {
+	c.t.Helper()
+	for _, prefix := range prefixes {
+		requireNoError(c.t, admin.DeclareLegacyIdempotencyPrefix(c.t.Context(), c.operator.DB, prefix))
+	}
+}
+
 // requireLegacyReplays repeats the calls of legacyFixture. Each key is its call's result, and says how the record is stored.
 func (c *cluster) requireLegacyReplays(hasTables bool) {
 	c.t.Helper()
+	c.declareLegacyPrefixes("a/", "b/", "c")
 	for _, run := range []closure{addCharge("again"), declineCharge, joinClosures(deleteKeysWithPrefix(""), addCharge("again"))} {
 		for _, pair := range [][2]string{{"c/", "intent"}, {"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}, {"", "unprefixed"}} {
-			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil), ledger.WithLegacyReplay())...)
+			c.operator.requireReplay(pair[1], run, withRecord(pair[0], pair[1], ledger.WithRequestDigest(nil))...)
 		}
 		if hasTables {
 			c.operator.requireReplay("parent", run, ledger.WithIdempotencyKey("parent"), idempotencyGroup.WithIdempotencyParent("acme"))
@@ -133,14 +141,15 @@ func TestLegacyIdempotencyRecordsReplayAfterRangeDeletion(t *testing.T) {
 		for index, database := range []*cluster{c, c.restoreExport(export, true), c.restoreExport(export, false)} {
 			hasTables := index < 2
 			database.operator.commitTransaction(joinClosures(deleteRange("a/b", "a/c"), deleteRange("b", "d")))
+			if database != c { // In a version 1 export, the line of b/plan has the same form as that of the record b/flushed.
+				database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("first"), withRecord("b/", "plan")...)
+				database.requireValues("a/charges=6")
+			}
 			database.requireLegacyReplays(hasTables)
 			database.ageDatabase()
 			database.requireLegacyReplays(hasTables)
 			if database == c {
 				database.operator.requireUnusedKey(withRecord("b/", "plan")...)
-			} else { // In a version 1 export, the line of b/plan has the same form as that of the record b/flushed.
-				database.operator.requireFailure(ledger.ErrIdempotencyKeyReused, addCharge("first"), withRecord("b/", "plan")...)
-				database.requireValues("a/charges=6")
 			}
 		}
 	})
@@ -162,7 +171,8 @@ func TestRetentionDestroysLegacyResultAndKeepsCallCommitted(t *testing.T) {
 		requireNoError(c.t, expirer.DeclareRetention("b/f", ledger.Retention{MaxAge: time.Minute}))
 		time.Sleep(time.Minute)
 		requireEqual(c.t, "stored results", c.countStoredResults("b/flushed"), 0)
-		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed", ledger.WithLegacyReplay())...)
+		c.declareLegacyPrefixes("b/")
+		c.operator.requireReplay("", addCharge("again"), withRecord("b/", "flushed")...)
 		c.requireValues("a/charges=6", "b/flushed="+absent)
 		c.requireIntact()
 	})

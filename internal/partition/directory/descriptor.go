@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,7 +157,9 @@ func createEmptyHeads(ctx context.Context, client *storeio.Client, id storeio.Da
 		if index+1 < len(starts) {
 			keys.End = starts[index+1]
 		}
-		return client.CreateObject(ctx, name, head.EncodeHead(head.NewHead(keys)))
+		empty := head.NewHead(keys)
+		empty.FormatVersion = cmp.Or(client.Settings.CreationFormatVersion, empty.FormatVersion)
+		return client.CreateObject(ctx, name, head.EncodeHead(empty))
 	})
 }
 

@@ -125,10 +125,10 @@ func (f *Format) loadMissingMarker(ctx context.Context) error {
 	return err
 }
 
-// createMarker stores the marker of a new database, unless an earlier release has won the race to create that.
+// createMarker stores the marker of a new database, unless version 0.1 has won the race to create that.
 func (f *Format) createMarker(ctx context.Context) error {
 	initial, err := f.readInitialMarker(ctx)
-	if err != nil || initial.stage == StagePending {
+	if err != nil || initial.version < codec.BaseVersion {
 		return err
 	}
 	return f.client.CreateObject(ctx, creationMarkerName, initial.encodeMarker())

@@ -58,9 +58,9 @@ func (f *Format) RequireWritableFormat(ctx context.Context) error {
 	return errReadOnlyFormat
 }
 
-// checkPut is the client's write gate. It passes the marker, and the side objects that an export writes.
+// checkPut is the client's write gate. It passes the objects that an upgrade writes before the database is writable.
 func (f *Format) checkPut(ctx context.Context, name string) error {
-	if name == creationMarkerName || name == f.names.GetRegistryName() || strings.HasPrefix(name, f.names.GetExportPrefix()) {
+	if name == creationMarkerName || strings.HasPrefix(name, f.names.GetExportPrefix()) {
 		return nil
 	}
 	return f.RequireWritableFormat(ctx)

@@ -118,7 +118,7 @@ func (m *Mesh) installRoster(base *view, object objectstore.Object) (err error) 
 
 // changeRoster makes one attempt to replace base, and installs the roster that follows it.
 func (m *Mesh) changeRoster(ctx context.Context, base *view, change func(*roster)) (isOwn bool, err error) {
-	next := roster{version: base.version + 1, members: slices.Clone(base.members), admittedTags: base.admittedTags}
+	next := roster{formatVersion: base.formatVersion, version: base.version + 1, members: slices.Clone(base.members), admittedTags: base.admittedTags}
 	change(&next)
 	object, isOwn, err := m.store.SwapObject(ctx, storeio.Swap{Name: m.names.GetRosterName(), Body: encodeRoster(&next), ExpectedETag: base.etag})
 	if err != nil {
