@@ -84,8 +84,12 @@ func (p *exportPass) writeExport(ctx context.Context, keys keyrange.Range, outpu
 		return transfer.Trailer{}, nil, err
 	}
 	ranges, foundByRange := transfer.CutRange(keys, starts), make([]removals, len(starts))
+	firstLine := &exportLine{Header: &p.header, ValueBase64: p.encodedLineage}
+	if !p.header.History && p.header.Since == 0 {
+		firstLine.Removal = ledger.RemovalGap
+	}
 	trailer, err := transfer.Export[exportLine]{
-		Header: &exportLine{Header: &p.header, ValueBase64: p.encodedLineage, Removal: ledger.RemovalGap}, RangeCount: len(ranges), OnRecords: p.progress.addCount,
+		Header: firstLine, RangeCount: len(ranges), OnRecords: p.progress.addCount,
 		EncodeRange: func(ctx context.Context, index int, encoder *transfer.Encoder[exportLine]) (err error) {
 			foundByRange[index], err = p.scanPartition(ctx, ranges[index], encoder)
 			return err

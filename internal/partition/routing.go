@@ -82,8 +82,15 @@ func (m *Manager) findSuccessor(ctx context.Context, view *View, needed demand) 
 		frozen.Sequence, frozen.RequestedAt = lower.Sequence, lower.RequestedAt
 		return &frozen, nil
 	}
+	absorber := view.Absorber
+	if absorber == "" {
+		var err error
+		if absorber, err = m.Directory.FindStart(ctx, position); err != nil {
+			return nil, err
+		}
+	}
 	for _, needed := range []demand{needed, m.demandFresh(needed)} {
-		if lower, err := m.routePosition(ctx, view.Absorber, position, needed); err != nil || lower.Keys.End != view.Keys.Start {
+		if lower, err := m.routePosition(ctx, absorber, position, needed); err != nil || lower.Keys.End != view.Keys.Start {
 			return lower, err
 		}
 	}

@@ -153,6 +153,13 @@ func (r Remover) EraseVersions(ctx context.Context, stages ...[]head.Purge) erro
 	if err := r.registry.WaitForErasureDelays(ctx); err != nil {
 		return err
 	}
+	if err := r.eraseStages(ctx, stages); err != nil {
+		return err
+	}
+	return r.eraseStartKeys(ctx, slices.Concat(stages...))
+}
+
+func (r Remover) eraseStages(ctx context.Context, stages [][]head.Purge) error {
 	purges := slices.Concat(stages...)
 	err := r.partitions.VisitHeads(ctx, getAllRanges(purges), func(ctx context.Context, view *partition.View, part keyrange.Set) (*partition.View, error) {
 		if view.IsReadOnly() {

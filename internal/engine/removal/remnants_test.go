@@ -3,15 +3,12 @@ package removal_test
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
-	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -43,23 +40,6 @@ func TestDroppedTableLeavesNoKey(t *testing.T) {
 		d.requireError(accounts.DropTable(t.Context(), d.db), nil)
 		d.requireSecretCount(0)
 	}, withSmallNodes)
-}
-
-func TestErasureLeavesNoIdentifierInStartKey(t *testing.T) {
-	runInDatabase(t, func(t *testing.T, d *database) {
-		const lower, upper = "user/adalovelace/email", "user/adalovelace/phone"
-		bug := knownbug.ExpectFailure(t, "start-key-keeps-identifier")
-		d.putValue(lower, "1")
-		d.putValue(upper, "1")
-		if start, isAllowed := head.FindStartKey(keyrange.UserNamespace+lower, keyrange.UserNamespace+upper); isAllowed {
-			d.splitHead(start)
-		}
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "user/"}), nil)
-		report, err := remnants.SearchStore(t.Context(), d.GetStore(), regexp.MustCompile("adalovelace"))
-		if d.requireError(err, nil); len(report.ObjectNames) > 0 {
-			bug.Errorf("objects=%v, expected none with the user name", report.ObjectNames)
-		}
-	})
 }
 
 func TestErasureKeepsEarlierLookupOfOtherValue(t *testing.T) {

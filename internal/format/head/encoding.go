@@ -32,6 +32,10 @@ func EncodeHead(h *Head) []byte {
 
 // PutHead appends h.
 func PutHead(e *codec.Encoder, h *Head) {
+	if h.Retirement != nil {
+		h.putRetiredRecord(e)
+		return
+	}
 	e.PutRange(h.Keys)
 	e.PutString(h.OriginalEnd)
 	e.PutString(h.Parent)
@@ -136,6 +140,10 @@ func GetHead(d *codec.Decoder, start string) *Head {
 	h.Live, h.History = tree.GetEntries(d), tree.GetEntries(d)
 	if d.GetVersion() >= 2 {
 		h.getRemovals(d)
+	}
+	if h.Phase == phaseRetired {
+		h.getRetirement(d, start)
+		return h
 	}
 	if h.Keys.Start != start || h.Keys.IsEmpty() {
 		d.RecordError("the key range belongs to another head")

@@ -49,8 +49,10 @@ type Contents struct {
 	Links  []Link
 
 	Phase Phase
-	// Absorber is, in PhaseForwarding, the start key of the head that took over Keys.
+	// Absorber is, in PhaseForwarding, the start key of the head that took over Keys, or "" once that has been erased.
 	Absorber string
+	// Retirement is set in a forwarding record whose start key has been erased.
+	Retirement *Retirement
 	// HasAbsorbed means that other heads may once have started inside Keys.
 	HasAbsorbed bool
 	// HasFrozenNeighbor makes the next maintenance an Absorb, which would otherwise lose to constant flushes.

@@ -40,7 +40,7 @@ func (b backfill) spreadIndex(ctx context.Context, records []tree.Entry) (bool, 
 			return true, err
 		}
 		starts := slices.Compact(slices.Concat([]string{view.Keys.Start, b.index.Prefix}, separators))
-		if err := partitions.Maintenance.SplitHead(ctx, view, starts[1:]); err != nil {
+		if err := partitions.Maintenance.SplitWithSalt(ctx, view, starts[1:]); err != nil {
 			if _, err := partitions.ReplaceStaleView(ctx, view, view.Keys.Start, err); err != nil {
 				return false, err
 			}

@@ -159,5 +159,5 @@ func (l *Layout) SplitOwnedHead(ctx context.Context, view *View, separators []st
 	if view == nil {
 		return err
 	}
-	return l.service.SplitHead(ctx, view, separators)
+	return l.service.SplitWithSalt(ctx, view, separators)
 }

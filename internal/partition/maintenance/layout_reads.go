@@ -47,6 +47,6 @@ func (l *Layout) SampleCongestedRead(view *View, key string) {
 		return
 	}
 	if separators := l.getConditions().PlanReadSplit(view.Head, keys); len(separators) > 0 {
-		l.service.StartLoggedTask("split", view, func(ctx context.Context) error { return l.service.SplitHead(ctx, view, separators) })
+		l.service.StartLoggedTask("split", view, func(ctx context.Context) error { return l.service.SplitWithSalt(ctx, view, separators) })
 	}
 }

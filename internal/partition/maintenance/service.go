@@ -108,7 +108,7 @@ func (s *Service) StartMaintenance(view *View) {
 			if view.Load.OwnerScore > 0 {
 				s.Telemetry.CountEvent(telemetry.OwnerSplit)
 			}
-			return s.SplitHead(ctx, view, separators)
+			return s.SplitWithSalt(ctx, view, separators)
 		}
 		s.Layout.getConditions().RecordFlush(view.Head)
 		if view.Head.NeedsCompaction() {

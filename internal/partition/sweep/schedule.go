@@ -115,6 +115,7 @@ func (s *Scheduler) checkSchedule(ctx context.Context) (isSettled bool) {
 // RunDueSweeps runs the sweeps that are due, and reports whether all heads have had their second sweep.
 func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error) {
 	cleanHeads := sync.OnceValue(func() error { return s.cleanHeads(ctx) })
+	sweepRetiredHeads := sync.OnceValue(func() error { return s.SweepRetiredHeads(ctx) })
 	for {
 		var claimed []scheduledSweep
 		now := s.manager.Settings.GetWallTime()
@@ -133,7 +134,7 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error
 		if err != nil || len(claimed) == 0 {
 			return isSettled, err
 		}
-		if err := errors.Join(cleanHeads(), s.repeatSweeps(ctx, claimed)); err != nil {
+		if err := errors.Join(cleanHeads(), s.repeatSweeps(ctx, claimed, sweepRetiredHeads)); err != nil {
 			return false, err
 		}
 		if _, err := s.updateSchedule(ctx, func(sweeps []scheduledSweep) []scheduledSweep { return s.completeSweeps(sweeps, claimed, now) }); err != nil {
@@ -142,9 +143,10 @@ func (s *Scheduler) RunDueSweeps(ctx context.Context) (isSettled bool, err error
 	}
 }
 
-func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) error {
+func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep, sweepRetiredHeads func() error) error {
 	names := s.manager.Directory.Names
-	return background.RunParallel(ctx, len(claimed)+1, func(ctx context.Context, index int) error {
+	var hasRetiredHead atomic.Bool
+	err := background.RunParallel(ctx, len(claimed)+1, func(ctx context.Context, index int) error {
 		if index == len(claimed) {
 			return s.SweepOutboxesAndLoads(ctx)
 		}
@@ -152,8 +154,16 @@ func (s *Scheduler) repeatSweeps(ctx context.Context, claimed []scheduledSweep) 
 		if err != nil {
 			return err
 		}
+		if stored.Retirement != nil {
+			hasRetiredHead.Store(true)
+			return nil
+		}
 		return s.sweepCompletely(ctx, strings.Clone(stored.Keys.Start))
 	})
+	if err != nil || !hasRetiredHead.Load() {
+		return err
+	}
+	return sweepRetiredHeads()
 }
 
 // SweepOutboxesAndLoads removes the copies of data that belong to no head: old requests, and the objects of loads that cannot complete.
