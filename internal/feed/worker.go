@@ -109,7 +109,7 @@ func (w *worker) readHead(ctx context.Context, view *partition.View) error {
 		return err
 	}
 	f.available.RaiseValue(available)
-	s.timestamp = min(max(available, f.getRequiredTimestamp()), f.ceiling.Load())
+	s.timestamp = min(max(available, f.getRequiredTimestamp(), f.getRefreshTimestamp(s.keys)), f.ceiling.Load())
 	s.isBusy = s.isBusy || s.timestamp < available
 	if view, err = partitions.AdvanceClock(ctx, view, s.keys.Start, s.timestamp); err != nil {
 		if errors.Is(err, failure.ErrInvalidArgument) && s.timestamp > max(available, f.required.GetValue()) {

@@ -13,7 +13,7 @@ type state struct {
 	formatVersion int
 	// nonce keeps a body from repeating.
 	nonce       uint64
-	policies    []storedPolicy
+	policies    []Policy
 	trims       []Trim
 	protections []protection
 }
@@ -28,7 +28,7 @@ func (s *state) sealState() []byte {
 func (s *state) encodeState() []byte {
 	var e codec.Encoder
 	e.PutUint(s.nonce)
-	codec.PutList(&e, s.policies, func(e *codec.Encoder, p storedPolicy) {
+	codec.PutList(&e, s.policies, func(e *codec.Encoder, p Policy) {
 		putScope(e, p.Scope)
 		e.PutInt(int64(p.ValueAge))
 		e.PutInt(int64(p.VersionAge))
@@ -55,8 +55,8 @@ func decodeState(body []byte) (*state, error) {
 		return nil, err
 	}
 	s := &state{formatVersion: d.GetVersion(), nonce: d.GetUint()}
-	s.policies = codec.GetList(d, func(d *codec.Decoder) storedPolicy {
-		return storedPolicy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
+	s.policies = codec.GetList(d, func(d *codec.Decoder) Policy {
+		return Policy{getScope(d), Ages{time.Duration(d.GetInt()), time.Duration(d.GetInt()), time.Duration(d.GetInt())}}
 	})
 	s.trims = codec.GetList(d, func(d *codec.Decoder) Trim { return Trim{getScope(d), d.GetUint(), d.GetUint()} })
 	s.protections = codec.GetList(d, func(d *codec.Decoder) protection {

@@ -131,3 +131,6 @@ func (n Names) GetClockReportsName() string { return n.prefix + "clock-reports" 
 
 // GetClockLagsName returns the name of the reports of the instances that have decided for the earlier of two clocks.
 func (n Names) GetClockLagsName() string { return n.prefix + "clock-lags" }
+
+// GetLastLoadedTimestampName returns the name of the highest timestamp of the load that created the database.
+func (n Names) GetLastLoadedTimestampName() string { return n.prefix + "last-loaded-timestamp" }

@@ -135,7 +135,7 @@ func TestFailingConsumerDelaysRetentionForBoundedTime(t *testing.T) {
 	})
 }
 
-// The position of an idle partition never rises. Each run is shorter than policy.FeedProtectionInterval, or much longer.
+// Each run is shorter than policy.FeedProtectionInterval, or much longer.
 func TestIdleFeedDoesNotStopRetention(t *testing.T) {
 	for _, runTime := range []time.Duration{10 * time.Second, 10 * time.Minute} {
 		runInDatabase(t, func(t *testing.T, d *database) {

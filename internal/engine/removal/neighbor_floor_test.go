@@ -54,15 +54,44 @@ func TestMergeKeepsFloorFromNeighborAfterManyErasures(t *testing.T) {
 	})
 }
 
+// followIdleKeysFor follows the idle keys from position for duration, and returns the last checkpoint.
+func (d *database) followIdleKeysFor(position ledger.Timestamp, duration time.Duration) (checkpoint ledger.Timestamp) {
+	startedAt := time.Now()
+	for batch, err := range d.db.FollowChanges(d.t.Context(), ledger.Query{Prefix: "jobs/b"}, ledger.FeedOptions{After: position}) {
+		d.requireError(err, nil)
+		if checkpoint = batch.Checkpoint; time.Since(startedAt) >= duration {
+			break
+		}
+	}
+	return checkpoint
+}
+
+func TestPassAfterMergeKeepsPageCursorOfUntrimmedKeys(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		position, query := d.createIdleAndBusyPartitions(), ledger.Query{Prefix: "jobs/b", Limit: 1}
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		time.Sleep(55 * time.Minute)
+		first, err := d.db.ListPage(t.Context(), query, "")
+		d.requireError(err, nil)
+		d.mergeAt("jobs/m")
+		time.Sleep(45 * time.Minute)
+		if second, err := d.db.ListPage(t.Context(), query, first.Cursor); err != nil || len(second.Entries) != 1 || second.Entries[0].Key != "jobs/b2" {
+			t.Errorf("second page=%+v err=%v, expected jobs/b2", second, err)
+		}
+		_, err = d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
+		d.requireError(err, ledger.ErrHistoryUnavailable)
+	})
+}
+
+// The feed is stopped for less than the HistoryAge.
 func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "pass-after-merge-ends-reader")
 		position := d.createIdleAndBusyPartitions()
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		checkpoint := d.followIdleKeysFor(position, 55*time.Minute)
 		d.mergeAt("jobs/m")
-		d.trimJobs()
-		if err := d.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges: %v, expected 1 change", err)
-		}
+		time.Sleep(45 * time.Minute)
+		d.requireError(d.followIdleKeys(checkpoint), nil)
 		_, err := d.db.GetValue(t.Context(), "jobs/n", ledger.AsOf(position))
 		d.requireError(err, ledger.ErrHistoryUnavailable)
 	})
@@ -92,24 +121,22 @@ func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 
 func TestMergeKeepsFloorFromNeighborWithManyPolicies(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "merge-ends-current-feed")
 		position := d.createIdleAndBusyPartitions()
-		prefixes := []string{"jobs/"}
+		var prefixes []string
 		for index := range 130 {
 			prefix := fmt.Sprintf("logs%03d/", index)
 			prefixes = append(prefixes, prefix)
 			d.putKey(prefix + "key")
 			d.putKey(prefix + "key")
 		}
-		time.Sleep(2 * time.Hour)
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		checkpoint := d.followIdleKeysFor(position, 2*time.Hour)
 		for _, prefix := range prefixes {
 			d.requireError(d.db.DeclareRetention(prefix, ledger.Retention{HistoryAge: time.Hour}), nil)
 		}
 		d.requireError(d.db.ApplyRetention(t.Context()), nil)
 		d.mergeAt("jobs/m")
-		if err := d.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges: %v, expected 1 change", err)
-		}
+		d.requireError(d.followIdleKeys(checkpoint), nil)
 	})
 }
 
