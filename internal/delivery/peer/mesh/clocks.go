@@ -46,7 +46,7 @@ func (s clockSampler) updateEstimate(current *view) time.Duration {
 	}
 	dueIDs, isComplete := s.fleet.UpdateEstimate(membership)
 	for _, id := range dueIDs {
-		m.CheckMember(MemberID(id))
+		m.pings.CheckMember(MemberID(id))
 	}
 	if !isComplete {
 		return policy.MinPingTimeout // A reference that fails is replaced.

@@ -200,7 +200,7 @@ func TestOnlyWritersOfTheDatabaseAreAuthorized(t *testing.T) {
 func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 	runFleet(t, 1, func(t *testing.T, f *testFleet) {
 		countGets := func() int64 { return f.getCount.Load() - f.assignmentGetCount.Load() } // A timer sends those of the assignment.
-		target, initialCount := (*server)(f.instances[0].Mesh), countGets()
+		target, initialCount := f.instances[0].server, countGets()
 		var group sync.WaitGroup
 		for index := range 2000 {
 			group.Go(func() { target.AuthorizeKey(t.Context(), transport.Key{byte(index), byte(index >> 8)}) })
@@ -217,7 +217,7 @@ func TestUnknownKeysAndFalseVersionsCauseBoundedRequests(t *testing.T) {
 func TestMembersRejoinAfterRosterIsReset(t *testing.T) {
 	runFleet(t, 5, func(t *testing.T, f *testFleet) {
 		member := f.instances[0]
-		if _, err := f.store.PutObject(t.Context(), member.names.GetRosterName(), encodeRoster(&roster{}), member.refreshView(t.Context()).etag); err != nil {
+		if _, err := f.store.PutObject(t.Context(), member.names.GetRosterName(), encodeRoster(&roster{}), member.roster.refreshView(t.Context()).etag); err != nil {
 			t.Fatal(err)
 		}
 		f.startInstances(1)
