@@ -229,7 +229,7 @@ func TestStoredRosterOfFormat2Decodes(t *testing.T) {
 	key := strings.Repeat("k", 32)
 	decoded, err := decodeRoster(codec.SealEnvelope('M', []byte("\x09\x01"+"\x07\x06node-7"+key+"\x08"+"\x05"+strings.Repeat("\x00", 999))))
 	member := Member{ID: 7, Endpoint: transport.Endpoint{Address: "node-7", Key: transport.Key([]byte(key))}, SuspectedVersion: 8}
-	if expected := (&roster{version: 9, members: []Member{member}, admittedTags: [joinSlotCount]uint32{5}}); err != nil || !reflect.DeepEqual(decoded, expected) {
+	if expected := (&roster{formatVersion: 2, version: 9, members: []Member{member}, admittedTags: [joinSlotCount]uint32{5}}); err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("roster=%v err=%v, expected %v", decoded, err, expected)
 	}
 }
