@@ -80,7 +80,7 @@ func (l listing[K, V]) readIndex(state *indexing.RunState, query Query) ([]Recor
 func (l listing[K, V]) decodeRecords(listedLayout catalog.Layout, listed, versions []tree.Entry) (records []Record[K, V], err error) {
 	records = make([]Record[K, V], len(versions))
 	for index, version := range versions {
-		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getPosition(listedLayout, listed[index].Key)); err != nil {
+		if records[index], err = l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(listedLayout, &listed[index])); err != nil {
 			return nil, err
 		}
 	}
@@ -241,7 +241,7 @@ func (l listing[K, V]) ScanRecords(ctx context.Context, db *ledger.DB, query Que
 			}
 			hasYielded := false
 			err := r.visitRecords(ctx, e, func(listed, version tree.Entry) (bool, error) {
-				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getPosition(r.layout, listed.Key))
+				record, err := l.records.decodeListedRecord(l.records.restoreAppendCommit(version), getListedPosition(r.layout, &listed))
 				hasYielded = true
 				return err == nil && yield(record), err
 			})

@@ -1,14 +1,18 @@
 package table
 
 import (
+	"cmp"
 	"encoding/base64"
 	"fmt"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/streams"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/txn"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -73,16 +77,35 @@ func (q Query) getScan(l catalog.Layout, encodePrefix func(tuple.Tuple) (string,
 		}
 		keys = keys.GetRemainder(lastKey, q.Reverse)
 	}
-	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit}, read.CheckLimit(q.Limit)
+	return read.Scan{Keys: keys, Reverse: q.Reverse, Limit: q.Limit, AcknowledgesGaps: true, AcknowledgedGapTimestamp: q.After.getGapTimestamp()}, read.CheckLimit(q.Limit)
 }
 
 // parsePosition reverses getPosition.
 func parsePosition(l catalog.Layout, position Position) (key string, isValid bool) {
 	text, hasMarker := strings.CutPrefix(string(position), positionMarker)
+	text, _, _ = strings.Cut(text, gapSeparator)
 	suffix, err := base64.RawURLEncoding.DecodeString(text)
 	return l.Prefix + string(suffix), hasMarker && err == nil && len(suffix) <= txn.MaxKeySize
 }
 
 func getPosition(l catalog.Layout, key string) Position {
 	return Position(positionMarker + base64.RawURLEncoding.EncodeToString([]byte(key[len(l.Prefix):])))
+}
+
+// gapSeparator precedes the read.Scan.AcknowledgedGapTimestamp in the Position of an event that an import
+// has returned below a gap of its stream. A listing that began after the gap can so continue across it.
+const gapSeparator = "."
+
+// getListedPosition is getPosition for an entry of a scan of getScan.
+func getListedPosition(l catalog.Layout, listed *tree.Entry) Position {
+	if listed.EndTimestamp == 0 || streams.GetPosition(listed.Key) == "" {
+		return getPosition(l, listed.Key)
+	}
+	return getPosition(l, listed.Key) + Position(gapSeparator+strconv.FormatUint(listed.EndTimestamp, 10))
+}
+
+func (p Position) getGapTimestamp() uint64 {
+	_, text, _ := strings.Cut(string(p), gapSeparator)
+	timestamp, _ := strconv.ParseUint(cmp.Or(text, "0"), 10, 64) // Other text acknowledges no gap.
+	return timestamp
 }

@@ -153,3 +153,13 @@ func TestRepeatedErasureRemovesStartKeysAfterAnyStall(t *testing.T) {
 		}, withSmallNodes, withSmallPages)
 	}
 }
+
+func TestErasureLeavesNoStartKeyAsBoundOfTrimmedFloor(t *testing.T) {
+	runInDatabase(t, func(t *testing.T, d *database) {
+		d.putDividedUser("jobs/secret@test")
+		d.putKey("jobs/secret@test/phone")
+		d.trimJobs()
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}, jobtest.WithNewID()), nil)
+		d.requireSecretCount(0)
+	})
+}

@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -99,9 +98,10 @@ func TestPassAfterMergeKeepsFeedOfUntrimmedKeys(t *testing.T) {
 
 func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "import-spreads-trimmed-floor")
 		position := d.createIdleAndBusyPartitions()
-		d.trimJobs()
+		d.requireError(d.db.DeclareRetention("jobs/", ledger.Retention{HistoryAge: time.Hour}), nil)
+		position = d.followIdleKeysFor(position, 55*time.Minute)
+		time.Sleep(45 * time.Minute)
 		var export bytes.Buffer
 		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})
 		d.requireError(err, nil)
@@ -114,7 +114,7 @@ func TestImportKeepsFloorFromKeysOfOtherPartitions(t *testing.T) {
 		d.requireError(err, nil)
 		defer func() { d.requireError(imported.db.Close(t.Context()), nil) }()
 		if err := imported.followIdleKeys(position); err != nil {
-			bug.Errorf("FollowChanges after the import: %v, expected 1 change", err)
+			t.Errorf("FollowChanges after the import: %v, expected 1 change", err)
 		}
 	})
 }

@@ -1,14 +1,12 @@
 package removal_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -42,15 +40,11 @@ func TestDroppedTableLeavesNoKey(t *testing.T) {
 	}, withSmallNodes)
 }
 
-func TestErasureKeepsEarlierLookupOfOtherValue(t *testing.T) {
+func TestErasureRefusesEarlierLookupOfOtherValue(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
-		bug := knownbug.ExpectFailure(t, "erasure-hides-other-reads")
 		earlier := ledger.AsOf(d.putMember(memberKey{"acme", 1}, member{Email: "ada"}).Timestamp)
 		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
-		if _, err := membersByEmail.LoadRecord(t.Context(), d.db, "unused", earlier); errors.Is(err, ledger.ErrHistoryUnavailable) {
-			bug.Errorf("err=%v, expected ErrNotFound", err)
-		} else {
-			d.requireError(err, ledger.ErrNotFound)
-		}
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused", earlier)), ledger.ErrHistoryUnavailable)
+		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused")), ledger.ErrNotFound)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -387,7 +388,11 @@ func TestResumedImportKeepsErasureWhoseFloorIsJoined(t *testing.T) {
 		}
 		d.requireError(importErr, table.ErrParentChanged)
 		d.requireError(newImportCall(t, export)(d.db), nil)
-		d.requireParent("acme", export)
+		// The partition has purged later values than the export, so the import adds a gap.
+		metadata := regexp.MustCompile(`.*"(expired|ledger_parent_export)".*\n`)
+		if stored := d.exportParent("acme", table.ExportOptions{}); metadata.ReplaceAllString(stored, "") != metadata.ReplaceAllString(export, "") {
+			t.Errorf("export:\n%s\nexpected the records of:\n%s", stored, export)
+		}
 	})
 }
 

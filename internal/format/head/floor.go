@@ -101,7 +101,7 @@ func (floors HistoryFloors) AddFloors(added ...HistoryFloor) HistoryFloors {
 func mergeFloors(lower, upper HistoryFloors, boundary string) HistoryFloors {
 	restricted := HistoryFloors(nil).AddFloors(slices.Concat(
 		lower.restrictTrimmedFloors(keyrange.Range{End: boundary}, upper), upper.restrictTrimmedFloors(keyrange.Range{Start: boundary}, lower))...)
-	if len(restricted)-restricted.countErasures() > maxFloorCount/2 {
+	if len(restricted)-restricted.countErasures() > maxFloorCount/2 || hasSalt(boundary) { // No erasure removes the bound of a floor.
 		return lower.AddFloors(upper...)
 	}
 	return restricted
@@ -203,12 +203,4 @@ func putHistoryFloor(e *codec.Encoder, floor HistoryFloor) {
 
 func getHistoryFloor(d *codec.Decoder) HistoryFloor {
 	return HistoryFloor{d.GetRange(), GetPattern(d), d.GetUint(), Removal(d.GetByte()), d.GetUint(), d.GetUint()}
-}
-
-// MayHideRemoval reports whether key may have been erased or have expired after timestamp although neither
-// a floor with RemovalErased nor a tombstone records that. A join loses the former, and a restore without history both.
-func (floors HistoryFloors) MayHideRemoval(key string, timestamp uint64) bool {
-	return slices.ContainsFunc(floors, func(floor HistoryFloor) bool {
-		return floor.Timestamp > timestamp && (floor.IsJoinedErasure() || floor.IsRestore()) && floor.OverlapsRange(keyrange.ForKey(key))
-	})
 }

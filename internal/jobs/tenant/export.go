@@ -49,7 +49,7 @@ func WriteExport(ctx context.Context, r *recordremoval.RecordRange, db *ledger.D
 			if err := scan.visitRecords(ctx, keys[index], encoder.writeRecord); err != nil {
 				return err
 			}
-			return scan.visitLastExpiries(ctx, keys[index], encoder.writeExpiry)
+			return scan.visitStreamStarts(ctx, keys[index], encoder.writeExpiry)
 		},
 		ListLastLines: func(trailer *transfer.Trailer) ([]parentLine, error) { return []parentLine{{Trailer: trailer}}, nil },
 	}.WriteLines(ctx, output)

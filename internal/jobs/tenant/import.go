@@ -28,8 +28,8 @@ type ParentImport struct {
 	current    *ParentSnapshot
 	writer     *ParentWriter
 	selected   keyrange.Set
-	// expiredKeys has the expired events of the last pass of visitChanges.
-	expiredKeys map[string]bool
+	// streams has those of the last pass of visitChanges.
+	streams *transfer.StreamImport
 }
 
 func (j *ParentImport) ImportRecords(ctx context.Context, claim *recordremoval.ParentClaim, tables []*catalog.TableDeclaration) (report tabletype.ChangeReport, err error) {
@@ -56,10 +56,10 @@ func (j *ParentImport) ImportRecords(ctx context.Context, claim *recordremoval.P
 	if err != nil {
 		return report, err
 	}
-	if report, err = j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.Keys}, timestamp); err != nil {
+	if err := j.commitGaps(ctx); err != nil {
 		return report, err
 	}
-	return report, j.commitExpiries(ctx)
+	return j.writer.commitOrUndoChanges(ctx, j.visitChanges, keyrange.Set{claim.Keys}, timestamp)
 }
 
 // refuseConflict is the ParentWriter.resolveConflict of an import.
@@ -111,8 +111,8 @@ func (j *ParentImport) visitChanges(ctx context.Context, visit func(ParentRecord
 		}
 		return err
 	}
-	j.expiredKeys = map[string]bool{}
-	parser := &ParentParser{parent: j.current.Parent, addTable: j.writer.addExportedTable, expiredKeys: j.expiredKeys}
+	parser := &ParentParser{parent: j.current.Parent, addTable: j.writer.addExportedTable}
+	j.streams = &parser.streams
 	parser.Begin = func(header *ParentHeader) error {
 		if err := j.checkHeader(header); err != nil {
 			return err

@@ -28,8 +28,8 @@ type ParentParser struct {
 	Begin    func(*ParentHeader) error
 	addTable func(tabletype.CollectionInfo) error
 	visit    func(ParentRecord) error
-	// expiredKeys, unless it is nil, receives the keys of expired events.
-	expiredKeys map[string]bool
+	// streams receives the events and gaps of the logs.
+	streams transfer.StreamImport
 
 	collection *collectionHeader
 	// The keys of collection start with prefix, and its indexes have ValueTypes.
@@ -72,6 +72,7 @@ func (p *ParentParser) parseHeader(header *ParentHeader) error {
 	if !catalog.IsValidName(header.Group) {
 		return newInputError("%.200q is not the name of a group", header.Group)
 	}
+	p.streams = transfer.StreamImport{ExportTimestamp: min(header.Timestamp, head.MaxTimestamp-1), ReplacesStreams: true}
 	return p.Begin(header)
 }
 
@@ -127,6 +128,9 @@ func (p *ParentParser) parseRecord(line *parentLine) (err error) {
 		}
 	}
 	p.lastKey, p.hasCollectionRecord = record.Key, p.hasCollectionRecord || line.Key != nil
+	if line.Key != nil && p.collection.Kind == tabletype.KindLog {
+		p.streams.AddRecord(record.Entry)
+	}
 	return p.visit(record)
 }
 

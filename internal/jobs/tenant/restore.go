@@ -73,7 +73,10 @@ func (j *ParentRestore) RestoreState(ctx context.Context, db *ledger.DB, timesta
 	if err := j.restoreIdempotencyRecords(ctx); err != nil {
 		return report, err
 	}
-	return writer.commitOrUndoChanges(ctx, j.visitChanges, j.selected, j.currentTimestamp)
+	if report, err = writer.commitOrUndoChanges(ctx, j.visitChanges, j.selected, j.currentTimestamp); err != nil {
+		return report, err
+	}
+	return report, j.restoreGaps(ctx)
 }
 
 const erasureKey = removal.ErasureKey

@@ -78,8 +78,10 @@ func (w *ParentWriter) undoChanges(ctx context.Context, source changeSource, sel
 	}
 	if _, err = writer.commitChanges(ctx, job.visitChanges); err == nil && (job.ErasedCount > 0 || job.hasSkippedChange.Load()) {
 		return errIncompleteUndo
+	} else if err != nil {
+		return err
 	}
-	return err
+	return job.restoreGaps(ctx)
 }
 
 // findWatchedChanges returns the changes that show a repetition. If the input has changed, a

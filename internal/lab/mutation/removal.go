@@ -182,6 +182,18 @@ var removalMutations = []Mutation{
 	{"trim-removes-last-expired-event", removalTests, "TestFeedFailsOnlyIfItHasMissedAnExpiredEvent", []Edit{
 		{"internal/format/compaction/purge.go", `, s.startsStream(items[index:])`, ``},
 	}},
+	{"position-needs-no-earlier-version", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
+		{"internal/read/position.go", `isAfterRead || isIntent ||`, `isAfterRead || isIntent || true ||`},
+	}},
+	{"tenant-import-stores-no-gap", removalTests, "TestMovedLogReportsRemovalsOnEveryRoute", []Edit{
+		{"internal/transfer/streams.go", `gap != "" && gap != stored.Gap`, `gap != "" && false`},
+	}},
+	{"erasure-keeps-start-keys", removalTests, "TestErasureLeavesNoIdentifierInStartKeyOrObjectName", []Edit{
+		{"internal/format/head/retired.go", `p.Removal != RemovalErased ||`, `true ||`},
+	}},
+	{"instance-publishes-erased-start-key", removalTests, "TestErasureRemovesStartKeysOfRandomLayouts", []Edit{
+		{"internal/partition/directory/erase.go", `stored.revision < owner.stored.revision`, `true`},
+	}},
 	{"merge-drops-range-deletions", "internal/lab/sim", "TestRemovals", []Edit{
 		{"internal/format/head/merge.go", `slices.Concat(h.RangeDeletions, upper.RangeDeletions)`, `h.RangeDeletions`},
 	}},
