@@ -26,8 +26,8 @@ var (
 	ErrRetryable = failure.ErrRetryable
 	// ErrReadOnly is the ErrRetryable of a write to a database that admin.SetReadOnly has made read-only.
 	ErrReadOnly = failure.ErrReadOnly
-	// ErrConcurrentWrite means that an erasure, a drop or a tenant's deletion has stopped in order to keep values
-	// that may be later than its start. Repeat the call only if those are to be removed too.
+	// ErrConcurrentWrite means that a removal of several batches is complete, but some of its keys were written
+	// again between its cutoff and their batch. Those later values stay. Only a job with a new ID removes them.
 	ErrConcurrentWrite = failure.ErrConcurrentWrite
 	// ErrUnknownOutcome means that the transaction may have committed. See UnknownOutcomeError.
 	ErrUnknownOutcome = failure.ErrUnknownOutcome

@@ -67,6 +67,8 @@ func getIdempotencyKey(options []TransactionOption) (key txn.IdempotencyKey, err
 	key.RequestDigest, key.IsFailureFinal, key.StartedAt = combined.RequestDigest, !combined.IsKeyReusable, time.Now()
 	switch {
 	case combined == engine.TransactionOptions{}:
+	case combined.JobID != "":
+		err = fmt.Errorf("%w: a transaction takes WithIdempotencyKey instead of WithJobID", ErrInvalidArgument)
 	case !combined.HasIdempotencyKey:
 		err = fmt.Errorf("%w: an idempotency prefix or parent, a request digest or a reusable key requires WithIdempotencyKey", ErrInvalidArgument)
 	case name == "":

@@ -237,3 +237,17 @@ func TestFeedContinuesOnRestoredDatabase(t *testing.T) {
 		}
 	})
 }
+
+// jobLinePattern matches the lines of jobs in an export, and that of their history floor.
+var jobLinePattern = regexp.MustCompile(`(?m)^\{("namespace":"job"|"ledger_history_floor":\{"start_base64":"amE="|"ledger_export_end").*\n`)
+
+// requireSameData is requireSameState for a copy that may precede the last jobs of source.
+func requireSameData(t *testing.T, restored, source *ledger.DB, options admin.ExportOptions) {
+	t.Helper()
+	exportData := func(db *ledger.DB) string {
+		return jobLinePattern.ReplaceAllString(getRecordLines(exportDatabase(t, db, options)), "")
+	}
+	if actual, expected := exportData(restored), exportData(source); actual != expected {
+		t.Fatalf("data of the restored database:\n%.3000s\nexpected:\n%.3000s", actual, expected)
+	}
+}

@@ -74,7 +74,7 @@ func TestRemovalAmongVersionsOfOneKeyDoesNotAbortBackup(t *testing.T) {
 						}
 					}}
 					options := admin.ExportOptions{History: true}
-					requireSameState(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options)
+					requireSameData(t, copyDatabase(t, openDatabase(t, connection), options), eraser, options)
 					if !connection.isStarted.Load() {
 						t.Error("the erasure has not run")
 					}

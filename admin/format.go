@@ -140,7 +140,7 @@ func encodeRecord(entry tree.Entry) *exportLine {
 func decodeRecord(line *exportLine) (entry tree.Entry, err error) {
 	namespace, maxKeySize := Namespace(strings.ToLower(string(cmp.Or(line.Namespace, NamespaceUser)))), ledger.MaxKeySize
 	switch namespace {
-	case NamespaceUser, NamespaceIdempotency:
+	case NamespaceUser, NamespaceIdempotency, NamespaceJob:
 	case NamespaceTable:
 		maxKeySize = txn.MaxKeySize - len(namespacePrefixes[namespace])
 	default:

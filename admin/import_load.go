@@ -32,7 +32,7 @@ func (j *importJob) loadDatabase(ctx context.Context, load bulk.Load) error {
 			}
 			entry.Timestamp = selectTimestamp(entry.Timestamp, previous.Timestamp, loadTime)
 			previous = entry
-			return writers[slices.Index(starts, entry.Key[:1])].AddVersion(entry)
+			return writers[max(slices.Index(starts, entry.Key[:1]), 0)].AddVersion(entry) // Jobs share the first partition.
 		})
 		err := j.rereadInput(ctx, loadRecord, func(tree.Entry) error {
 			progress.addCount(1)

@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/jobs"
+	_ "github.com/nuvola-fleet/ledger/table" // It registers the handlers of its jobs.
 )
 
 // JobState is the state of a job.

@@ -132,7 +132,7 @@ func TestIncrementPassesOnErasuresWhoseFloorsAreJoined(t *testing.T) {
 		}
 		store, restored = importIntoNewStore(t, chain.files[0], chain.files[1], convertToThirdRelease(chain.files[2]))
 		requireNoRemnants(t, store, "secret")
-		requireSameState(t, restored, db, admin.ExportOptions{})
+		requireSameData(t, restored, db, admin.ExportOptions{})
 	})
 }
 

@@ -124,44 +124,6 @@ func (r hookedReader) Read(buffer []byte) (int, error) {
 	return r.ReadSeeker.Read(buffer)
 }
 
-// The drop begins and ends after the first batch of the import, and a later batch meets another writer's commit.
-func TestFailedImportIsUndoneAfterDrop(t *testing.T) {
-	runDeployment(t, 1, func(t *testing.T, d deployment) {
-		const recordCount = 600
-		ctx, db, lastKey := t.Context(), d.openDatabase(), agentKey{"acme", recordCount - 1}
-		putTitles := func(value string) {
-			requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
-				drafts.PutRecord(tx, "globex", value)
-				for number := range recordCount {
-					titles.PutRecord(tx, agentKey{"acme", number}, value)
-				}
-			}))(t)
-		}
-		var export bytes.Buffer
-		putTitles("first")
-		requireResult(Orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))(t)
-		putTitles("second")
-		hookLock, isDropped := make(chan struct{}, 1), false
-		importer := d.openDatabase(func(c *config.Config) {
-			c.MaxHeadSize, c.OperationTimeout = 64<<10, time.Hour
-			c.AfterFlip = func(context.Context) error {
-				hookLock <- struct{}{}
-				defer func() { <-hookLock }()
-				if record, err := titles.LoadRecord(ctx, db, agentKey{"acme", 0}); err != nil || isDropped || record.Value != "first" {
-					return err
-				}
-				isDropped = true
-				return errors.Join(drafts.DropTable(ctx, db, jobtest.WithNewID()), getError(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, lastKey, "second") })))
-			}
-		})
-		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
-		requireError(t, err, table.ErrParentChanged)
-		for number := range recordCount {
-			requireTitle(t, db, agentKey{"acme", number}, "second")
-		}
-	})
-}
-
 func TestRestoreBeforeDropOfRecreatedTableNeedsExclusion(t *testing.T) {
 	runDeployment(t, 1, func(t *testing.T, d deployment) {
 		ctx, db, key := t.Context(), d.openDatabase(), agentKey{"acme", 1}
@@ -221,5 +183,42 @@ func TestFailedImportIsUndoneAfterDropOfItsLastTable(t *testing.T) {
 		if draft := loadDraft(); draft != "current" {
 			bug.Errorf("draft=%q err=%v, expected the value before the import", draft, err)
 		}
+	})
+}
+
+// The drop begins and ends after the first batch of the import.
+func TestDropSupersedesImportInItsGroup(t *testing.T) {
+	runDeployment(t, 1, func(t *testing.T, d deployment) {
+		const recordCount = 600
+		ctx, db, lastKey := t.Context(), d.openDatabase(), agentKey{"acme", recordCount - 1}
+		putTitles := func(value string) {
+			requireResult(commitWrites(t, db, func(tx *ledger.Tx) {
+				drafts.PutRecord(tx, "globex", value)
+				for number := range recordCount {
+					titles.PutRecord(tx, agentKey{"acme", number}, value)
+				}
+			}))(t)
+		}
+		var export bytes.Buffer
+		putTitles("first")
+		requireResult(Orgs.ExportParent(ctx, db, "acme", &export, table.ExportOptions{}))(t)
+		putTitles("second")
+		hookLock, isDropped := make(chan struct{}, 1), false
+		importer := d.openDatabase(func(c *config.Config) {
+			c.MaxHeadSize, c.OperationTimeout = 64<<10, time.Hour
+			c.AfterFlip = func(context.Context) error {
+				hookLock <- struct{}{}
+				defer func() { <-hookLock }()
+				if record, err := titles.LoadRecord(ctx, db, agentKey{"acme", 0}); err != nil || isDropped || record.Value != "first" {
+					return err
+				}
+				isDropped = true
+				return errors.Join(drafts.DropTable(ctx, db, jobtest.WithNewID()), getError(commitWrites(t, db, func(tx *ledger.Tx) { titles.PutRecord(tx, lastKey, "second") })))
+			}
+		})
+		_, err := Orgs.ImportParent(ctx, importer, "acme", bytes.NewReader(export.Bytes()), table.ImportOptions{Overwrite: true})
+		requireError(t, err, table.ErrParentChanged)
+		requireTitle(t, db, agentKey{"acme", 0}, "first")
+		requireTitle(t, db, lastKey, "second")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/table"
@@ -70,7 +71,7 @@ func TestErasureAfterInterruptedDropTableLeavesNoEntry(t *testing.T) {
 	})
 }
 
-func TestFinishDropsCompletesOnlyDropsThatHaveBegun(t *testing.T) {
+func TestResumptionCompletesOnlyDropsThatHaveBegun(t *testing.T) {
 	s := newSchema("name")
 	for _, runDrop := range []func(context.Context, *ledger.DB) error{
 		func(ctx context.Context, db *ledger.DB) error {
@@ -81,7 +82,10 @@ func TestFinishDropsCompletesOnlyDropsThatHaveBegun(t *testing.T) {
 	} {
 		runInterruptedRemovals(t, func(tx *ledger.Tx) { s.agents.PutRecord(tx, firstKey, agent{Name: "secret"}) }, runDrop, func(t *testing.T, d deployment, db *ledger.DB) {
 			hasBegun := getError(s.byName.LoadRecord(t.Context(), db, "secret")) != nil
-			requireSuccess(t, table.FinishDrops(t.Context(), db))
+			for job, err := range admin.ListJobs(t.Context(), db, admin.ListJobsOptions{}) {
+				requireSuccess(t, err)
+				requireResult(admin.ResumeJob(t.Context(), db, job.ID))(t)
+			}
 			if !hasBegun {
 				s.requireConsistentIndexes(t, db, 1)
 				requireEntryCount(t, db, "tx", 1)

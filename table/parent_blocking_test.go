@@ -10,7 +10,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
-	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 )
 
@@ -42,11 +41,6 @@ func TestDeletionOfParentBlocksNoOtherParent(t *testing.T) {
 		})
 		return writeErr
 	}
-	bug := knownbug.ExpectFailure(t, "tenant-deletion-blocks-writers")
 	requireSuccess(t, writeDuringDeletion(10))
-	if err := writeDuringDeletion(5000); errors.Is(err, ledger.ErrRetryable) {
-		bug.Errorf("beside the deletion of a large parent: %v, expected a commit", err)
-	} else {
-		requireSuccess(t, err)
-	}
+	requireSuccess(t, writeDuringDeletion(5000))
 }

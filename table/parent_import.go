@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/format/tupletext"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/jobs/tenant"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
@@ -35,7 +36,7 @@ func (g *Group[P]) ImportParent(ctx context.Context, db *ledger.DB, parent P, in
 		if job.Input.Source, err = transfer.NewInput(input); err != nil {
 			return err
 		}
-		return r.RunWithClaim(ctx, func(claim *recordremoval.ParentClaim) (err error) {
+		return r.RunWithClaim(ctx, jobs.KindImportParent, func(claim *recordremoval.ParentClaim) (err error) {
 			report, err = job.ImportRecords(ctx, claim, listDeclarations(options.Tables))
 			return err
 		})

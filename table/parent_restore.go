@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/jobs/recordremoval"
 	"github.com/nuvola-fleet/ledger/internal/jobs/tenant"
 	"github.com/nuvola-fleet/ledger/table/tabletype"
@@ -33,7 +34,7 @@ type RestoreOptions struct {
 // supersedes it. A superseded call writes and undoes nothing more. After a retryable error, a crash or a hang, call it again on any instance.
 func (g *Group[P]) RestoreParent(ctx context.Context, db *ledger.DB, parent P, timestamp ledger.Timestamp, options RestoreOptions) (report ChangeReport, err error) {
 	err = g.runParentOperation(ctx, db, "restore_parent", parent, func(ctx context.Context, r *recordremoval.RecordRange) error {
-		return r.RunWithClaim(ctx, func(claim *recordremoval.ParentClaim) (err error) {
+		return r.RunWithClaim(ctx, jobs.KindRestoreParent, func(claim *recordremoval.ParentClaim) (err error) {
 			job := &tenant.ParentRestore{Claim: claim}
 			report, err = job.RestoreState(ctx, db, uint64(timestamp), tenant.RestoreSettings{Exclude: options.Exclude, Tables: listDeclarations(options.Tables), DryRun: options.DryRun})
 			report.ErasedCount = job.ErasedCount

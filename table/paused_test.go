@@ -136,10 +136,10 @@ func TestStalledDropKeepsSuccessor(t *testing.T) {
 	s := newSchema("tag")
 	for name, runDrop := range map[string]func(context.Context, *ledger.DB) error{
 		"table": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
+			return s.agents.DropTable(ctx, db, ledger.WithJobID("stalled"))
 		},
 		"index": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropIndex(ctx, db, "tag", jobtest.WithNewID())
+			return s.agents.DropIndex(ctx, db, "tag", ledger.WithJobID("stalled"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -35,9 +35,9 @@ func TestDropsReportVersionedBucket(t *testing.T) {
 		s, db := newSchema("name"), d.openWithStore(versionedStore{d.database.GetStore()})
 		requireSuccess(t, s.putAgent(t, db, firstKey, agent{Name: "ada"}))
 		requireError(t, s.agents.DropIndex(t.Context(), db, "name", jobtest.WithNewID()), ledger.ErrVersionedBucket)
-		requireError(t, s.agents.DropTable(t.Context(), db, jobtest.WithNewID()), ledger.ErrVersionedBucket)
+		requireError(t, s.agents.DropTable(t.Context(), db, ledger.WithJobID("drop")), ledger.ErrVersionedBucket)
 		requireError(t, getError(s.agents.LoadRecord(t.Context(), db, firstKey)), ledger.ErrNotFound)
-		requireError(t, table.FinishDrops(t.Context(), db), ledger.ErrVersionedBucket)
+		requireError(t, getError(admin.ResumeJob(t.Context(), db, "drop")), ledger.ErrVersionedBucket)
 	})
 }
 

@@ -36,6 +36,10 @@ func requireJobID(command *cobra.Command) error {
 
 func getJobID(command *cobra.Command) string { return command.Flag(jobFlagName).Value.String() }
 
+func getJobOption(command *cobra.Command) ledger.JobOption {
+	return ledger.WithJobID(getJobID(command))
+}
+
 func newJobsCommand() *cobra.Command {
 	var printsJSON bool
 	var options admin.ListJobsOptions

@@ -81,7 +81,7 @@ func (c *Catalog) BindTable(d *TableDeclaration) (*BoundTable, error) {
 	for _, stored := range table.Indexes {
 		ordinal := slices.IndexFunc(declared, func(index *IndexDeclaration) bool { return index.Name == stored.Name })
 		if ordinal < 0 {
-			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it, or run: ledger table drop-index %[2]s %[3]s", ErrSchemaMismatch, d.Name, stored.Name)
+			return nil, fmt.Errorf("%w: table %q has index %q, which this program does not declare; declare it, or run: ledger table drop-index %[2]s %[3]s --job ID", ErrSchemaMismatch, d.Name, stored.Name)
 		}
 		index, err := c.bindStoredIndex(declared[ordinal], stored)
 		if err != nil {

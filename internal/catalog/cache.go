@@ -14,6 +14,7 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/txn"
 )
 
 // Cache is the newest catalog that one instance has seen.
@@ -78,6 +79,15 @@ func ReplaceFencedCatalog(ctx context.Context, e *engine.Engine, version uint64)
 	return err
 }
 
+// WriteNextVersion stores c, which transaction has read, as the next version of the catalog.
+func (c *Catalog) WriteNextVersion(transaction *txn.Transaction) error {
+	c.Format, c.Version = Format, c.Version+1
+	transaction.RequireCommitAfter(c.MinNextTimestamp)
+	data, err := json.Marshal(c)
+	transaction.AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: string(data)})
+	return err
+}
+
 // UpdateCatalog calls edit in a transaction, and stores the catalog if edit reports a change. It returns the result.
 func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (bool, error)) (*Catalog, error) {
 	var c *Catalog
@@ -88,11 +98,7 @@ func UpdateCatalog(ctx context.Context, e *engine.Engine, edit func(*Catalog) (b
 		if isChanged, err := edit(c); err != nil || !isChanged {
 			return err
 		}
-		c.Format, c.Version = Format, c.Version+1
-		tx.GetTransaction().RequireCommitAfter(c.MinNextTimestamp)
-		data, err := json.Marshal(c)
-		tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: Key, Value: string(data)})
-		return err
+		return c.WriteNextVersion(tx.GetTransaction())
 	})
 	if err != nil {
 		return nil, err

@@ -120,7 +120,7 @@ func (c *Catalog) AddIndex(table *StoredTable, d *IndexDeclaration, state tablet
 }
 
 func (d *TableDeclaration) NewDroppedError() error {
-	return fmt.Errorf("%w: table %q is being dropped; if DropTable was interrupted, call it again", ErrSchemaMismatch, d.Name)
+	return fmt.Errorf("%w: table %q is being dropped; if DropTable was interrupted, repeat it or resume its job", ErrSchemaMismatch, d.Name)
 }
 
 // GetTable returns the stored form of a table that has been registered.

@@ -45,7 +45,7 @@ type Job struct {
 // RunJob starts the job of request or resumes it, and completes it with run. If the job has completed, it returns the stored
 // result. After any error but ErrIDReused, ErrSuperseded and ErrCanceled, the job may be unfinished, and a repetition resumes it.
 func RunJob(ctx context.Context, e *engine.Engine, request Request, run Runner) (Record, error) {
-	job, err := request.startJob(ctx, e)
+	job, err := request.StartJob(ctx, e)
 	if err != nil {
 		return Record{}, err
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -168,11 +169,8 @@ func readOverlappingIDs(run *engine.Run, prefix string, scope keyrange.Set) (ids
 		if err != nil {
 			return nil, err
 		}
-		for _, keys := range definition.Scope {
-			if scope.OverlapsRange(keys) {
-				ids = append(ids, entry.Key[len(prefix):])
-				break
-			}
+		if slices.ContainsFunc(definition.Scope, scope.OverlapsRange) {
+			ids = append(ids, entry.Key[len(prefix):])
 		}
 	}
 	return ids, err

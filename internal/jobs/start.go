@@ -66,8 +66,8 @@ func (r Request) checkRepetition(stored Record) error {
 // errRemovalUnfinished means that an overlapping removal has started since finishRemovals.
 var errRemovalUnfinished = errors.New("an overlapping removal is unfinished")
 
-// startJob returns the job with r.ID, which it stores first if there is none.
-func (r Request) startJob(ctx context.Context, e *engine.Engine) (*Job, error) {
+// StartJob returns the job with r.ID, which it stores first if there is none.
+func (r Request) StartJob(ctx context.Context, e *engine.Engine) (*Job, error) {
 	if err := CheckID(r.ID); err != nil {
 		return nil, err
 	}

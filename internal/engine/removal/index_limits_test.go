@@ -33,10 +33,6 @@ func TestDroppedIndexLeavesNoKey(t *testing.T) {
 		if found := listObjectNames(); len(found) > 0 {
 			t.Errorf("objects=%v, expected none with an entry key", found)
 		}
-		d.requireError(table.FinishDrops(t.Context(), d.db), nil)
-		if found := listObjectNames(); len(found) > 0 {
-			t.Errorf("objects=%v, expected none with an entry key after FinishDrops", found)
-		}
 	}, withSmallNodes)
 }
 

@@ -16,13 +16,12 @@ import (
 	"github.com/nuvola-fleet/ledger/table"
 )
 
-// A drop that has a step left may crash, and its repetition destroys the table that such a write creates.
 func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		d.putMember(stalledMember, member{Email: "secret1@test"})
 		d.putMember(stalledMember, member{Email: "secret2@test"})
 		result := make(chan error, 1)
-		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB, jobtest.WithNewID()) }()
+		go func() { result <- members.DropTable(t.Context(), d.openInstance().DB, withStalledJobID) }()
 		for hasRefused := false; ; time.Sleep(20 * time.Millisecond) {
 			_, err := d.db.RunTransaction(t.Context(), func(tx *ledger.Tx) error {
 				members.PutRecord(tx, memberKey{"acme", 2}, member{Email: "later"})
@@ -36,11 +35,8 @@ func TestDropRefusesWritesUntilItsLastStep(t *testing.T) {
 				hasRefused = true
 			}
 		}
-		if time.Sleep(time.Second); len(result) == 0 {
-			t.Error("the drop continues after a write has created the table again")
-		}
-		d.requireError(<-result, nil)
 		d.requireSecretCount(0)
+		d.requireError(errors.Join(members.DropTable(t.Context(), d.db, withStalledJobID), <-result), nil)
 		d.requireIntact(1)
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -45,7 +46,7 @@ func TestMergeKeepsFloorFromNeighborAfterManyErasures(t *testing.T) {
 		for index := range 130 {
 			prefix := fmt.Sprintf("jobs/t%03d/", index)
 			d.putKey(prefix + "key")
-			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: prefix}), nil)
+			d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: prefix}, jobtest.WithNewID()), nil)
 		}
 		d.trimJobs()
 		d.mergeAt("jobs/m")
@@ -148,7 +149,7 @@ func TestRangeErasureLeavesNoTrimmedKeyInMergedHead(t *testing.T) {
 		d.putKey("jobs/t/secret@test")
 		d.mergeAt("jobs/m")
 		d.trimJobs()
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}), nil)
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/t/"}, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	})
 }
@@ -162,7 +163,7 @@ func TestImportedFloorHasNoErasedStartKey(t *testing.T) {
 		}
 		d.splitAt(erasedKey)
 		d.putKey("jobs/t")
-		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}), nil)
+		d.requireError(d.db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "jobs/s"}, jobtest.WithNewID()), nil)
 		d.trimJobs()
 		var export bytes.Buffer
 		_, err := admin.ExportRecords(t.Context(), d.db, &export, admin.ExportOptions{History: true})

@@ -179,7 +179,7 @@ func TestMalformedExportOfParentIsRefused(t *testing.T) {
 }
 
 // The parent "acme" is a prefix of "acme2" as text, and both index values of "acme2" equal its name.
-func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
+func TestLargeParentIsDeletedInBatchesAndCanBeRestored(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		const recordCount, writerCount = 300, 3
 		d.putMember(memberKey{"acme2", 1}, member{Email: "acme", Team: "acme"})
@@ -195,8 +195,8 @@ func TestLargeParentIsDeletedInOneTransactionAndCanBeRestored(t *testing.T) {
 				deletedAt[version.Timestamp] = true
 			}
 		}
-		if len(deletedAt) != 1 {
-			t.Fatalf("deletionTimestamps=%v, expected one", deletedAt)
+		if len(deletedAt) != 2 {
+			t.Fatalf("deletionTimestamps=%v, expected two", deletedAt)
 		}
 		d.expectReport(recordCount, 0, 0)(d.restoreParent("acme", before, table.RestoreOptions{}))
 		time.Sleep(time.Minute)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -19,7 +20,7 @@ func TestStaleReadReturnsNoErasedValue(t *testing.T) {
 				t.Fatalf("value=%q err=%v, expected the first one", cached, err)
 			}
 		}
-		d.requireError(d.db.EraseKey(t.Context(), "a"), nil)
+		d.requireError(d.db.EraseKey(t.Context(), "a", jobtest.WithNewID()), nil)
 		_, err := reader.GetValue(t.Context(), "a", staleness)
 		d.requireError(err, ledger.ErrNotFound)
 	})
@@ -35,7 +36,7 @@ func TestDroppedTableLeavesNoKey(t *testing.T) {
 				accounts.PutRecord(tx, fmt.Sprintf("secret%d@test", index/2), fmt.Sprintf("secret%dalias@test", index))
 			})
 		}
-		d.requireError(accounts.DropTable(t.Context(), d.db), nil)
+		d.requireError(accounts.DropTable(t.Context(), d.db, jobtest.WithNewID()), nil)
 		d.requireSecretCount(0)
 	}, withSmallNodes)
 }
@@ -43,7 +44,7 @@ func TestDroppedTableLeavesNoKey(t *testing.T) {
 func TestErasureRefusesEarlierLookupOfOtherValue(t *testing.T) {
 	runInDatabase(t, func(t *testing.T, d *database) {
 		earlier := ledger.AsOf(d.putMember(memberKey{"acme", 1}, member{Email: "ada"}).Timestamp)
-		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
+		d.requireError(members.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
 		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused", earlier)), ledger.ErrHistoryUnavailable)
 		d.requireError(getError(membersByEmail.LoadRecord(t.Context(), d.db, "unused")), ledger.ErrNotFound)
 	})

@@ -26,7 +26,7 @@ func TestErasureOfHistoryDuringRestoreKeepsHolder(t *testing.T) {
 				return err
 			}, nil, func() { time.Sleep(delay) })
 			d.requireError(members.EraseHistory(t.Context(), d.db, lastProfileKey, jobtest.WithNewID()), nil)
-			if err := resume(); !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
+			if err := resume(); !errors.Is(err, table.ErrParentChanged) && !errors.Is(err, ledger.ErrKeyExists) && !errors.Is(err, ledger.ErrHistoryUnavailable) {
 				d.expectReport(profileCount, 0, 0)(report, err)
 			}
 			d.requireIntact(profileCount)

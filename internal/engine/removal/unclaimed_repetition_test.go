@@ -1,7 +1,6 @@
 package removal_test
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,13 +8,11 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
@@ -23,7 +20,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/lab/knownbug"
 	"github.com/nuvola-fleet/ledger/internal/read"
 	"github.com/nuvola-fleet/ledger/internal/transfer"
-	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
@@ -73,58 +69,6 @@ func TestOverwritingOperationReplacesCommitDuringItsCheck(t *testing.T) {
 		}
 		d.requireError(err, nil)
 		d.requireParent("acme", export)
-	})
-}
-
-// requireKnownLoss reports the loss of a value that is written between the start of call and its first request.
-func (d *database) requireKnownLoss(stalled *ledger.DB, call removalCall, repeatCall func(context.Context)) {
-	bug, ctx := knownbug.ExpectFailure(d.t, "ambiguous-removal-start"), d.t.Context()
-	stalledContext := removal.WithStartTime(ctx, time.Now())
-	repeatCall(ctx)
-	d.putMember(stalledMember, member{Email: "later"})
-	callErr := call(stalledContext, stalled)
-	if _, err := members.LoadRecord(ctx, d.db, stalledMember); errors.Is(err, ledger.ErrNotFound) {
-		bug.Errorf("err=%v callErr=%v, expected the later record", err, callErr)
-	} else {
-		d.requireError(err, nil)
-	}
-}
-
-// The repetition deletes the record without a wait, as the second release does.
-func TestDeletionKeepsCommitAfterUndelayedRepetition(t *testing.T) {
-	for name, call := range recordRemovals {
-		t.Run(name, func(t *testing.T) {
-			runInDatabase(t, func(t *testing.T, d *database) {
-				d.db = d.OpenInstance().DB // It has no latency.
-				d.putMember(stalledMember, member{Email: "earlier"})
-				stalled, stalledContext := d.OpenInstance().DB, removal.WithStartTime(t.Context(), time.Now())
-				d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
-				d.putMember(stalledMember, member{Email: "later"})
-				d.requireError(call(stalledContext, stalled), ledger.ErrConcurrentWrite)
-				_, err := members.LoadRecord(t.Context(), d.db, stalledMember)
-				d.requireError(err, nil)
-			})
-		})
-	}
-}
-
-func TestDeletionWithClockAheadKeepsCommitAfterUndelayedRepetition(t *testing.T) {
-	runInDatabase(t, func(_ *testing.T, d *database) {
-		d.db = d.OpenInstance().DB // It has no latency.
-		d.putMember(stalledMember, member{Email: "earlier"})
-		stalled := d.OpenInstance()
-		stalled.SetClockOffset(200 * time.Millisecond)
-		d.requireKnownLoss(stalled.DB, recordRemovals["DeleteParent"], func(context.Context) {
-			d.commitWrites(func(tx *ledger.Tx) { members.DeleteRecord(tx, stalledMember) })
-		})
-	})
-}
-
-func TestErasureOfAbsentRecordKeepsLaterCommitWithoutStoreTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, call := &database{Database: ledgertest.NewDatabase(t), t: t}, recordRemovals["EraseRecord"]
-		d.db = d.openInstance().DB
-		d.requireKnownLoss(d.openInstanceWithClockOffset(time.Minute), call, func(ctx context.Context) { d.requireError(call(ctx, d.db), nil) })
 	})
 }
 

@@ -1,18 +1,20 @@
 package recordremoval
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"sync"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/jobs"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
 
@@ -21,8 +23,7 @@ import (
 var ErrParentChanged = errors.New("another call has changed the parent")
 
 var (
-	ErrSuperseded        = fmt.Errorf("%w: an import, restore, deletion or erasure has superseded this call", ErrParentChanged)
-	errRemovalSuperseded = fmt.Errorf("an import or restore of the parent has superseded this call, which may have deleted a part of it before: %w", ledger.ErrConcurrentWrite)
+	ErrSuperseded = fmt.Errorf("%w: an import, restore, deletion or erasure has superseded this call", ErrParentChanged)
 	// errOutdatedCheck means that the parent has changed between the check of an operation and its first claim.
 	errOutdatedCheck = errors.New("the checked state of the parent is outdated")
 )
@@ -59,6 +60,9 @@ type ParentClaim struct {
 	// initialTimestamp is that of the newest version of the claim key at the start of the operation.
 	initialTimestamp uint64
 	WasAcquired      bool
+	// job orders the operation against removals. AcquireClaim starts it with request, which has a generated ID.
+	job     *jobs.Job
+	request jobs.Request
 
 	// attemptIDs has every attempt of the operation, whatever its outcome. mutex guards it.
 	attemptIDs map[tree.TransactionID]bool
@@ -75,66 +79,8 @@ func (r *RecordRange) newParentClaim(ctx context.Context) (*ParentClaim, error) 
 	})
 }
 
-// deleteAndRevokeClaim is removal.Deletion.DeleteRanges whose first commit in a parent supersedes its imports and restores.
-// It commits nothing in a parent or one of its streams after one of those has acquired the claim.
-func (r *RecordRange) deleteAndRevokeClaim(ctx context.Context, keys keyrange.Set, deleteKeys func(*engine.Run, keyrange.Set) error) error {
-	writesClaim := false
-	err := r.Deletion.DeleteRanges(ctx, keys, func(run *engine.Run, keys keyrange.Set) error {
-		if err := r.requireNoLaterAcquisition(run); err != nil {
-			return err
-		}
-		err := deleteKeys(run, keys)
-		if writesClaim = r.Parent != nil && r.revocationTimestamp.Load() == 0; writesClaim {
-			run.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: r.Parent.getClaimKey()})
-		}
-		return err
-	})
-	if err == nil && writesClaim {
-		r.revocationTimestamp.CompareAndSwap(0, r.Deletion.GetTimestamp())
-	}
-	return err
-}
-
-// requireNoLaterAcquisition keeps run from committing after an import or restore has acquired the claim during r.deletion.
-// Such a call gives equal values no new version, so their keys stay pending.
-func (r *RecordRange) requireNoLaterAcquisition(run *engine.Run) error {
-	key := r.acquisitionKey
-	if key == "" {
-		return nil
-	}
-	// The commit validates this read, and the history shows the versions that precede it.
-	if _, err := run.Transaction.GetStoredEntries(run.Context, key); err != nil {
-		return err
-	}
-	wasAcquired, err := r.HasVersionAfter(run.Context, keyrange.ForKey(key), r.Deletion.GetStartTimestamp(), func(*tree.Entry) bool { return true })
-	if err == nil && wasAcquired {
-		return errRemovalSuperseded
-	}
-	return err
-}
-
-// revokeClaim supersedes the imports and restores of the parent, unless one has acquired the claim after timestamp.
-func (r *RecordRange) revokeClaim(ctx context.Context, timestamp uint64) error {
-	claim, err := r.newParentClaim(ctx)
-	if err != nil || claim.initialTimestamp > timestamp {
-		return err
-	}
-	if err := claim.InvalidateAttempts(ctx, r.Parent.getClaimKey()); errors.Is(err, ErrSuperseded) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return catalog.RunStep(ctx, r.Engine, func(ctx context.Context) error {
-		newest, err := claim.loadNewestVersion(ctx)
-		if claim.IsOwnVersion(&newest) {
-			r.revocationTimestamp.Store(newest.Timestamp)
-		}
-		return err
-	})
-}
-
 // RunWithClaim calls run, which checks and commits changes, and once more after errOutdatedCheck. It has the precondition of RecordStart.
-func (r *RecordRange) RunWithClaim(ctx context.Context, run func(*ParentClaim) error) error {
+func (r *RecordRange) RunWithClaim(ctx context.Context, kind jobs.Kind, run func(*ParentClaim) error) error {
 	start := r.RecordStart(ctx)
 	observedTimestamp, err := r.LoadMaxCommitTimestamp(ctx, keyrange.Set{keyrange.ForKey(r.Parent.getClaimKey())})
 	if err != nil {
@@ -159,8 +105,24 @@ func (r *RecordRange) RunWithClaim(ctx context.Context, run func(*ParentClaim) e
 		return ErrSuperseded
 	}
 	claim.Start, claim.StartTimestamp = start, startTimestamp
+	claim.request = jobs.Request{ID: fmt.Sprintf("generated-%x", r.Engine.GetResolver().Partitions.NewRequestID()), Kind: kind, Scope: keyrange.Set{r.Keys}}
+	claim.request.PrepareStart = func(context.Context) (func(*jobs.Batch) error, error) {
+		return func(batch *jobs.Batch) error {
+			err := claim.validateClaim(batch.Run)
+			for _, key := range []string{r.Parent.getClaimKey(), r.Parent.getAcquisitionKey()} {
+				batch.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: key})
+			}
+			return err
+		}, nil
+	}
 	if err = run(claim); errors.Is(err, errOutdatedCheck) {
 		err = run(claim)
+	}
+	if claim.job != nil {
+		_, finishErr := jobs.RunJob(ctx, r.Engine, claim.request, func(context.Context, *jobs.Job) (json.RawMessage, error) { return nil, nil })
+		if !errors.Is(finishErr, jobs.ErrSuperseded) {
+			err = cmp.Or(err, finishErr)
+		}
 	}
 	if err == nil && claim.WasAcquired {
 		start.WaitForStoreClock(ctx)
@@ -186,19 +148,13 @@ func (c *ParentClaim) IsOwnVersion(version *tree.Entry) bool {
 // RunFencedTransaction commits the writes of write, or returns ErrSuperseded.
 func (c *ParentClaim) RunFencedTransaction(ctx context.Context, write func(*engine.Run) error) error {
 	return c.RunTransaction(ctx, func(run *engine.Run) error {
-		c.mutex.Lock()
-		c.attemptIDs[run.Transaction.GetAttemptID()] = true
-		c.mutex.Unlock()
-		// The commit validates these reads, and the history shows the versions that precede them.
-		if _, err := run.Transaction.GetStoredEntries(run.Context, c.Parent.getClaimKey(), c.Parent.GetUndoKey()); err != nil {
+		if err := c.validateClaim(run); err != nil {
 			return err
 		}
-		newest, err := c.loadNewestVersion(run.Context)
-		if err != nil {
-			return err
-		}
-		if isAvailable := !c.WasAcquired && newest.Timestamp == c.initialTimestamp; !isAvailable && !c.IsOwnVersion(&newest) {
+		if err := c.job.ValidateState(run); errors.Is(err, jobs.ErrStateChanged) {
 			return ErrSuperseded
+		} else if err != nil {
+			return err
 		}
 		return write(run)
 	})
@@ -222,7 +178,8 @@ func (c *ParentClaim) AcquireClaim(ctx context.Context, checkedTimestamp uint64)
 	if err := c.Start.WaitForEarlierCalls(ctx); err != nil {
 		return err
 	}
-	if err := c.InvalidateAttempts(ctx, c.Parent.getClaimKey(), c.Parent.getAcquisitionKey()); err != nil {
+	var err error
+	if c.job, err = c.request.StartJob(ctx, c.Engine); err != nil {
 		return err
 	}
 	c.WasAcquired = true
@@ -231,4 +188,38 @@ func (c *ParentClaim) AcquireClaim(ctx context.Context, checkedTimestamp uint64)
 		return errOutdatedCheck
 	}
 	return err
+}
+
+func (c *ParentClaim) validateClaim(run *engine.Run) error {
+	c.mutex.Lock()
+	c.attemptIDs[run.Transaction.GetAttemptID()] = true
+	c.mutex.Unlock()
+	// The commit validates these reads, and the history shows the versions that precede them.
+	if _, err := run.Transaction.GetStoredEntries(run.Context, c.Parent.getClaimKey(), c.Parent.GetUndoKey()); err != nil {
+		return err
+	}
+	newest, err := c.loadNewestVersion(run.Context)
+	if err != nil {
+		return err
+	}
+	if isAvailable := !c.WasAcquired && newest.Timestamp == c.initialTimestamp; !isAvailable && !c.IsOwnVersion(&newest) {
+		return ErrSuperseded
+	}
+	return nil
+}
+
+// revokeClaim makes the first batch of plan stop the imports and restores of the parent that have not started their job yet.
+func (r *RecordRange) revokeClaim(plan removal.Plan) removal.Plan {
+	prepareBatch := plan.PrepareBatch
+	plan.PrepareBatch = func(ctx context.Context, keys keyrange.Set) (func(*removal.Batch) error, error) {
+		run, err := prepareBatch(ctx, keys)
+		return func(batch *removal.Batch) error {
+			err := run(batch)
+			if keys[0].Start == r.Keys.Start {
+				batch.Transaction.AddWrite(head.Write{Operation: head.OperationDelete, Key: r.Keys.Start + claimTag})
+			}
+			return err
+		}, err
+	}
+	return plan
 }

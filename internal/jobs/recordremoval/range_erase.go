@@ -23,16 +23,16 @@ const maxCollectedSize = 24 << 20
 // entryCollector collects the keys of all index entries that the records of a range have had up to timestamp.
 type entryCollector struct {
 	*RecordRange
-	timestamp uint64
-	finder    catalog.TableFinder
+	cutoff, timestamp uint64
+	finder            catalog.TableFinder
 
 	entries map[uint64][]keyrange.Range
 	size    int
 	floors  head.HistoryFloors
 	// minStubTimestamp is that of the oldest erased version, or head.MaxTimestamp.
 	minStubTimestamp uint64
-	// maxStubEndTimestamp is when the newest erased version was replaced, or 0.
-	maxStubEndTimestamp uint64
+	// laterManifestKeys has the manifests with a version between cutoff and timestamp. A backfill writes those for earlier records.
+	laterManifestKeys []string
 	// oldest is the oldest value of the latest record, which is in table, until a manifest of that version is found.
 	oldest tree.Entry
 	table  *catalog.BoundTable
@@ -40,22 +40,20 @@ type entryCollector struct {
 	unlistedIndexes map[uint64]*catalog.BoundIndex
 }
 
-// EraseRecordVersions erases the ended index entries of r's records and then, by newPurge, their own versions.
-func (r *RecordRange) EraseRecordVersions(ctx context.Context, newPurge func(timestamp uint64) head.Purge) error {
-	timestamp := r.Deletion.GetTimestamp()
+// eraseVersions erases the ended index entries of r's records and then, by purge, their own versions up to cutoff. otherPurges run beside that.
+func (r *RecordRange) eraseVersions(ctx context.Context, cutoff uint64, purge head.Purge, otherPurges ...head.Purge) error {
 	c, err := catalog.LoadCatalog(ctx, r.Engine)
 	if err != nil {
 		return err
 	}
 	collector := &entryCollector{
-		RecordRange: r, timestamp: timestamp, finder: catalog.TableFinder{Catalog: c}, minStubTimestamp: head.MaxTimestamp,
+		RecordRange: r, cutoff: cutoff, timestamp: purge.MaxEndTimestamp, finder: catalog.TableFinder{Catalog: c}, minStubTimestamp: head.MaxTimestamp,
 		entries: map[uint64][]keyrange.Range{}, unlistedIndexes: map[uint64]*catalog.BoundIndex{},
 	}
 	if err := collector.visitValues(ctx, r.Keys, collector.addRecordVersion); err != nil {
 		return err
 	}
 	collector.finishRecord()
-	purgedTimestamp := collector.getMaxErasureTimestamp()
 	indexes, err := collector.listIndexes()
 	if err != nil {
 		return err
@@ -92,10 +90,10 @@ func (r *RecordRange) EraseRecordVersions(ctx context.Context, newPurge func(tim
 		}
 	}
 	entryPurges := slices.Concat(collector.takePurges(), collector.listTrimmedIndexPurges(indexes), tombstonePurges)
-	if err := r.EraseVersions(ctx, entryPurges, []head.Purge{newPurge(timestamp)}); err != nil {
-		return err
-	}
-	return r.fenceErasedKeys(ctx, purgedTimestamp)
+	manifestPurge := purge
+	purge.MaxTimestamp, manifestPurge.Ranges = cutoff, keyrange.NewKeySet(collector.laterManifestKeys...)
+	recordPurges := append([]head.Purge{purge, manifestPurge}, otherPurges...)
+	return r.EraseVersions(ctx, entryPurges, recordPurges)
 }
 
 // visitValues passes the versions in keys that have a value to visit. It reads up to the
@@ -105,7 +103,6 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 	if err != nil {
 		return err
 	}
-	var stubKey string // It is empty unless the previous version is a stub.
 	return catalog.ConsumeEntries(func(visit func(tree.Entry) bool) error {
 		floors, err := c.Engine.GetReader().ScanVersions(ctx, keys, timestamp, visit)
 		c.floors = c.floors.AddFloors(floors...)
@@ -116,11 +113,8 @@ func (c *entryCollector) visitValues(ctx context.Context, keys keyrange.Range, v
 				return false, err
 			}
 		}
-		if version.Key == stubKey {
-			c.maxStubEndTimestamp = max(c.maxStubEndTimestamp, version.Timestamp)
-		}
-		if stubKey = ""; version.Flags&head.FlagErased != 0 {
-			c.minStubTimestamp, stubKey = min(c.minStubTimestamp, version.Timestamp), version.Key
+		if version.Flags&head.FlagErased != 0 {
+			c.minStubTimestamp = min(c.minStubTimestamp, version.Timestamp)
 		}
 		if !read.HasValue(&version) {
 			return true, nil
@@ -140,22 +134,8 @@ func (c *entryCollector) getMinErasureTimestamp() uint64 {
 	return timestamp
 }
 
-// getMaxErasureTimestamp returns the timestamp at which all versions of the visited stubs and erasure floors had ended, or 0.
-func (c *entryCollector) getMaxErasureTimestamp() uint64 {
-	timestamp := c.maxStubEndTimestamp
-	for _, floor := range c.floors {
-		if floor.IsErasure() && floor.OverlapsRange(c.Keys) {
-			timestamp = max(timestamp, floor.Timestamp)
-		}
-	}
-	return timestamp
-}
-
 func (c *entryCollector) addRecordVersion(version tree.Entry) error {
 	table, err := c.finder.FindTable(version.Key)
-	if version.Timestamp <= c.timestamp && (table == nil || !table.IsManifestKey(version.Key)) {
-		c.erasedValues.addValue(&version)
-	}
 	switch {
 	case errors.Is(err, catalog.ErrUnknownTable):
 		return nil // It has been dropped, with its indexes.
@@ -169,6 +149,9 @@ func (c *entryCollector) addRecordVersion(version tree.Entry) error {
 		return nil
 	case version.Key == c.oldest.Key+catalog.ManifestSuffix && version.Timestamp <= c.oldest.Timestamp:
 		c.oldest = tree.Entry{}
+	}
+	if version.Timestamp > c.cutoff && version.Timestamp < c.timestamp {
+		c.laterManifestKeys = append(c.laterManifestKeys, strings.Clone(version.Key))
 	}
 	keysByIndex, err := table.ListManifestKeys(version)
 	for id, keys := range keysByIndex {

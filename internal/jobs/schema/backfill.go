@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"slices"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -159,6 +158,5 @@ func EraseCheckpoints(ctx context.Context, e *engine.Engine, recordKeys keyrange
 	if err != nil {
 		return err
 	}
-	// These checkpoints may be later than the start time in ctx.
-	return r.EraseKeys(removal.WithStartTime(ctx, time.Now()), slices.Compact(keys)...)
+	return r.EraseInternalKeys(ctx, slices.Compact(keys)...)
 }

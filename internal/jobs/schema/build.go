@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/background"
 	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
@@ -84,35 +83,8 @@ func storeNextState(ctx context.Context, x *catalog.BoundIndex, e *engine.Engine
 	})
 }
 
-func RunDropIndex(ctx context.Context, db *ledger.DB, d *catalog.TableDeclaration, name string) error {
-	e := engine.UnwrapHandle(db)
-	return e.RunUnboundedOperation(ctx, "drop_index", func(ctx context.Context) error { return dropIndex(ctx, e, d, name) })
-}
-
-// dropIndex fences the index's readers out before any writer stops maintaining it.
-func dropIndex(ctx context.Context, e *engine.Engine, d *catalog.TableDeclaration, name string) error {
-	target, err := beginDrop(ctx, e, func(c *catalog.Catalog) TargetState { return getIndexState(c, d.Name, name) })
-	if err != nil {
-		return err
-	}
-	c, err := editTable(ctx, e, d, func(c *catalog.Catalog, table *catalog.StoredTable) (bool, error) {
-		isActive, err := target.isActive(ctx, c)
-		if isActive {
-			table.FindIndex(name).State = tabletype.IndexDropping
-		}
-		return isActive, err
-	})
-	if err != nil {
-		return err
-	}
-	dropped := c.Tables[d.Name].FindIndex(name)
-	if dropped == nil || dropped.State != tabletype.IndexDropping {
-		return removeDroppedIndexes(ctx, e, c)
-	}
-	return finishIndexDrop(ctx, e, c, d, dropped)
-}
-
 // finishIndexDrop removes dropped, an index of d that is in IndexDropping in c.
+// It fences the index's readers out before any writer stops maintaining it.
 func finishIndexDrop(ctx context.Context, e *engine.Engine, c *catalog.Catalog, d *catalog.TableDeclaration, dropped *catalog.StoredIndex) error {
 	// A unique lookup may read only the partition of its record.
 	if err := raiseFence(ctx, e, d.Prefix, d.Name, c.Version); err != nil {

@@ -33,31 +33,14 @@ func EditCatalog(ctx context.Context, e *engine.Engine, edit func(*catalog.Catal
 	return c, err
 }
 
-func DropTable(ctx context.Context, e *engine.Engine, name string) error {
-	target, err := beginDrop(ctx, e, func(c *catalog.Catalog) TargetState { return GetTableState(c, name) })
-	if err != nil {
-		return err
-	}
-	c, err := EditCatalog(ctx, e, func(c *catalog.Catalog) (bool, error) {
-		isActive, err := target.isActive(ctx, c)
-		if isActive {
-			c.Tables[name].DropVersion = c.Version + 1
-		}
-		return isActive, err
-	})
-	if err != nil {
-		return err
-	}
-	if GetTableState(c, name) == TargetDropping {
-		if err := removeTable(ctx, e, c, name); !errors.Is(err, errDropFinished) {
-			return err
-		}
-		// An earlier release removes the schema before the entries.
-		if c, err = catalog.LoadCatalog(ctx, e); err != nil {
-			return err
+// finishTableDrops is finishTableDrop for all tables of c.
+func finishTableDrops(ctx context.Context, e *engine.Engine, c *catalog.Catalog) (_ *catalog.Catalog, err error) {
+	for _, name := range slices.Sorted(maps.Keys(c.Tables)) {
+		if c, err = finishTableDrop(ctx, e, c, name); err != nil {
+			return nil, err
 		}
 	}
-	return EraseDroppedIndexes(ctx, e, c)
+	return c, nil
 }
 
 // finishTableDrop removes the table called name if its drop has begun in c. It returns a catalog from after that.
@@ -72,7 +55,7 @@ func finishTableDrop(ctx context.Context, e *engine.Engine, c *catalog.Catalog, 
 }
 
 // removeTable removes the records and entries of a table that is being dropped in c, and then its schema. That must be
-// the last step of a drop, because writes then create the table again, which the repetition after a crash would destroy.
+// the last step of a drop, because writes then create the table again.
 func removeTable(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name string) error {
 	table, err := c.BindStoredTable(name)
 	if err != nil {
@@ -100,12 +83,6 @@ func removeTable(ctx context.Context, e *engine.Engine, c *catalog.Catalog, name
 	}
 	if err := EraseCheckpoints(ctx, e, table.GetAllKeys(), table.GetPattern()); err != nil {
 		return err
-	}
-	// No restore can write the table before its schema is removed, so none has copied a value.
-	if table.Infix != "" {
-		if err := removal.NewRemover(e).FenceRestores(ctx); err != nil {
-			return err
-		}
 	}
 	if indexIDs, err = eraseDroppedEntries(ctx, e, c, indexIDs...); err != nil {
 		return err
@@ -151,7 +128,7 @@ func removeRecords(ctx context.Context, t *catalog.BoundTable, e *engine.Engine,
 	if err := remover.RunTransaction(ctx, check); err != nil {
 		return err
 	}
-	return remover.EraseVersions(ctx, []head.Purge{newDropPurge(t.Layout, timestamp)})
+	return remover.EraseVersions(ctx, []head.Purge{newDropPurge(t.Layout, timestamp), removal.NewJobPurge(timestamp)})
 }
 
 // newDropPurge removes the commit records too, because each has the key of a record.
@@ -310,4 +287,23 @@ func abortUnlockedReaders(ctx context.Context, e *engine.Engine, keys keyrange.R
 			return err
 		})
 	})
+}
+
+// TargetState is the state, in one version of the catalog, of a table.
+type TargetState int
+
+const (
+	TargetAbsent TargetState = iota
+	targetActive
+	TargetDropping
+)
+
+func GetTableState(c *catalog.Catalog, name string) TargetState {
+	switch stored := c.Tables[name]; {
+	case stored == nil:
+		return TargetAbsent
+	case stored.DropVersion != 0:
+		return TargetDropping
+	}
+	return targetActive
 }

@@ -7,9 +7,6 @@ var ignoreRepetition = []Edit{ignoreLaterClaim[0], {"internal/jobs/tenant/repeti
 
 // parentMutations break the operations on one parent of a group, and incremental exports.
 var parentMutations = []Mutation{
-	{"deletion-of-parent-covers-other-group", removalTests, "TestDeleteParentSparesGroupOfSameName", []Edit{
-		{"internal/jobs/recordremoval/parent_delete.go", `strings.HasPrefix(parent.Prefix, table.Prefix)`, `true`},
-	}},
 	{"undo-reverts-other-writers", removalTests, "TestRefusedRestoreAndImportAreUndone", []Edit{
 		{"internal/jobs/tenant/restore.go", `|| j.isUndo && !j.Claim.IsOwnVersion(&version)`, ``},
 	}},
@@ -21,21 +18,6 @@ var parentMutations = []Mutation{
 	}},
 	{"undo-ignores-history-gap", removalTests, "TestResumedUndoKeepsUnclaimedRepetitionAfterErasureOfStream", []Edit{
 		{"internal/jobs/tenant/repetition.go", `isMade[change.Key] || head`, `isMade[change.Key] || false && head`},
-	}},
-	{"stream-erasure-starts-below-acquisition", removalTests, "TestErasureOfStreamSucceedsAfterRestoreInOtherPartition", []Edit{
-		{"internal/jobs/recordremoval/range_delete.go", `r.Parent == nil && r.acquisitionKey != ""`, `false`},
-	}},
-	{"deletion-ignores-later-restore", removalTests, "TestResumedDeletionKeepsParentAfterRestoreWithoutChange", []Edit{
-		{"internal/jobs/recordremoval/parent_claim.go", `err == nil && wasAcquired`, `false && wasAcquired`},
-	}},
-	{"deletion-ignores-unclaimed-restore", removalTests, "TestResumedDeletionKeepsRecordsOfUnclaimedRestore", []Edit{
-		{"internal/jobs/recordremoval/removal_check.go", `len(values) > 0`, `len(values) < 0`},
-	}},
-	{"erasure-accepts-fence-of-earlier-purge", removalTests, "TestRepeatedErasureReportsUnclaimedCopyOfPurgedValue", []Edit{
-		{"internal/jobs/recordremoval/removal_check.go", `min(purgedTimestamp, timestamp)`, `0`},
-	}},
-	{"drop-does-not-fence-restores", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
-		{"internal/jobs/schema/drop.go", `if table.Infix != "" {`, `if false {`},
 	}},
 	{"parent-operation-keeps-outdated-check", removalTests, "TestRepetitionWritesWhatWasUndoneDuringItsCheck", []Edit{
 		{"internal/jobs/recordremoval/parent_claim.go", `err == nil && isOutdated`, `false && isOutdated`},
@@ -54,12 +36,6 @@ var parentMutations = []Mutation{
 	}},
 	{"restore-omits-idempotency-records", removalTests, "TestRestoreOfDeletedParentRestoresIdempotencyRecords", []Edit{
 		{"internal/jobs/tenant/idempotency.go", `err != nil || !hasDeletion`, `true`},
-	}},
-	{"range-deletion-ignores-filter", removalTests, "TestLargeParentIsDeletedInOneTransactionAndCanBeRestored", []Edit{
-		{"internal/format/head/deletion.go", `d.Filter.MatchesVersion(version)`, `true`},
-	}},
-	{"filtered-deletion-ignores-new-index", removalTests, "TestPausedDeletionOfParentCoversNewIndex", []Edit{
-		{"internal/jobs/recordremoval/parent_delete.go", `catalog.ReadCatalog(run.Context, run.Transaction)`, `catalog.ReadCatalog(run.Context, newCurrentSession(r.engine))`},
 	}},
 	{"restore-passes-erasure", removalTests, "TestRestoreWritesNoValueErasedDuringItsClosure", []Edit{
 		{"internal/jobs/tenant/restore.go", `run.Context, erasureKey)`, `run.Context)`},

@@ -4,14 +4,35 @@ const removalTests = "internal/engine/removal"
 
 // removalMutations break range deletion, erasure and retention.
 var removalMutations = []Mutation{
+	{"job-batch-skips-validation", "internal/jobs", "TestStalledCallCommitsNothingAfterItsJobHasFinished", []Edit{
+		{"internal/jobs/jobs.go", `err == nil && record.State != j.State`, `record.ID == ""`},
+	}},
+	{"job-accepts-other-scope", "internal/jobs", "TestJobRefusesReusedID", []Edit{
+		{"internal/jobs/start.go", `stored.ScopeDigest != expected.ScopeDigest`, `false`},
+	}},
+	{"import-starts-beside-removal", "internal/jobs", "TestImportFinishesRemovalThatStartsDuringItsCheck", []Edit{
+		{"internal/jobs/start.go", `!j.Kind.IsRemoval()`, `false`},
+	}},
+	{"job-supersedes-no-restore", removalTests, "TestResumedRestoreWritesNoDroppedValue", []Edit{
+		{"internal/jobs/start.go", `= StateSuperseded, j.ID`, `= StateRunning, j.ID`},
+	}},
+	{"cutoff-misses-earlier-commit", removalTests, "TestCutoffCoversEarlierCommitOfClockAhead", []Edit{
+		{"internal/jobs/start.go", `RequireCommitAfter(minCutoff)`, `RequireCommitAfter(0 * minCutoff)`},
+	}},
+	{"removal-deletes-later-value", removalTests, "TestResumedRemovalKeepsExactlyTheRecordsAboveItsCutoff", []Edit{
+		{"internal/engine/removal/batch.go", `value.Timestamp <= b.cutoff`, `true`},
+	}},
+	{"erasure-purges-later-version", removalTests, "TestErasureKeepsAndReportsRecordThatWasRewrittenAboveItsCutoff", []Edit{
+		{"internal/jobs/recordremoval/range_erase.go", `manifestPurge.Ranges = cutoff,`, `manifestPurge.Ranges = purge.MaxTimestamp,`},
+	}},
+	{"erasure-keeps-manifest-of-backfill", removalTests, "TestErasureCoversIndexThatIsBuiltAboveItsCutoff", []Edit{
+		{"internal/jobs/recordremoval/range_erase.go", `version.Timestamp > c.cutoff &&`, `false &&`},
+	}},
+	{"erasure-keeps-its-scope", removalTests, "TestOperatorResumesErasureWithoutItsArguments", []Edit{
+		{"internal/engine/removal/job.go", `!record.Kind.IsErasure()`, `true`},
+	}},
 	{"removal-resends-erased-key", removalTests, "TestDelayedPrewriteOfRemovalNamesNoErasedEntry", []Edit{
 		{"internal/jobs/step.go", `last.MarkErasable()`, ``},
-	}},
-	{"removal-deletes-later-value", removalTests, "TestStalledRemovalKeepsCommitsAfterItsRepetition", []Edit{
-		{"internal/engine/removal/deletion.go", `return search.pendingKey != "", err`, `return true, err`},
-	}},
-	{"removal-keeps-overwritten-value", removalTests, "TestErasureCoversValueThatIsOverwrittenDuringIt", []Edit{
-		{"internal/engine/removal/pending_keys.go", `s.maxDeletionTimestamp = changes.deletionTimestamp`, ``},
 	}},
 	{"erasure-schedules-no-sweep", scenarios, "TestNodeStoredAfterErasureIsSweptWithoutOperator", []Edit{
 		{"internal/engine/removal/erase.go", `ScheduleSweeps(ctx, starts)`, `ScheduleSweeps(ctx, starts[:0])`},
@@ -162,7 +183,7 @@ var removalMutations = []Mutation{
 		{"internal/engine/removal/erase.go", `r.resolver.ForgetRequests(ctx, view, part)`, `view, nil`},
 	}},
 	{"erasure-removes-manifests-first", removalTests, "TestInterruptedErasureCanBeRepeated", []Edit{
-		{"internal/jobs/recordremoval/range_erase.go", `entryPurges, []head.Purge{newPurge(timestamp)}`, `[]head.Purge{newPurge(timestamp)}, entryPurges`},
+		{"internal/jobs/recordremoval/range_erase.go", `entryPurges, recordPurges)`, `recordPurges, entryPurges)`},
 	}},
 	{"erasure-trusts-missing-manifest", "admin", "TestStoredFormatsAreReadable", []Edit{
 		{"internal/jobs/recordremoval/range_erase.go", `c.unlistedIndexes[index.Stored.ID] = index`, ``},

@@ -10,6 +10,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -182,11 +183,11 @@ func TestErasureCoversLegacyIdempotencyRecordOnly(t *testing.T) {
 	runOnUpgradedDatabase(t, func(c *cluster, _ string) {
 		c.operator.commitTransaction(deleteRange("a/b", "a/c"))
 		for _, pair := range [][2]string{{"a/", "buffered"}, {"b/", "flushed"}, {"b/", "imported"}} {
-			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord(pair[0], pair[1])...))
+			requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord(pair[0], pair[1]), jobtest.WithNewID())...))
 			requireEqual(c.t, "stored results", c.countStoredResults(pair[0]+pair[1]), 0)
 			c.operator.requireUnusedKey(withRecord(pair[0], pair[1])...)
 		}
-		requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "plan")...))
+		requireNoError(c.t, c.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord("b/", "plan"), jobtest.WithNewID())...))
 		c.requireValues("b/plan=gold")
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -141,7 +142,7 @@ func TestImportIntoExistingDatabaseKeepsDeletedLegacyRecord(t *testing.T) {
 		export := live.exportRecords(false)
 		for _, database := range []*cluster{live, c.restoreExport(export, true), c.restoreExport(export, false)} {
 			database.requireNoSecondCommit("b/", "flushed")
-			requireNoError(c.t, database.operator.EraseIdempotencyRecord(c.t.Context(), withRecord("b/", "flushed")...))
+			requireNoError(c.t, database.operator.EraseIdempotencyRecord(c.t.Context(), append(withRecord("b/", "flushed"), jobtest.WithNewID())...))
 			database.operator.requireUnusedKey(withRecord("b/", "flushed")...)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/memnet"
 	"github.com/nuvola-fleet/ledger/internal/format/codec"
+	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -101,7 +102,7 @@ func TestCanaryOnLegacyDatabaseFailsUntilUpgradeIsFinal(t *testing.T) {
 		c.requireRollbackPossible(func() {
 			canary.requireValues("b/plan=gold")
 			canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
-			requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan"), ledger.ErrUpgradePending)
+			requireErrorIs(c.t, canary.EraseHistory(c.t.Context(), "b/plan", jobtest.WithNewID()), ledger.ErrUpgradePending)
 			_, err := admin.CollectGarbage(c.t.Context(), canary.DB, admin.GCOptions{Full: true})
 			requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 			_, err = canary.GetValue(c.t.Context(), "b/plan", ledger.AsOf(canary.GetTimestamp()))
@@ -122,7 +123,7 @@ func TestIdleLegacyDatabaseKeepsItsFormatUntilUpgradeIsFinal(t *testing.T) {
 				canary.requireFailure(ledger.ErrUpgradePending, putValues("b/plan=silver"))
 				_, gcErr := admin.CollectGarbage(ctx, canary.DB, admin.GCOptions{})
 				_, importErr := admin.ImportRecords(ctx, c.store, strings.NewReader(`{"key":"new","value":"1","legacy":true}`), admin.ImportOptions{})
-				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan"), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
+				for _, err := range []error{gcErr, importErr, canary.EraseKey(ctx, "b/plan", jobtest.WithNewID()), canary.ApplyRetention(ctx), admin.SetReadOnly(ctx, canary.DB, true)} {
 					requireErrorIs(c.t, err, ledger.ErrUpgradePending)
 				}
 				time.Sleep(time.Minute)
