@@ -36,12 +36,12 @@ type Catalog struct {
 
 	// Timestamp is that of the commit of this version. Writes that use the version
 	// commit above it, so that a snapshot, and an export of it, has their schema.
-	Timestamp uint64
+	Timestamp uint64 `json:"-"`
 	// MinNextTimestamp is what an edit requires the commit of the next version to exceed.
-	MinNextTimestamp uint64
+	MinNextTimestamp uint64 `json:"-"`
 	// This version was first seen at loadedAt, which is LoadedSequence in the instance's order of events.
 	loadedAt       time.Time
-	LoadedSequence uint64
+	LoadedSequence uint64 `json:"-"`
 }
 
 type StoredTable struct {
