@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
 	"github.com/nuvola-fleet/ledger/internal/read"
 )
@@ -54,9 +53,7 @@ func (db *DB) ListPage(ctx context.Context, query Query, cursor string, options 
 	}
 	var page read.Page
 	err = db.getEngine().RunOperation(ctx, "list_page", func(ctx context.Context) (err error) {
-		readOptions := read.BuildOptions(options)
-		readOptions.MinTimestamp = removal.NewRemover(db.getEngine()).SelectMinCursorTimestamp(scan.Keys)
-		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, readOptions)
+		page, err = db.getEngine().GetReader().ListPage(ctx, scan, cursor, read.BuildOptions(options))
 		return err
 	})
 	if err != nil {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
@@ -51,7 +50,7 @@ func TestExpiryInFullExportDeletesNothing(t *testing.T) {
 		requireValueAfterImport(t, expired, true, overwrite, chain.files[0]+chain.files[0])
 		chain.addExport(t, db)
 		requireValueAfterImport(t, expired, true, overwrite, chain.files...)
-		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}, jobtest.WithNewID()))
+		mustSucceed(t, db.EraseRange(t.Context(), ledger.KeyRange{Prefix: "log/"}))
 		chain.addExport(t, db)
 		requireValueAfterImport(t, expired, true, overwrite, chain.files...)
 		requireValueAfterImport(t, overwritten, false, overwrite, chain.files...)
@@ -66,7 +65,7 @@ func TestContinuationOfFullExportDeletesOnlyWithHistory(t *testing.T) {
 		}
 		output := &interruptedOutput{trigger: "ledger_export", interrupt: func() {
 			commitWrites(t, db, func(tx *ledger.Tx) { tx.DeleteValue("deleted") })
-			mustSucceed(t, db.EraseKey(ctx, "erased", jobtest.WithNewID()))
+			mustSucceed(t, db.EraseKey(ctx, "erased"))
 		}}
 		report, err := admin.ExportRecords(ctx, db, output, chain.options)
 		chain.files, chain.options.Since = []string{output.content.String()}, report.Timestamp

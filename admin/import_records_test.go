@@ -14,14 +14,13 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/admin"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
 func TestImportedIdempotencyRecordReplacesRefusal(t *testing.T) {
 	checkCommitOutranksRefusal(t, ledger.WithReusableKey())
-	checkCommitOutranksRefusal(t, ledger.WithIdempotencyKey("key"))
+	checkCommitOutranksRefusal(t, ledger.WithFinalFailure())
 }
 
 func checkCommitOutranksRefusal(t *testing.T, option ledger.TransactionOption) {
@@ -114,7 +113,7 @@ func TestImportedRemovalKeepsRecordOfCommit(t *testing.T) {
 						report, err := admin.ExportRecords(ctx, source, &base, admin.ExportOptions{History: hasHistory})
 						mustSucceed(t, err)
 						if removal == "erasure" {
-							mustSucceed(t, source.EraseIdempotencyRecord(ctx, key, jobtest.WithNewID()))
+							mustSucceed(t, source.EraseIdempotencyRecord(ctx, key))
 						} else {
 							mustSucceed(t, source.DeclareIdempotencyRetention(time.Hour))
 						}

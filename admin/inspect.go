@@ -27,8 +27,6 @@ const (
 	NamespaceTable Namespace = "table"
 	// NamespaceIdempotency holds idempotency records and the progress of imports.
 	NamespaceIdempotency Namespace = "idempotency"
-	// NamespaceJob holds the records of jobs.
-	NamespaceJob Namespace = "job"
 	// NamespaceStatus holds dedicated transaction status objects.
 	NamespaceStatus Namespace = "status"
 	// NamespaceReserved holds nothing.
@@ -36,7 +34,7 @@ const (
 )
 
 var namespacePrefixes = map[Namespace]string{
-	NamespaceUser: keyrange.UserNamespace, NamespaceTable: keyrange.TableNamespace, NamespaceJob: keyrange.JobNamespace,
+	NamespaceUser: keyrange.UserNamespace, NamespaceTable: keyrange.TableNamespace,
 	NamespaceIdempotency: keyrange.IdempotencyNamespace, NamespaceStatus: keyrange.StatusNamespace,
 }
 

@@ -5,7 +5,6 @@ import (
 	"testing/synctest"
 
 	"github.com/nuvola-fleet/ledger/admin"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/memstore"
 )
 
@@ -18,9 +17,9 @@ func TestIncrementPassesOnErasureOfEntriesBelowEarlierFloor(t *testing.T) {
 			putEmployee(t, db, accountKey{"acme", name}, employee{name + "@test", "editor"})
 		}
 		chain.addExport(t, db)
-		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}, jobtest.WithNewID()))
+		mustSucceed(t, employees.EraseRecord(t.Context(), db, accountKey{"acme", "eve"}))
 		chain.addExport(t, db)
-		mustSucceed(t, employees.EraseHistory(t.Context(), db, accountKey{"acme", "ada"}, jobtest.WithNewID()))
+		mustSucceed(t, employees.EraseHistory(t.Context(), db, accountKey{"acme", "ada"}))
 		chain.addExport(t, db)
 		store, restored := importIntoNewStore(t, chain.files...)
 		requireNoRemnants(t, store, "(ada|eve)-secret")

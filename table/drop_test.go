@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/base/config"
 	"github.com/nuvola-fleet/ledger/internal/format/head"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/ledgertest"
 	"github.com/nuvola-fleet/ledger/table"
 	"github.com/nuvola-fleet/ledger/tuple"
@@ -40,7 +39,7 @@ func (s schema) retireTag(t *testing.T, db *ledger.DB, afterRead func()) (ledger
 // DropIndex crashes before it deletes the entries, and only the fence affects their readers.
 func (s schema) dropTagIndex(t *testing.T, d deployment, operator *ledger.DB, isReclaimed bool) {
 	if isReclaimed {
-		requireSuccess(t, s.agents.DropIndex(t.Context(), operator, "tag", jobtest.WithNewID()))
+		requireSuccess(t, s.agents.DropIndex(t.Context(), operator, "tag"))
 		return
 	}
 	errCrashed := errors.New("simulated crash")
@@ -53,7 +52,7 @@ func (s schema) dropTagIndex(t *testing.T, d deployment, operator *ledger.DB, is
 			return errCrashed
 		}
 	})
-	requireError(t, s.agents.DropIndex(t.Context(), db, "tag", jobtest.WithNewID()), errCrashed)
+	requireError(t, s.agents.DropIndex(t.Context(), db, "tag"), errCrashed)
 }
 
 func (s schema) putTaggedAgent(t *testing.T, db *ledger.DB) ledger.Commit {

@@ -4,14 +4,12 @@ import (
 	"context"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/catalog"
 	"github.com/nuvola-fleet/ledger/internal/engine"
-	"github.com/nuvola-fleet/ledger/internal/jobs/schema"
 )
 
 // GetInternalKey returns the key under which the engine stores a record.
 func (t *Table[K, V]) GetInternalKey(key K) string {
-	return t.declaration.MakeKey(t.listing.records.keys.EncodeKey(key))
+	return t.declaration.makeKey(t.listing.records.keys.EncodeKey(key))
 }
 
 // GetParentBoundary returns the lowest internal key of parent.
@@ -20,14 +18,14 @@ func (g *Group[P]) GetParentBoundary(parent P) string {
 }
 
 // GetEntryPrefix returns the lowest internal key of the index with indexID.
-var GetEntryPrefix = catalog.GetEntryPrefix
+var GetEntryPrefix = getEntryPrefix
 
 // ManifestSuffix follows the internal key of a record in that of its manifest.
-const ManifestSuffix = catalog.ManifestSuffix
+const ManifestSuffix = manifestSuffix
 
 // MarkTableDropping leaves the catalog as a DropTable does that crashes after its first commit.
 func MarkTableDropping(ctx context.Context, db *ledger.DB, name string) error {
-	_, err := schema.EditCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog.Catalog) (bool, error) {
+	_, err := editCatalog(ctx, engine.UnwrapHandle(db), func(c *catalog) (bool, error) {
 		c.Tables[name].DropVersion = c.Version + 1
 		return true, nil
 	})

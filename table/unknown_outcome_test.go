@@ -7,19 +7,14 @@ import (
 	"testing"
 
 	"github.com/nuvola-fleet/ledger"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/table"
 )
 
 func TestSchemaChangeReportsUnknownOutcome(t *testing.T) {
 	s := newSchema("tag")
 	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
-		"DropTable": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
-		},
-		"DropIndex": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropIndex(ctx, db, "tag", jobtest.WithNewID())
-		},
+		"DropTable": s.agents.DropTable,
+		"DropIndex": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
 		"BuildIndex": func(ctx context.Context, db *ledger.DB) error {
 			return newSchema("tag", "placement").byPlacement.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
 		},
@@ -54,12 +49,8 @@ func TestUnknownOutcomeOfRegistrationIsRetryable(t *testing.T) {
 func TestInterruptedSchemaChangeIsNotCalledUnapplied(t *testing.T) {
 	s := newSchema("tag")
 	for name, changeSchema := range map[string]func(context.Context, *ledger.DB) error{
-		"DropTable": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropTable(ctx, db, jobtest.WithNewID())
-		},
-		"DropIndex": func(ctx context.Context, db *ledger.DB) error {
-			return s.agents.DropIndex(ctx, db, "tag", jobtest.WithNewID())
-		},
+		"DropTable": s.agents.DropTable,
+		"DropIndex": func(ctx context.Context, db *ledger.DB) error { return s.agents.DropIndex(ctx, db, "tag") },
 		"BuildIndex": func(ctx context.Context, db *ledger.DB) error {
 			return newSchema("tag", "placement").byPlacement.BuildIndex(ctx, db, table.BuildOptions{RefuseOlderWriters: true})
 		},

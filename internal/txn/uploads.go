@@ -128,7 +128,7 @@ func (c *call) releaseUploads() {
 	}
 	var unused []tree.ObjectID
 	for _, held := range c.uploads.byWrite {
-		if user := held.user.Load(); user == nil || !user.state.mayHaveCommitted() {
+		if user := held.user.Load(); user == nil || !user.isInDoubt && user.status.State != head.StateCommitted {
 			unused = append(unused, held.id)
 		}
 	}

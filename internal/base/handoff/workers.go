@@ -3,7 +3,6 @@ package handoff
 import (
 	"context"
 	"sync"
-	"sync/atomic"
 )
 
 // maxIdleWorkerCount bounds the goroutines that keep their grown stack for a later job.
@@ -17,14 +16,14 @@ type Workers[Job any] struct {
 
 	mutex    sync.Mutex
 	idle     []*worker[Job]
-	isClosed atomic.Bool
+	isClosed bool
 }
 
-// worker keeps its signal until its goroutine ends. job is set before hasJob.
+// worker has a signal while it is idle. Workers.mutex guards job and hasJob.
 type worker[Job any] struct {
 	signal *Signal
 	job    Job
-	hasJob atomic.Bool
+	hasJob bool
 }
 
 // NewWorkers returns Workers whose idle goroutines take their signals from pool.
@@ -37,57 +36,50 @@ func (w *Workers[Job]) StartJob(job Job) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	last := len(w.idle) - 1
-	if w.isClosed.Load() {
+	if w.isClosed {
 		go w.runJob(job)
 		return
 	} else if last < 0 {
-		w.startWorker(job)
+		w.startWorker(&worker[Job]{job: job, hasJob: true})
 		return
 	}
 	next := w.idle[last]
-	signal := next.signal
-	w.idle, next.job = w.idle[:last], job
-	next.hasJob.Store(true)
-	signal.HandOff()
+	w.idle, next.job, next.hasJob = w.idle[:last], job, true
+	next.signal.HandOff()
 }
 
-func (w *Workers[Job]) startWorker(job Job) {
-	self := &worker[Job]{job: job}
+func (w *Workers[Job]) startWorker(self *worker[Job]) {
 	w.goroutines.Go(func() {
-		for hasJob := true; hasJob; hasJob = w.waitForJob(self) {
+		for self.hasJob {
 			w.runJob(self.job)
-			var noJob Job
-			self.job = noJob
+			*self = worker[Job]{}
+			w.waitForJob(self)
 		}
-		self.signal.ReleaseSignal()
 	})
 }
 
-// waitForJob returns false if the goroutine of self should end.
-func (w *Workers[Job]) waitForJob(self *worker[Job]) bool {
-	if self.signal == nil || self.signal.event == nil {
-		self.signal = w.pool.TakeSignal()
-	}
+// waitForJob leaves self without a job if its goroutine should end.
+func (w *Workers[Job]) waitForJob(self *worker[Job]) {
 	w.mutex.Lock()
-	mayWait := !w.isClosed.Load() && len(w.idle) < maxIdleWorkerCount
-	if mayWait {
-		w.idle = append(w.idle, self)
+	defer w.mutex.Unlock()
+	if w.isClosed || len(w.idle) >= maxIdleWorkerCount {
+		return
 	}
-	w.mutex.Unlock()
-	for mayWait && !self.hasJob.Load() && !w.isClosed.Load() {
+	self.signal = w.pool.TakeSignal()
+	defer self.signal.ReleaseSignal()
+	for w.idle = append(w.idle, self); !self.hasJob && !w.isClosed; w.mutex.Lock() {
+		w.mutex.Unlock()
 		self.signal.WaitForSignal(context.Background())
 	}
-	return self.hasJob.Swap(false)
 }
 
 // Close waits for the running jobs, and ends every goroutine.
 func (w *Workers[Job]) Close() {
 	w.mutex.Lock()
-	w.isClosed.Store(true)
 	for _, idle := range w.idle {
 		idle.signal.WakeWaiter()
 	}
-	w.idle = nil
+	w.idle, w.isClosed = nil, true
 	w.mutex.Unlock()
 	w.goroutines.Wait()
 }

@@ -29,8 +29,7 @@ type direction struct {
 	// transfer repeats the system call until it neither would block nor is interrupted.
 	transfer func() error
 
-	// mutex is nil if the caller serializes its calls.
-	mutex  *sync.Mutex
+	mutex  sync.Mutex
 	buffer []byte
 	count  int
 	err    error
@@ -38,19 +37,14 @@ type direction struct {
 
 // NewStream returns an equivalent of file's Read and Write. They observe its
 // deadlines and its Close.
-func NewStream(file File) io.ReadWriter {
-	return newStream(file, readDescriptor, writeDescriptor, false)
-}
+func NewStream(file File) io.ReadWriter { return newStream(file, readDescriptor, writeDescriptor) }
 
-func newStream(file File, read, write systemCall, isSerialized bool) io.ReadWriter {
+func newStream(file File, read, write systemCall) io.ReadWriter {
 	descriptor, err := file.SyscallConn()
 	if err != nil {
 		return file
 	}
 	s := &stream{}
-	if !isSerialized {
-		s.reads.mutex, s.writes.mutex = new(sync.Mutex), new(sync.Mutex)
-	}
 	s.reads.bindCall("read", descriptor.Read, read)
 	s.writes.bindCall("write", descriptor.Write, write)
 	return s
@@ -63,12 +57,7 @@ type connection struct {
 
 // WrapConnection returns socket with the Read and Write of NewStream.
 func WrapConnection(socket *net.TCPConn) net.Conn {
-	return connection{socket, newStream(socket, readSocket, writeSocket, false)}
-}
-
-// WrapSerializedConnection is WrapConnection for a caller with at most one Read and one Write at a time, such as a tls.Conn.
-func WrapSerializedConnection(socket *net.TCPConn) net.Conn {
-	return connection{socket, newStream(socket, readSocket, writeSocket, true)}
+	return connection{socket, newStream(socket, readSocket, writeSocket)}
 }
 
 func (c connection) Read(buffer []byte) (int, error)  { return c.stream.Read(buffer) }
@@ -105,10 +94,8 @@ func (d *direction) bindCall(name string, poll func(func(uintptr) bool) error, c
 }
 
 func (d *direction) transferBytes(buffer []byte) (int, error) {
-	if d.mutex != nil {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.buffer = buffer[:min(len(buffer), maxTransferSize)]
 	err := d.transfer()
 	if d.buffer = nil; err != nil {

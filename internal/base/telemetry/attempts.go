@@ -69,18 +69,13 @@ func (l *StepLog) GetConflictDelay(since time.Time) (delay time.Duration) {
 
 // CollectKeys enables RecordKey.
 func (l *StepLog) CollectKeys() {
-	if l != nil {
-		l.collectsKeys.Store(true)
-	}
+	l.updateLog(func() { l.keys = slices.Grow(l.keys, 1) })
 }
 
 // RecordKey records an internal key that the call reads or writes.
 func (l *StepLog) RecordKey(key string) {
-	if l == nil || !l.collectsKeys.Load() {
-		return
-	}
 	l.updateLog(func() {
-		if len(l.keys) < maxKeyCount && !slices.Contains(l.keys, key) {
+		if l.keys != nil && len(l.keys) < maxKeyCount && !slices.Contains(l.keys, key) {
 			l.keys = append(l.keys, key)
 		}
 	})

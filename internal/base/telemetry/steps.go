@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 )
 
@@ -62,9 +61,8 @@ type StepLog struct {
 	steps      []*stepContext
 	firstSteps [6]*stepContext
 	attempts   Attempts
-	keys       []string
-
-	collectsKeys atomic.Bool
+	// keys is nil unless CollectKeys was called.
+	keys []string
 }
 
 // stepContext is the state of a step and, in the same allocation, its context. The root of a log has no Kind.

@@ -28,7 +28,8 @@ type headQuery struct {
 	extent   head.Extent
 	// needsOwner is not sent.
 	needsOwner bool
-	isForWait  bool
+	// isForWait is not sent to an earlier release.
+	isForWait bool
 }
 
 func putHeadQuery(e *codec.Encoder, query *headQuery) {
@@ -42,7 +43,7 @@ func getHeadQuery(d *codec.Decoder) headQuery {
 	return headQuery{d.GetString(), d.GetBool(), time.Duration(d.GetInt()), getExtent(d), false, false}
 }
 
-// getSlicedQuery reads what sendQuery sends.
+// getSlicedQuery reads what sendQuery sends in a fleet without earlier releases.
 func getSlicedQuery(d *codec.Decoder) (query headQuery, knownVersion uint64) {
 	query, knownVersion = getHeadQuery(d), d.GetUint()
 	query.isForWait = d.GetBool()
@@ -102,7 +103,10 @@ func (s *Service) loadPartialView(ctx context.Context, query *headQuery) (*deliv
 // sendQuery calls a replica of the first key of query, or else the owner. It returns the encoded view.
 func (s *Service) sendQuery(ctx context.Context, query *headQuery) (*codec.Decoder, replica, error) {
 	e := codec.Encoder{Bytes: make([]byte, 0, 256)}
-	putHeadQuery(&e, query)
+	if putHeadQuery(&e, query); s.Mesh.HasLegacyMembers() {
+		d, err := s.CallOwner(ctx, HashHead(query.start), methodReadHead, e.Bytes)
+		return d, replica{}, err
+	}
 	known := s.GetSliceMap(query.start)
 	e.PutUint(known.Version)
 	e.PutBool(query.isForWait)

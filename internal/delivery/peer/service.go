@@ -29,8 +29,9 @@ import (
 )
 
 const (
-	methodReadRevision mesh.Method = iota + 2
-	_
+	methodReadHead mesh.Method = iota + 1
+	methodReadRevision
+	methodReadSubtree
 	methodSubmitRequest
 	// MethodReserveMerge and the methods after it are served by package partition.
 	MethodReserveMerge
@@ -39,7 +40,7 @@ const (
 	MethodPrefetchHead
 )
 
-// Methods of reads and replicas.
+// A fleet uses these methods only if it has no member of an earlier release.
 const (
 	methodReadOwner mesh.Method = iota + 26
 	methodReadReplica
@@ -127,7 +128,9 @@ func NewService(store *storeio.Client, names storeio.Names, host Host, nodes Nod
 	s.followers, _ = lru.New[sliceID, *follower](maxFollowerCount)
 	s.announcedEdits, _ = lru.New[string, *announcedEdit](maxAnnouncedCount)
 	s.prefetchedNodes, _ = lru.New[tree.ObjectID, struct{}](maxAnnouncedCount)
+	s.handleHeadMethod(methodReadHead, "peer.read_head", s.serveHead)
 	s.handleHeadMethod(methodReadRevision, "peer.read_revision", s.serveRevision)
+	s.HandleMethod(methodReadSubtree, "peer.read_subtree", s.serveSubtree)
 	s.handleHeadMethod(methodReadOwner, "peer.read_head", compressReplies(s.serveOwnerRead))
 	s.HandleMethod(methodReadReplica, "peer.read_replica", compressReplies(s.serveReplicaRead))
 	s.HandleMethod(methodReadReplicaRevision, "peer.read_revision", compressReplies(s.serveReplicaRevision))

@@ -173,9 +173,10 @@ func (t *remoteTree) selectTarget(options tree.ScanOptions) replica {
 	return t.service.selectReplica(t.service.GetSliceMap(t.query.start), t.query.section, options.Keys, options.Reverse)
 }
 
-// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread. Only a point read leaves any.
+// linkSubtrees keeps the caller from loading the nodes that the sender of f has left unread.
 func (t *remoteTree) linkSubtrees(f *tree.Fragment, isPointRead bool) {
-	if !isPointRead || len(f.Pointers) != 1 {
+	if !isPointRead || len(f.Pointers) != 1 || t.service.Mesh.HasLegacyMembers() {
+		t.service.linkLegacySubtrees(f)
 		return
 	}
 	knownCount := 0

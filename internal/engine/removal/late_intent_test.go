@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/remnants"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -64,9 +63,9 @@ func TestDelayedPrewriteOfRemovalNamesNoErasedEntry(t *testing.T) {
 			}
 			db, connection := d.openScriptedInstance()
 			prewrite, result := connection.SuspendRequests(d.matchHeadPut(start)), make(chan error, 1)
-			go func() { result <- orgs.DeleteParent(t.Context(), db, "acme", jobtest.WithNewID()) }()
+			go func() { result <- orgs.DeleteParent(t.Context(), db, "acme") }()
 			<-prewrite.GetMatched()
-			d.requireError(accounts.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}, jobtest.WithNewID()), nil)
+			d.requireError(accounts.EraseRecord(t.Context(), d.db, memberKey{"acme", 1}), nil)
 			prewrite.ReleaseRequests()
 			d.requireHeadsWithoutSecret(3 * time.Second)
 			d.requireError(<-result, nil)
@@ -83,7 +82,7 @@ func TestPrewriteThatArrivesDuringErasureIsRemoved(t *testing.T) {
 			view, err := manager.LoadHead(t.Context(), keys.Start, manager.RequireFresh())
 			d.requireError(err, nil)
 			result := make(chan error, 1)
-			go func() { result <- d.db.EraseKey(t.Context(), "a", jobtest.WithNewID()) }()
+			go func() { result <- d.db.EraseKey(t.Context(), "a") }()
 			time.Sleep(delay)
 			_, err = manager.SubmitRequest(t.Context(), view, &head.Request{
 				Kind: head.KindPrewrite, BaseRevision: view.Revision, RoutingKey: keys.Start, Span: keys,

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/engine"
 	"github.com/nuvola-fleet/ledger/internal/engine/removal"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/objectstore/faultstore"
 	"github.com/nuvola-fleet/ledger/table"
 )
@@ -55,14 +54,12 @@ func measureTables(t *testing.T, d *database) {
 	for _, org := range []string{"acme", "globex", "initech"} {
 		d.insertMembers(org, *measuredCount)
 	}
-	d.measureCall("EraseRecord", func(db *ledger.DB) error {
-		return members.EraseRecord(ctx, db, memberKey{"acme", 1}, jobtest.WithNewID())
-	})
-	d.measureCall("DeleteParent", func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme", jobtest.WithNewID()) })
-	d.measureCall("EraseParent", func(db *ledger.DB) error { return orgs.EraseParent(ctx, db, "globex", jobtest.WithNewID()) })
+	d.measureCall("EraseRecord", func(db *ledger.DB) error { return members.EraseRecord(ctx, db, memberKey{"acme", 1}) })
+	d.measureCall("DeleteParent", func(db *ledger.DB) error { return orgs.DeleteParent(ctx, db, "acme") })
+	d.measureCall("EraseParent", func(db *ledger.DB) error { return orgs.EraseParent(ctx, db, "globex") })
 	d.requireIntact(*measuredCount)
-	d.measureCall("DropIndex", func(db *ledger.DB) error { return members.DropIndex(ctx, db, "email", jobtest.WithNewID()) })
-	d.measureCall("DropTable", func(db *ledger.DB) error { return members.DropTable(ctx, db, jobtest.WithNewID()) })
+	d.measureCall("DropIndex", func(db *ledger.DB) error { return members.DropIndex(ctx, db, "email") })
+	d.measureCall("DropTable", func(db *ledger.DB) error { return members.DropTable(ctx, db) })
 }
 
 func measureParents(t *testing.T, d *database) {
@@ -89,7 +86,7 @@ func measureParents(t *testing.T, d *database) {
 		return getError(orgs.RestoreParent(ctx, db, "acme", before.Timestamp, table.RestoreOptions{}))
 	}
 	d.measureCall("RestoreParent, 100 changes", restore)
-	d.requireError(orgs.DeleteParent(ctx, d.db, "acme", jobtest.WithNewID()), nil)
+	d.requireError(orgs.DeleteParent(ctx, d.db, "acme"), nil)
 	time.Sleep(10 * time.Minute)
 	d.measureCall("RestoreParent, all deleted", restore)
 	d.requireParent("acme", export.String())
@@ -109,7 +106,7 @@ func measureNeighbors(t *testing.T, d *database) {
 	time.Sleep(30 * time.Second)
 	t.Logf("longest commit without an erasure: %v", stop())
 	stop = d.startWriters("globex", writerCount)
-	d.measureCall("EraseParent beside writers", func(db *ledger.DB) error { return orgs.EraseParent(t.Context(), db, "acme", jobtest.WithNewID()) })
+	d.measureCall("EraseParent beside writers", func(db *ledger.DB) error { return orgs.EraseParent(t.Context(), db, "acme") })
 	t.Logf("longest commit beside it: %v", stop())
 	d.requireIntact(writerCount)
 }
@@ -128,7 +125,7 @@ func measureKeys(t *testing.T, d *database) {
 			tx.AddValue("d", 1)
 		})
 	}
-	d.measureCall("EraseKey", func(db *ledger.DB) error { return db.EraseKey(ctx, "d", jobtest.WithNewID()) })
+	d.measureCall("EraseKey", func(db *ledger.DB) error { return db.EraseKey(ctx, "d") })
 	d.measureCall("DeleteRange", func(db *ledger.DB) error {
 		_, err := db.RunTransaction(ctx, func(tx *ledger.Tx) error {
 			tx.DeleteRange(ledger.KeyRange{Prefix: "a/"})
@@ -136,9 +133,7 @@ func measureKeys(t *testing.T, d *database) {
 		})
 		return err
 	})
-	d.measureCall("EraseRange", func(db *ledger.DB) error {
-		return db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}, jobtest.WithNewID())
-	})
+	d.measureCall("EraseRange", func(db *ledger.DB) error { return db.EraseRange(ctx, ledger.KeyRange{Prefix: "b/"}) })
 	for _, name := range []string{"pass that expires", "pass that trims"} {
 		time.Sleep(2 * time.Hour)
 		d.measureCall(name, func(db *ledger.DB) error {

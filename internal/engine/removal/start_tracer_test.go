@@ -2,6 +2,7 @@ package removal_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"maps"
 	"strings"
@@ -51,7 +52,9 @@ func TestCallStalledInTracerKeepsCommitsAfterItsRepetition(t *testing.T) {
 					d.putKeyAndMember("later")
 					d.putKeyAndMember("latest")
 				}), d.OpenInstance(ledger.WithTracerProvider(interruptingTracerProvider{})).DB)
-				d.requireLaterVersionsAfter(err)
+				if d.requireLastVersions("latest", "later"); !errors.Is(err, table.ErrParentChanged) {
+					d.requireError(err, ledger.ErrConcurrentWrite)
+				}
 			})
 		})
 	}

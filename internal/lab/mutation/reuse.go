@@ -1,8 +1,8 @@
 package mutation
 
 const (
-	reclaimFile = "internal/partition/objects/reclaim.go"
-	installFile = "internal/partition/maintenance/edit.go"
+	reclaimFile = "internal/partition/reclaim.go"
+	installFile = "internal/partition/maintenance.go"
 )
 
 // reuseMutations break the rules for writing a node over a replaced one.
@@ -14,10 +14,10 @@ var reuseMutations = []Mutation{
 		{reclaimFile, `node.ID.BaseRevision >= horizon:`, `false:`},
 	}},
 	{"reuse-leaves-garbage-entry", scenarios, "TestLateReclamationKeepsNodeInReusedObject", []Edit{
-		{installFile, `edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].ID)`, ``},
+		{installFile, `edit.Reclaimed = append(edit.Reclaimed, spares[node.ID.ReusedSlot].id)`, ``},
 	}},
 	{"reuse-ignores-lost-spare", scenarios, "TestFlushSucceedsAfterItsSpareWasReclaimed", []Edit{
-		{"internal/partition/objects/objects.go", `if err != nil || !isOwn {`, `if err != nil && !isOwn {`},
+		{"internal/partition/objects.go", `if err != nil || !isOwn {`, `if err != nil && !isOwn {`},
 	}},
 	{"reuse-forgets-undecided-node", scenarios, "TestNodeOfKilledFlushInReusedObjectIsReclaimed", []Edit{
 		{reclaimFile, `return false, 0, nil // An unreadable`, `return true, 0, nil // An unreadable`},

@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/format/head"
 	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
 	"github.com/nuvola-fleet/ledger/internal/format/tree"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 	"github.com/nuvola-fleet/ledger/internal/partition/bulk"
 	"github.com/nuvola-fleet/ledger/objectstore"
@@ -53,7 +52,7 @@ func TestNodeStoredAfterErasureIsSweptWithoutOperator(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, threePartitions, func(c *cluster) {
 				suspended, eraser, startedAt := c.killFlusherOfSecret(), c.openInstance(), time.Now()
-				c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a", jobtest.WithNewID()) })
+				c.requireErasure(func() error { return eraser.EraseKey(c.t.Context(), "a") })
 				if test.isEraserClosed {
 					requireNoError(c.t, eraser.Close(c.t.Context()))
 				}
@@ -94,7 +93,7 @@ func TestErasureCoversLoadsThatCreatedNoDatabase(t *testing.T) {
 		requireNoError(t, importValue(store, "secret2"))
 
 		c := newCluster(t, store)
-		c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a", jobtest.WithNewID()) })
+		c.requireErasure(func() error { return c.operator.EraseKey(t.Context(), "a") })
 		// The call of an instance whose database has been replaced.
 		requireNoError(t, bulk.ReclaimAbandonedLoads(t.Context(), c.operator.getResolver().Store, plan.DatabaseID))
 		c.requireValues("b=kept")
@@ -114,9 +113,9 @@ func TestErasureCompletesAndReportsVersionedBucket(t *testing.T) {
 		db, err := ledger.OpenDatabase(c.t.Context(), versionedStore{c.store})
 		requireNoError(c.t, err)
 		defer func() { requireNoError(c.t, db.Close(c.t.Context())) }()
-		requireErrorIs(c.t, db.EraseKey(c.t.Context(), "a", jobtest.WithNewID()), ledger.ErrVersionedBucket)
-		requireErrorIs(c.t, db.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}, jobtest.WithNewID()), ledger.ErrVersionedBucket)
-		requireErrorIs(c.t, idempotencyGroup.EraseParent(c.t.Context(), db, "acme", jobtest.WithNewID()), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, db.EraseKey(c.t.Context(), "a"), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, db.EraseRange(c.t.Context(), ledger.KeyRange{Prefix: "b"}), ledger.ErrVersionedBucket)
+		requireErrorIs(c.t, idempotencyGroup.EraseParent(c.t.Context(), db, "acme"), ledger.ErrVersionedBucket)
 		c.requireNoSecret()
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/nuvola-fleet/ledger"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/mailbox"
 	"github.com/nuvola-fleet/ledger/internal/delivery/peer/slicing"
-	"github.com/nuvola-fleet/ledger/internal/lab/jobtest"
 	"github.com/nuvola-fleet/ledger/internal/lab/scenario"
 )
 
@@ -151,9 +150,7 @@ func TestSlowErasureEndsWhileMailboxesAreOpen(t *testing.T) {
 		f.operator.DelayReplies(matchGet, time.Second)
 		ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 		defer cancel()
-		f.requireErasure(func() error {
-			return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}, jobtest.WithNewID())
-		})
+		f.requireErasure(func() error { return f.operator.EraseRange(ctx, ledger.KeyRange{Prefix: "c/erased"}) })
 		stopLoops()
 	})
 }

@@ -153,8 +153,6 @@ func isSuperseded(err error) bool {
 	return errors.Is(err, table.ErrParentChanged) || errors.Is(err, ledger.ErrConcurrentWrite)
 }
 
-func (c *tenantClient) drawJobID() string { return fmt.Sprintf("job-%x", c.random.Uint64()) }
-
 func (c *tenantClient) drawSecret(number int) string {
 	secret := fmt.Sprintf("<v%d>", c.random.Uint64()>>1)
 	c.values[number] = append(c.values[number], secret)
@@ -227,11 +225,10 @@ func (s *simulation) findHeadFields(name, value string) (names []string) {
 	return names
 }
 
-func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB, ledger.JobOption) error) {
-	withJobID := ledger.WithJobID(c.drawJobID())
+func (c *tenantClient) eraseValues(name string, values []string, erase func(context.Context, *ledger.DB) error) {
 	c.erasedValues = append(c.erasedValues, values...)
 	c.repeatCall(name, func(ctx context.Context, db *ledger.DB) error {
-		objectNames, err := c.searchAfterErasure(func() error { return erase(ctx, db, withJobID) })
+		objectNames, err := c.searchAfterErasure(func() error { return erase(ctx, db) })
 		c.requireErased(objectNames, values)
 		return err
 	})
@@ -257,9 +254,7 @@ func (c *tenantClient) eraseMember() {
 		})
 	}
 	erased := slices.DeleteFunc(slices.Clone(c.values[number]), func(value string) bool { return value == kept.Email || value == kept.Team })
-	c.eraseValues(name, erased, func(ctx context.Context, db *ledger.DB, withJobID ledger.JobOption) error {
-		return erase(ctx, db, key, withJobID)
-	})
+	c.eraseValues(name, erased, func(ctx context.Context, db *ledger.DB) error { return erase(ctx, db, key) })
 	for _, snapshot := range c.snapshots {
 		if _, existed := snapshot.members[number]; existed && (!current.Exists || current.Timestamp > snapshot.timestamp) {
 			snapshot.isErased[number] = true
@@ -269,10 +264,7 @@ func (c *tenantClient) eraseMember() {
 
 func (c *tenantClient) deleteParent() {
 	c.markPartialStep(memberState{})
-	withJobID := ledger.WithJobID(c.drawJobID())
-	call := func(ctx context.Context, db *ledger.DB) error {
-		return tenants.DeleteParent(ctx, db, c.name, withJobID)
-	}
+	call := func(ctx context.Context, db *ledger.DB) error { return tenants.DeleteParent(ctx, db, c.name) }
 	c.startStalledCall("delete_parent", call)
 	c.repeatCall("delete_parent", call)
 	c.members, c.sessionToken = memberState{}, ""
@@ -282,9 +274,7 @@ func (c *tenantClient) eraseParent() {
 	c.markPartialStep(memberState{})
 	erased := slices.Concat(slices.Collect(maps.Values(c.values))...)
 	slices.Sort(erased)
-	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB, withJobID ledger.JobOption) error {
-		return tenants.EraseParent(ctx, db, c.name, withJobID)
-	})
+	c.eraseValues("erase_parent", erased, func(ctx context.Context, db *ledger.DB) error { return tenants.EraseParent(ctx, db, c.name) })
 	c.members, c.sessionToken, c.snapshots, c.values = memberState{}, "", nil, map[int][]string{}
 }
 

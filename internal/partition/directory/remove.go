@@ -27,7 +27,10 @@ func (d *Directory) RemoveStarts(keys keyrange.Range) {
 		if len(merged) == 0 {
 			continue
 		}
-		if d.forgetStartsLocked(owner, merged); !owner.isPruning {
+		for _, start := range merged {
+			d.removed.Add(start, struct{}{})
+		}
+		if owner.starts = excludeStarts(owner.starts, merged); !owner.isPruning {
 			owner.isPruning = true
 			d.client.Tasks.StartTask(policy.MaintenanceTimeout, func(ctx context.Context) { d.logFailure(ctx, d.prunePage(ctx, owner)) })
 		}

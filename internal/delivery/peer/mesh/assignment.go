@@ -62,61 +62,61 @@ func (s *StoredAssignment) setObject(object objectstore.Object) error {
 	return nil
 }
 
-func (t *peerTable) storeViewLocked(current *view, assignment *placement.Assignment) {
+func (m *Mesh) storeViewLocked(current *view, assignment *placement.Assignment) {
 	current.table.Store(placement.NewTable(current.ids, assignment))
-	t.view.Store(current)
-	background.NotifyChannel(t.tableChanged)
+	m.view.Store(current)
+	background.NotifyChannel(m.tableChanged)
 }
 
 // installAssignment ignores a version that is not later than the current one.
-func (t *peerTable) installAssignment(assignment *placement.Assignment) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if assignment.Version <= t.getTable().Version {
+func (m *Mesh) installAssignment(assignment *placement.Assignment) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if assignment.Version <= m.getTable().Version {
 		return
 	}
-	_, moved := t.getTable().ListMoves(assignment)
+	_, moved := m.getTable().ListMoves(assignment)
 	for _, unit := range moved {
-		if unit.Member == t.self.ID {
-			t.handoverAt.Store(int64(t.store.GetUptime()))
-		} else if p := t.peers[unit.Member]; p != nil && p.getHealth() != placement.Healthy {
-			t.pings.requestCheckLocked(p) // This instance may have missed its recovery.
+		if unit.Member == m.self.ID {
+			m.handoverAt.Store(int64(m.store.GetUptime()))
+		} else if p := m.peers[unit.Member]; p != nil && p.getHealth() != placement.Healthy {
+			m.requestCheckLocked(p) // This instance may have missed its recovery.
 		}
 	}
-	t.storeViewLocked(t.view.Load(), assignment)
+	m.storeViewLocked(m.view.Load(), assignment)
 }
 
 // GetHandoverTime returns the uptime at which this instance last gained a unit from another member, or 0.
-func (t *Topology) GetHandoverTime() time.Duration { return time.Duration(t.handoverAt.Load()) }
+func (m *Mesh) GetHandoverTime() time.Duration { return time.Duration(m.handoverAt.Load()) }
 
-func (c *coordinator) reloadAssignment(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, c.store.GetDelay(policy.RosterChangeTimeout))
+func (m *Mesh) reloadAssignment(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, m.store.GetDelay(policy.RosterChangeTimeout))
 	defer cancel()
-	stored := NewStoredAssignment(c.store, c.names)
+	stored := NewStoredAssignment(m.store, m.names)
 	err := stored.LoadAssignment(ctx)
-	c.table.installAssignment(stored.Assignment)
+	m.installAssignment(stored.Assignment)
 	return err
 }
 
-func (c *coordinator) receiveAssignment(encoded []byte) error {
+func (m *Mesh) receiveAssignment(encoded []byte) error {
 	assignment, err := placement.DecodeAssignment(encoded)
 	if err == nil {
-		c.table.installAssignment(assignment)
+		m.installAssignment(assignment)
 	}
 	return err
 }
 
 // observeAssignment fetches the assignment of the member id in the background, if version is later than this instance's.
-func (c *coordinator) observeAssignment(id MemberID, version uint32) {
-	if version <= c.getTable().Version || c.isFetching.Swap(true) {
+func (m *Mesh) observeAssignment(id MemberID, version uint32) {
+	if version <= m.getTable().Version || m.isFetching.Swap(true) {
 		return
 	}
-	c.Tasks.StartGoroutine(func(ctx context.Context) {
-		defer c.isFetching.Store(false)
+	m.Tasks.StartGoroutine(func(ctx context.Context) {
+		defer m.isFetching.Store(false)
 		ctx, cancel := context.WithTimeout(ctx, policy.MaxPingTimeout)
 		defer cancel()
-		if encoded, err := c.caller.callControl(ctx, id, controlFetchAssignment, nil); err == nil { // The next reply starts another fetch.
-			c.reportFailure(ctx, c.receiveAssignment(encoded))
+		if encoded, err := m.callControl(ctx, id, controlFetchAssignment, nil); err == nil { // The next reply starts another fetch.
+			m.reportFailure(ctx, m.receiveAssignment(encoded))
 		}
 	})
 }

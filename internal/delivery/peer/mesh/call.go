@@ -12,138 +12,122 @@ import (
 	"github.com/nuvola-fleet/ledger/internal/base/failure"
 	"github.com/nuvola-fleet/ledger/internal/base/telemetry"
 	"github.com/nuvola-fleet/ledger/internal/base/transport"
+	"github.com/nuvola-fleet/ledger/internal/policy"
 )
 
-// Caller sends the messages of this instance.
-type Caller struct {
-	*Topology
-	table       *peerTable
-	pings       *pingMonitor
-	server      *server
-	roster      *rosterFollower
-	coordinator *coordinator
-	fitness     *fitnessMonitor
-
-	// callTimes is indexed by Method, and measured over all members.
-	callTimes [256]durationEstimator
-}
+// getCallTimeout bounds a call to a member that still answers pings.
+func (m *Mesh) getCallTimeout() time.Duration { return m.store.GetDelay(policy.PeerCallTimeout) }
 
 // CallMember runs the handler of method in the member id, which may be this instance. It does not
 // retain payload. The error is that of ctx, ErrUnavailable, ErrOverloaded (possibly transport.ErrRefused) or a RemoteError; or
 // ErrInvalidArgument if payload exceeds MaxPayloadSize.
-func (c *Caller) CallMember(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
+func (m *Mesh) CallMember(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
 	if len(payload) > MaxPayloadSize {
 		return nil, fmt.Errorf("%w: payload size %d exceeds %d bytes", failure.ErrInvalidArgument, len(payload), MaxPayloadSize)
 	}
 	request := message{kind: kindCall, method: method, payload: payload}
 	var reply message
 	var err error
-	if id == c.self.ID && id != 0 {
+	if id == m.self.ID && id != 0 {
 		request.payload = bytes.Clone(payload)
-		reply = c.server.serveCall(ctx, request)
+		reply = m.serveCall(ctx, request)
 	} else {
-		reply, err = c.sendCall(ctx, id, request)
+		reply, err = m.sendCall(ctx, id, request)
 	}
 	switch {
 	case reply.kind == kindSuccess:
-		c.Telemetry.CountEvent(telemetry.PeerCallSucceeded)
-		c.Overload.RecordAnswer(false)
+		m.Telemetry.CountEvent(telemetry.PeerCallSucceeded)
+		m.Overload.RecordAnswer(false)
 		return reply.payload, nil
 	case background.CheckDeadline(ctx) != nil: // The handler has the same deadline.
 		return nil, ctx.Err()
 	case reply.kind == kindFailure:
-		c.Telemetry.CountEvent(telemetry.PeerCallFailed)
+		m.Telemetry.CountEvent(telemetry.PeerCallFailed)
 		return nil, RemoteError(reply.payload)
 	case reply.kind == kindOverloaded || errors.Is(err, ErrOverloaded):
-		c.Telemetry.CountEvent(telemetry.PeerCallOverloaded)
+		m.Telemetry.CountEvent(telemetry.PeerCallOverloaded)
 		return nil, cmp.Or(err, ErrOverloaded)
 	default:
-		c.Telemetry.CountEvent(telemetry.PeerCallUnavailable)
+		m.Telemetry.CountEvent(telemetry.PeerCallUnavailable)
 		return nil, ErrUnavailable
 	}
 }
 
-func (c *Caller) sendCall(ctx context.Context, id MemberID, request message) (message, error) {
-	if span := c.Telemetry.StartClientSpan(ctx); span != nil {
+func (m *Mesh) sendCall(ctx context.Context, id MemberID, request message) (message, error) {
+	if span := m.Telemetry.StartClientSpan(ctx); span != nil {
 		defer span.End()
 		request.span = span.SpanContext()
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.getCallTimeout())
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
-	call := &pendingCall{startedAt: time.Now(), pingDelay: c.getPingDelay(request), cancel: cancel, isControl: request.kind == kindControl}
-	p := c.table.beginCall(id, call)
+	call := &pendingCall{startedAt: time.Now(), pingDelay: m.getPingDelay(request), cancel: cancel, isControl: request.kind == kindControl}
+	p := m.beginCall(id, call)
 	if p == nil {
 		return message{}, ErrUnavailable
 	}
-	defer c.table.endCall(p, call)
-	if c.Overload.IsTooLate(ctx, call.peerLag) {
+	defer m.endCall(p, call)
+	if m.Overload.IsTooLate(ctx, call.peerLag) {
 		return message{}, transport.ErrRefused
 	}
 	step := telemetry.GetOpenStep(ctx).BeginStep(telemetry.StepPeerCall, "")
 	defer step.EndStep()
 	step.SetMember(p.endpoint.Address)
-	reply, err := c.exchangeMessages(ctx, p, request)
+	reply, err := m.exchangeMessages(ctx, p, request)
 	if reply.kind == kindSuccess && !call.isControl {
-		c.callTimes[request.method].addSample(time.Since(call.startedAt))
+		m.callTimes[request.method].addSample(time.Since(call.startedAt))
 	}
 	return reply, err
 }
 
 // exchangeMessages sends request, and records what the outcome shows about the health of p.
-func (c *Caller) exchangeMessages(ctx context.Context, p *peer, request message) (reply message, err error) {
-	sentAt, fleetClock := time.Now(), c.store.GetFleetClock()
-	if fleetClock.NeedsReading(uint64(p.id)) {
-		request.flags |= flagClock
-	}
-	encoded, err := c.Settings.Peers.SendRequest(ctx, p.endpoint, c.prepareMessage(request))
+func (m *Mesh) exchangeMessages(ctx context.Context, p *peer, request message) (reply message, err error) {
+	sentAt := time.Now()
+	encoded, err := m.Settings.Peers.SendRequest(ctx, p.endpoint, m.prepareMessage(request))
 	if err == nil {
-		reply, err = c.receiveMessage(encoded)
+		reply, err = m.receiveMessage(encoded)
 	}
 	switch {
 	case err == nil:
-		if request.flags&flagClock != 0 {
-			fleetClock.RecordReading(uint64(p.id), sentAt, reply.clockReading)
-		}
-		c.table.recordReply(p, reply, sentAt)
-		c.coordinator.observeAssignment(p.id, reply.assignmentVersion)
+		m.recordReply(p, reply, sentAt)
+		m.observeAssignment(p.id, reply.assignmentVersion)
 	case errors.Is(err, transport.ErrRefused) && !errors.Is(err, transport.ErrUnsent):
-		c.recordRefusal(p)
+		m.recordRefusal(p)
 	case ctx.Err() == nil && !errors.Is(err, ErrOverloaded):
-		c.table.markUnreachable(p, err)
+		m.markUnreachable(p, err)
 	}
 	return reply, err
 }
 
 // prepareMessage encodes outgoing with the state that every message spreads.
-func (c *Caller) prepareMessage(outgoing message) []byte {
-	outgoing.rosterVersion, outgoing.lag, outgoing.flags = c.view.Load().version, c.getLag(), outgoing.flags|flagFollowsAssignment
-	if outgoing.lag >= c.Settings.MaxSchedulingDelay && c.self.ID.IsWorker() {
-		c.fitness.checkCPU()
+func (m *Mesh) prepareMessage(outgoing message) []byte {
+	outgoing.rosterVersion, outgoing.lag, outgoing.flags = m.view.Load().version, m.getLag(), flagFollowsAssignment
+	if outgoing.lag >= m.Settings.MaxSchedulingDelay && m.self.ID.IsWorker() {
+		m.checkCPU()
 	}
-	if !c.isServing() {
+	if !m.isServing() {
 		outgoing.flags |= flagResigned
 	}
-	if table := c.getTable(); c.isDegraded() || table.HasLegacyMembers() && (c.self.ID.IsClient() || table.IsDrained(c.self.ID)) {
+	if table := m.getTable(); m.isDegraded() || table.HasLegacyMembers() && (m.self.ID.IsClient() || table.IsDrained(m.self.ID)) {
 		outgoing.flags |= flagCPULimited
 	}
-	if c.Tasks.IsDraining() {
+	if m.Tasks.IsDraining() {
 		outgoing.flags |= flagLeaving
 	}
 	encoded := encodeMessage(outgoing)
-	c.Telemetry.AddCount(telemetry.PeerBytesSent, len(encoded))
+	m.Telemetry.AddCount(telemetry.PeerBytesSent, len(encoded))
 	return encoded
 }
 
-func (c *Caller) receiveMessage(encoded []byte) (message, error) {
-	c.Telemetry.AddCount(telemetry.PeerBytesReceived, len(encoded))
+func (m *Mesh) receiveMessage(encoded []byte) (message, error) {
+	m.Telemetry.AddCount(telemetry.PeerBytesReceived, len(encoded))
 	incoming, err := decodeMessage(encoded)
-	c.roster.observeVersion(incoming.rosterVersion)
+	m.observeVersion(incoming.rosterVersion)
 	return incoming, err
 }
 
 // recordRefusal keeps an overloaded member from counting as unreachable.
-func (c *Caller) recordRefusal(p *peer) {
-	c.table.mutex.Lock()
-	defer c.table.mutex.Unlock()
+func (m *Mesh) recordRefusal(p *peer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	p.repliedAt = time.Now()
 }

@@ -19,14 +19,14 @@ const (
 	controlLeave
 )
 
-// callControl returns the reply of a member.
-func (c *Caller) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
+// callControl returns the reply of a member, which must not be a legacy one.
+func (m *Mesh) callControl(ctx context.Context, id MemberID, method Method, payload []byte) ([]byte, error) {
 	var reply message
 	var err error
-	if request := (message{kind: kindControl, method: method, payload: payload}); id == c.self.ID {
-		reply = c.server.serveControl(ctx, request)
+	if request := (message{kind: kindControl, method: method, payload: payload}); id == m.self.ID {
+		reply = m.serveControl(ctx, request)
 	} else {
-		reply, err = c.sendCall(ctx, id, request)
+		reply, err = m.sendCall(ctx, id, request)
 	}
 	switch reply.kind {
 	case kindSuccess:
@@ -38,27 +38,27 @@ func (c *Caller) callControl(ctx context.Context, id MemberID, method Method, pa
 	}
 }
 
-func (s *server) serveControl(ctx context.Context, request message) message {
-	ctx, cancel := context.WithTimeout(ctx, s.getCallTimeout())
+func (m *Mesh) serveControl(ctx context.Context, request message) message {
+	ctx, cancel := context.WithTimeout(ctx, m.getCallTimeout())
 	defer cancel()
 	var e codec.Encoder
 	var err error
 	switch d := codec.TakeBytes(request.payload); request.method {
 	case controlProveAccess:
-		err = s.membership.serveProof(ctx, d)
+		err = m.serveProof(ctx, d)
 	case controlProbeStore:
-		err = s.fitness.serveProbe(ctx, d)
+		err = m.serveProbe(ctx, d)
 	case controlReport:
-		err = s.coordinator.serveReport(d)
+		err = m.serveReport(d)
 	case controlFetchAssignment:
-		e.Bytes = s.getTable().GetEncoding()
+		e.Bytes = m.getTable().GetEncoding()
 	case controlLeave:
-		err = s.coordinator.serveLeave(ctx, d)
-		e.Bytes = s.getTable().GetEncoding()
+		err = m.serveLeave(ctx, d)
+		e.Bytes = m.getTable().GetEncoding()
 	case controlPrepareMoves:
-		err = s.coordinator.prepareMoves(ctx, request.payload)
+		err = m.prepareMoves(ctx, request.payload)
 	case controlInstallAssignment:
-		err = s.coordinator.receiveAssignment(request.payload)
+		err = m.receiveAssignment(request.payload)
 	default:
 		err = fmt.Errorf("control method %d is unknown", request.method)
 	}

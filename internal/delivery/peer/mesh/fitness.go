@@ -13,19 +13,9 @@ import (
 // An instance whose work is late compares itself with its peers, and gives up its units if the cause is its own.
 // It tells them directly, so that they fail over without the coordinator and without the store.
 
-// fitnessMonitor decides whether this instance has the CPU time and the store access for its units.
+// fitnessMonitor is the state of monitorFitness.
 type fitnessMonitor struct {
-	*Topology
-	table  *peerTable
-	pings  *pingMonitor
-	caller *Caller
-
-	work work
-	cpu  cpuMonitor
-	// Tests replace getCPUTime.
-	getCPUTime func() time.Duration
-
-	// Only monitorFitness uses the other fields.
+	*Mesh
 	storeBackoff placement.Backoff
 	// lastPeerDelay is the duration of the peers' probes at comparedAt. peerDelay is the lower
 	// of the last two, as the few peers of one comparison may have shared the fault.
@@ -35,20 +25,21 @@ type fitnessMonitor struct {
 	hasStoreFault, isResigned bool
 }
 
-func (f *fitnessMonitor) monitorFitness(ctx context.Context) {
-	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !f.Tasks.IsDraining() {
-		f.work.meter.RecordLag(f.getLag())
-		f.checkCPU()
+func (m *Mesh) monitorFitness(ctx context.Context) {
+	f := &fitnessMonitor{Mesh: m}
+	for background.SleepFor(ctx, policy.FitnessCheckInterval) == nil && !m.Tasks.IsDraining() {
+		m.work.meter.RecordLag(m.getLag())
+		m.checkCPU()
 		f.checkStore(ctx)
 	}
 }
 
-// endTerm is Mesh.Resign.
-func (f *fitnessMonitor) endTerm() {
-	if current := f.service.term.Load(); current != nil && !current.hasEnded.Swap(true) {
-		current.cancelCalls()
-		f.Telemetry.CountEvent(telemetry.PeerResigned)
-		f.table.announceState()
+// Resign fails the running calls, and gives up all units until a probe of the store succeeds.
+func (m *Mesh) Resign() {
+	if current := m.service.term.Load(); current != nil && !current.hasEnded.Swap(true) {
+		current.cancel()
+		m.Telemetry.CountEvent(telemetry.PeerResigned)
+		m.announceState()
 	}
 }
 
@@ -68,9 +59,9 @@ func (f *fitnessMonitor) checkStore(ctx context.Context) {
 	}
 	wasResigned := f.isResigned
 	if f.isResigned = f.storeBackoff.UpdateBackoff(f.hasStoreFault, policy.MinUnfitTime, time.Now()); f.isResigned {
-		f.endTerm()
+		f.Resign()
 	} else if wasResigned {
 		f.service.beginTerm()
-		f.table.announceState()
+		f.announceState()
 	}
 }

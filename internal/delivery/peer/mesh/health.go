@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,24 +16,6 @@ import (
 )
 
 var errPingTimeout = errors.New("no reply to a ping")
-
-// peerTable has the health of each member that this instance has contacted, and installs each new view.
-type peerTable struct {
-	*Topology
-	pings  *pingMonitor
-	caller *Caller
-
-	// tableChanged has a value after a new roster or assignment.
-	tableChanged chan struct{}
-
-	// mutex guards the fields below, those of the peers, and changes to view.
-	mutex sync.Mutex
-	peers map[MemberID]*peer
-	// checkCount counts the running calls of checkPeer.
-	checkCount int
-	// calledAt is the start of the last call, and recoveredAt the end of the last long outage of a member.
-	calledAt, recoveredAt time.Time
-}
 
 // peer is what this instance knows about the health of one member.
 type peer struct {
@@ -88,50 +69,50 @@ func (p *peer) getHealth() placement.Health {
 }
 
 // getPeerLocked returns nil unless id is another member of the roster.
-func (t *peerTable) getPeerLocked(id MemberID) *peer {
-	if p := t.peers[id]; p != nil {
+func (m *Mesh) getPeerLocked(id MemberID) *peer {
+	if p := m.peers[id]; p != nil {
 		return p
 	}
-	current := t.view.Load()
+	current := m.view.Load()
 	index, isFound := slices.BinarySearch(current.ids, id)
-	if !isFound || id == t.self.ID {
+	if !isFound || id == m.self.ID {
 		return nil
 	}
 	p := &peer{id: id, endpoint: current.members[index].Endpoint}
 	p.endpoint.Address = strings.Clone(p.endpoint.Address) // It would keep the whole roster in memory.
-	t.peers[id] = p
+	m.peers[id] = p
 	return p
 }
 
-func (t *peerTable) isUnreachable(id MemberID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.peers[id] != nil && !t.peers[id].unreachableAt.IsZero()
+func (m *Mesh) isUnreachable(id MemberID) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peers[id] != nil && !m.peers[id].unreachableAt.IsZero()
 }
 
-func (t *peerTable) isLeaving(member Member) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.peers[member.ID] != nil && t.peers[member.ID].flags&flagLeaving != 0
+func (m *Mesh) isLeaving(member Member) bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.peers[member.ID] != nil && m.peers[member.ID].flags&flagLeaving != 0
 }
 
 // beginCall returns nil if the member is unknown or down.
-func (t *peerTable) beginCall(id MemberID, call *pendingCall) *peer {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	p := t.getPeerLocked(id)
+func (m *Mesh) beginCall(id MemberID, call *pendingCall) *peer {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	p := m.getPeerLocked(id)
 	if p == nil || !p.unreachableAt.IsZero() || p.flags&flagResigned != 0 && !call.isControl {
 		return nil
 	}
 	if p.watchdog == nil {
 		p.calls = map[*pendingCall]struct{}{}
-		p.watchdog = time.AfterFunc(call.pingDelay, func() { t.checkCalls(p) })
+		p.watchdog = time.AfterFunc(call.pingDelay, func() { m.checkCalls(p) })
 	}
 	if len(p.calls) == 0 || call.startedAt.Add(call.pingDelay).Before(p.watchdogAt) {
 		p.resetWatchdog(call.startedAt, call.pingDelay)
 	}
 	p.calls[call], call.peerLag = struct{}{}, p.getRecentLag(call.startedAt)
-	t.calledAt = call.startedAt
+	m.calledAt = call.startedAt
 	return p
 }
 
@@ -143,18 +124,18 @@ func (p *peer) getRecentLag(now time.Time) time.Duration {
 	return p.lag
 }
 
-func (t *peerTable) endCall(p *peer, call *pendingCall) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (m *Mesh) endCall(p *peer, call *pendingCall) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if delete(p.calls, call); len(p.calls) == 0 {
 		p.watchdog.Stop()
 	}
 }
 
 // checkCalls pings a member that has sent no reply during the ping delay of one of its calls.
-func (t *peerTable) checkCalls(p *peer) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (m *Mesh) checkCalls(p *peer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if len(p.calls) == 0 {
 		return
 	}
@@ -171,7 +152,7 @@ func (t *peerTable) checkCalls(p *peer) {
 			(*cancel)() // That failure has been forgotten, and the next ping would wait for it.
 		}
 		p.hasLateCall = true
-		t.pings.requestCheckLocked(p)
+		m.requestCheckLocked(p)
 	}
 	p.resetWatchdog(time.Now(), delay)
 }
@@ -181,64 +162,64 @@ func (p *peer) resetWatchdog(now time.Time, delay time.Duration) {
 	p.watchdog.Reset(delay)
 }
 
-func (t *peerTable) recordReply(p *peer, reply message, sentAt time.Time) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.endIsolationLocked()
+func (m *Mesh) recordReply(p *peer, reply message, sentAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.endIsolationLocked()
 	previousHealth, isFirstReply := p.getHealth(), p.repliedAt.IsZero()
 	p.repliedAt, p.lag = time.Now(), reply.lag
 	if !p.addFlags(reply.flags) && !sentAt.Before(p.flaggedAt) {
 		p.flags &= reply.flags
 	}
 	if sentAt.Before(p.unreachableAt) {
-		t.pings.requestCheckLocked(p) // The reply may have been sent before the failure.
+		m.requestCheckLocked(p) // The reply may have been sent before the failure.
 	} else if !p.unreachableAt.IsZero() {
 		if time.Since(p.unreachableAt) > policy.MaxPingTimeout {
-			t.recoveredAt = p.repliedAt
+			m.recoveredAt = p.repliedAt
 		}
 		p.unreachableAt = time.Time{}
 	}
 	if p.getHealth() != previousHealth || isFirstReply {
-		t.publishHealthLocked(p)
+		m.publishHealthLocked(p)
 	}
 }
 
 // markUnreachable fails the calls to p.
-func (t *peerTable) markUnreachable(p *peer, cause error) {
-	t.mutex.Lock()
+func (m *Mesh) markUnreachable(p *peer, cause error) {
+	m.mutex.Lock()
 	wasReachable := p.unreachableAt.IsZero()
 	if wasReachable {
 		isReset := p.checkRequested == nil && !p.repliedAt.IsZero()
 		p.unreachableAt, p.hasTimedOut = time.Now(), errors.Is(cause, errPingTimeout)
-		if t.publishHealthLocked(p); isReset {
-			t.pings.requestCheckLocked(p)
+		if m.publishHealthLocked(p); isReset {
+			m.requestCheckLocked(p)
 		}
 		for call := range p.calls {
 			call.cancel()
 		}
 	}
-	isFirstTimeout := wasReachable && p.hasTimedOut && t.recordTimeoutLocked() // Any other failure costs a caller no time.
+	isFirstTimeout := wasReachable && p.hasTimedOut && m.recordTimeoutLocked() // Any other failure costs a caller no time.
 	isLost := wasReachable && p.hasTimedOut && p.repliedAt.IsZero()
-	t.mutex.Unlock()
+	m.mutex.Unlock()
 	if isLost {
-		t.pings.checkAfterLostMember()
+		m.checkAfterLostMember()
 	}
 	if isFirstTimeout {
-		t.pings.checkRandomPeers(policy.ProbedPeerCount - 1)
+		m.checkRandomPeers(policy.ProbedPeerCount - 1)
 	}
 	if wasReachable {
-		t.Telemetry.CountEvent(telemetry.PeerUnreachable)
-		t.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
+		m.Telemetry.CountEvent(telemetry.PeerUnreachable)
+		m.Settings.Logger.Debug("ledger: peer is unreachable", "address", p.endpoint.Address, "error", cause)
 	}
 }
 
 // publishHealthLocked passes the state of p to FindOwner.
-func (t *peerTable) publishHealthLocked(p *peer) {
-	current := t.view.Load()
-	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && t.peers[p.id] == p {
+func (m *Mesh) publishHealthLocked(p *peer) {
+	current := m.view.Load()
+	if index, isFound := slices.BinarySearch(current.ids, p.id); isFound && m.peers[p.id] == p {
 		current.setHealth(index, p.getHealth())
 	}
 	if p.getHealth() != placement.Healthy {
-		t.pings.startCheckLocked(p)
+		m.startCheckLocked(p)
 	}
 }

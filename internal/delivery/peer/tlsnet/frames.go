@@ -179,16 +179,15 @@ func (w *frameWriter) sendMessage(messageTag tag, body []byte, mayBlock bool) er
 		return transport.ErrOverloaded
 	}
 	w.unsentCount.Add(1)
-	active := []partialMessage{{tag: messageTag, body: body}}
 	w.mutex.Lock()
-	if w.isWriting {
-		w.queue = append(w.queue, active...)
-		w.mutex.Unlock()
+	wasWriting := w.isWriting
+	w.queue, w.isWriting = append(w.queue, partialMessage{tag: messageTag, body: body}), true
+	w.mutex.Unlock()
+	if wasWriting {
 		return nil
 	}
-	w.isWriting = true
-	w.mutex.Unlock()
-	if mayBlock && len(body) <= maxFragmentSize {
+	active := w.takeQueue(nil)
+	if mayBlock && len(active) == 1 && len(body) <= maxFragmentSize {
 		active = w.writeFrames(active)
 	}
 	if len(active) > 0 {
@@ -246,7 +245,7 @@ func writeFrame(buffer *bufio.Writer, message *partialMessage) {
 	}
 }
 
-// configureSocket returns the connection that a tls.Conn uses for socket.
+// configureSocket returns the connection to use for socket.
 func configureSocket(socket net.Conn) net.Conn {
 	tcpSocket, isTCP := socket.(*net.TCPConn)
 	if !isTCP {
@@ -254,5 +253,5 @@ func configureSocket(socket net.Conn) net.Conn {
 	}
 	// The default values cost only latency and packets.
 	_, _ = tcpSocket.SetWriteBuffer(socketBufferSize), tcpSocket.SetKeepAlivePeriod(keepAliveIdleTime)
-	return rawio.WrapSerializedConnection(tcpSocket)
+	return rawio.WrapConnection(tcpSocket)
 }

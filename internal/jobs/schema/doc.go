@@ -1,2 +1,0 @@
-// Package schema builds, verifies and drops indexes, and drops tables.
-package schema

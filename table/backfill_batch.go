@@ -1,0 +1,249 @@
+package table
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/nuvola-fleet/ledger"
+	"github.com/nuvola-fleet/ledger/internal/engine"
+	"github.com/nuvola-fleet/ledger/internal/format/head"
+	"github.com/nuvola-fleet/ledger/internal/format/keyrange"
+	"github.com/nuvola-fleet/ledger/internal/format/tree"
+	"github.com/nuvola-fleet/ledger/internal/policy"
+	"github.com/nuvola-fleet/ledger/internal/read"
+	"github.com/nuvola-fleet/ledger/internal/txn"
+	"github.com/nuvola-fleet/ledger/tuple"
+)
+
+// cutBatches divides the keys of records among transactions.
+func (l layout) cutBatches(records []tree.Entry) (batches [][]string) {
+	// A record counts once more for each weightUnit bytes of its value.
+	const weightUnit, externalValueWeight = 512, 16
+	var keys []string
+	parentCount, weight := 0, 0
+	for position, record := range records {
+		if keys = append(keys, strings.Clone(record.Key)); position == 0 || !l.areAdjacent(records[position-1].Key, record.Key) {
+			parentCount++
+		}
+		if weight += 1 + len(record.Value)/weightUnit; record.Flags&tree.FlagExternal != 0 {
+			weight += externalValueWeight
+		}
+		if weight >= policy.BackfillBatchSize || parentCount == policy.BackfillParentCount || position == len(records)-1 {
+			batches, keys, parentCount, weight = append(batches, keys), nil, 0, 0
+		}
+	}
+	return batches
+}
+
+// areAdjacent reports whether no other collection has keys between two keys of l.
+func (l layout) areAdjacent(first, second string) bool {
+	return strings.HasPrefix(second, l.getParentPrefix(first))
+}
+
+// storeDuplicates lets writes add any value but those of duplicates, which are all that the table has.
+func (b backfill) storeDuplicates(ctx context.Context, duplicates []Duplicate) error {
+	hashes := make([]uint64, len(duplicates))
+	for position, duplicate := range duplicates {
+		encoded, err := tuple.EncodeTuple(duplicate.Value)
+		if err != nil {
+			return err
+		}
+		hashes[position] = hashValue(encoded)
+	}
+	_, err := editStoredTable(ctx, b.engine, b.index.table, func(_ *catalog, table *storedTable) (bool, error) {
+		stored := table.findIndex(b.index.name)
+		if !stored.hasStateOf(b.index.stored) || slices.Equal(stored.DuplicateHashes, hashes) {
+			return false, nil
+		}
+		stored.DuplicateHashes = hashes
+		return true, nil
+	})
+	return err
+}
+
+func (b backfill) loadCheckpoint(ctx context.Context) (reached checkpoint, err error) {
+	err = runStep(ctx, b.engine, func(ctx context.Context) error {
+		entry, err := b.engine.GetReader().GetEntry(ctx, b.getCheckpointKey(), read.Options{})
+		if err == nil && !entry.IsTombstone() && json.Unmarshal([]byte(entry.Value), &reached) != nil {
+			return fmt.Errorf("%w: the checkpoint of %v is malformed", ledger.ErrCorrupt, b.index.indexDeclaration)
+		}
+		return err
+	})
+	return reached, err
+}
+
+// requireIndex fails if the index has been dropped in c.
+func (b backfill) requireIndex(c *catalog) error {
+	table := c.Tables[b.index.table.name]
+	if stored := table.findIndex(b.index.name); stored == nil || stored.ID != b.index.stored.ID || stored.State == IndexDropping || table.DropVersion != 0 {
+		return b.index.newNotReadyError("was dropped during the backfill")
+	}
+	return nil
+}
+
+// requireFences keeps run from committing after a drop of the index or its table. A fence repeats the run with a newer catalog.
+func (b backfill) requireFences(run *engine.Run) error {
+	c, state := getCatalogCache(b.engine).newest.Load(), getRunState(run)
+	state.requireFence(b.index.table.prefix, b.index.table.name, c.Version)
+	state.requireFence(b.index.prefix, "", c.Version)
+	return b.requireIndex(c)
+}
+
+// finishPage stores reached if isComplete is set.
+func (b backfill) finishPage(ctx context.Context, reached checkpoint, isComplete bool) error {
+	return runStep(ctx, b.engine, func(ctx context.Context) error {
+		data, err := json.Marshal(reached)
+		if err != nil || !isComplete {
+			return err
+		}
+		_, err = b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) error {
+			if err := b.requireFences(tx.GetRun()); err != nil {
+				return err
+			}
+			// The fence applies to this read. The key of an absent record may have been erased, and must not be stored again.
+			last, err := tx.GetTransaction().GetStoredEntries(ctx, string(reached.LastKey))
+			if err == nil && !last[0].IsTombstone() {
+				tx.GetTransaction().AddWrite(head.Write{Operation: head.OperationPut, Key: b.getCheckpointKey(), Value: string(data)})
+			}
+			return err
+		})
+		return err
+	})
+}
+
+var errBatchTooLarge = fmt.Errorf("%w: the batch has too many entries", ledger.ErrTooLarge)
+
+// indexBatch indexes the records from the first to the last of keys in one transaction, or in halves if their entries
+// or manifests are too large. It inserts unique entries, and reads them only if that has failed and so readsEntries is set.
+func (b backfill) indexBatch(ctx context.Context, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
+	err = runStep(ctx, b.engine, func(ctx context.Context) error {
+		_, err := b.engine.RunTransaction(ctx, nil, func(tx *engine.Tx) (err error) {
+			if err = b.requireFences(tx.GetRun()); err == nil {
+				duplicates, err = b.writeEntries(ctx, tx.GetTransaction(), keys, readsEntries)
+			}
+			return err
+		})
+		return err
+	})
+	if errors.Is(err, ledger.ErrKeyExists) && !readsEntries {
+		return b.indexBatch(ctx, keys, true)
+	}
+	if !errors.Is(err, ledger.ErrTooLarge) || len(keys) == 1 {
+		return duplicates, err
+	}
+	if duplicates, err = b.indexBatch(ctx, keys[:len(keys)/2], readsEntries); err != nil {
+		return nil, err
+	}
+	more, err := b.indexBatch(ctx, keys[len(keys)/2:], readsEntries)
+	return append(duplicates, more...), err
+}
+
+// readRecords returns the records that have keys or lie between adjacent ones. One range for each parent costs a head less than a lock for each key.
+func (b backfill) readRecords(ctx context.Context, t *txn.Transaction, keys []string) (records []storedRecord, err error) {
+	const sampleInterval = 32
+	var starts, ends, sampled []string
+	for position, key := range keys {
+		if position == 0 || !b.index.table.areAdjacent(keys[position-1], key) {
+			starts, ends = append(starts, key), append(ends, "")
+		}
+		if key == starts[len(starts)-1] || position%sampleInterval == 0 {
+			sampled = append(sampled, key)
+		}
+		ends[len(ends)-1] = key + manifestSuffix + "\x00"
+	}
+	if _, err := t.GetStoredEntries(ctx, sampled...); err != nil { // This loads the heads and most leaves in parallel.
+		return nil, err
+	}
+	for position, start := range starts {
+		entries, err := t.GetRange(ctx, read.Scan{Keys: keyrange.Range{Start: start, End: ends[position]}})
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if !b.index.table.isManifestKey(entry.Key) {
+				records = append(records, storedRecord{Entry: entry})
+			} else if last := len(records) - 1; last >= 0 && strings.HasPrefix(entry.Key, records[last].Key) {
+				if err := records[last].setManifest(entry); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+	return records, nil
+}
+
+func (b backfill) writeEntries(ctx context.Context, t *txn.Transaction, keys []string, readsEntries bool) (duplicates []Duplicate, err error) {
+	records, err := b.readRecords(ctx, t, keys)
+	if err != nil {
+		return nil, err
+	}
+	var entries []indexEntry
+	var unindexed []storedRecord
+	for _, record := range records {
+		computed, err := b.index.table.computeEntries([]*boundIndex{b.index}, record.Entry)
+		if err != nil {
+			return nil, err
+		}
+		if err := cmp.Or(b.index.checkManifest(record, selectValues(b.index, computed)), checkEntrySizes(computed)); err != nil {
+			return nil, err
+		}
+		if position := record.manifest.findSection(b.index); position < 0 || len(record.manifest[position].values) < len(computed) {
+			if len(computed) > txn.MaxKeyCount {
+				return nil, fmt.Errorf("%w: record %v has %d values in %v, the limit is %d",
+					ledger.ErrTooLarge, b.index.table.describeKey(record.Key), len(computed), b.index.indexDeclaration, txn.MaxKeyCount)
+			}
+			entries, unindexed = append(entries, computed...), append(unindexed, record)
+		}
+	}
+	size := 0
+	for _, entry := range entries {
+		size += len(entry.key) + len(entry.getStoredValue())
+	}
+	if len(keys) > 1 && (size > policy.BackfillEntrySize || len(entries) > txn.MaxKeyCount) {
+		return nil, errBatchTooLarge
+	}
+	operation := head.OperationPut
+	if b.index.isUnique && !readsEntries {
+		operation = head.OperationInsert
+	} else if b.index.isUnique {
+		if entries, duplicates, err = selectAvailableEntries(ctx, t, entries); err != nil {
+			return nil, err
+		}
+	}
+	entriesByRecord := make(map[string][]indexEntry, len(unindexed))
+	for _, entry := range entries {
+		t.AddWrite(head.Write{Operation: operation, Key: entry.key, Value: entry.getStoredValue()})
+		entriesByRecord[entry.recordKey] = append(entriesByRecord[entry.recordKey], entry)
+	}
+	for _, record := range unindexed {
+		writeManifest(t, record, record.manifest.setSection(b.index, entriesByRecord[b.index.table.getTupleKey(record.Key)]))
+	}
+	return duplicates, nil
+}
+
+// selectAvailableEntries returns the unique entries that no other record holds, and a Duplicate for each of the rest.
+func selectAvailableEntries(ctx context.Context, t *txn.Transaction, entries []indexEntry) (available []indexEntry, duplicates []Duplicate, err error) {
+	stored, err := t.GetEntries(ctx, listEntryKeys(entries)...)
+	if err != nil {
+		return nil, nil, err
+	}
+	holders := make(map[string]string, len(entries))
+	for _, entry := range stored {
+		if !entry.IsTombstone() {
+			holders[entry.Key] = entry.Value
+		}
+	}
+	for _, entry := range entries {
+		if holder, isTaken := holders[entry.key]; !isTaken || holder == entry.recordKey {
+			available, holders[entry.key] = append(available, entry), entry.recordKey
+		} else {
+			duplicates = append(duplicates, Duplicate{describeKey(entry.value), describeKey(holder), describeKey(entry.recordKey)})
+		}
+	}
+	return available, duplicates, nil
+}
